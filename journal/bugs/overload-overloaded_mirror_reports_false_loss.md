@@ -6,6 +6,13 @@
 
 **Fix.** While a mirror refuses uploads, it delays the report of a loss for up to a minute.
 
-**Cost.** A real loss is reported up to a minute later. A longer overload still causes a false report.
+**Cost.** A real loss is reported up to a minute later.
 
 **Test.** `refused_uploads_delay_the_report_of_a_loss`. The script is tests/bugs/overload/overloaded_mirror_reports_false_loss.py.
+
+**Later.** The script still fails with 4ae497b. It has passed since queries have their own threads, which removed its trigger and not the cause: a mirror that refused
+an output's uploads for over a minute, or every 10 s, still listed it. Each such refusal now delays that output's report by another minute, as
+`an_output_is_not_lost_for_as_long_as_its_upload_is_refused` shows.
+
+**Not fixed.** An output is still listed if no builder offers it, and each mirror that stores it is silent for 5 s or answers 429 for a minute. Those cannot be told from dead or hostile
+mirrors, and waiting for them would stop every rebuild. The result is one needless build.

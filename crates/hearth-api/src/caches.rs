@@ -17,6 +17,8 @@ use hearth_io::AddressScope;
 pub const CACHE_ANNOUNCEMENT_PATH: &str = "/v1/caches/announcement";
 /// `POST`, to a scheduler: `Signed<CacheListRequest>`, by a delegated builder key, to a [`CacheList`].
 pub const CACHE_LIST_PATH: &str = "/v1/caches";
+/// `POST`, to a scheduler: as [`CACHE_LIST_PATH`], to the `Vec<OperatorId>` of the suspended operators.
+pub const SUSPENDED_OPERATORS_PATH: &str = "/v1/caches/suspended-operators";
 /// `GET`, to a cache: the result of [`create_probe_body`].
 pub const CACHE_PROBE_PATH: &str = "/v1/probe";
 

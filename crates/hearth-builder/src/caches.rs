@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use futures::future::join_all;
 use hearth_api::Backoff;
 use hearth_api::caches::*;
-use hearth_core::{Signable, Signed};
+use hearth_core::{MAX_OPERATOR_COUNT, OperatorId, Signable, Signed};
 use hearth_io::RequestError;
 use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
 use hearth_mirror::cache::{VolunteerCache, VolunteerLimits};
@@ -48,8 +48,32 @@ impl Builder {
     }
 
     /// Tells every scheduler that `cache` listens on `port`, whenever it is within its monthly limit,
-    /// and saves its usage. It never returns.
+    /// saves its usage, and tells it which operators are suspended. It never returns.
     pub async fn announce_cache(&self, cache: &Arc<VolunteerCache>, port: u16) {
+        tokio::join!(
+            self.run_announcements(cache, port),
+            self.follow_suspensions(cache)
+        );
+    }
+
+    /// One scheduler's report of a suspension suffices, since another may lag.
+    async fn follow_suspensions(&self, cache: &VolunteerCache) {
+        let fetch_operators = |index| {
+            let request = self.create_request(index, SUSPENDED_OPERATORS_PATH, CacheListRequest);
+            let max_bytes = size_of::<u32>() + size_of::<OperatorId>() * MAX_OPERATOR_COUNT;
+            fetch_borsh::<Vec<OperatorId>>(request.timeout(ANNOUNCEMENT_INTERVAL), max_bytes)
+        };
+        loop {
+            let scheduler_count = self.get_charter().services.schedulers.len();
+            let answers = join_all((0..scheduler_count).map(fetch_operators)).await;
+            if answers.iter().any(Result::is_ok) {
+                cache.set_suspended_operators(answers.into_iter().flatten().flatten().collect());
+            }
+            tokio::time::sleep(ANNOUNCEMENT_INTERVAL).await;
+        }
+    }
+
+    async fn run_announcements(&self, cache: &Arc<VolunteerCache>, port: u16) {
         let mut ticks = tokio::time::interval(ANNOUNCEMENT_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut was_listed = None;

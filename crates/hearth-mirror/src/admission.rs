@@ -162,6 +162,6 @@ pub(crate) async fn admit_upload(
         false => RequestClass::OptionalUpload,
     };
     (mirror.check_capacity(class))
-        .inspect_err(|_| mirror.repairs.lock().record_overload(Instant::now()))?;
+        .inspect_err(|_| mirror.repairs.lock().record_overload(Instant::now(), id))?;
     Ok(next.run(request).await)
 }

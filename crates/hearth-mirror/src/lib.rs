@@ -16,6 +16,7 @@ mod metrics;
 mod node;
 mod peers;
 mod placement;
+mod preamble;
 mod rebuilds;
 mod repair;
 mod routes;

@@ -11,12 +11,13 @@ use axum::http::{StatusCode, header};
 use axum::middleware::{Next, from_fn};
 use axum::response::Html;
 use axum::routing::get;
+use futures::future::BoxFuture;
 use hearth_blob::{BlobDirectory, Durability, Tree, get_blob_path};
 use hearth_core::BlobId;
 use hearth_io::{CancellationToken, Listener, build_client};
 use hearth_mirror::cache;
-use hearth_transfer::server::BlobServer;
-use hearth_transfer::{Fetcher, Source, SourceRole};
+use hearth_transfer::server::{BlobServer, Fill, ServerHooks};
+use hearth_transfer::{Fetcher, PlacementKey, Source, SourceRole};
 
 fn bind_listener() -> Listener {
     Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap()
@@ -30,7 +31,11 @@ fn start_server(router: Router) -> String {
 }
 
 fn start_cache(upstream: Vec<String>) -> (String, tempfile::TempDir) {
-    let (root, listener) = (tempfile::tempdir().unwrap(), bind_listener());
+    start_cache_on(bind_listener(), upstream)
+}
+
+fn start_cache_on(listener: Listener, upstream: Vec<String>) -> (String, tempfile::TempDir) {
+    let root = tempfile::tempdir().unwrap();
     let config = cache::Config {
         listen: listener.get_address(),
         tls: None,
@@ -124,4 +129,54 @@ async fn reaches_a_healthy_upstream_after_two_hung_ones_within_the_timeout_of_a_
         fetch_head(format!("{url}/evidence/head")),
     );
     assert_eq!(response.await.unwrap().0, 200);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn caches_that_list_each_other_end_a_request_after_one_cycle() {
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let counter = request_count.clone();
+    let mirror_url = start_server(Router::new().fallback(async move || {
+        counter.fetch_add(1, Relaxed);
+        StatusCode::NOT_FOUND
+    }));
+    let listener = bind_listener();
+    let (other_url, _other_root) = start_cache(vec![listener.get_url(), mirror_url.clone()]);
+    let (url, _root) = start_cache_on(listener, vec![other_url, mirror_url]);
+    let http = build_client(&Default::default()).unwrap();
+    let blob_url = format!("{url}/{}", get_blob_path(BlobId([0; 32])));
+    for request in [
+        http.get(&blob_url).header("hearth-size", 100),
+        http.get(&blob_url),
+        http.get(format!("{url}/evidence/head")),
+    ] {
+        // A cache answers 202 after 2 s, which a loaded machine may need.
+        let mut status = StatusCode::ACCEPTED;
+        for _ in 0..4 {
+            if status == StatusCode::ACCEPTED {
+                status = request.try_clone().unwrap().send().await.unwrap().status();
+            }
+        }
+        assert_eq!(status, StatusCode::NOT_FOUND);
+    }
+    assert!(request_count.load(Relaxed) <= 20, "{request_count:?}");
+}
+
+#[tokio::test]
+async fn a_blob_that_is_evicted_right_after_its_fill_is_pending() {
+    struct EvictingHooks;
+    impl ServerHooks for EvictingHooks {
+        fn fill_blob(
+            &self,
+            _: BlobId,
+            _: Option<u64>,
+            _: Option<PlacementKey>,
+        ) -> BoxFuture<'_, Fill> {
+            Box::pin(async { Fill::Done })
+        }
+    }
+    let root = tempfile::tempdir().unwrap();
+    let directory = BlobDirectory::open(root.path(), Durability::Unsynced).unwrap();
+    let url = start_server(BlobServer::new(directory, 0, Arc::new(EvictingHooks)).create_router());
+    let (status, _) = fetch_head(format!("{url}/{}", get_blob_path(BlobId([0; 32])))).await;
+    assert_eq!(status, 202);
 }

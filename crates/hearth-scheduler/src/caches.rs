@@ -142,6 +142,7 @@ pub(crate) fn create_router() -> Router<Arc<Node>> {
     Router::new()
         .route(CACHE_ANNOUNCEMENT_PATH, post(handle_announcement))
         .route(CACHE_LIST_PATH, post(get_list))
+        .route(SUSPENDED_OPERATORS_PATH, post(list_suspended_operators))
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
 }
 
@@ -192,6 +193,20 @@ async fn handle_announcement(
     }
     node.caches.lock().record_probe(entry);
     Ok(())
+}
+
+async fn list_suspended_operators(
+    State(node): State<Arc<Node>>,
+    Borsh(request): Borsh<Signed<CacheListRequest>>,
+) -> Result<Borsh<Vec<OperatorId>>, HttpError> {
+    authenticate_builder(&node, &request).await?;
+    let ids = node.call(|driver| {
+        let operators = &driver.state.get_registry().get_roster().operators;
+        (operators.iter().zip(0..))
+            .filter_map(|(operator, id)| operator.weights.is_empty().then_some(OperatorId(id)))
+            .collect()
+    });
+    Ok(Borsh(ids.await))
 }
 
 async fn get_list(

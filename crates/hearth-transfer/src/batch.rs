@@ -165,6 +165,9 @@ async fn receive_entries(
         "{}{BATCH_PATH}?{query}",
         lease.state.get_location()
     ));
+    let request = jobs.iter().fold(request, |request, job| {
+        request.headers(context.engine.get_blob_headers(job.blob))
+    });
     let max_size = jobs
         .iter()
         .map(|job| 4 + get_max_stored_size(job.blob.size))

@@ -13,6 +13,7 @@ use hearth_blob::{
 use hearth_core::BlobRef;
 use hearth_io::SourceLocation;
 use parking_lot::{Mutex, RwLock};
+use reqwest::header::HeaderMap;
 use tokio::sync::Semaphore;
 
 use crate::frame_reader::BlobContext;
@@ -71,6 +72,8 @@ pub(crate) struct Engine {
     pub(crate) options: FetchOptions,
     /// Set if the only source is a volunteer's cache.
     pub(crate) cache_request: Option<CacheRequestOptions>,
+    /// See [`Fetcher::set_blob_headers`].
+    blob_headers: RwLock<foldhash::HashMap<BlobRef, HeaderMap>>,
     pub(crate) received_bytes: AtomicU64,
     pub(crate) segment_buffers: Arc<Semaphore>,
     /// One permit for each repeated frame that any fetch holds as its base.
@@ -90,6 +93,7 @@ impl Engine {
             http,
             options,
             cache_request: None,
+            blob_headers: RwLock::default(),
             received_bytes: AtomicU64::new(0),
             segment_buffers: Arc::new(Semaphore::new(MAX_BUFFERED_SEGMENT_COUNT)),
             repeat_buffers: Arc::new(Semaphore::new(MAX_REPEATED_FRAME_COUNT)),
@@ -126,6 +130,10 @@ impl Engine {
             .run(move || sink.finish(&last_frame))
             .await
             .map_err(wrap_error)
+    }
+
+    pub(crate) fn get_blob_headers(&self, blob: BlobRef) -> HeaderMap {
+        (self.blob_headers.read().get(&blob).cloned()).unwrap_or_default()
     }
 
     pub(crate) fn get_sources(&self) -> Arc<SourceList> {
@@ -191,6 +199,14 @@ pub struct Fetcher {
 impl Fetcher {
     pub fn new(http: reqwest::Client, sources: Vec<Source>) -> Self {
         Self::with_options(http, sources, FetchOptions::default())
+    }
+
+    /// Adds `headers` to each request for `blob`, until it is called with `None`.
+    pub fn set_blob_headers(&self, blob: BlobRef, headers: Option<HeaderMap>) {
+        match headers {
+            Some(headers) => self.engine.blob_headers.write().insert(blob, headers),
+            None => self.engine.blob_headers.write().remove(&blob),
+        };
     }
 
     pub fn with_options(

@@ -124,6 +124,7 @@ impl ByteStream {
             SourceLocation::Http(url) => {
                 let url = format!("{url}/{}", get_blob_path(blob.id));
                 let mut request = context.engine.http.get(url).header(SIZE_HEADER, blob.size);
+                request = request.headers(context.engine.get_blob_headers(blob));
                 let range_text = (range.as_ref())
                     .map(|range| format!("bytes={}-{}", range.start, range.end - 1));
                 if let Some(text) = &range_text {

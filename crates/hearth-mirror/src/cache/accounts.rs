@@ -21,6 +21,7 @@ use super::VolunteerLimits;
 
 /// The limit applies to any this many consecutive days, and so to a month that starts on any day.
 const LIMITED_DAY_COUNT: u64 = 32;
+const MAX_STORED_DAY_COUNT: usize = 1024;
 /// An operator's daily allowance is one part in this many of the cache's disk space.
 const ALLOWANCE_DIVISOR: u64 = 64;
 /// Its credit is at most one part in this many, which bounds a burst of fills.
@@ -49,10 +50,26 @@ struct Usage {
 impl Usage {
     /// Adds `byte_count` to `day`, and returns the total of the month that ends then.
     fn add_bytes(&mut self, day: u64, byte_count: u64) -> u64 {
-        (self.daily_bytes).retain(|&other, _| other.abs_diff(day) < LIMITED_DAY_COUNT);
-        *self.daily_bytes.entry(day).or_default() += byte_count;
-        self.is_saved &= byte_count == 0;
-        self.daily_bytes.values().sum()
+        if byte_count > 0 {
+            *self.daily_bytes.entry(day).or_default() += byte_count;
+            self.is_saved = false;
+        }
+        // The clock may be wrong, so no day is deleted for its age alone.
+        if self.daily_bytes.len() > MAX_STORED_DAY_COUNT
+            && let Some(&oldest) =
+                (self.daily_bytes.keys()).find(|other| other.abs_diff(day) >= LIMITED_DAY_COUNT)
+        {
+            self.daily_bytes.remove(&oldest);
+        }
+        let days = day.saturating_sub(LIMITED_DAY_COUNT - 1)..day + LIMITED_DAY_COUNT;
+        self.daily_bytes.range(days).map(|(_, bytes)| bytes).sum()
+    }
+
+    fn refund_bytes(&mut self, day: u64, byte_count: u64) {
+        if let Some(bytes) = self.daily_bytes.get_mut(&day) {
+            *bytes = bytes.saturating_sub(byte_count);
+            self.is_saved = false;
+        }
     }
 }
 
@@ -82,11 +99,12 @@ pub(super) struct Accounts {
     credits: Mutex<HashMap<OperatorId, Credit>>,
 }
 
-/// The credit that a fill in progress holds.
+/// The credit, and the part of the monthly limit, that a fill in progress holds.
 pub(super) struct FillReservation {
     accounts: Arc<Accounts>,
     operator: OperatorId,
     byte_count: u64,
+    day: u64,
 }
 
 impl FillReservation {
@@ -95,7 +113,9 @@ impl FillReservation {
         let byte_count = stored_bytes.unwrap_or(FAILED_FILL_BYTES);
         let refund = i128::from(self.byte_count) - i128::from(byte_count);
         self.accounts.add_credit(self.operator, refund);
-        (self.accounts.usage.lock()).add_bytes(get_current_day(), byte_count);
+        let mut usage = self.accounts.usage.lock();
+        usage.refund_bytes(self.day, self.byte_count);
+        usage.add_bytes(get_current_day(), byte_count);
     }
 }
 
@@ -172,7 +192,7 @@ impl Accounts {
     }
 
     /// Takes up to `max_bytes` from the credit of [`READER`]. Returns `None` if it has none, and the
-    /// overdraft is used up.
+    /// overdraft is used up, or if `max_bytes` would exceed the monthly limit.
     pub(super) fn reserve_fill(self: &Arc<Self>, max_bytes: u64) -> Option<FillReservation> {
         let operator = READER.try_get().ok()?;
         if self.add_credit(operator, 0) <= 0 && !self.has_overdraft() {
@@ -184,11 +204,18 @@ impl Accounts {
             return None;
         }
         let byte_count = max_bytes.max(FAILED_FILL_BYTES);
+        let (mut usage, day) = (self.usage.lock(), get_current_day());
+        if usage.add_bytes(day, 0).saturating_add(byte_count) > self.limits.max_monthly_bytes {
+            return None;
+        }
+        usage.add_bytes(day, byte_count);
+        drop(usage);
         self.add_credit(operator, -i128::from(byte_count));
         Some(FillReservation {
             accounts: self.clone(),
             operator,
             byte_count,
+            day,
         })
     }
 }
@@ -219,6 +246,16 @@ mod tests {
         ] {
             credit.add_bytes(640, day, byte_count);
             assert_eq!(credit.bytes, expected, "day {day}");
+        }
+    }
+
+    #[test]
+    fn a_wrong_clock_erases_no_usage() {
+        let mut usage = Usage::default();
+        usage.add_bytes(100, 7);
+        for wrong_day in [0, 40, 160] {
+            usage.add_bytes(wrong_day, 1);
+            assert_eq!(usage.add_bytes(101, 0), 7);
         }
     }
 }

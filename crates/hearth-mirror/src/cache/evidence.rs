@@ -20,6 +20,8 @@ use hearth_io::{HttpError, SourceLocation};
 use hearth_transfer::Source;
 use tokio::time::timeout;
 
+use super::cycles::get_upstream_headers;
+
 /// How long one upstream server may take to begin its response.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The next server is asked too after this long without a response. A client waits for only 8 s.
@@ -95,6 +97,7 @@ async fn forward_request(
         let mut request = upstream
             .http
             .request(method.clone(), url)
+            .headers(get_upstream_headers())
             .body(body.clone());
         if let Some(range) = headers.get(header::RANGE) {
             request = request.header(header::RANGE, range);

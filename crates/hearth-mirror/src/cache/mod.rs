@@ -2,6 +2,7 @@
 //! most recently used ones within a size limit. Of the log, it follows only the charter.
 
 mod accounts;
+mod cycles;
 mod evidence;
 mod store;
 mod volunteer;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::middleware::from_fn_with_state;
 use hearth_api::{LogClient, UrlOverrides, read_trust_file};
 use hearth_blob::{BlobDirectory, Durability};
 use hearth_evidence::EVIDENCE_DIRECTORY;
@@ -127,6 +129,10 @@ pub async fn serve(
     store.register_metrics(&mut registry);
     let router = (server.create_router())
         .merge(evidence_router)
+        .layer(from_fn_with_state(
+            rand::random::<u64>(),
+            cycles::refuse_cycles,
+        ))
         .merge(create_monitoring_router(registry, move || {
             store.check_health()
         }));

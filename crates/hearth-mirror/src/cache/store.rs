@@ -7,11 +7,8 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, select_ok};
-use hearth_blob::{
-    BlobDirectory, BlobError, PREAMBLE_BYTES, get_blob_path, get_max_stored_size, parse_preamble,
-};
+use hearth_blob::{BlobDirectory, BlobError, get_max_stored_size};
 use hearth_core::{BlobId, BlobRef};
-use hearth_io::wire::fetch_bytes;
 use hearth_io::{Registry, SizedLru};
 use hearth_transfer::server::{Fill, ServerHooks};
 use hearth_transfer::{
@@ -23,7 +20,9 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::Semaphore;
 
 use super::accounts::Accounts;
+use super::cycles::get_upstream_headers;
 use super::evidence::Upstream;
+use crate::preamble::fetch_blob_ref;
 
 /// Sizes are rounded up to file system blocks.
 const BLOCK_BYTES: u64 = 4096;
@@ -32,7 +31,6 @@ const BLOCK_BYTES: u64 = 4096;
 const DOWNLOAD_SPACE_DIVISOR: u64 = 4;
 const MAX_ACTIVE_DOWNLOAD_COUNT: usize = 128;
 const MAX_QUEUED_DOWNLOAD_COUNT: usize = 20_000;
-const PREAMBLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// For how long after a failed write the cache reports itself unhealthy.
 const WRITE_ERROR_LIFETIME: Duration = Duration::from_secs(30);
 
@@ -191,9 +189,11 @@ impl CacheStore {
             .map(|accounts| accounts.reserve_fill(max_bytes).ok_or(Fill::Refused))
             .transpose()
             .inspect_err(|_| _ = self.refused_count.inc())?;
+        (self.fetcher.fallback).set_blob_headers(blob, Some(get_upstream_headers()));
         let store = self.clone();
         let task = tokio::spawn(async move {
             let result = store.download_blob(blob, placement, block_count).await;
+            store.fetcher.fallback.set_blob_headers(blob, None);
             if let Some(reservation) = reservation {
                 reservation.settle_fill(result.ok());
             }
@@ -261,18 +261,8 @@ impl CacheStore {
     async fn find_blob_ref(&self, id: BlobId) -> Option<BlobRef> {
         let upstream = self.upstream.as_ref()?;
         let urls = Some(upstream.get_urls()).filter(|urls| !urls.is_empty())?;
-        let requests = urls.iter().map(|url| {
-            let request = (upstream.http.get(format!("{url}/{}", get_blob_path(id))))
-                .header("range", format!("bytes=0-{}", PREAMBLE_BYTES - 1))
-                .timeout(PREAMBLE_TIMEOUT);
-            async move {
-                anyhow::Ok(parse_preamble(
-                    id,
-                    &fetch_bytes(request, PREAMBLE_BYTES).await?,
-                )?)
-            }
-            .boxed()
-        });
+        let requests = (urls.iter())
+            .map(|url| fetch_blob_ref(&upstream.http, url, id, get_upstream_headers()).boxed());
         select_ok(requests).await.ok().map(|(blob, _)| blob)
     }
 }

@@ -1,6 +1,7 @@
 //! The cache that a builder runs for the fleet. It serves only blobs and only to builders, refuses
 //! requests beyond its capacity, and stops at its owner's monthly limit.
 
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
@@ -22,6 +23,7 @@ use hearth_core::{OperatorId, PublicKey, SecretKey};
 use hearth_io::{HttpError, Listener, Registry, ServerLimits};
 use hearth_transfer::server::BlobServer;
 use hearth_transfer::{CACHE_HOLD_DURATION, MAX_CACHE_REQUEST_COUNT, VolunteerFetcher};
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::accounts::{Accounts, READER};
@@ -30,6 +32,8 @@ use super::store::{CacheHooks, CacheStore};
 const USAGE_FILE_NAME: &str = "served-bytes";
 /// Keeps a large fleet's idle connections out of a home router's table.
 const MAX_PERSISTENT_CONNECTION_COUNT: usize = 512;
+/// One operator that does not read its responses leaves the remaining slots to the others.
+const MAX_OPERATOR_RESPONSE_COUNT: usize = MAX_CACHE_REQUEST_COUNT * 3 / 4;
 
 #[derive(Debug, Clone, Copy)]
 pub struct VolunteerLimits {
@@ -46,6 +50,9 @@ pub struct VolunteerCache {
     server: Arc<BlobServer>,
     store: Arc<CacheStore>,
     response_slots: Arc<Semaphore>,
+    /// Only the roster's operators have keys, which bounds the length.
+    operator_slots: Mutex<HashMap<OperatorId, Arc<Semaphore>>>,
+    suspended_operators: Mutex<HashSet<OperatorId>>,
     accounts: Arc<Accounts>,
 }
 
@@ -74,6 +81,8 @@ impl VolunteerCache {
             server: BlobServer::with_deltas(blobs, limits.memory_cache_bytes, hooks),
             store,
             response_slots: Arc::new(Semaphore::new(MAX_CACHE_REQUEST_COUNT)),
+            operator_slots: Mutex::default(),
+            suspended_operators: Mutex::default(),
             accounts,
         }))
     }
@@ -107,6 +116,11 @@ impl VolunteerCache {
         self.accounts.charge_bytes(0).is_ok()
     }
 
+    /// Refuses the access keys of `operators`, and admits all others.
+    pub fn set_suspended_operators(&self, operators: HashSet<OperatorId>) {
+        *self.suspended_operators.lock() = operators;
+    }
+
     /// Writes the count of transferred bytes if it has changed. This blocks.
     pub fn save_usage(&self) -> io::Result<()> {
         self.accounts.save_usage()
@@ -117,6 +131,7 @@ impl VolunteerCache {
         self.accounts.charge_bytes(0)?;
         (headers.get(AUTHORIZATION))
             .and_then(|value| self.secret.authenticate_header(value.to_str().ok()?))
+            .filter(|operator| !self.suspended_operators.lock().contains(operator))
             .ok_or_else(|| HttpError::forbidden("the Authorization header has no key of this cache, which serves only the network's builders"))
     }
 }
@@ -124,7 +139,7 @@ impl VolunteerCache {
 /// Holds its response's slot until the connection has sent it.
 struct Chunk {
     bytes: Bytes,
-    _slot: Arc<OwnedSemaphorePermit>,
+    _slot: Arc<[OwnedSemaphorePermit; 2]>,
 }
 
 impl AsRef<[u8]> for Chunk {
@@ -145,12 +160,20 @@ async fn limit_response(
     if !response.status().is_success() || response.status() == StatusCode::ACCEPTED {
         return Ok(response);
     }
-    let slot = (cache.response_slots.clone().try_acquire_owned()).map_err(|_| {
-        HttpError::overloaded(format!(
-            "{MAX_CACHE_REQUEST_COUNT} responses are being sent"
-        ))
-    })?;
-    let slot = Arc::new(slot);
+    let operator_slots = (cache.operator_slots.lock().entry(operator))
+        .or_insert_with(|| Arc::new(Semaphore::new(MAX_OPERATOR_RESPONSE_COUNT)))
+        .clone();
+    let acquire_slot = |slots: Arc<Semaphore>| {
+        slots.try_acquire_owned().map_err(|_| {
+            HttpError::overloaded(format!(
+                "{MAX_CACHE_REQUEST_COUNT} responses are being sent, or {MAX_OPERATOR_RESPONSE_COUNT} to this operator"
+            ))
+        })
+    };
+    let slot = Arc::new([
+        acquire_slot(operator_slots)?,
+        acquire_slot(cache.response_slots.clone())?,
+    ]);
     let charge_chunk = move |bytes: Result<Bytes, axum::Error>| {
         let (bytes, _slot) = (bytes?, slot.clone());
         (cache.accounts.charge_blob_bytes(operator, bytes.len())).map_err(axum::Error::new)?;

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use hearth_api::mirror::{BLOB_STATES_PATH, BlobState};
@@ -31,6 +31,7 @@ use crate::Mirror;
 use crate::admission::RequestClass;
 use crate::eviction::Requester;
 use crate::follower::{LogState, list_signers};
+use crate::preamble::fetch_blob_ref;
 use crate::store::{BlobRow, Owner, Retention};
 use queue::Failure;
 pub(crate) use queue::{Cause, MissingBlob, RepairQueue};
@@ -207,10 +208,24 @@ impl Mirror {
             _ if self.repairs.lock().is_at_former_mirror(blob.id) => &self.handover_fetcher,
             _ => &self.output_fetcher,
         };
-        let result = match fetcher
-            .fetch_to_directory(blob, &self.store.directory)
-            .await
+        let (mut blob, directory) = (blob, &self.store.directory);
+        let mut result = fetcher.fetch_to_directory(blob, directory).await;
+        // The size of a variant or a failure log is only the claim of one record.
+        if result.as_ref().is_err_and(|error| !error.is_missing())
+            && retention.get_operator().is_some()
         {
+            for candidate in self.fetch_other_sizes(blob).await {
+                if fetcher
+                    .fetch_to_directory(candidate, directory)
+                    .await
+                    .is_ok()
+                {
+                    (blob, result) = (candidate, Ok(()));
+                    break;
+                }
+            }
+        }
+        let result = match result {
             Ok(()) => {
                 self.run_blocking(move |mirror| mirror.record_insertion(blob, None))
                     .await
@@ -239,6 +254,19 @@ impl Mirror {
                 (self.repairs.lock()).record_failure(Instant::now(), blob.id, Failure::Write);
             }
         }
+    }
+
+    /// Returns `blob` with each different size that the copy of another mirror states.
+    async fn fetch_other_sizes(&self, blob: BlobRef) -> HashSet<BlobRef> {
+        let mut urls = self.placement.read().peer_urls.clone();
+        if self.repairs.lock().is_at_former_mirror(blob.id) {
+            urls.extend_from_slice(&self.placement.read().former_urls);
+        }
+        let requests =
+            (urls.iter()).map(|url| fetch_blob_ref(&self.http, url, blob.id, Default::default()));
+        let mut blobs = HashSet::from_iter(join_all(requests).await.into_iter().flatten());
+        blobs.remove(&blob);
+        blobs
     }
 
     /// Asks every other mirror about `blobs`, and starts each copy at the first positive answer.

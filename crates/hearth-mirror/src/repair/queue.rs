@@ -127,6 +127,8 @@ struct Entry {
     has_failed: bool,
     /// When a peer last answered 429.
     busy_at: Option<Instant>,
+    /// When this mirror last refused its upload.
+    refused_at: Option<Instant>,
     former_query_at: Option<Instant>,
     /// When a request last started a copy.
     requested_at: Instant,
@@ -286,6 +288,7 @@ impl RepairQueue {
             is_absent: false,
             has_failed: false,
             busy_at: None,
+            refused_at: None,
             former_query_at: None,
             requested_at: now,
             is_at_former_mirror: false,
@@ -345,9 +348,13 @@ impl RepairQueue {
         }
     }
 
-    /// Delays reports of a loss, since a builder's offer may be among the refused uploads.
-    pub(crate) fn record_overload(&mut self, now: Instant) {
+    /// Records that an upload of `id` was refused. That delays the report of its loss for as long as it
+    /// is offered, and other reports for a limited time, since their builders may wait behind it.
+    pub(crate) fn record_overload(&mut self, now: Instant, id: BlobId) {
         self.overloaded_at = Some(now);
+        if let Some(entry) = self.entries.get_mut(&id) {
+            entry.refused_at = Some(now);
+        }
     }
 
     pub(super) fn get_next_query_time(&self) -> Option<Instant> {
@@ -449,7 +456,12 @@ impl RepairQueue {
             let is_uncertain = now < listed_at + BUSY_TIMEOUT
                 && (entry.busy_at.max(self.overloaded_at))
                     .is_some_and(|time| now < time + REFILL_TIMEOUT);
-            if !entry.is_lost && now >= listed_at + REFILL_TIMEOUT && !is_refilling && !is_uncertain
+            let is_offered = (entry.refused_at).is_some_and(|time| now < time + BUSY_TIMEOUT);
+            if !entry.is_lost
+                && !is_offered
+                && now >= listed_at + REFILL_TIMEOUT
+                && !is_refilling
+                && !is_uncertain
             {
                 entry.is_lost = true;
                 entry.listing = (entry.listing).map(|listing| Listing {

@@ -253,10 +253,23 @@ fn refused_uploads_delay_the_report_of_a_loss() {
     let (mut queue, mut now, output) = (RepairQueue::new(0), Instant::now(), create_output(0));
     queue.add_blob(now, output, Cause::Damage);
     for _ in 0..30 {
-        queue.record_overload(now);
+        queue.record_overload(now, create_output(1).blob.id);
         fail_queries(&mut queue, &mut now, SECOND, Failure::Absent);
     }
     assert_eq!(list_lost_blobs(&queue), []);
     fail_queries(&mut queue, &mut now, 2 * REFILL_TIMEOUT, Failure::Absent);
+    assert_eq!(list_lost_blobs(&queue), [output.blob]);
+}
+
+#[test]
+fn an_output_is_not_lost_for_as_long_as_its_upload_is_refused() {
+    let (mut queue, mut now, output) = (RepairQueue::new(0), Instant::now(), create_output(0));
+    queue.add_blob(now, output, Cause::Damage);
+    for _ in 0..30 {
+        queue.record_overload(now, output.blob.id);
+        fail_queries(&mut queue, &mut now, 10 * SECOND, Failure::Absent);
+    }
+    assert_eq!(list_lost_blobs(&queue), []);
+    fail_queries(&mut queue, &mut now, BUSY_TIMEOUT, Failure::Absent);
     assert_eq!(list_lost_blobs(&queue), [output.blob]);
 }

@@ -125,6 +125,18 @@ pub(crate) struct BlobRow {
     pub(crate) file: Option<Fingerprint>,
 }
 
+impl BlobRow {
+    /// A verified file keeps its size, since that of `blob` may be a record's false claim.
+    fn with_retention(previous: Option<Self>, blob: BlobRef, retention: Retention) -> Self {
+        let stored = previous.filter(|row| row.file.is_some());
+        Self {
+            nar_size: stored.map_or(blob.size, |row| row.nar_size),
+            retention,
+            file: stored.and_then(|row| row.file),
+        }
+    }
+}
+
 /// One atomic change to the store.
 pub(crate) struct Update<'a, 'b> {
     pub(crate) writer: &'a mut Writer<'b>,
@@ -155,11 +167,7 @@ impl Update<'_, '_> {
         {
             return Ok(None);
         }
-        let row = BlobRow {
-            nar_size: blob.size,
-            retention,
-            file: previous.and_then(|row| row.file),
-        };
+        let row = BlobRow::with_retention(previous, blob, retention);
         self.write_row(blob.id, row, Vec::new())?;
         if retention.is_bound() {
             self.writer.remove(DELEGATED_OUTPUTS, &blob.id)?;
@@ -184,11 +192,7 @@ impl Update<'_, '_> {
         if previous.is_some_and(|row| row.retention.is_required()) {
             return Ok(None);
         }
-        let row = BlobRow {
-            nar_size: blob.size,
-            retention,
-            file: previous.and_then(|row| row.file),
-        };
+        let row = BlobRow::with_retention(previous, blob, retention);
         self.write_row(blob.id, row, vec![None])?;
         Ok(Some(row))
     }

@@ -418,3 +418,19 @@ async fn a_record_with_an_impossible_size_is_no_disk_error() {
             .is_err()
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_record_with_a_false_size_does_not_prevent_the_replication_of_a_variant() {
+    let network = Network::start(3, AMPLE_BYTES).await;
+    let blob = upload_output(&network, 1, 100).await.unwrap();
+    let recipe = create_recipe("package", &[]);
+    network
+        .update_log(|log| {
+            log.publish_release(std::slice::from_ref(&recipe));
+            let (action, size) = (log.schedule_recipe(&recipe), blob.size + 8);
+            append_vote(log, 0, action, BlobRef { size, ..blob }.into());
+            append_vote(log, 1, action, blob.into());
+        })
+        .await;
+    wait_for_copies(&network, &[blob]).await;
+}

@@ -468,9 +468,19 @@ async fn a_cache_fills_only_for_operators_that_receive_what_they_request() {
     }
     assert_eq!(count_mirror_copies(), 30);
 
-    let limited_cache = open_cache("limited", 100_000);
-    wait_for_response(&limited_cache, blobs[0], 1).await;
-    assert!(!limited_cache.is_within_monthly_limit());
+    cache.set_suspended_operators([OperatorId(2)].into());
+    for (operator, expected) in [(2, 403), (3, 200)] {
+        let response = wait_for_response(&cache, blobs[29], operator).await;
+        assert_eq!(response.status(), expected);
+    }
+
+    // The first fill counts against the limit, and the second would exceed it.
+    let limited_cache = open_cache("limited", 150_000);
+    for (blob, expected) in [(blobs[0], 200), (blobs[1], 429)] {
+        let response = wait_for_response(&limited_cache, blob, 1).await;
+        assert_eq!(response.status(), expected);
+    }
+    assert_eq!(count_mirror_copies(), 31);
 }
 
 #[tokio::test]
@@ -496,11 +506,17 @@ async fn a_cache_refuses_beyond_its_slots_and_its_monthly_limit_even_after_a_res
         async |response: Response| axum::body::to_bytes(response.into_body(), usize::MAX).await;
 
     let cache = open_cache();
-    let mut responses = join_all((0..MAX_CACHE_REQUEST_COUNT).map(|_| request_blob(&cache))).await;
-    assert_eq!(
-        request_blob(&cache).await.status(),
-        StatusCode::TOO_MANY_REQUESTS
-    );
+    let mut responses = Vec::new();
+    for (operator, expected_count) in [(0, 24), (1, MAX_CACHE_REQUEST_COUNT)] {
+        for _ in 0..MAX_CACHE_REQUEST_COUNT {
+            responses.insert(
+                0,
+                send_request(&cache, blob, &format_authorization(operator)).await,
+            );
+        }
+        responses.retain(|response| response.status() != StatusCode::TOO_MANY_REQUESTS);
+        assert_eq!(responses.len(), expected_count);
+    }
     assert_eq!(read_body(responses.pop().unwrap()).await.unwrap(), stored);
     assert_eq!(read_body(request_blob(&cache).await).await.unwrap(), stored);
     assert!(read_body(responses.pop().unwrap()).await.is_err());

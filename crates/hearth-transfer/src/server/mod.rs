@@ -287,9 +287,14 @@ impl BlobServer {
         };
         if blob.is_none() {
             let placement = PlacementKey::parse_header(placements, 0);
-            match self.hooks.fill_blob(id, size, placement).await {
-                Fill::Done => blob = self.open_blob(id).await?,
-                Fill::Pending => {
+            let fill = self.hooks.fill_blob(id, size, placement).await;
+            if fill == Fill::Done {
+                blob = self.open_blob(id).await?;
+            }
+            match fill {
+                Fill::Done if blob.is_some() => {}
+                // Another fill may have evicted the blob already.
+                Fill::Done | Fill::Pending => {
                     return Err(HttpError::new(
                         StatusCode::ACCEPTED,
                         "the blob is being received",
