@@ -14,10 +14,22 @@ pub const HAS_BLOBS_PATH: &str = "/v1/has-blobs";
 /// `POST`: as [`HAS_BLOBS_PATH`], but true only if the blob is bound and placed on the mirror, which is
 /// not about to evict it. Another mirror may then rely on that copy.
 pub const PRIMARY_BLOBS_PATH: &str = "/v1/primary-blobs";
-/// `GET`: an `Option<u32>`, the sequence of the charter that set the list of mirrors for which this
-/// mirror last completed a handover.
+/// `GET`: the [`HandoverProgress`].
 pub const HANDOVER_PATH: &str = "/v1/handover";
 pub const MAX_QUERIED_BLOB_COUNT: usize = 100_000;
+
+/// The query string with which [`BLOB_STATES_PATH`] also reports a file as stored that the mirror serves
+/// but cannot check, as on a read-only disk.
+pub const UNCHECKED_FILES_QUERY: &str = "unchecked";
+
+/// Each sequence is that of a charter which changed the list of mirrors.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HandoverProgress {
+    /// The latest list for which this mirror has copied its share.
+    pub own_sequence: Option<u32>,
+    /// The latest list of which every mirror is known to have done so.
+    pub common_sequence: u32,
+}
 
 /// The state of one blob on one mirror.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

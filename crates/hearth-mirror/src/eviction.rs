@@ -97,11 +97,17 @@ impl Mirror {
         result
     }
 
+    /// Returns the size of the bound blobs at which an eviction pass ends.
+    pub(crate) fn get_target_size(&self) -> u64 {
+        let max_size = self.store.limits.max_bound_bytes;
+        max_size - max_size / HEADROOM_DIVISOR
+    }
+
     /// Evicts the candidates up to `max_sequence` until the rest fit, and adds them to `evicted_ids`.
     fn evict_candidates(&self, max_sequence: u64, evicted_ids: &mut Vec<BlobId>) -> io::Result<()> {
         let (live_ids, now) = (self.list_live_blobs()?, get_unix_time().as_secs());
         let (limits, directory) = (&self.store.limits, &self.store.directory);
-        let target_size = limits.max_bound_bytes - limits.max_bound_bytes / HEADROOM_DIVISOR;
+        let target_size = self.get_target_size();
         let target_free_bytes = (limits
             .min_free_bytes
             .saturating_mul(PROTECTION_RESERVE_FACTOR))

@@ -25,7 +25,7 @@ use crate::placement::MIN_COPY_COUNT;
 use crate::rebuilds::EvictableCopies;
 use crate::repair::{Cause, QUERY_TIMEOUT};
 use crate::routes::query_blobs;
-use crate::store::Table;
+use crate::store::{Table, budget};
 
 const PAGE_LENGTH: usize = 1_000;
 /// A mirror has this long to serve a copy, plus its size at the next rate.
@@ -195,25 +195,25 @@ impl Mirror {
         drop(self.evicting_ids.lock());
         let mut ids = self.store.list_delegated_outputs(start, PAGE_LENGTH)?;
         let last_id = ids.last().copied();
-        ids.retain(|&id| self.placement.read().is_listed_holder(id));
+        // A mirror without `url` may be a listed one.
+        ids.retain(|&id| self.config.url.is_none() || self.placement.read().is_listed_holder(id));
         Ok(last_id.map(|id| (id, ids)))
     }
 
-    /// Expects the evicted output `id` again if this mirror is a preferred holder and has the space.
-    /// Another mirror stores it. It blocks.
-    pub(crate) fn adopt_optional_output(&self, id: BlobId) -> io::Result<()> {
-        if !self.is_preferred_holder(id)? {
-            return Ok(());
-        }
+    /// Expects the evicted output `id` again if this mirror has the space and would not evict it, and
+    /// returns whether it does. Another mirror stores it. It blocks.
+    pub(crate) fn adopt_optional_output(&self, id: BlobId) -> io::Result<bool> {
+        let Some((blob, _)) = self.find_evicted_output(id)? else {
+            return Ok(false);
+        };
         let (database, limits) = (&self.store.database, &self.store.limits);
         let marker = database.read(|reader| reader.get(HAS_REPLAY_EVICTIONS, &()))?;
-        let reserved_bytes = limits.get_adoption_reserve_bytes(marker.is_some());
-        match self.find_evicted_output(id)? {
-            Some((blob, _)) if self.has_space_for(blob, reserved_bytes)? => {
-                self.retain_outputs([id], Cause::Damage)
-            }
-            _ => Ok(()),
-        }
+        let used_size = database.read(budget::read_usage)?.size;
+        let should_adopt = (used_size + budget::round_size(blob.size) <= self.get_target_size()
+            || self.is_preferred_holder(id)?)
+            && self.has_space_for(blob, limits.get_adoption_reserve_bytes(marker.is_some()))?;
+        self.retain_outputs(should_adopt.then_some(id), Cause::Damage)?;
+        Ok(should_adopt)
     }
 }
 

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::{Query, State};
+use axum::extract::{Query, RawQuery, State};
 use axum::routing::{get, post};
 use hearth_api::mirror::{
     AVAILABILITY_PATH, BLOB_STATES_PATH, BlobState, DISPUTES_PATH, HANDOVER_PATH, HAS_BLOBS_PATH,
-    LOST_OUTPUTS_PATH, LostOutput, MAX_QUERIED_BLOB_COUNT, MAX_SYNCED_BLOB_COUNT,
+    HandoverProgress, LOST_OUTPUTS_PATH, LostOutput, MAX_QUERIED_BLOB_COUNT, MAX_SYNCED_BLOB_COUNT,
     MISSING_BLOBS_PATH, MissingBlobsPage, MissingBlobsQuery, PRIMARY_BLOBS_PATH, SYNC_BLOBS_PATH,
-    SyncRequest,
+    SyncRequest, UNCHECKED_FILES_QUERY,
 };
 use hearth_blob::MAX_BLOB_BYTES;
 use hearth_core::{BlobId, Signed};
@@ -52,13 +52,13 @@ pub(crate) fn create_query_router() -> Router<Arc<Mirror>> {
         )
         .route(HAS_BLOBS_PATH, post(check_blobs))
         .route(PRIMARY_BLOBS_PATH, post(check_primary_blobs))
-        .route(HANDOVER_PATH, get(get_handover_sequence))
+        .route(HANDOVER_PATH, get(get_handover_progress))
 }
 
-async fn get_handover_sequence(
+async fn get_handover_progress(
     State(mirror): State<Arc<Mirror>>,
-) -> Result<Borsh<Option<u32>>, HttpError> {
-    let step = mirror.state_queries[0].run_step(&mirror, Mirror::read_handover_sequence);
+) -> Result<Borsh<HandoverProgress>, HttpError> {
+    let step = mirror.state_queries[0].run_step(&mirror, Mirror::read_handover_progress);
     step.await?.map(Borsh).map_err(HttpError::unavailable)
 }
 
@@ -73,17 +73,29 @@ fn check_blob_count(count: usize, max_count: usize) -> Result<(), HttpError> {
 
 async fn get_blob_states(
     State(mirror): State<Arc<Mirror>>,
+    RawQuery(query): RawQuery,
     Borsh(ids): Borsh<Vec<BlobId>>,
 ) -> Result<Borsh<Vec<BlobState>>, HttpError> {
+    // It returns `None` for a file that cannot be checked.
     let get_state = |mirror: &Mirror, id| {
         // An upload may finish between the two reads, so this order never reports it as missing.
-        match (mirror.is_receiving(id), mirror.check_blob(id)) {
-            (_, Ok(true)) => BlobState::Stored,
-            (true, _) => BlobState::Receiving,
-            (false, _) => BlobState::Missing,
-        }
+        io::Result::Ok(match (mirror.is_receiving(id), mirror.check_blob(id)) {
+            (_, Ok(true)) => Some(BlobState::Stored),
+            (_, Err(_)) if mirror.store.read_file_size(id)?.is_some() => None,
+            (true, _) => Some(BlobState::Receiving),
+            (false, _) => Some(BlobState::Missing),
+        })
     };
-    query_blobs(&mirror, ids, get_state).await
+    // A builder relies on `Stored`, and a handover on `Missing`.
+    let counts_unchecked = query.as_deref() == Some(UNCHECKED_FILES_QUERY);
+    let resolve_state = |result: io::Result<Option<BlobState>>| match counts_unchecked {
+        true => Ok((result.map_err(HttpError::unavailable)?).unwrap_or(BlobState::Stored)),
+        false => Ok(result.ok().flatten().unwrap_or(BlobState::Missing)),
+    };
+    let Borsh(results) = query_blobs(&mirror, ids, get_state).await?;
+    (results.into_iter().map(resolve_state))
+        .collect::<Result<_, _>>()
+        .map(Borsh)
 }
 
 /// Answers an anonymous query with the result of `get_state`, which blocks, for each of `ids`.
@@ -112,7 +124,7 @@ async fn check_blobs(
     mirror: State<Arc<Mirror>>,
     ids: Borsh<Vec<BlobId>>,
 ) -> Result<Borsh<Vec<bool>>, HttpError> {
-    let Borsh(states) = get_blob_states(mirror, ids).await?;
+    let Borsh(states) = get_blob_states(mirror, RawQuery(None), ids).await?;
     Ok(Borsh(
         states
             .iter()

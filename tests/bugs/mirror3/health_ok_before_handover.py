@@ -11,7 +11,7 @@ import os
 import signal
 import time
 
-from lib import base, check_old_release, create_last_copies
+from lib import base, check_old_release, create_last_copies, delete_copies
 
 
 def check_case(network):
@@ -22,10 +22,7 @@ def check_case(network):
     listed = [name for name in mirrors if name != removed]
     if not base.IS_CONTROL:
         os.kill(network.pids[removed], signal.SIGSTOP)
-    # Eviction leaves two copies, so the second ones are lost here.
-    for name in listed:
-        for blob_id in blob_ids & network.list_blob_ids(removed) & network.list_blob_ids(name):
-            os.unlink(network.get_blob_path(name, blob_id))
+    delete_copies(network, listed, blob_ids & network.list_blob_ids(removed))
     network.amend_mirror_urls([network.urls[name] for name in listed])
     time.sleep(10)
     base.log_message("10 s after the amendment:", [network.get_health(name) for name in listed])

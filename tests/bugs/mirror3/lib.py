@@ -100,6 +100,13 @@ def create_last_copies(network, evicting_mirrors):
     return sequence, blob_ids
 
 
+def delete_copies(network, mirrors, blob_ids):
+    """Eviction leaves two copies, so only a further loss makes one of them the last."""
+    for name in mirrors:
+        for blob_id in blob_ids & network.list_blob_ids(name):
+            os.unlink(network.get_blob_path(name, blob_id))
+
+
 def check_old_release(network, sequence, blob_ids, listed_mirrors):
     """Returns whether the release `sequence` installs, and a description."""
     missing_ids = blob_ids.difference(*map(network.list_blob_ids, listed_mirrors))

@@ -47,7 +47,7 @@ def check_case(network):
     *listed_mirrors, removed_mirror = network.list_nodes("mirror")
     move_to_ext4(network, removed_mirror)
     sequence, blob_ids = history.create_last_copies(network, network.list_nodes("mirror"))
-    last_copy_ids = blob_ids.difference(*map(network.list_blob_ids, listed_mirrors))
+    last_copy_ids = blob_ids & network.list_blob_ids(removed_mirror)
     base.require_condition(last_copy_ids, f"{removed_mirror} has no last copy")
     if not base.IS_CONTROL:
         os.path.exists(f"{network.get_data_directory(removed_mirror)}/{BAD_FILE_NAME}")
@@ -56,6 +56,7 @@ def check_case(network):
     # The uploads of this release make the mirror attempt a write to blobs.redb.
     network.publish_release(history.format_host_dependent_recipes(3).replace("-c 300000", "-c 2000000"), "--strict")
     time.sleep(3)
+    history.delete_copies(network, listed_mirrors, last_copy_ids)
     listed_mirrors.append(network.add_node("mirror", 7699, url="http://127.0.0.1:7699", trust_file=network.trust_file, max_bound_bytes=1_000_000))
     network.wait_for_health(listed_mirrors)
     previous_size = max(map(network.get_evidence_size, listed_mirrors))

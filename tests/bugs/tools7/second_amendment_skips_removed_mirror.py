@@ -42,8 +42,10 @@ def check_case(network):
     listed_urls = [network.urls[name] for name in listed_mirrors]
     if not base.IS_CONTROL:
         amend_mirrors(network, [*listed_urls, ABSENT_URL], listed_mirrors)
-        network.wait_for_health(listed_mirrors, 60)
+        # They may rightly wait for the absent mirror.
+        base.wait_until(lambda: all(network.get_health(name)[0] == 200 for name in listed_mirrors), 20)
     os.kill(network.pids[removed_mirror], signal.SIGSTOP)
+    history.delete_copies(network, listed_mirrors, blob_ids & network.list_blob_ids(removed_mirror))
     amend_mirrors(network, listed_urls, listed_mirrors)
     for name, peer_url in zip(listed_mirrors, reversed(listed_urls)):
         network.stop_node(name, signal.SIGTERM)

@@ -35,6 +35,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const DELEGATION_WAIT: Duration = Duration::from_secs(2);
 
 const TABLE_POSITION: Table<(), (NetworkId, Position)> = Table::new(b'p');
+/// Has its one row once every failure log has been retained. f65d1ca and earlier versions retained none.
+const HAS_FAILURE_LOGS: Table<(), ()> = Table::new(b'F');
 
 pub(crate) type LogState = State<DiskStore>;
 
@@ -157,6 +159,40 @@ impl Mirror {
             Ok(())
         })
         .await
+    }
+
+    /// Retains the failure logs of the applied entries, once for each table.
+    pub(crate) async fn retain_earlier_failure_logs(self: &Arc<Self>) -> io::Result<()> {
+        let read_marker = |mirror: &Self| {
+            (mirror.store.database).read(|reader| reader.get(HAS_FAILURE_LOGS, &()))
+        };
+        if self.run_blocking(read_marker).await?.is_some() {
+            return Ok(());
+        }
+        let (mut position, log_size) = (Position::default(), *self.log_size.borrow());
+        while position.index < log_size {
+            let page = self.evidence.read_leaves(position.offset, true).await;
+            let mut page = page.map_err(io::Error::other)?;
+            page.leaves.truncate((log_size - position.index) as usize);
+            position.index += page.leaves.len() as u64;
+            position.offset = page.next_offset;
+            let retain_logs = move |mirror: &Self| {
+                let mut changes = Vec::new();
+                for leaf in &page.leaves {
+                    let entry = decode(leaf).map_err(io::Error::other)?;
+                    retention::retain_failure_logs(&entry, &mut changes);
+                }
+                mirror.store.update(|update| {
+                    (changes.into_iter())
+                        .try_for_each(|change| change.apply(update, |blob| blob.size).map(drop))
+                })
+            };
+            self.run_blocking(retain_logs).await?;
+        }
+        let write_marker = |mirror: &Self| {
+            (mirror.store.database).write(|writer| writer.insert(HAS_FAILURE_LOGS, &(), &()))
+        };
+        self.run_blocking(write_marker).await
     }
 
     /// Publishes the progress so far, and returns the earlier of the two positions and the table's.

@@ -134,20 +134,25 @@ pub(super) fn derive_changes(
                 changes,
             );
         }
-        Entry::Record(logged) if logged.vote_status == VoteStatus::FirstFailure => {
-            let retention = Retention::FailureLog(logged.record.action, logged.operator);
-            for log in logged.record.outcome.list_blobs() {
-                changes.extend([
-                    Change::Retain(log, retention),
-                    Change::Claim(logged.operator, log.id),
-                ]);
-            }
-        }
-        _ => {}
+        _ => retain_failure_logs(entry, changes),
     }
     (entry.to_binding()).map_or(Ok(()), |binding| {
         derive_binding_changes(state, (leaf_index, &binding), changes)
     })
+}
+
+pub(super) fn retain_failure_logs(entry: &Entry, changes: &mut Vec<Change>) {
+    if let Entry::Record(logged) = entry
+        && logged.vote_status == VoteStatus::FirstFailure
+    {
+        let retention = Retention::FailureLog(logged.record.action, logged.operator);
+        for log in logged.record.outcome.list_blobs() {
+            changes.extend([
+                Change::Retain(log, retention),
+                Change::Claim(logged.operator, log.id),
+            ]);
+        }
+    }
 }
 
 fn derive_vote_changes(

@@ -3,6 +3,7 @@
 //!
 //! No answer is neither a copy nor a denial. So the first handover of a table for a list of mirrors
 //! lasts until each answer that matters has arrived. Later ones only repeat the check, and await nobody.
+//! A removed mirror is retired only once every mirror of a later list has completed its handover.
 
 use std::collections::{BTreeSet, HashSet};
 use std::io;
@@ -12,7 +13,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
-use hearth_api::mirror::{BlobState, HANDOVER_PATH};
+use hearth_api::mirror::{BlobState, HANDOVER_PATH, HandoverProgress};
 use hearth_core::BlobId;
 use hearth_io::wire::fetch_borsh;
 use tokio::time::{Instant, sleep, timeout};
@@ -24,13 +25,14 @@ use crate::store::{IS_COMPLETE, Table};
 
 /// How often the other mirrors are asked for the blobs that this mirror has stopped expecting.
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(3600);
+/// How often they are asked for their progress, until all have completed their handovers.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The pause after an attempt that a mirror did not answer, as a multiple of its duration.
 const RETRY_PAUSE_FACTOR: u32 = 2;
 
-/// The `list_sequence` of the placement of the latest complete handover.
-const HANDOVER_SEQUENCE: Table<(), u32> = Table::new(b'H');
-/// The removed mirrors whose handover had ended, in a table of a version without [`HANDOVER_SEQUENCE`].
+const PROGRESS: Table<(), HandoverProgress> = Table::new(b'P');
+/// The removed mirrors whose handover had ended, in a table of a version without [`PROGRESS`].
 const RETIRED_URLS: Table<(), Vec<String>> = Table::new(b'R');
 /// The number of log entries that a version without handovers applied to the table.
 const UPGRADE_LOG_SIZE: Table<(), u64> = Table::new(b'U');
@@ -38,7 +40,7 @@ const UPGRADE_LOG_SIZE: Table<(), u64> = Table::new(b'U');
 /// The state of one attempt at a handover.
 #[derive(Default)]
 struct Attempt {
-    /// The removed mirrors that have not completed a handover to this one.
+    /// The removed mirrors that may still hold last copies.
     unretired_urls: HashSet<String>,
     /// The listed mirrors that have completed their handover for the current list.
     completed_urls: HashSet<String>,
@@ -46,6 +48,8 @@ struct Attempt {
     failed_urls: HashSet<String>,
     awaited_urls: BTreeSet<String>,
     has_found_copies: bool,
+    /// An absent blob is charged with its NAR size, so further outputs may fit once it has been copied.
+    is_copying: bool,
 }
 
 /// What the other mirrors answered about one blob.
@@ -100,20 +104,40 @@ impl Mirror {
     }
 
     /// It blocks.
-    pub(crate) fn read_handover_sequence(&self) -> io::Result<Option<u32>> {
-        (self.store.database).read(|reader| reader.get(HANDOVER_SEQUENCE, &()))
+    pub(crate) fn read_handover_progress(&self) -> io::Result<HandoverProgress> {
+        (self.store.database).read(|reader| Ok(reader.get(PROGRESS, &())?.unwrap_or_default()))
     }
 
-    /// Returns the mirrors that were removed after the latest handover and the upgrade. It blocks.
+    /// Raises each stored sequence to that of `progress`, durably. It blocks.
+    fn record_handover_progress(&self, progress: HandoverProgress) -> io::Result<()> {
+        let has_changed = self.store.database.write(|writer| {
+            let previous = writer.get(PROGRESS, &())?.unwrap_or_default();
+            let progress = HandoverProgress {
+                own_sequence: previous.own_sequence.max(progress.own_sequence),
+                common_sequence: previous.common_sequence.max(progress.common_sequence),
+            };
+            // A table that has been reset meanwhile needs its own handover.
+            if progress == previous || writer.get(IS_COMPLETE, &())?.is_none() {
+                return Ok(false);
+            }
+            writer.insert(PROGRESS, &(), &progress).map(|()| true)
+        })?;
+        match has_changed {
+            true => self.flush_table(),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns the mirrors that were removed after the upgrade, and are not retired. It blocks.
     fn list_unretired_urls(&self) -> io::Result<HashSet<String>> {
         let database = &self.store.database;
         let log_size = database.read(|reader| reader.get(UPGRADE_LOG_SIZE, &()))?;
         let retired_urls = database.read(|reader| reader.get(RETIRED_URLS, &()))?;
-        let sequence = self.read_handover_sequence()?;
+        let sequence = self.read_handover_progress()?.common_sequence;
+        let retired_urls = retired_urls.filter(|_| sequence == 0);
         let mut urls: HashSet<_> = self.state.read(|state| {
             let registry = state.get_registry();
-            let sequence =
-                sequence.unwrap_or(registry.get_charter_at(log_size.unwrap_or(0)).sequence);
+            let sequence = sequence.max(registry.get_charter_at(log_size.unwrap_or(0)).sequence);
             Ok((registry.list_charters())
                 .filter(|charter| charter.sequence >= sequence)
                 .flat_map(|charter| &charter.services.mirror_urls)
@@ -125,32 +149,82 @@ impl Mirror {
         Ok(urls)
     }
 
-    /// Returns the listed mirrors that have completed their handover for `list_sequence`.
-    async fn fetch_completed_urls(&self, list_sequence: u32) -> HashSet<String> {
-        let urls = self.placement.read().peer_urls.clone();
-        let send_query = |url: String| {
-            let request = self.http.get([&url, HANDOVER_PATH].concat());
-            let answer = fetch_borsh(request.timeout(QUERY_TIMEOUT), size_of::<Option<u32>>());
-            async move { (answer.await.ok() == Some(Some(list_sequence))).then_some(url) }
+    /// Returns the listed mirrors that have completed their handover for the current list, and records
+    /// the common sequence that follows from their answers.
+    async fn sync_handover_progress(self: &Arc<Self>) -> io::Result<HashSet<String>> {
+        let (urls, list_sequence, is_listed) = {
+            let placement = self.placement.read();
+            let is_listed = placement.own_index.is_some();
+            (
+                placement.peer_urls.clone(),
+                placement.list_sequence,
+                is_listed,
+            )
         };
-        let urls = join_all(urls.into_iter().map(send_query)).await;
-        urls.into_iter().flatten().collect()
+        let send_query = |url: &String| {
+            let request = self.http.get([url, HANDOVER_PATH].concat());
+            fetch_borsh::<HandoverProgress>(
+                request.timeout(QUERY_TIMEOUT),
+                size_of::<HandoverProgress>(),
+            )
+        };
+        let (mut completed_urls, mut common_sequence) = (HashSet::new(), 0);
+        for (answer, url) in join_all(Vec::from_iter(urls.iter().map(send_query)))
+            .await
+            .into_iter()
+            .zip(&urls)
+        {
+            let progress = answer.unwrap_or_default();
+            common_sequence = common_sequence.max(progress.common_sequence.min(list_sequence));
+            if progress.own_sequence == Some(list_sequence) {
+                completed_urls.insert(url.clone());
+            }
+        }
+        let own_progress = self.run_blocking(Self::read_handover_progress).await?;
+        let is_complete = match is_listed {
+            true => own_progress.own_sequence == Some(list_sequence),
+            false => !urls.is_empty(),
+        };
+        if is_complete && urls.iter().all(|url| completed_urls.contains(url)) {
+            common_sequence = list_sequence;
+        }
+        let progress = HandoverProgress {
+            own_sequence: None,
+            common_sequence,
+        };
+        (self.run_blocking(move |mirror| mirror.record_handover_progress(progress))).await?;
+        Ok(completed_urls)
+    }
+
+    /// Learns when the other mirrors complete their handovers, forever.
+    pub(super) async fn follow_handover_progress(self: &Arc<Self>) {
+        loop {
+            sleep(PROGRESS_INTERVAL).await;
+            let list_sequence = self.placement.read().list_sequence;
+            let progress = self.run_blocking(Self::read_handover_progress).await;
+            if progress.is_ok_and(|progress| progress.common_sequence < list_sequence)
+                && let Err(error) = self.sync_handover_progress().await
+            {
+                self.report_disk_error(&error);
+            }
+        }
     }
 
     async fn run_handover(self: &Arc<Self>) -> io::Result<()> {
         let requests = &self.scan_requests;
         let scanned_count = requests.scanned_count.load(SeqCst);
         let list_sequence = self.placement.read().list_sequence;
-        if self.run_blocking(Self::read_handover_sequence).await? == Some(list_sequence) {
+        let progress = self.run_blocking(Self::read_handover_progress).await?;
+        if progress.own_sequence == Some(list_sequence) {
             return self.query_missing_blobs(&mut Attempt::default()).await;
         }
-        let unretired_urls = self.run_blocking(Self::list_unretired_urls).await?;
+        let needs_progress = progress.common_sequence < list_sequence;
         let mut has_found_copies = false;
         loop {
             let (started_at, mut attempt) = (Instant::now(), Attempt::default());
-            if !unretired_urls.is_empty() {
-                attempt.unretired_urls.clone_from(&unretired_urls);
-                attempt.completed_urls = self.fetch_completed_urls(list_sequence).await;
+            if needs_progress {
+                attempt.completed_urls = self.sync_handover_progress().await?;
+                attempt.unretired_urls = self.run_blocking(Self::list_unretired_urls).await?;
             }
             self.query_missing_blobs(&mut attempt).await?;
             // The next scan may queue further blobs, and another handover follows it.
@@ -159,7 +233,7 @@ impl Mirror {
             {
                 return Ok(());
             }
-            let is_complete = attempt.awaited_urls.is_empty();
+            let is_complete = attempt.awaited_urls.is_empty() && !attempt.is_copying;
             *requests.awaited_urls.lock() = Vec::from_iter(attempt.awaited_urls);
             if is_complete {
                 break;
@@ -172,22 +246,20 @@ impl Mirror {
             requests.request_scan();
             return Ok(());
         }
-        let write_sequence = move |mirror: &Self| {
-            mirror.store.database.write(|writer| {
-                writer.remove(RETIRED_URLS, &())?;
-                // A table that has been reset meanwhile needs its own handover.
-                (writer.get(IS_COMPLETE, &())?).map_or(Ok(()), |()| {
-                    writer.insert(HANDOVER_SEQUENCE, &(), &list_sequence)
-                })
-            })?;
-            mirror.flush_table()
+        let progress = HandoverProgress {
+            own_sequence: Some(list_sequence),
+            ..progress
         };
-        self.run_blocking(write_sequence).await
+        (self.run_blocking(move |mirror| mirror.record_handover_progress(progress))).await?;
+        if needs_progress {
+            self.sync_handover_progress().await?;
+        }
+        Ok(())
     }
 
     async fn query_missing_blobs(self: &Arc<Self>, attempt: &mut Attempt) -> io::Result<()> {
-        self.query_evicted_outputs(attempt).await?;
         self.query_damaged_blobs(attempt).await;
+        self.query_evicted_outputs(attempt).await?;
         self.query_abandoned_blobs(attempt).await
     }
 
@@ -223,10 +295,17 @@ impl Mirror {
                     // An earlier version may have evicted every copy of an earlier sandbox's output.
                     required_ids.extend((!mirror.is_from_earlier_sandbox(id)?).then_some(id));
                 }
-                mirror.retain_outputs(required_ids, Cause::Damage)?;
-                (optional_ids.into_iter()).try_for_each(|id| mirror.adopt_optional_output(id))
+                let mut has_adopted = false;
+                for id in required_ids {
+                    has_adopted |= mirror.find_evicted_output(id)?.is_some();
+                    mirror.retain_outputs([id], Cause::Damage)?;
+                }
+                for id in optional_ids {
+                    has_adopted |= mirror.adopt_optional_output(id)?;
+                }
+                io::Result::Ok(has_adopted)
             };
-            self.run_blocking(adopt_outputs).await?;
+            attempt.is_copying |= self.run_blocking(adopt_outputs).await?;
         }
     }
 
@@ -241,8 +320,8 @@ impl Mirror {
                     attempt.awaited_urls.extend(locations.list_silent_urls());
                     continue;
                 }
-                // A required blob fails the health check until it has been copied.
                 if missing.retention.is_required() {
+                    attempt.is_copying = true;
                     (locations.source_urls).retain(|url| attempt.unretired_urls.contains(url));
                 }
                 attempt.has_found_copies |= !locations.source_urls.is_empty();

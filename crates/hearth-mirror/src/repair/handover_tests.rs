@@ -1,5 +1,5 @@
-use hearth_core::{ActionId, BlobRef, CharterChange};
-use hearth_evidence::fixture::{TestLog, derive_key};
+use hearth_core::{ActionId, BlobRef, CharterChange, KeyIndex, Level, Outcome, Record};
+use hearth_evidence::fixture::{TestLog, create_recipe, derive_key};
 use hearth_io::{CancellationToken, Listener};
 
 use super::*;
@@ -17,6 +17,13 @@ async fn open_mirror() -> (Arc<Mirror>, tempfile::TempDir) {
     let mut services = log.genesis.services.clone();
     services.mirror_urls.pop();
     log.amend_charter(&[derive_key("curator")], CharterChange::Services(services));
+    let recipe = create_recipe("broken", &[]);
+    log.publish_release(std::slice::from_ref(&recipe));
+    let outcome = Outcome::Failure {
+        log: BlobRef::from_nar(b"log"),
+    };
+    let record = Record::new(log.schedule_recipe(&recipe), Level::Base, outcome);
+    log.append_record(KeyIndex(0), record);
     log.write_mirror(root.path());
     let trust_file = root.path().join("trust.toml");
     std::fs::write(&trust_file, hearth_api::format_trust_file(&log.genesis)).unwrap();
@@ -56,7 +63,7 @@ async fn a_handover_has_no_timeout() {
     };
     tokio::select! {
         result = mirror.run_handover() => panic!("the handover ended with {result:?}"),
-        () = pass_days => assert_eq!(mirror.read_handover_sequence().unwrap(), None),
+        () = pass_days => assert_eq!(mirror.read_handover_progress().unwrap().own_sequence, None),
     }
 }
 
@@ -68,5 +75,19 @@ async fn a_mirror_that_was_removed_before_the_upgrade_is_not_awaited() {
     mirror.record_upgrade(*mirror.log_size.borrow()).unwrap();
     let handover = timeout(Duration::from_secs(30), mirror.run_handover());
     handover.await.unwrap().unwrap();
-    assert_eq!(mirror.read_handover_sequence().unwrap(), Some(1));
+    assert_eq!(
+        mirror.read_handover_progress().unwrap().own_sequence,
+        Some(1)
+    );
+}
+
+#[tokio::test]
+async fn a_failure_log_that_an_earlier_version_skipped_is_retained_once() {
+    let (mirror, _root) = open_mirror().await;
+    let id = BlobRef::from_nar(b"log").id;
+    for expected in [true, false] {
+        (mirror.store.update(|update| update.evict_output(id, false))).unwrap();
+        mirror.retain_earlier_failure_logs().await.unwrap();
+        assert_eq!(mirror.store.find_row(id).unwrap().is_some(), expected);
+    }
 }

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
-use hearth_api::mirror::{BLOB_STATES_PATH, BlobState};
+use hearth_api::mirror::{BLOB_STATES_PATH, BlobState, UNCHECKED_FILES_QUERY};
 use hearth_blob::BlobError;
 use hearth_core::{BlobId, BlobRef};
 use hearth_io::RequestError;
@@ -381,7 +381,9 @@ impl Mirror {
     ) -> impl Stream<Item = Result<Vec<BlobState>, RequestError>> + Unpin + use<> {
         let body = Bytes::from(encode(&ids));
         let send_query = |url: &String| {
-            let request = self.http.post([url, BLOB_STATES_PATH].concat());
+            let request = self
+                .http
+                .post([url, BLOB_STATES_PATH, "?", UNCHECKED_FILES_QUERY].concat());
             fetch_borsh(
                 request.timeout(QUERY_TIMEOUT).body(body.clone()),
                 size_of::<u32>() + ids.len(),

@@ -67,7 +67,11 @@ impl ScanRequests {
 
 impl Mirror {
     pub(crate) async fn run_scans(self: &Arc<Self>) {
-        tokio::join!(self.run_file_scans(), self.run_handovers());
+        tokio::join!(
+            self.run_file_scans(),
+            self.run_handovers(),
+            self.follow_handover_progress()
+        );
     }
 
     /// Looks for missing and changed files forever. After the start, any damage or a request, the
@@ -105,6 +109,7 @@ impl Mirror {
             mirror.record_earlier_evictions()
         };
         self.run_blocking(retain_outputs).await?;
+        self.retain_earlier_failure_logs().await?;
         let mark_copies = |mirror: &Self| {
             let (mut repairs, placement) = (mirror.repairs.lock(), mirror.placement.read());
             repairs.mark_pending_copies(Instant::now(), |id| placement.is_primary(id));

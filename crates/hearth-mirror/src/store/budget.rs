@@ -132,7 +132,7 @@ pub(super) fn release_blob(writer: &mut Writer, id: BlobId) -> io::Result<()> {
     writer.insert(USAGE, &(), &usage)
 }
 
-fn round_size(size: u64) -> u64 {
+pub(crate) fn round_size(size: u64) -> u64 {
     size.min(hearth_blob::MAX_BLOB_BYTES)
         .next_multiple_of(BLOCK_BYTES)
 }

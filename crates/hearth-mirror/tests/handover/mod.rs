@@ -298,3 +298,67 @@ async fn a_new_table_does_not_wait_for_a_mirror_that_has_completed_its_handover(
     restart_without_output(&network, 0, output);
     wait_for_health(&network, 0, "ok").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removed_mirror_is_awaited_again_if_its_successors_never_completed_their_handovers() {
+    let network = Network::start(5, AMPLE_BYTES).await;
+    let urls = &network.charter.services.mirror_urls;
+    let mut outputs = (100..).map(|size| crate::create_nar(size).0);
+    let output = outputs.find(|output| rank_mirrors(output.id, urls)[4] == 0);
+    network.bind_output(output.unwrap()).await;
+    (1..4).for_each(|index| network.stop_mirror(index));
+    amend_mirrors(&network, &[0, 1, 2, 3]).await;
+    wait_for_health(&network, 0, "ok").await;
+    network.stop_mirror(4);
+    amend_mirrors(&network, &[0]).await;
+    wait_for_blocked_handover(&network, 0).await;
+    let health = network.fetch_text(0, "/health").await;
+    assert!(health.contains(&urls[4]), "{health}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_that_cannot_open_its_table_hands_over_its_blobs() {
+    let network = Network::start(2, AMPLE_BYTES).await;
+    let [output] = upload_outputs(&network, 100).await;
+    network.bind_output(output).await;
+    wait_for_copies(&network, &[output]).await;
+    network.stop_mirror(1);
+    let path = network.directories[1].get_root().join("blobs.redb");
+    std::fs::remove_file(&path).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    network.directories[0].remove(output.id).unwrap();
+    amend_mirrors(&network, &[0]).await;
+    network.start_mirror(1);
+    wait_for_health(&network, 0, "ok").await;
+    assert_eq!(check_blobs(&network, 0, &[output]).await, [true]);
+    assert_eq!(check_blobs(&network, 1, &[output]).await, [false]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replay_restores_the_third_copies_that_fit_once_they_are_compressed() {
+    let network = Network::start_with(3, |config| config.max_bound_bytes = Some(500_000)).await;
+    let mut recipes = vec![create_recipe("root", &[])];
+    let profile = SandboxProfile::default;
+    recipes
+        .extend((0..8).map(|index| create_command(&format!("tool-{index}"), &["root"], profile())));
+    let insert_output = |byte| {
+        let nar = hearth_blob::Tree::from_contents(vec![byte; 100_000]).to_nar();
+        network.directories[0].insert_nar(&nar).unwrap()
+    };
+    wait_for_health(&network, 0, "ok").await;
+    let outputs = Vec::from_iter((0..9).map(insert_output));
+    bind_release(&network, &recipes, &outputs).await;
+    wait_for_copies(&network, &outputs).await;
+    (network.update_log(|log| log.publish_release(&recipes[..1]))).await;
+    let index = rank_mirrors(outputs[1].id, &network.charter.services.mirror_urls)[2];
+    // No copy may arrive before the replay has evicted.
+    (0..3).for_each(|index| network.stop_mirror(index));
+    for output in &outputs[1..] {
+        network.directories[index].remove(output.id).unwrap();
+    }
+    restart_without_output(&network, index, outputs[0]);
+    wait_for_blocked_handover(&network, index).await;
+    (1..3).for_each(|offset| network.start_mirror((index + offset) % 3));
+    wait_for_health(&network, index, "ok").await;
+    assert_eq!(check_blobs(&network, index, &outputs).await, [true; 9]);
+}
