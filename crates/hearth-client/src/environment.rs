@@ -84,8 +84,8 @@ impl Profile {
         let get_mount_path = |name: &str| Path::new(PACKAGE_DIRECTORY).join(name);
         let mut program_paths: Vec<_> = (view.packages[..view.primary_count].iter())
             .filter(|package| {
-                let path = store.get_path(package.compute_tree_id()).join("bin");
-                path.symlink_metadata().is_ok()
+                (package.list_stored_paths(&store).iter())
+                    .any(|tree| tree.join("bin").symlink_metadata().is_ok())
             })
             .map(|package| get_mount_path(package.name.as_str()).join("bin"))
             .collect();
@@ -140,7 +140,8 @@ impl Profile {
             path.starts_with(PACKAGE_DIRECTORY) || relative_path.is_ok_and(is_prefix)
         };
         let mut variables = Variables::new();
-        for (name, paths) in search_paths {
+        for (name, mut paths) in search_paths {
+            paths.dedup();
             let mut inherited_paths = list_inherited_paths(name);
             inherited_paths.retain(|path| !is_foreign(path) && !paths.contains(path));
             // `components` drops the slash that joining an empty subdirectory leaves.
@@ -184,7 +185,7 @@ pub(crate) fn list_file_names(directory: &Path) -> Vec<OsString> {
     names
 }
 
-/// Returns the name and the tree of each package of `view` that has no dynamic loader. A C library
+/// Returns the stored trees of each package of `view` that has no dynamic loader. A C library
 /// works only with its own loader, so it must not be found by a compiler that uses another.
 pub(crate) fn list_library_trees<'a>(store: &Store, view: &View<'a>) -> Vec<(&'a str, PathBuf)> {
     let is_loader = |name: &OsString| {
@@ -196,13 +197,9 @@ pub(crate) fn list_library_trees<'a>(store: &Store, view: &View<'a>) -> Vec<(&'a
             .any(|each| list_file_names(&tree.join(each)).iter().any(is_loader))
     };
     (view.packages.iter())
-        .map(|package| {
-            (
-                package.name.as_str(),
-                store.get_path(package.compute_tree_id()),
-            )
-        })
-        .filter(|(_, tree)| !has_loader(tree))
+        .map(|package| (package.name.as_str(), package.list_stored_paths(store)))
+        .filter(|(_, trees)| !trees.iter().any(|tree| has_loader(tree)))
+        .flat_map(|(name, trees)| trees.into_iter().map(move |tree| (name, tree)))
         .collect()
 }
 

@@ -92,7 +92,14 @@ impl Client {
         for query in self.plan_queries(options, operation, &profile.current.manifest)? {
             transaction.add_query(query).await?;
         }
-        transaction.commit().await
+        let result = transaction.commit().await;
+        if operation == Operation::Upgrade
+            && result.as_ref().err().is_none_or(ClientError::is_skippable)
+            && let Err(error) = self.restore_trees(&profile, &*reporter).await
+        {
+            tracing::warn!("cannot restore the files of the packages that did not move: {error}");
+        }
+        result
     }
 
     /// Returns one query for each release that a requested package is to come from.

@@ -4,22 +4,21 @@
 //! `view` and `prefix` take thousands of symlinks, so a profile has them only once it is exported.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::{OsStr, OsString};
-use std::io::{self, Write};
-use std::os::unix::ffi::OsStrExt;
+use std::ffi::OsString;
+use std::io;
 use std::path::{Path, PathBuf};
 
-use fs_err::os::unix::fs::{OpenOptionsExt, symlink};
-use hearth_core::PackageName;
-use hearth_io::fs::{DirectoryLock, sync_directory};
+use fs_err::os::unix::fs::symlink;
+use hearth_io::fs::{DirectoryLock, ignore_not_found, sync_directory, write_durable};
 use hearth_io::remove_tree;
 
 use crate::environment::{
     has_directory, list_file_names, list_library_trees, list_python_directories,
 };
+use crate::launcher::{format_launcher, write_launchers};
+use crate::removal::{move_or_remove, remove_tombstone};
 use crate::{
-    ClientError, Generation, Manifest, PACKAGE_DIRECTORY, Profile, Reporter, Store, View,
-    ViewPackage,
+    ClientError, Generation, PACKAGE_DIRECTORY, Profile, Reporter, Store, TreeId, View, ViewPackage,
 };
 
 /// A launcher for each program of the roots.
@@ -30,42 +29,21 @@ pub(crate) const VIEW_DIRECTORY: &str = "view";
 pub(crate) const PREFIX_DIRECTORY: &str = "prefix";
 /// Inside the prefix, the union of the `site-packages` directories.
 pub(crate) const PYTHON_DIRECTORY: &str = "python";
-/// Linux reads 256 bytes of a `#!` line, which also has the subcommand.
-const MAX_INTERPRETER_PATH_BYTES: usize = 240;
-
-impl Manifest {
-    /// Returns the names in the `bin` directory of the root `name`, sorted.
-    pub fn list_programs(&self, store: &Store, name: &PackageName) -> Vec<OsString> {
-        (self
-            .list_root_packages()
-            .iter()
-            .find(|package| package.name == name))
-        .map(|package| list_programs(store, package))
-        .unwrap_or_default()
-    }
-
-    /// Returns the root whose `program` the profile runs: the one of that name, or else the first.
-    pub fn find_program_owner(&self, store: &Store, program: &OsStr) -> Option<&PackageName> {
-        let packages = self.list_root_packages().into_iter();
-        let owners = packages.filter(|package| {
-            let path = store
-                .get_path(package.compute_tree_id())
-                .join("bin")
-                .join(program);
-            path.symlink_metadata().is_ok()
-        });
-        (owners.map(|package| package.name)).min_by_key(|name| name.as_str() != program)
-    }
-}
-
-fn list_programs(store: &Store, package: &ViewPackage) -> Vec<OsString> {
-    list_file_names(&store.get_path(package.compute_tree_id()).join("bin"))
-}
+/// Inside the prefix, the trees that the store lacked when it was written, one on each line.
+const OMITTED_TREES_FILE_NAME: &str = ".omitted";
+const TEMPORARY_NAME: &str = ".temporary";
 
 impl Profile {
     /// Returns the path that a real `/pkg` points to. It exists after [`Self::export_links`].
     pub fn get_view_path(&self) -> PathBuf {
         self.get_current_path().join(VIEW_DIRECTORY)
+    }
+
+    /// Returns whether `/pkg` is a symlink to a view of this profile.
+    pub fn is_linked(&self) -> bool {
+        let view_path = Path::new(PACKAGE_DIRECTORY).canonicalize().ok();
+        (view_path.zip(self.get_directory().canonicalize().ok()))
+            .is_some_and(|(view_path, directory)| view_path.starts_with(directory))
     }
 
     /// Returns the directory of launchers that belongs in `$PATH`.
@@ -85,8 +63,8 @@ impl Profile {
         Ok(self.update_links(&self.read_current()?)?)
     }
 
-    /// Creates the derived directories that `generation` lacks, and points its launchers at this
-    /// executable. The caller holds its pin or the store's lock. It starts no thread.
+    /// Creates or completes the derived directories of `generation`, and points its launchers at
+    /// this executable. The caller holds its pin or the store's lock. It starts no thread.
     pub fn update_links(&self, generation: &Generation) -> io::Result<()> {
         if generation.number == 0 {
             return Ok(());
@@ -94,18 +72,15 @@ impl Profile {
         let (store, manifest) = (self.get_store(), &generation.manifest);
         let directory = self.get_generation_path(generation.number);
         let _lock = DirectoryLock::acquire_blocking(&directory)?;
-        let launcher = format_launcher(&std::env::current_exe()?);
+        let launcher = format_launcher(&self.select_interpreter()?);
+        let programs = manifest.list_programs_of(&store, |_| true);
         let bin_directory = directory.join(BIN_DIRECTORY);
         create_once(&bin_directory, |path| {
             // Version 0.1 wrote no `bin`, and left the directories of its trees writable.
             manifest
                 .list_trees()
                 .try_for_each(|(id, _)| store.protect_tree(id))?;
-            let names = manifest
-                .list_root_packages()
-                .into_iter()
-                .flat_map(|package| list_programs(&store, &package));
-            write_launchers(path, &Vec::from_iter(BTreeSet::from_iter(names)), &launcher)
+            write_launchers(path, &programs, &launcher)
         })?;
         // The last launcher is replaced last, so an interrupted replacement is repeated.
         let names = list_file_names(&bin_directory);
@@ -114,11 +89,22 @@ impl Profile {
         {
             write_launchers(&bin_directory, &names, &launcher)?;
         }
+        // The store may have lacked a tree when the generation was created.
+        let mut missing_names = programs;
+        missing_names.retain(|name| names.binary_search(name).is_err());
+        let prefix = directory.join(PREFIX_DIRECTORY);
+        remove_tombstone(&prefix)?;
+        // Earlier versions wrote no list of omitted trees.
+        if !missing_names.is_empty() && prefix.exists() || omits_stored_tree(&prefix, &store)? {
+            let temporary = directory.join(TEMPORARY_NAME);
+            remove_tree(&temporary)?;
+            move_or_remove(&prefix, &temporary)?;
+            sync_directory(&directory)?;
+        }
+        write_launchers(&bin_directory, &missing_names, &launcher)?;
         if self.is_exported() {
             let view = View::new(manifest, None);
-            create_once(&directory.join(PREFIX_DIRECTORY), |path| {
-                write_prefix(path, &store, &view)
-            })?;
+            create_once(&prefix, |path| write_prefix(path, &store, &view))?;
             create_once(&directory.join(VIEW_DIRECTORY), |path| {
                 write_package_links(path, &view.packages)
             })?;
@@ -141,7 +127,7 @@ fn create_once(path: &Path, fill: impl FnOnce(&Path) -> io::Result<()>) -> io::R
     if path.try_exists()? {
         return Ok(());
     }
-    let temporary = path.with_file_name(".temporary");
+    let temporary = path.with_file_name(TEMPORARY_NAME);
     remove_tree(&temporary)?;
     fs_err::create_dir(&temporary)?;
     fill(&temporary)?;
@@ -149,44 +135,13 @@ fn create_once(path: &Path, fill: impl FnOnce(&Path) -> io::Result<()>) -> io::R
     sync_directory(&path.with_file_name(""))
 }
 
-/// Returns a script that passes its own path and its arguments to `hearth launch`.
-fn format_launcher(executable: &Path) -> Vec<u8> {
-    let path = executable.as_os_str().as_bytes();
-    if path.len() <= MAX_INTERPRETER_PATH_BYTES && !path.iter().any(u8::is_ascii_whitespace) {
-        // This form needs no shell, which would also drop variables with unusual names.
-        [b"#!", path, b" launch\n"].concat()
-    } else {
-        let word = quote_shell_word(executable.as_os_str());
-        [b"#!/bin/sh\nexec ", &word[..], b" launch \"$0\" \"$@\"\n"].concat()
-    }
-}
-
-/// Returns `text` as one word of a POSIX shell.
-pub fn quote_shell_word(text: &OsStr) -> Vec<u8> {
-    let parts: Vec<_> = text.as_bytes().split(|byte| *byte == b'\'').collect();
-    [b"'", &parts.join(&b"'\\''"[..])[..], b"'"].concat()
-}
-
-/// Makes each of `names` in `directory` a hard link to one new script, replacing it atomically.
-fn write_launchers(directory: &Path, names: &[OsString], script: &[u8]) -> io::Result<()> {
-    if names.is_empty() {
-        return Ok(());
-    }
-    let [original, link] = [".launcher", ".link"].map(|name| directory.with_file_name(name));
-    remove_tree(&original)?;
-    remove_tree(&link)?;
-    let mut options = fs_err::OpenOptions::new();
-    let mut file = (options.write(true).create_new(true).mode(0o555)).open(&original)?;
-    file.write_all(script)?;
-    file.sync_all()?;
-    // A script that is open for writing cannot be executed.
-    drop(file);
-    for name in names {
-        fs_err::hard_link(&original, &link)?;
-        fs_err::rename(&link, directory.join(name))?;
-    }
-    fs_err::remove_file(&original)?;
-    sync_directory(directory)
+fn omits_stored_tree(prefix: &Path, store: &Store) -> io::Result<bool> {
+    let text = ignore_not_found(fs_err::read_to_string(prefix.join(OMITTED_TREES_FILE_NAME)))?;
+    Ok((text
+        .unwrap_or_default()
+        .lines()
+        .flat_map(str::parse::<TreeId>))
+    .any(|id| store.contains(id)))
 }
 
 /// A file or directory of a package.
@@ -197,7 +152,22 @@ struct PackageEntry {
 }
 
 fn write_prefix(directory: &Path, store: &Store, view: &View) -> io::Result<()> {
-    let trees = list_library_trees(store, view);
+    let (mut omitted_names, mut omitted_trees) = (BTreeSet::new(), String::new());
+    for package in &view.packages {
+        let id = package.compute_tree_id();
+        if !store.contains(id) {
+            omitted_names.insert(package.name.as_str());
+            omitted_trees += &format!("{id}\n");
+        }
+    }
+    if !omitted_names.is_empty() {
+        write_durable(
+            &directory.join(OMITTED_TREES_FILE_NAME),
+            omitted_trees.as_bytes(),
+        )?;
+    }
+    let mut trees = list_library_trees(store, view);
+    trees.retain(|(name, _)| !omitted_names.contains(name));
     let tree_paths: BTreeMap<_, _> = trees.iter().cloned().collect();
     let create_entry = |name: &str, subdirectory: &Path| PackageEntry {
         store_path: tree_paths[name].join(subdirectory),

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
 
 use hearth_core::{ActionId, OutputRef, PackageName};
+use hearth_executor::LocalStore;
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -85,6 +86,7 @@ pub fn roll_back_profile(
         });
     }
     let target = profile.read_generation(target_number)?;
+    writer.insert_unions(&target.manifest)?;
     if let Some((_, name)) = target
         .manifest
         .list_trees()
@@ -116,6 +118,7 @@ pub fn collect_garbage(
     let (mut report, mut live) = (GcReport::default(), LiveSet::default());
     let mut old_generations = Vec::new();
     for profile in Profile::list_profiles(directories)? {
+        profile.remove_tombstones(&writer)?;
         profile.clear_if_orphaned(&writer)?;
         let numbers = profile.list_generation_numbers()?;
         let mut generation = profile.read_current()?;
@@ -159,9 +162,11 @@ pub fn collect_garbage(
     writer.remove_trees(&dead_ids)?;
     let is_installed = |id| live.tree_ids.contains(&TreeId::Local(id));
     let local_bytes = measure_files(&store.get_local_builds_path());
-    store
-        .open_local_builds()?
-        .retain_copies(&live.local_actions, is_installed)?;
+    LocalStore::retain_copies(
+        &store.get_local_builds_path(),
+        &live.local_actions,
+        is_installed,
+    )?;
     report.removed_bytes +=
         local_bytes.saturating_sub(measure_files(&store.get_local_builds_path()));
     Ok(report)

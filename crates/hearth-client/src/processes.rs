@@ -66,10 +66,13 @@ impl Scanner {
     fn parse_mount(&self, directory: &Path, line: &str) -> Option<TreeId> {
         let mut fields = line.split(' ').skip(3);
         let (source, mount_point) = (fields.next()?, fields.next()?);
-        let name = source.rsplit('/').next()?;
-        let id = name.parse().ok()?;
+        // The parts of a union that the store lacks are mounted entry by entry.
+        let parse_name = |path: &Path| path.file_name()?.to_str()?.parse::<TreeId>().ok();
+        let (id, root) =
+            (Path::new(source).ancestors()).find_map(|path| Some((parse_name(path)?, path)))?;
+        let relative_path = Path::new(source).strip_prefix(root.parent()?).ok()?;
         // `source` is relative to its file system, so only the inode tells two stores apart.
-        let tree = self.store_directory.join(name).metadata().ok()?;
+        let tree = self.store_directory.join(relative_path).metadata().ok()?;
         match directory.join(format!("root{mount_point}")).metadata() {
             Ok(mounted) if (mounted.dev(), mounted.ino()) != (tree.dev(), tree.ino()) => None,
             _ => Some(id),

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::directories::list_parsed_names;
 use crate::links::write_package_links;
+use crate::removal::{list_live_names, move_or_remove, remove_tombstone, remove_tombstones};
 use crate::store::StoreWriter;
 use crate::{ClientError, Directories, Manifest, Store};
 
@@ -119,6 +120,10 @@ impl Profile {
         self.data_directory.join(PROFILES_DIRECTORY_NAME)
     }
 
+    pub(crate) fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
     pub(crate) fn get_current_path(&self) -> PathBuf {
         self.directory.join(CURRENT_LINK_NAME)
     }
@@ -128,6 +133,7 @@ impl Profile {
     }
 
     pub(crate) fn link_project(&self, project_file: &Path) -> io::Result<()> {
+        create_directory(&self.directory)?;
         replace_symlink(&self.directory.join(PROJECT_LINK_NAME), project_file)
     }
 
@@ -150,7 +156,7 @@ impl Profile {
     }
 
     pub fn list_generation_numbers(&self) -> io::Result<Vec<u64>> {
-        list_parsed_names(&self.directory)
+        list_live_names(&self.directory)
     }
 
     pub fn read_current(&self) -> Result<Generation, ClientError> {
@@ -221,7 +227,7 @@ impl Profile {
             .join(MANIFEST_FILE_NAME);
         let file = fs_err::File::open(&path)?.into_parts().0;
         file.lock_shared()?;
-        // A collection that held the lock first has renamed the generation by now.
+        // A collection that held the lock first has removed the generation by now.
         fs_err::metadata(&path)?;
         Ok((generation, Some(file)))
     }
@@ -262,6 +268,7 @@ impl Profile {
         file.sync_all()?;
         write_package_links(&links_directory, &generation.manifest.list_root_packages())?;
         sync_directory(&temporary)?;
+        remove_tombstone(&self.get_generation_path(number))?;
         fs_err::rename(&temporary, self.get_generation_path(number))?;
         sync_directory(&self.directory)?;
         self.switch_generation(writer, &generation)?;
@@ -274,10 +281,22 @@ impl Profile {
         generation: &Generation,
     ) -> io::Result<()> {
         self.update_links(generation)?;
-        replace_symlink(
-            &self.get_current_path(),
-            Path::new(&generation.number.to_string()),
-        )
+        let (link, target) = (self.get_current_path(), generation.number.to_string());
+        replace_symlink(&link, Path::new(&target)).map_err(|error| {
+            match link
+                .read_link()
+                .is_ok_and(|actual| actual == Path::new(&target))
+            {
+                true => io::Error::other(format!(
+                    "generation {target} is current, but may not be after a power loss: {error}"
+                )),
+                false => error,
+            }
+        })
+    }
+
+    pub(crate) fn remove_tombstones(&self, _: &StoreWriter) -> io::Result<()> {
+        remove_tombstones::<u64>(&self.directory)
     }
 
     /// Durably deletes a generation, unless it is pinned. Returns whether it did.
@@ -291,7 +310,7 @@ impl Profile {
         }
         let temporary = self.directory.join(TEMPORARY_NAME);
         remove_tree(&temporary)?;
-        fs_err::rename(path, &temporary)?;
+        move_or_remove(&path, &temporary)?;
         sync_directory(&self.directory)?;
         remove_tree(&temporary)?;
         Ok(true)

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use hearth_core::{ChannelName, ClosureId, NetworkId, OutputRef, Platform};
+use hearth_io::fs::{PendingFile, stage_user_file};
 use hearth_io::{Diagnostic, load_toml};
 use serde::{Deserialize, Serialize};
 
@@ -108,9 +109,12 @@ impl Project {
         }
     }
 
-    pub(crate) fn write_lock(&self, lock: &LockFile) -> std::io::Result<()> {
+    /// Writes and flushes `lock` under a temporary name. Returns the file and its destination.
+    pub(crate) fn stage_lock(&self, lock: &LockFile) -> std::io::Result<(PendingFile, PathBuf)> {
         let text = toml::to_string(lock).map_err(std::io::Error::other)?;
         let text = format!("# `hearth sync` writes this file. Commit it.\n{text}");
-        hearth_io::fs::write_user_file(&self.get_lock_path(), text.as_bytes())
+        let (file, destination) = stage_user_file(&self.get_lock_path(), text.as_bytes())?;
+        fs_err::File::from_parts(file.as_file().try_clone()?, &destination).sync_all()?;
+        Ok((file, destination))
     }
 }

@@ -1,8 +1,8 @@
 //! The store: one unpacked tree for each output, named by its [`TreeId`].
 //!
 //! Invariant: a tree has a name in `store/` only while it is complete, verified and on stable
-//! storage. It is unpacked in `staging/`, flushed, and only then renamed; it is renamed away before
-//! it is deleted. Nothing in `staging/` from another process is used without being written
+//! storage. It is unpacked in `staging/`, flushed, and only then renamed; [`crate::removal`] deletes
+//! it. Nothing in `staging/` from another process is used without being written
 //! and hashed again.
 
 use std::collections::HashSet;
@@ -23,6 +23,9 @@ use hearth_io::remove_tree;
 use rayon::prelude::*;
 
 use crate::flush::{is_syncfs_short, sync_trees};
+use crate::removal::{
+    is_tombstone, list_live_names, move_or_remove, remove_tombstone, remove_tombstones,
+};
 use crate::{Manifest, TreeId};
 
 const WRITEBACK_INTERVAL: Duration = Duration::from_millis(50);
@@ -50,11 +53,11 @@ impl Store {
     }
 
     pub fn contains(&self, id: impl Into<TreeId>) -> bool {
-        self.get_path(id).symlink_metadata().is_ok()
+        (self.get_path(id).symlink_metadata()).is_ok_and(|metadata| !is_tombstone(&metadata))
     }
 
     pub(crate) fn list_trees(&self) -> io::Result<Vec<TreeId>> {
-        crate::directories::list_parsed_names(&self.get_directory())
+        list_live_names(&self.get_directory())
     }
 
     pub(crate) fn get_local_builds_path(&self) -> PathBuf {
@@ -67,7 +70,7 @@ impl Store {
 
     /// Returns the ids of the fetched trees.
     pub fn list_ids(&self) -> io::Result<Vec<BlobId>> {
-        crate::directories::list_parsed_names(&self.get_directory())
+        list_live_names(&self.get_directory())
     }
 
     /// Makes the directories of the tree `id` read-only, as its files are. The root comes last, so
@@ -75,7 +78,9 @@ impl Store {
     pub(crate) fn protect_tree(&self, id: TreeId) -> io::Result<()> {
         let path = self.get_path(id);
         let root = ignore_not_found(fs_err::symlink_metadata(&path))?;
-        if root.is_some_and(|root| root.is_dir() && !root.permissions().readonly()) {
+        if root.is_some_and(|root| {
+            root.is_dir() && !is_tombstone(&root) && !root.permissions().readonly()
+        }) {
             for entry in walkdir::WalkDir::new(path).contents_first(true) {
                 let entry = entry?;
                 if entry.file_type().is_dir() {
@@ -221,6 +226,7 @@ impl StoreWriter {
     /// Moves trees that [`Self::sync_staged`] has flushed into the store, durably.
     pub(crate) fn commit_staged(&self, ids: &[TreeId]) -> io::Result<()> {
         for id in ids {
+            remove_tombstone(&self.store.get_path(*id))?;
             fs_err::rename(self.get_staging_path(*id), self.store.get_path(*id))?;
         }
         // Only a writable directory can move to another parent.
@@ -258,12 +264,13 @@ impl StoreWriter {
     /// Deletes the trees `ids`, and everything in `staging/`.
     pub(crate) fn remove_trees(&self, ids: &[TreeId]) -> io::Result<()> {
         self.clear_staging()?;
+        remove_tombstones::<TreeId>(&self.store.get_directory())?;
         for id in ids {
             let path = self.store.get_path(*id);
             if fs_err::symlink_metadata(&path)?.is_dir() {
                 fs_err::set_permissions(&path, Permissions::from_mode(0o755))?;
             }
-            fs_err::rename(path, self.get_staging_path(*id))?;
+            move_or_remove(&path, &self.get_staging_path(*id))?;
         }
         self.sync_renames(ids)?;
         self.clear_staging()

@@ -129,12 +129,6 @@ impl Client {
                 return Err(ClientError::LockMismatch(name.clone()));
             }
         }
-        let mut report = transaction.commit().await?;
-        report
-            .packages
-            .iter_mut()
-            .for_each(|change| change.is_pinned = release_sequence.is_some());
-        profile.profile.link_project(&project.get_file_path())?;
         let lock = LockFile {
             version: LOCK_FILE_VERSION,
             network,
@@ -142,8 +136,23 @@ impl Client {
             release: release_sequence.unwrap_or(installed_sequence),
             platforms,
         };
-        if old_lock.as_ref() != Some(&lock) {
-            project.write_lock(&lock)?;
+        // Each write that needs space precedes the switch of the profile.
+        let staged_lock = (old_lock.as_ref() != Some(&lock))
+            .then(|| project.stage_lock(&lock))
+            .transpose()?;
+        profile.profile.link_project(&project.get_file_path())?;
+        let mut report = transaction.commit().await?;
+        report
+            .packages
+            .iter_mut()
+            .for_each(|change| change.is_pinned = release_sequence.is_some());
+        if let Some((file, destination)) = staged_lock {
+            file.commit(&destination).map_err(|error| {
+                std::io::Error::other(format!(
+                    "the profile has release {}, but hearth.lock may not: {error}",
+                    lock.release
+                ))
+            })?;
         }
         Ok(report)
     }

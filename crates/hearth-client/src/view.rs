@@ -5,11 +5,12 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::path::PathBuf;
 
 use hearth_core::{ClosureId, PackageName};
 use serde::Serialize;
 
-use crate::{InstalledPackage, Manifest, TreeId};
+use crate::{InstalledPackage, Manifest, Store, TreeId};
 
 /// A root that a view omits, because it needs another build of `dependency` than `other_package`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -38,20 +39,39 @@ impl ViewPackage<'_> {
         TreeId::from_parts(&self.list_parts())
     }
 
+    /// Returns the path of its tree, or else those of the parts of that union, or else none. The
+    /// store has no union of outputs that come from two profiles.
+    pub fn list_stored_paths(&self, store: &Store) -> Vec<PathBuf> {
+        let ids = [[self.compute_tree_id()].into(), self.list_parts()]
+            .into_iter()
+            .find(|ids| ids.iter().all(|id| store.contains(*id)));
+        (ids.into_iter().flatten().map(|id| store.get_path(id))).collect()
+    }
+
     /// Returns whether `output` is a further output of the same build.
     fn is_sibling(&self, output: &InstalledPackage) -> bool {
-        // Two runs of one action may differ.
-        let has_produced = |local: &InstalledPackage, other: &InstalledPackage| {
-            (local.local_run.as_ref())
-                .is_none_or(|run| run.outputs.get(&other.output_name) == other.output.as_ref())
-        };
-        self.outputs.iter().all(|each| {
-            each.output_name != output.output_name
-                && each.action == output.action
-                && has_produced(each, output)
-                && has_produced(output, each)
+        self.outputs.iter().all(|each| are_siblings(each, output))
+    }
+
+    /// One closure may hold outputs that [`Self::is_sibling`] would not join, because a later
+    /// install recorded another action for some of them.
+    fn has_only_siblings(&self) -> bool {
+        (self.outputs.iter().enumerate()).all(|(index, output)| {
+            (self.outputs[..index].iter()).all(|each| are_siblings(each, output))
         })
     }
+}
+
+fn are_siblings(left: &InstalledPackage, right: &InstalledPackage) -> bool {
+    // Two runs of one action may differ.
+    let has_produced = |local: &InstalledPackage, other: &InstalledPackage| {
+        (local.local_run.as_ref())
+            .is_none_or(|run| run.outputs.get(&other.output_name) == other.output.as_ref())
+    };
+    left.output_name != right.output_name
+        && left.action == right.action
+        && has_produced(left, right)
+        && has_produced(right, left)
 }
 
 #[derive(Debug, Default)]
@@ -175,7 +195,8 @@ impl Manifest {
             return BTreeMap::new();
         }
         let (view, mut packages) = (View::new(self, None), self.list_root_packages());
-        if !view.conflicts.is_empty() {
+        // Otherwise no order of the roots has a conflict, so all views are equal.
+        if !view.conflicts.is_empty() || !view.packages.iter().all(ViewPackage::has_only_siblings) {
             let views = self
                 .roots
                 .keys()

@@ -20,6 +20,7 @@ use anyhow::Context as _;
 use hearth_api::scheduler::Task;
 use hearth_blob::{Tree, hash_path, unpack_nar};
 use hearth_core::{ActionId, BlobRef, Job, Level, Outputs, PackageName};
+use hearth_io::fs::ignore_not_found;
 use hearth_io::remove_tree;
 use hearth_sandbox::normalize_tree;
 use hearth_transfer::{Content, Destination, Fetcher};
@@ -74,12 +75,7 @@ impl LocalStore {
         // This lock keeps another process from removing a directory that is not locked yet.
         let parent_lock = File::open(directory.join("scratch"))?;
         parent_lock.lock()?;
-        for entry in fs_err::read_dir(directory.join("scratch"))? {
-            let path = entry?.path();
-            if File::open(&path).is_ok_and(|file| file.try_lock().is_ok()) {
-                remove_tree(&path)?;
-            }
-        }
+        remove_unlocked_entries(&directory.join("scratch"))?;
         let scratch_directory = tempfile::tempdir_in(directory.join("scratch"))?.keep();
         let scratch_lock = File::open(&scratch_directory)?;
         scratch_lock.lock()?;
@@ -365,16 +361,33 @@ impl LocalStore {
     }
 
     /// Removes every input, and every copy that is not of `actions` and has no installed output. No
-    /// other process may use the store.
+    /// other process may use the store at `directory`. Unlike opening it, this works on a full disk.
     pub fn retain_copies(
-        self,
+        directory: &Path,
         actions: &HashSet<ActionId>,
         is_installed: impl Fn(hearth_core::BlobId) -> bool,
     ) -> io::Result<()> {
+        let [trees, scratch, derived] =
+            ["trees", "scratch", "derived"].map(|name| directory.join(name));
+        remove_tree(&trees)?;
+        ignore_not_found(remove_unlocked_entries(&scratch))?;
+        if !derived.try_exists()? {
+            return Ok(());
+        }
+        fs_err::create_dir_all(&scratch)?;
         let keys = actions.iter().map(|action| compute_copy_key(*action, None));
-        let result = self.derived.retain_entries(keys, is_installed);
-        result.and(remove_tree(&self.directory.join("trees")))
+        DerivedCache::open(derived, scratch, u64::MAX)?.retain_entries(keys, is_installed)
     }
+}
+
+fn remove_unlocked_entries(directory: &Path) -> io::Result<()> {
+    for entry in fs_err::read_dir(directory)? {
+        let path = entry?.path();
+        if File::open(&path).is_ok_and(|file| file.try_lock().is_ok()) {
+            remove_tree(&path)?;
+        }
+    }
+    Ok(())
 }
 
 impl Drop for LocalStore {

@@ -749,10 +749,8 @@ fn install_keeps_its_variant_whichever_siblings_a_build_mounts() {
     assert_eq!(expected[..1], base_outputs);
 
     let actions = tasks.iter().map(|task| task.build.compute_action_id());
-    fixture
-        .store
-        .retain_copies(&actions.collect(), |_| false)
-        .unwrap();
-    let store = LocalStore::open(&fixture.directory.path().join("store")).unwrap();
+    let directory = fixture.directory.path().join("store");
+    LocalStore::retain_copies(&directory, &actions.collect(), |_| false).unwrap();
+    let store = LocalStore::open(&directory).unwrap();
     assert_eq!(install_tasks(&store, &tasks), expected);
 }

@@ -5,8 +5,8 @@
 
 use std::fs::{Permissions, TryLockError};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use tempfile::NamedTempFile;
@@ -126,14 +126,31 @@ pub fn write_durable(path: &Path, contents: &[u8]) -> io::Result<()> {
 /// [`write_durable`] for a file that a user maintains. A symlink at `path` stays and its target is
 /// replaced, with the same permissions. A dangling symlink is an error.
 pub fn write_user_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let (file, destination) = stage_user_file(path, contents)?;
+    file.commit(&destination)
+}
+
+/// Does the part of [`write_user_file`] that needs space. Returns the file and its destination.
+pub fn stage_user_file(path: &Path, contents: &[u8]) -> io::Result<(PendingFile, PathBuf)> {
     if ignore_not_found(fs_err::symlink_metadata(path))?.is_none() {
-        return write_durable(path, contents);
+        create_directory(get_parent(path))?;
+        return Ok((stage_file(path, contents, PUBLIC_MODE)?, path.to_owned()));
     }
     let target = fs_err::canonicalize(path).map_err(|error| {
         io::Error::new(error.kind(), format!("cannot follow the symlink: {error}"))
     })?;
-    let mode = std::os::unix::fs::MetadataExt::mode(&fs_err::metadata(&target)?);
-    stage_file(&target, contents, mode & 0o777)?.commit(&target)
+    let metadata = fs_err::metadata(&target)?;
+    let mode = metadata.mode() & 0o777;
+    let pending = stage_file(&target, contents, mode)?;
+    let file = pending.as_file();
+    // Only a member may set the group, and only root the owner.
+    let _ = fchown(file, None, Some(metadata.gid()));
+    // The umask applied to the creation.
+    if file.metadata()?.mode() & 0o777 != mode {
+        (file.set_permissions(Permissions::from_mode(mode))).map_err(add_path(&target))?;
+    }
+    let _ = fchown(file, Some(metadata.uid()), None);
+    Ok((pending, target))
 }
 
 /// Atomically replaces `path` without fsync. A power loss can leave the file truncated.

@@ -37,6 +37,7 @@ pub use helper::host_view::enter_host_view;
 pub use host::measure_machine;
 pub use input::{Input, find_in_tree, group_children};
 pub use limits::{Limits, Resource};
+pub use path_resolution::{PathEntry, resolve_path};
 pub use probe::probe;
 pub use snapshot::TreeSnapshot;
 pub use tree::{check_writeback, normalize_tree};

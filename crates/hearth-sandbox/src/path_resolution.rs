@@ -7,14 +7,14 @@ use std::path::{Component, Path, PathBuf};
 /// The most symbolic links that Linux follows in one path.
 const MAX_LINK_COUNT: u32 = 40;
 
-pub(crate) enum PathEntry {
+pub enum PathEntry {
     Directory,
     File,
     Link(PathBuf),
 }
 
 impl PathEntry {
-    pub(crate) fn from_metadata(host_path: &Path, metadata: &Metadata) -> io::Result<Self> {
+    pub fn from_metadata(host_path: &Path, metadata: &Metadata) -> io::Result<Self> {
         Ok(match metadata.file_type() {
             file_type if file_type.is_dir() => Self::Directory,
             file_type if file_type.is_symlink() => Self::Link(fs_err::read_link(host_path)?),
@@ -25,7 +25,7 @@ impl PathEntry {
 
 /// Returns the absolute `path` without symbolic links, or `None` if it leads nowhere.
 /// `find_entry` receives each traversed path, whose parent contains no link.
-pub(crate) fn resolve_path(
+pub fn resolve_path(
     path: &Path,
     mut find_entry: impl FnMut(&Path) -> io::Result<Option<PathEntry>>,
 ) -> io::Result<Option<PathBuf>> {

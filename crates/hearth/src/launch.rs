@@ -7,38 +7,46 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::anyhow;
-use hearth_client::{ClientError, Conflict, PACKAGE_DIRECTORY, Store, Variables, View};
+use hearth_client::{ClientError, Conflict, PACKAGE_DIRECTORY, Profile, Variables, View};
 use hearth_sandbox::{Mount, enter_host_view};
 
 use crate::client::convert_client_error;
 use crate::context::Context;
 use crate::exit::ExitStatus;
+use crate::inherited_signals::restore_ignored_signals;
 
 /// Shell scripts redirect the descriptors below 10, and shells use the next few themselves.
 const MIN_PIN_DESCRIPTOR: i32 = 100;
 
 /// Executes `command` with `view` under `/pkg`, and returns only an error. The program inherits
-/// `pin`, which also stops a `hearth gc` that cannot see its process. No other thread may exist.
+/// `pins`, which also stop a `hearth gc` that cannot see its process. `profile` is the one whose
+/// environment it runs in. No other thread may exist.
 pub(crate) fn execute_in_view(
     mut command: Command,
     variables: Variables,
     view: &View,
-    store: &Store,
-    pin: Option<impl AsFd>,
+    profile: &Profile,
+    pins: impl IntoIterator<Item = impl AsFd>,
 ) -> anyhow::Result<()> {
-    let mut mounts = Vec::new();
+    let (store, mut mounts) = (profile.get_store(), Vec::new());
     for (index, package) in view.packages.iter().enumerate() {
-        if store.contains(package.compute_tree_id()) {
-            mounts.push(Mount {
+        let paths = package.list_stored_paths(&store);
+        if !paths.is_empty() {
+            mounts.extend(paths.into_iter().map(|path| Mount {
                 name: package.name.to_string(),
-                path: store.get_path(package.compute_tree_id()),
-            });
+                path,
+            }));
         } else if index < view.primary_count || view.primary_count == 0 {
             let error = ClientError::MissingTree(package.name.clone());
             return Err(convert_client_error(error));
         }
     }
-    if !mounts.iter().all(is_visible) {
+    // Such a link may have the same trees now, and others while the program runs.
+    let follows_other_profile = Path::new(PACKAGE_DIRECTORY).is_symlink() && !profile.is_linked();
+    if mounts
+        .iter()
+        .any(|mount| follows_other_profile || !is_visible(mount))
+    {
         enter_host_view(&mounts).map_err(|error| {
             let hint = "`hearth link` sets up a real /pkg, which needs no namespace; it shows \
                         the packages of one profile that agree on their dependencies";
@@ -52,10 +60,13 @@ pub(crate) fn execute_in_view(
         };
     }
     // Under a lower limit on open files, `hearth gc` still finds the process.
-    let pin = pin.and_then(|pin| rustix::io::fcntl_dupfd_cloexec(pin, MIN_PIN_DESCRIPTOR).ok());
-    if let Some(pin) = &pin {
+    let pins: Vec<_> = (pins.into_iter())
+        .filter_map(|pin| rustix::io::fcntl_dupfd_cloexec(pin, MIN_PIN_DESCRIPTOR).ok())
+        .collect();
+    for pin in &pins {
         rustix::io::fcntl_setfd(pin, rustix::io::FdFlags::empty())?;
     }
+    restore_ignored_signals(&mut command);
     let error = command.exec();
     let status = match error.kind() {
         std::io::ErrorKind::NotFound => ExitStatus::ProgramNotFound,

@@ -12,6 +12,7 @@ mod exit;
 mod format;
 mod freshness;
 mod governance;
+mod inherited_signals;
 mod inspection;
 mod launch;
 mod local_build;

@@ -1,4 +1,5 @@
 use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 
@@ -20,10 +21,10 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run(arguments: Arguments, _: &Context) -> anyhow::Result<()> {
-    let (path, program_arguments) =
+    let (invoked_path, program_arguments) =
         (arguments.command.split_first()).context("no launcher is named")?;
     // The path alone selects the profile, so the caller's environment cannot select another.
-    let path = fs_err::canonicalize(Path::new(path))?;
+    let path = fs_err::canonicalize(Path::new(invoked_path))?;
     let (profile, program) = (Profile::from_launcher_path(&path).zip(path.file_name()))
         .with_context(|| {
             format!("the launcher {path:?} is outside a profile; use a symlink, not a copy")
@@ -35,8 +36,27 @@ pub(crate) fn run(arguments: Arguments, _: &Context) -> anyhow::Result<()> {
         let hint = "install its package, or run `hearth upgrade` to fetch what the store lacks";
         return Err(ExitStatus::ProgramNotFound.wrap_with_hint(error, hint));
     };
-    let mut command = Command::new(get_program_path(owner, program));
+    let mut command = create_command(
+        &profile,
+        &get_program_path(owner, program),
+        invoked_path.as_ref(),
+    );
     command.args(program_arguments);
     let enclosing = profile.find_enclosing_profile(true);
     run_program(command, &profile, manifest, pin, owner, enclosing)
+}
+
+/// Returns a command that starts `program` under the file name of `invoked_path`.
+fn create_command(profile: &Profile, program: &Path, invoked_path: &Path) -> Command {
+    let Some(name) = (invoked_path.file_name()).filter(|name| Some(*name) != program.file_name())
+    else {
+        return Command::new(program);
+    };
+    if let Ok(alias) = profile.create_alias(program, name) {
+        return Command::new(alias);
+    }
+    // The home is read-only or full.
+    let mut command = Command::new(program);
+    command.arg0(program.with_file_name(name));
+    command
 }

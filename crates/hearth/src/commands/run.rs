@@ -80,24 +80,21 @@ pub(super) fn run_program(
     root: &PackageName,
     enclosing: Option<Profile>,
 ) -> anyhow::Result<()> {
-    let read_generation = |enclosing: &Profile| {
+    let pin_generation = |enclosing: &Profile| {
         enclosing.export_links(&())?;
-        enclosing.read_current()
+        enclosing.pin_current()
     };
-    let generation =
-        (enclosing.as_ref().map(read_generation).transpose()).map_err(convert_client_error)?;
-    let store = profile.get_store();
-    // The store may lack the union of the outputs that two profiles have of one package.
-    let is_stored = |view: &View| {
-        (view.packages[..view.primary_count].iter())
-            .all(|each| store.contains(each.compute_tree_id()))
+    let (generation, enclosing_pin) = (enclosing.as_ref().map(pin_generation).transpose())
+        .map_err(convert_client_error)?
+        .unzip();
+    let view = match &generation {
+        Some(generation) => View::with_enclosing(manifest, root, &generation.manifest),
+        None => View::new(manifest, Some(root)),
     };
-    let view = (generation.as_ref())
-        .map(|generation| View::with_enclosing(manifest, root, &generation.manifest))
-        .filter(is_stored)
-        .unwrap_or_else(|| View::new(manifest, Some(root)));
     let variables = profile.compute_program_variables(&view, enclosing.as_ref())?;
-    execute_in_view(command, variables, &view, &store, pin)
+    let pins = pin.into_iter().chain(enclosing_pin.flatten());
+    let profile = enclosing.as_ref().unwrap_or(profile);
+    execute_in_view(command, variables, &view, profile, pins)
 }
 
 pub(super) fn get_program_path(package: &PackageName, program: &OsStr) -> PathBuf {
@@ -117,8 +114,10 @@ fn resolve_program(
     let (view, store) = (View::new(manifest, Some(root)), profile.get_store());
     let has_program = |directory: PathBuf| directory.join(&program).symlink_metadata().is_ok();
     let mut closure = view.packages[..view.primary_count].iter();
-    match closure.find(|package| has_program(store.get_path(package.compute_tree_id()).join("bin")))
-    {
+    match closure.find(|package| {
+        view.find_bin_directory(&store, package.name)
+            .is_some_and(has_program)
+    }) {
         Some(package) => get_program_path(package.name, &program),
         None if has_program(profile.get_bin_path()) => profile.get_bin_path().join(program),
         None => program.into(),

@@ -60,6 +60,21 @@ fn run_script(network: &TestNetwork, script: &str) -> String {
     Vec::from_iter(String::from_utf8(output.stdout).unwrap().split_whitespace()).join(" ")
 }
 
+/// Like [`run_script`], with a root that accepts new entries.
+fn run_in_private_root(network: &TestNetwork, script: &str) -> String {
+    // The new root is a tmpfs of a private mount namespace, so the host gets no `/pkg`.
+    network.write_file(
+        "enter",
+        "mkdir root; mount -t tmpfs tmpfs root
+         for path in /*; do
+           if [ -d $path ] && [ $path != /pkg ]; then mkdir root$path; mount --rbind $path root$path; fi
+         done
+         exec chroot root sh -ec \"cd $PWD; . ./check\"",
+    );
+    network.write_file("check", script);
+    run_script(network, "unshare -rm sh -e enter")
+}
+
 /// Publishes `first` and `second`, which call `helper`, which prints `version` and its arguments.
 fn publish_callers(network: &TestNetwork, version: &str) {
     create_package(
@@ -258,24 +273,26 @@ fn real_package_directory_replaces_the_namespace() {
     };
     publish_callers(&network, "old");
     network.run("install first");
-    // The new root is a tmpfs of a private mount namespace, so the host gets no `/pkg`.
-    network.write_file(
-        "enter",
-        "mkdir root; mount -t tmpfs tmpfs root
-         for path in /*; do
-           if [ -d $path ] && [ $path != /pkg ]; then mkdir root$path; mount --rbind $path root$path; fi
-         done
-         exec chroot root sh -ec \"cd $PWD; . ./check\"",
-    );
-    network.write_file(
-        "check",
+    let script =
         "{ hearth link; hearth link; hearth install second; } >/dev/null; ls /pkg/; $bin/second
-         test $(hearth run -p readlink first /proc/self/ns/mnt) = $(readlink /proc/self/ns/mnt)",
-    );
+         test $(hearth run -p readlink first /proc/self/ns/mnt) = $(readlink /proc/self/ns/mnt)";
     assert_eq!(
-        run_script(&network, "unshare -rm sh -e enter"),
+        run_in_private_root(&network, script),
         "first helper second old"
     );
+}
+
+#[test]
+fn dead_top_level_mount_stops_no_program() {
+    let has_fuse = std::fs::File::open("/dev/fuse").is_ok();
+    let Some(network) = start_network().filter(|_| has_fuse) else {
+        return;
+    };
+    publish_callers(&network, "old");
+    network.run("install first");
+    let script = "mkdir /dead
+        mount -int fuse -o fd=9,rootmode=40000,user_id=0,group_id=0 server /dead 9<>/dev/fuse; $bin/first";
+    assert_eq!(run_in_private_root(&network, script), "old");
 }
 
 #[test]
@@ -338,4 +355,68 @@ fn replaced_root_neither_becomes_the_working_directory_nor_accepts_files() {
     network.run("install probe");
     let script = "$bin/probe; mkdir deleted; cd deleted; rmdir ../deleted; $bin/probe || echo $?";
     assert_eq!(run_script(&network, script), "read-only writable 126");
+    assert_eq!(
+        run_script(&network, "cd /; $bin/probe"),
+        "read-only read-only"
+    );
+}
+
+#[test]
+fn launcher_passes_on_its_name_and_the_ignored_signals() {
+    let Some(network) = start_network() else {
+        return;
+    };
+    let script = "basename $0; readlink -f $0";
+    let recipe = create_package(&network, "probe", &[], &[("bin/probe", script)]);
+    run_script(&network, "cp /bin/grep recipes/sources/probe/bin");
+    network.publish(&[recipe]);
+    network.run("install probe");
+    assert_eq!(
+        run_script(&network, "ln -s $bin/probe other; ./other; ./other"),
+        ["other /pkg/probe/bin/probe"; 2].join(" ")
+    );
+    for option in ["--default-signal", "--ignore-signal=PIPE,CHLD"] {
+        let [actual, expected] = ["$bin/grep", "grep"].map(|program| {
+            run_script(
+                &network,
+                &format!("env {option} {program} SigIgn /proc/self/status"),
+            )
+        });
+        assert_eq!(actual, expected, "{option}");
+    }
+}
+
+#[test]
+fn launchers_outlive_a_deleted_executable() {
+    let Some(network) = start_network() else {
+        return;
+    };
+    publish_callers(&network, "old");
+    let install =
+        "cp $(command -v hearth) copy; exec 5<copy; rm copy; /proc/self/fd/5 install >/dev/null";
+    for script in [
+        format!("{install} first; $bin/first"),
+        // The interpreter of existing launchers is preferred to a copy.
+        format!("hearth env >/dev/null; {install} second; rm -f home/data/hearth; $bin/second"),
+    ] {
+        assert_eq!(run_script(&network, &script), "old");
+    }
+}
+
+#[test]
+fn upgrade_restores_the_headers_of_an_interrupted_removal() {
+    let Some(network) = start_network() else {
+        return;
+    };
+    let other = create_package(&network, "other", &[], &[("data", "")]);
+    let header = create_package(&network, "header", &[], &[("include/a.h", "intact")]);
+    network.publish(&[header, other.clone()]);
+    network.run("install header");
+    // The upgrade cannot move a package that is no longer published.
+    network.publish(&[other]);
+    let script = "{ hearth env; tree=$(realpath $bin/../pkg/header)
+        chmod -R u+w $tree; chmod 1700 $tree; rm -r $tree/include
+        hearth install other; ! hearth upgrade; } >/dev/null; cat $bin/../prefix/include/a.h";
+    assert_eq!(run_script(&network, script), "intact");
+    network.assert_valid_store();
 }

@@ -1,0 +1,76 @@
+//! Finds the programs of installed packages.
+
+use std::ffi::{OsStr, OsString};
+use std::path::{Path, PathBuf};
+
+use hearth_core::PackageName;
+use hearth_sandbox::{PathEntry, resolve_path};
+
+use crate::environment::list_file_names;
+use crate::{Manifest, PACKAGE_DIRECTORY, Store, View, ViewPackage};
+
+impl Manifest {
+    /// Returns the names in the `bin` directory of the root `name`, sorted.
+    pub fn list_programs(&self, store: &Store, name: &PackageName) -> Vec<OsString> {
+        self.list_programs_of(store, |each| each == name)
+    }
+
+    /// Returns the names in the `bin` directories of the roots that pass `is_selected`, sorted.
+    pub(crate) fn list_programs_of(
+        &self,
+        store: &Store,
+        is_selected: impl Fn(&PackageName) -> bool,
+    ) -> Vec<OsString> {
+        let mut names: Vec<_> = (self.list_root_packages().iter())
+            .filter(|package| is_selected(package.name))
+            .filter_map(|package| self.find_bin_directory(store, package))
+            .flat_map(|directory| list_file_names(&directory))
+            .collect();
+        names.sort();
+        names.dedup();
+        names
+    }
+
+    /// Returns the root whose `program` the profile runs: the one of that name, or else the first.
+    pub fn find_program_owner(&self, store: &Store, program: &OsStr) -> Option<&PackageName> {
+        let packages = self.list_root_packages().into_iter();
+        let owners = packages.filter(|package| {
+            (self.find_bin_directory(store, package))
+                .is_some_and(|directory| directory.join(program).symlink_metadata().is_ok())
+        });
+        (owners.map(|package| package.name)).min_by_key(|name| name.as_str() != program)
+    }
+
+    fn find_bin_directory(&self, store: &Store, root: &ViewPackage) -> Option<PathBuf> {
+        let path = store.get_path(root.compute_tree_id()).join("bin");
+        match path.is_symlink() {
+            true => View::new(self, Some(root.name)).find_bin_directory(store, root.name),
+            false => Some(path),
+        }
+    }
+}
+
+impl View<'_> {
+    /// Returns the host's path of `/pkg/<name>/bin`, with symlinks resolved as in this view.
+    pub fn find_bin_directory(&self, store: &Store, name: &PackageName) -> Option<PathBuf> {
+        let find_host_path = |path: &Path| {
+            let Ok(relative_path) = path.strip_prefix(PACKAGE_DIRECTORY) else {
+                return Some(path.to_owned());
+            };
+            let mut components = relative_path.iter();
+            let name = components.next()?;
+            let package = (self.packages.iter()).find(|each| each.name.as_str() == name)?;
+            let mut host_path = store.get_path(package.compute_tree_id());
+            host_path.extend(components);
+            Some(host_path)
+        };
+        let find_entry = |path: &Path| match path == Path::new(PACKAGE_DIRECTORY) {
+            true => Ok(Some(PathEntry::Directory)),
+            false => find_host_path(path)
+                .map(|path| PathEntry::from_metadata(&path, &path.symlink_metadata()?))
+                .transpose(),
+        };
+        let path = Path::new(PACKAGE_DIRECTORY).join(name.as_str()).join("bin");
+        find_host_path(&resolve_path(&path, find_entry).ok()??)
+    }
+}
