@@ -181,16 +181,26 @@ impl LogClient {
     /// committed before the call.
     pub async fn wait_until_applied(
         &self,
-        mut applied_size: tokio::sync::watch::Receiver<u64>,
+        applied_size: tokio::sync::watch::Receiver<u64>,
         timeout: Duration,
     ) -> bool {
+        let wait_for_size = |log_size: Result<u64, LogError>| {
+            let mut applied_size = applied_size.clone();
+            async move {
+                let log_size = log_size.ok()?;
+                (applied_size.wait_for(|size| *size >= log_size).await)
+                    .ok()
+                    .map(drop)
+            }
+        };
         let wait = async {
+            // One replica may overstate the size.
             let log_size = self.fetch_size().await.ok()?;
-            applied_size
-                .wait_for(|size| *size >= log_size)
-                .await
-                .ok()
-                .map(drop)
+            let other_size = tokio::time::sleep(timeout / 2).then(|()| self.fetch_other_size());
+            tokio::select! {
+                result = wait_for_size(Ok(log_size)) => result,
+                Some(()) = other_size.then(wait_for_size) => Some(()),
+            }
         };
         tokio::time::timeout(timeout, wait).await == Ok(Some(()))
     }

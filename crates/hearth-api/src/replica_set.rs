@@ -3,6 +3,7 @@
 //! A replica that fails, or whose response is invalid,
 //! is followed by the next at once. One that stays silent keeps its request
 //! while the next is asked too, so a paused replica costs little and a slow link still succeeds.
+//! So does one whose response takes long to arrive, since bytes prove nothing before they decode.
 //!
 //! A replica that is slow or sheds a request gets no second copy until a backoff has passed. Only if
 //! the leader does not answer a probe either is a follower asked to forward an append.
@@ -33,8 +34,12 @@ const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The first timeout of an append that the leader may be committing. It exceeds the time that the
 /// leader takes to answer or to give up, so that a slow leader is not sent the same entries again.
 pub(crate) const FIRST_COMMIT_TIMEOUT: Duration = Duration::from_secs(12);
-/// A response that arrives at this rate neither times out nor is requested from another replica.
+/// The responses to one call do not time out while they together arrive at this rate.
 const MIN_DOWNLOAD_BYTES_PER_SECOND: f64 = 25e3;
+/// For how long one response that arrives at that rate postpones the request to the next replica.
+const MAX_DOWNLOAD_HEDGE_DELAY: Duration = Duration::from_secs(4);
+/// The same for several responses. The client's own link is then the likely bottleneck.
+const MAX_SHARED_DOWNLOAD_HEDGE_DELAY: Duration = Duration::from_secs(30);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How a proxy says that it cannot reach the replica.
 const GATEWAY_STATUSES: [StatusCode; 2] = [StatusCode::BAD_GATEWAY, StatusCode::GATEWAY_TIMEOUT];
@@ -71,6 +76,27 @@ pub(crate) struct Responder {
     pub url: String,
     /// The leader to which it was asked to forward the request.
     pub forwarded_to: Option<u64>,
+}
+
+/// The response bodies of one call.
+#[derive(Default)]
+struct Downloads {
+    /// The bytes since the last decision on a hedged request.
+    recent_byte_count: usize,
+    /// When each unfinished body began, by replica index.
+    start_times: BTreeMap<usize, Instant>,
+}
+
+impl Downloads {
+    /// Whether the body of the latest attempt, at `index`, postpones the next attempt.
+    fn check_postponement(&mut self, index: usize) -> bool {
+        let max_delay = match self.start_times.len() {
+            1 => MAX_DOWNLOAD_HEDGE_DELAY,
+            _ => MAX_SHARED_DOWNLOAD_HEDGE_DELAY,
+        };
+        compute_download_time(std::mem::take(&mut self.recent_byte_count)) >= HEDGE_DELAY
+            && (self.start_times.get(&index)).is_some_and(|start| start.elapsed() < max_delay)
+    }
 }
 
 impl ReplicaSet {
@@ -126,14 +152,18 @@ impl ReplicaSet {
             is_append,
         } = options;
         let (ids, urls): (Vec<u64>, Vec<String>) = endpoints.into_iter().unzip();
-        let (received_bytes, mut checked_bytes) = (&AtomicUsize::new(0), 0);
+        let (downloads, mut latest_index) = (&Mutex::new(Downloads::default()), 0);
+        // A call does not undo a change of the preference that was made while it ran.
+        let first_index = preferred_index.load(Relaxed);
+        let set_preference = |index| {
+            let _ = preferred_index.compare_exchange(first_index, index, Relaxed, Relaxed);
+        };
         let (deadline, mut attempts, mut busy_indexes) = (
             Instant::now() + timeout + upload_time,
             FuturesUnordered::new(),
             BTreeSet::new(),
         );
-        let (mut next_index, mut next_time) =
-            (preferred_index.load(Relaxed) % ids.len(), Instant::now());
+        let (mut next_index, mut next_time) = (first_index % ids.len(), Instant::now());
         // A hint does not move `next_index`, and is not followed by another, so a minority that
         // still names its old leader cannot keep the call from the majority.
         let mut hinted_index = None;
@@ -166,8 +196,10 @@ impl ReplicaSet {
                 let attempt = send_once(
                     request,
                     attempt_timeout + wait + upload_time,
-                    received_bytes,
+                    index,
+                    downloads,
                 );
+                latest_index = index;
                 attempts.push(async move { (index, is_hinted, forwarded_to, attempt.await) });
                 busy_indexes.insert(index);
                 if !is_hinted {
@@ -179,8 +211,7 @@ impl ReplicaSet {
             let (index, is_hinted, forwarded_to, (leader_id, result)) = tokio::select! {
                 Some(finished) = attempts.next() => finished,
                 () = sleep_until(next_time), if selected.is_some() => {
-                    let earlier_bytes = std::mem::replace(&mut checked_bytes, received_bytes.load(Relaxed));
-                    if compute_download_time(checked_bytes - earlier_bytes) >= HEDGE_DELAY {
+                    if downloads.lock().check_postponement(latest_index) {
                         next_time = Instant::now() + HEDGE_DELAY;
                     }
                     continue;
@@ -194,6 +225,7 @@ impl ReplicaSet {
                 }
             };
             busy_indexes.remove(&index);
+            downloads.lock().start_times.remove(&index);
             forwarder_index.take_if(|forwarder| *forwarder == index);
             let source = match result.and_then(|body| decode(body).map_err(RequestError::Malformed))
             {
@@ -208,7 +240,7 @@ impl ReplicaSet {
                     self.unreachable_leader
                         .lock()
                         .take_if(|(id, _)| *id == ids[index]);
-                    preferred_index.store(index, Relaxed);
+                    set_preference(index);
                     let (id, url) = (ids[index], urls[index].clone());
                     return Ok((
                         value,
@@ -234,8 +266,10 @@ impl ReplicaSet {
                 }
                 _ => {}
             }
-            if Instant::now() >= deadline {
-                preferred_index.store(index + 1, Relaxed);
+            // A body that began in time may finish, and the other replicas are retried meanwhile.
+            let is_late = Instant::now() >= deadline;
+            if is_late && (downloads.lock().start_times.values()).all(|start| *start >= deadline) {
+                set_preference(index + 1);
                 let is_redirect = source.get_status() == Some(StatusCode::MISDIRECTED_REQUEST);
                 let (index, source) = last_overload
                     .filter(|_| is_redirect)
@@ -268,7 +302,10 @@ impl ReplicaSet {
                     compute_retry_delay(failure_count, ids.len(), started_at.elapsed())
                 }
             };
-            next_time = deadline.min(Instant::now() + delay);
+            next_time = match is_late {
+                true => Instant::now() + delay,
+                false => deadline.min(Instant::now() + delay),
+            };
         }
     }
 }
@@ -298,17 +335,21 @@ fn compute_download_time(byte_count: usize) -> Duration {
 }
 
 /// Returns the leader that the replica names, if any, and the response body. Each byte of that body
-/// is added to `received_bytes`, and postpones the timeout, by at most `timeout` from its arrival.
+/// is counted in `downloads`, and postpones the timeout, by at most `timeout` from its arrival.
 async fn send_once(
     request: RequestBuilder,
     timeout: Duration,
-    received_bytes: &AtomicUsize,
+    replica_index: usize,
+    downloads: &Mutex<Downloads>,
 ) -> (Option<u64>, Result<Bytes, RequestError>) {
     let (deadline, mut leader_id) = (Mutex::new(Instant::now() + timeout), None);
-    let count_chunk = |length| {
-        received_bytes.fetch_add(length, Relaxed);
+    let count_chunk = |length: usize| {
+        let mut downloads = downloads.lock();
+        downloads.recent_byte_count += length;
+        (downloads.start_times.entry(replica_index)).or_insert_with(Instant::now);
+        let credit = compute_download_time(length * downloads.start_times.len());
         let mut deadline = deadline.lock();
-        *deadline = (*deadline + compute_download_time(length)).min(Instant::now() + timeout);
+        *deadline = (*deadline + credit).min(Instant::now() + timeout);
     };
     let receive_body = async {
         let response = request.send().await?;

@@ -13,7 +13,7 @@ use hearth_core::Charter;
 use hearth_io::CancellationToken;
 use hearth_tlog::SignedCheckpoint;
 use hearth_verify::{EvidenceError, verify_checkpoint, verify_cosigned_time};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::cache::MAX_LISTING_COUNT;
 use crate::check::read_head;
@@ -23,12 +23,14 @@ use crate::{EvidenceService, EvidenceWriter, WriteError, check_directory};
 
 /// The shortest time between two heads.
 const MIN_PUBLISH_INTERVAL: Duration = Duration::from_millis(10);
-/// The mean time between heads while the log keeps growing. A head costs ten signature checks and a file.
+/// The mean time between heads while the log keeps growing. A head costs twenty signature checks and a file.
 const SUSTAINED_PUBLISH_INTERVAL: Duration = Duration::from_millis(50);
 /// After an idle period, this many heads may come sooner. A small release needs fewer.
 const PUBLISH_BURST_LENGTH: u32 = 16;
 /// How long one replica is asked for something new before another is.
 const POLL_WAIT: Duration = Duration::from_secs(1);
+/// It ends a poll whose response keeps arriving.
+const POLL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Preloading sleeps this many times as long as it worked, so it takes at most 5% of a core.
 const PRELOAD_IDLE_FACTOR: u32 = 20;
 const SYNC_INTERVAL: Duration = Duration::from_secs(5);
@@ -156,6 +158,7 @@ impl EvidenceService {
                         attest_until = Instant::now() + ATTESTATION_DURATION;
                     }
                     tracing::error!(error = &error as &dyn Error, "cannot publish evidence");
+                    log.reset_preferred_replica();
                     true
                 }
                 Err(error) => {
@@ -202,14 +205,15 @@ impl EvidenceService {
         // A poll that outlasts this mostly waits for entries that do not exist yet. Every other
         // request keeps the whole timeout, so that a slow replica delays the mirror and does not stop it.
         let brief_log = log.clone().with_timeout(POLL_WAIT);
-        let note = match brief_log.fetch_checkpoint(next_size, POLL_WAIT).await {
+        let poll = brief_log.fetch_checkpoint(next_size, POLL_WAIT);
+        let note = match timeout(POLL_TIMEOUT, poll).await {
             // An idle log is cosigned again, and clients judge a mirror by that time.
-            Err(LogError::Unavailable { .. }) => {
+            Err(_) | Ok(Err(LogError::Unavailable { .. })) => {
                 log.reset_preferred_replica();
                 log.fetch_checkpoint(next_size.map(|_| size), Duration::ZERO)
                     .await?
             }
-            result => result?,
+            Ok(result) => result?,
         };
         let signed = SignedCheckpoint::parse(&note).map_err(RoundError::Checkpoint)?;
         let next_round_time = Instant::now() + MIN_PUBLISH_INTERVAL;
@@ -218,10 +222,13 @@ impl EvidenceService {
             return Err(LogError::InvalidResponse.into());
         }
         // Without this check, one replica's forged checkpoint would make the writer start again.
-        if verify_checkpoint(&signed, &charter, &Default::default()).is_err() {
+        let verify_signatures = |charter: &Charter| {
+            verify_checkpoint(&signed, charter, &Default::default())?;
+            verify_cosigned_time(&signed, charter)
+        };
+        if verify_signatures(&charter).is_err() {
             let _ = log.refresh_charter(CHARTER_TIMEOUT).await;
-            verify_checkpoint(&signed, &log.get_charter(), &Default::default())
-                .map_err(RoundError::Signatures)?;
+            verify_signatures(&log.get_charter()).map_err(RoundError::Signatures)?;
         }
         while size < target_size {
             if next_leaves.is_empty() {

@@ -4,7 +4,7 @@ mod charter;
 mod forwarding;
 mod quorum;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -43,6 +43,10 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const UPLOAD_BYTES_PER_SECOND: f64 = 1e6;
 /// An append does not time out at this rate: 1 Mbit/s, shared by hedged requests to five replicas.
 const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 25e3;
+
+/// Reads then move on to another replica, so that none keeps a client with answers that are valid
+/// but late or incomplete.
+const READER_ROTATION_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Maps a URL in the charter to the URL that this node dials instead.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +106,8 @@ struct Replicas {
     /// The replicas to try first, as indexes modulo the number of endpoints.
     leader_index: AtomicUsize,
     reader_index: AtomicUsize,
+    /// When `reader_index` was last rotated, or set to the leader.
+    reader_selected_at: Mutex<Instant>,
 }
 
 /// Clones share the connection pool, the charter and the knowledge of the leader.
@@ -128,6 +134,7 @@ impl LogClient {
             set: ReplicaSet::default(),
             leader_index: AtomicUsize::new(0),
             reader_index: AtomicUsize::new(rand::random::<u16>().into()),
+            reader_selected_at: Instant::now().into(),
         };
         Self {
             http,
@@ -204,6 +211,7 @@ impl LogClient {
             if is_attested {
                 // The leader is the first replica to have each entry.
                 (self.replicas.reader_index).store(leader_index.load(Relaxed), Relaxed);
+                *self.replicas.reader_selected_at.lock() = Instant::now();
             }
             Ok((is_attested.then_some(results), responder))
         })
@@ -216,8 +224,8 @@ impl LogClient {
 
     /// Returns one replica's leaves from index `start`, waiting up to `wait` for the first.
     ///
-    /// After an empty page the next call asks another replica, so a follower with a `wait` of about
-    /// a second soon leaves a replica that is cut off.
+    /// After a page that is empty or ends before the log does, the next call asks another replica. So
+    /// a follower with a `wait` of about a second soon leaves one that is cut off or withholds leaves.
     pub async fn fetch_leaves(&self, start: u64, wait: Duration) -> Result<EntryPage, LogError> {
         Ok(self.fetch_leaves_from(None, start, wait).await?.0)
     }
@@ -241,9 +249,19 @@ impl LogClient {
         .await
     }
 
-    /// Makes the next read start at a random replica.
+    /// Makes the next read start at a random other replica.
     pub fn reset_preferred_replica(&self) {
-        (self.replicas.reader_index).store(rand::random::<u16>().into(), Relaxed);
+        let offset = rand::random_range(1..self.get_charter().replicas.len().max(2));
+        self.replicas.reader_index.fetch_add(offset, Relaxed);
+        *self.replicas.reader_selected_at.lock() = Instant::now();
+    }
+
+    /// Returns the preference that all reads share, after rotating it if that is due.
+    fn select_reader(&self) -> &AtomicUsize {
+        if self.replicas.reader_selected_at.lock().elapsed() > READER_ROTATION_INTERVAL {
+            self.reset_preferred_replica();
+        }
+        &self.replicas.reader_index
     }
 
     /// As [`Self::fetch_leaves`]. `replica_index` replaces the preference that all reads share.
@@ -253,14 +271,15 @@ impl LogClient {
         start: u64,
         wait: Duration,
     ) -> Result<(EntryPage, Responder), LogError> {
-        let index = replica_index.unwrap_or(&self.replicas.reader_index);
+        let index = replica_index.unwrap_or_else(|| self.select_reader());
         let path = format!("{ENTRIES_PATH}?start={start}&wait_ms={}", wait.as_millis());
         let create_request = |url: &str| self.http.get([url, &path].concat());
         let options = self.create_read_options(wait);
         let (page, responder) = self
             .send(index, options, &create_request, &decode_body::<EntryPage>)
             .await?;
-        if page.leaves.is_empty() {
+        if page.leaves.is_empty() || start.saturating_add(page.leaves.len() as u64) < page.log_size
+        {
             index.fetch_add(1, Relaxed);
         }
         Ok((page, responder))
@@ -335,6 +354,17 @@ impl LogClient {
             .0)
     }
 
+    /// [`Self::fetch_size`] from another replica than the preferred one, if any answers.
+    pub(crate) async fn fetch_other_size(&self) -> Result<u64, LogError> {
+        let index = AtomicUsize::new(self.replicas.reader_index.load(Relaxed) + 1);
+        let create_request = |url: &str| self.http.get([url, SIZE_PATH].concat());
+        let options = self.create_read_options(Duration::ZERO);
+        Ok(self
+            .send(&index, options, &create_request, &decode_body)
+            .await?
+            .0)
+    }
+
     /// Returns the heads as of the call or later, which a majority attests.
     pub async fn fetch_state(&self) -> Result<LogState, LogError> {
         Ok(self.fetch_heads().await?.2)
@@ -374,7 +404,7 @@ impl LogClient {
         let body = Bytes::from(encode(query));
         let create_request = |url: &str| self.http.post([url, path].concat()).body(body.clone());
         let (index, options) = (
-            &self.replicas.reader_index,
+            self.select_reader(),
             self.create_read_options(Duration::ZERO),
         );
         Ok(self.send(index, options, &create_request, decode).await?.0)
@@ -416,9 +446,21 @@ impl LogClient {
         Ok((charter, roster, state))
     }
 
-    /// The caller must check the objects against their ids.
+    /// The result includes the object of each of `links`. The caller must check the others against their ids.
     pub async fn fetch_subtrees(&self, links: &[TrieLink]) -> Result<Vec<Object>, LogError> {
-        self.post_query(SUBTREES_PATH, &links).await
+        let decode = |body| {
+            let objects: Vec<Object> = decode_body(body)?;
+            let ids = BTreeSet::from_iter(objects.iter().map(Object::compute_id));
+            for link in links {
+                if let TrieLink::Node(id) | TrieLink::Package(id) = link
+                    && !ids.contains(id)
+                {
+                    return Err(io::Error::other(format!("the response lacks object {id}")));
+                }
+            }
+            Ok(objects)
+        };
+        self.post_decoded(SUBTREES_PATH, &links, &decode).await
     }
 
     /// Returns whether the log holds each of `ids`.
@@ -466,7 +508,7 @@ impl LogClient {
         decode: &Decoder<'_, T>,
     ) -> Result<(T, Responder), LogError> {
         let create_request = |url: &str| self.http.get([url, path].concat());
-        let (index, options) = (&self.replicas.reader_index, self.create_read_options(wait));
+        let (index, options) = (self.select_reader(), self.create_read_options(wait));
         self.send(index, options, &create_request, decode).await
     }
 

@@ -8,6 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hearth_core::{ChannelName, Charter, NetworkId, Release, Signed};
 use hearth_io::wire::fetch_bytes;
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 
 use super::{
@@ -24,6 +25,8 @@ const SCHEDULER_TIMEOUT: Duration = Duration::from_secs(2);
 const MIRROR_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a mirror may stay silent before the next is asked too.
 const MIRROR_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// A longer delay between polls needs two replicas that ask for it in turn.
+const MAX_UNCONFIRMED_POLL_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub struct StatusClient {
@@ -31,6 +34,8 @@ pub struct StatusClient {
     log: LogClient,
     network: NetworkId,
     scheduler_index: AtomicUsize,
+    /// The delay that the previous poll was asked for.
+    previous_poll_delay: Mutex<Duration>,
 }
 
 impl StatusClient {
@@ -42,6 +47,7 @@ impl StatusClient {
             http,
             network: genesis.compute_network_id(),
             scheduler_index: AtomicUsize::new(0),
+            previous_poll_delay: Mutex::default(),
         }
     }
 
@@ -69,9 +75,14 @@ impl StatusClient {
             Ok(Ok(logged)) if !logged.has_ended() => Ok(logged),
             _ => self.fetch_logged_status(channel, query).await?,
         };
+        let delay = MAX_POLL_DELAY.min(Duration::from_millis(response.poll_delay_ms.into()));
+        let previous_delay = std::mem::replace(&mut *self.previous_poll_delay.lock(), delay);
+        if delay > MAX_UNCONFIRMED_POLL_DELAY {
+            self.log.reset_preferred_replica();
+        }
         Ok((
             result,
-            MAX_POLL_DELAY.min(Duration::from_millis(response.poll_delay_ms.into())),
+            delay.min(previous_delay.max(MAX_UNCONFIRMED_POLL_DELAY)),
         ))
     }
 

@@ -3,6 +3,7 @@
 mod confirmation;
 mod domains;
 mod files;
+mod follower;
 mod history;
 mod policies;
 mod sources;

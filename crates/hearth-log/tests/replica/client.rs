@@ -25,6 +25,8 @@ enum Script {
     Overloaded,
     /// Sends 1 MiB within 1.6 s.
     SlowLink,
+    /// Sends 160 kB/s without end.
+    Streaming,
     Follow {
         leader_id: u64,
     },
@@ -47,6 +49,13 @@ fn start_replicas(scripts: &[Script]) -> (LogClient, Vec<Arc<AtomicUsize>>) {
                     let chunks = futures::stream::iter(0..64).then(async |_| {
                         tokio::time::sleep(Duration::from_millis(25)).await;
                         std::io::Result::Ok(vec![0u8; 16 << 10])
+                    });
+                    axum::body::Body::from_stream(chunks).into_response()
+                }
+                Script::Streaming => {
+                    let chunks = futures::stream::repeat(()).then(async |()| {
+                        tokio::time::sleep(Duration::from_millis(50)).await;
+                        std::io::Result::Ok(vec![0u8; 8000])
                     });
                     axum::body::Body::from_stream(chunks).into_response()
                 }
@@ -165,6 +174,19 @@ async fn a_response_that_keeps_arriving_is_requested_once() {
         counts.iter().map(|count| count.load(SeqCst)).sum::<usize>(),
         1
     );
+}
+
+#[tokio::test]
+async fn a_replica_that_streams_without_end_is_overtaken_and_then_skipped() {
+    let leader = Script::Lead {
+        delay: Duration::ZERO,
+    };
+    let (log, counts) = start_replicas(&[Script::Streaming, Script::Unavailable, leader]);
+    for _ in 0..3 {
+        let call = tokio::time::timeout(Duration::from_secs(30), log.append_batch(&[]));
+        call.await.unwrap().unwrap();
+    }
+    assert_eq!(counts[0].load(SeqCst), 1);
 }
 
 #[tokio::test]
