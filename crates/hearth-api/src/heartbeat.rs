@@ -18,6 +18,7 @@ pub struct Heartbeat {
     /// False while the node leaves the planner's role to a node with fewer stalled duties.
     pub is_eligible: bool,
     /// One bit for each duty that makes no progress. A more important duty has a higher bit.
+    /// The upper four bits count the further mirrors that must answer for every blob to have a reachable holder.
     pub stalled_duties: u8,
     /// The machines that the node's planner knows to be online.
     pub machine_count: u64,

@@ -5,6 +5,7 @@
 //! scheduler then answers the older poll at once.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -65,6 +66,10 @@ pub enum RunPhase {
     /// The run waits for a slot, fetches its inputs or builds its local inputs.
     Fetching,
     Building,
+    /// Other runs on the machine hold the resources that the run declares.
+    WaitingForResources,
+    /// Another run on the machine is building one of the run's local inputs.
+    WaitingForLocalInput,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -100,6 +105,8 @@ pub enum RunResult {
     LimitExceeded(String),
     /// The scheduler cancelled the run.
     Cancelled,
+    /// The recipe of a local input failed. See [`PollResponse::final_leases`].
+    LocalInputFailed(String),
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -114,6 +121,26 @@ pub struct PollResponse {
     pub redirect_url: Option<String>,
     /// The version of this node's [`crate::caches::CacheList`], once it has one.
     pub cache_list_version: Option<u64>,
+    /// The assignments for which the builder signs the failure of a local input as that of the action.
+    /// It must be the last field: it has no length, so an empty list takes no bytes.
+    #[borsh(
+        serialize_with = "write_trailing_leases",
+        deserialize_with = "read_trailing_leases"
+    )]
+    pub final_leases: Vec<LeaseId>,
+}
+
+fn write_trailing_leases(leases: &[LeaseId], writer: &mut impl io::Write) -> io::Result<()> {
+    leases.iter().try_for_each(|lease| lease.serialize(writer))
+}
+
+fn read_trailing_leases(reader: &mut impl io::Read) -> io::Result<Vec<LeaseId>> {
+    let mut bytes = Vec::new();
+    reader.read_to_end(&mut bytes)?;
+    bytes
+        .chunks(size_of::<LeaseId>())
+        .map(LeaseId::try_from_slice)
+        .collect()
 }
 
 /// An action to run. The builder computes the id itself, so it signs only what it ran.

@@ -4,13 +4,17 @@ use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 
+use hearth_api::scheduler::RunPhase;
 use hearth_core::{BlobRef, Job, Outcome, Resources};
-use hearth_executor::{DerivedCache, Execution, JobOutcome, Options, Plan, VerifiedTree};
+use hearth_executor::{
+    DerivedCache, DerivedTrees, Execution, JobOutcome, Options, Plan, TemporaryTree, VerifiedTree,
+};
 use hearth_io::{CancellationToken, remove_tree};
 use hearth_sandbox::{Console, Limits};
 use hearth_transfer::run_blocking;
 
 use crate::input_cache::{CachedInput, InputCache};
+use crate::local_inputs::LocalInputs;
 use crate::reservation::{Reservation, ResourcePool};
 use crate::{BuildResult, Content, Executor, Run, RunError};
 
@@ -19,14 +23,25 @@ pub(crate) struct HostExecutor(Arc<Machine>);
 struct Machine {
     inputs: InputCache,
     derived: DerivedCache,
+    local_inputs: LocalInputs,
     limits: Limits,
     resources: ResourcePool,
+}
+
+/// Replaces the machine's cache for one run, and is removed with its directory.
+type PrivateCache = (DerivedCache, TemporaryTree);
+
+impl Machine {
+    fn select_cache<'a>(&'a self, private_cache: Option<&'a PrivateCache>) -> &'a DerivedCache {
+        private_cache.map_or(&self.derived, |cache| &cache.0)
+    }
 }
 
 /// What the blocking steps of a run share. They can outlive the run's future.
 struct FetchedRun {
     machine: Arc<Machine>,
     plan: Plan,
+    private_cache: Option<PrivateCache>,
     trees: HashMap<BlobRef, VerifiedTree>,
     _inputs: Vec<Arc<CachedInput>>,
     cancel: CancellationToken,
@@ -58,6 +73,7 @@ impl HostExecutor {
                 scratch_directory,
                 inputs.get_max_bytes() / 4,
             )?,
+            local_inputs: LocalInputs::default(),
             inputs,
             limits,
         })))
@@ -70,7 +86,17 @@ impl HostExecutor {
 
     async fn fetch_run(&self, run: &Run) -> Result<Arc<FetchedRun>, RunError> {
         let (machine, task) = (self.0.clone(), run.assignment.task.clone());
-        let plan = run_blocking(move || Plan::new(&task, &machine.derived)).await?;
+        let is_repeat = (machine.local_inputs).is_repeat((run.action, task.build.level));
+        let create_plan = move || {
+            let cache = is_repeat
+                .then(|| machine.derived.create_temporary_cache())
+                .transpose()?;
+            anyhow::Ok((
+                Plan::new(&task, machine.select_cache(cache.as_ref()))?,
+                cache,
+            ))
+        };
+        let (plan, private_cache) = run_blocking(create_plan).await?;
         let inputs = self.0.inputs.fetch_inputs(run, plan.list_blobs()).await?;
         let mut trees = HashMap::new();
         for (blob, input) in plan.list_blobs().into_iter().zip(&inputs) {
@@ -81,8 +107,10 @@ impl HostExecutor {
             let machine = self.0.clone();
             run_blocking(move || machine.inputs.evict_inputs()).await?;
         }
+        let reserve = self.0.resources.reserve_resources(plan.get_needs());
         Ok(Arc::new(FetchedRun {
-            _reservation: self.0.resources.reserve_resources(plan.get_needs()).await?,
+            _reservation: (run.run_wait_phase(RunPhase::WaitingForResources, reserve)).await?,
+            private_cache,
             machine: self.0.clone(),
             plan,
             trees,
@@ -93,6 +121,24 @@ impl HostExecutor {
 }
 
 impl FetchedRun {
+    /// Builds the local inputs that the machine's cache lacks, or waits for the runs that do.
+    async fn build_shared_copies(self: &Arc<Self>, run: &Run) -> anyhow::Result<Vec<DerivedTrees>> {
+        let mut pins = Vec::new();
+        if self.private_cache.is_some() || run.assignment.task.local_builds.is_empty() {
+            return Ok(pins);
+        }
+        let actions = (self.clone()).run_step(|execution| Ok(execution.list_missing_copies()));
+        for action in actions.await? {
+            let lock = self.machine.local_inputs.lock_copy(action);
+            let _guard = run
+                .run_wait_phase(RunPhase::WaitingForLocalInput, lock)
+                .await;
+            let build = (self.clone()).run_step(move |execution| execution.select_copy(action));
+            pins.push(build.await?);
+        }
+        Ok(pins)
+    }
+
     async fn run_step<T: Send + 'static>(
         self: Arc<Self>,
         step: impl FnOnce(Execution<'_>) -> anyhow::Result<T> + Send + 'static,
@@ -101,7 +147,7 @@ impl FetchedRun {
             step(Execution {
                 plan: &self.plan,
                 trees: &self.trees,
-                cache: &self.machine.derived,
+                cache: self.machine.select_cache(self.private_cache.as_ref()),
                 failure_directory: None,
                 options: Options {
                     limits: &self.machine.limits,
@@ -137,6 +183,7 @@ impl Executor for HostExecutor {
     async fn execute(&self, run: &Run) -> Result<BuildResult, RunError> {
         let prepare = async {
             let fetched = self.fetch_run(run).await?;
+            let _pins = fetched.build_shared_copies(run).await?;
             let job = fetched
                 .clone()
                 .run_step(|execution| execution.prepare_job())
@@ -151,6 +198,10 @@ impl Executor for HostExecutor {
         let outcome = confirm_outcome(run, run_job).await?;
         Ok(match outcome {
             JobOutcome::Success { trees, log } => {
+                let task = &run.assignment.task;
+                if !task.local_builds.is_empty() {
+                    (self.0.local_inputs).record_success((run.action, task.build.level));
+                }
                 if let Some(log) = log {
                     run.publisher.start_uploading_log(run.action, log);
                 }
@@ -178,11 +229,118 @@ impl Executor for HostExecutor {
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
+    use std::time::Duration;
 
-    use hearth_core::{CommandJob, SandboxProfile};
+    use hearth_api::closures::HashedNode;
+    use hearth_api::scheduler::{Assignment, LocalBuild, RunResult};
+    use hearth_core::{
+        ClosureNode, CommandJob, DependencyKind, NondeterminismKind, OutputName, SandboxProfile,
+        SyntheticJob,
+    };
+    use tokio::sync::Semaphore;
 
     use super::*;
     use crate::builder::tests::{create_assignment, create_builder};
+
+    /// Returns a synthetic job that embeds a local input, whose every build gives new bytes.
+    fn create_local_assignment(input_bytes: u64) -> Assignment {
+        let mut assignment = create_assignment(0);
+        let task = Arc::make_mut(&mut assignment.task);
+        let mut build = task.build.clone();
+        let recipe = Arc::make_mut(&mut build.recipe);
+        recipe.name = "library".parse().unwrap();
+        recipe.job = Job::Synthetic(SyntheticJob {
+            output_bytes: input_bytes,
+            nondeterminism_ppm: 1_000_000,
+            nondeterminism_kind: NondeterminismKind::Unique,
+            ..SyntheticJob::default()
+        });
+        let node = HashedNode::new(ClosureNode {
+            format: recipe.get_format(),
+            name: recipe.name.clone(),
+            output: OutputName::get_default().clone(),
+            content: hearth_core::Content::Local(build.compute_action_id()),
+            runtime_dependencies: Vec::new(),
+        });
+        let recipe = Arc::make_mut(&mut task.build.recipe);
+        recipe.dependencies = [("library".parse().unwrap(), DependencyKind::Runtime)].into();
+        recipe.job = Job::Synthetic(SyntheticJob {
+            output_bytes: 100,
+            ..SyntheticJob::default()
+        });
+        task.build.inputs = vec![node.get_id()];
+        let bound_outputs = [(node.output.clone(), node.content)].into();
+        task.local_builds = vec![LocalBuild {
+            build,
+            bound_outputs,
+        }];
+        task.closure = vec![Arc::new(node)];
+        assignment
+    }
+
+    fn create_executor() -> (HostExecutor, tempfile::TempDir) {
+        let directory = tempfile::tempdir().unwrap();
+        let executor = HostExecutor::open(directory.path(), Some(1 << 20), Limits::default());
+        (executor.unwrap(), directory)
+    }
+
+    #[tokio::test]
+    async fn repeated_runs_build_their_own_local_inputs() {
+        let ((executor, _directory), mut outcomes) = (create_executor(), Vec::new());
+        for _ in 0..4 {
+            let run = Run::new(create_builder("", None), create_local_assignment(100));
+            outcomes.push(executor.execute(&run).await.unwrap().outcome);
+        }
+        assert_eq!(outcomes[0], outcomes[1]);
+        assert_ne!(outcomes[1], outcomes[2]);
+        assert_ne!(outcomes[2], outcomes[3]);
+    }
+
+    #[tokio::test]
+    async fn run_reports_its_waits_for_resources_and_for_a_local_input() {
+        let (executor, _directory) = create_executor();
+        let mut assignment = create_local_assignment(100);
+        let task = Arc::make_mut(&mut assignment.task);
+        task.build.resources.cpu_count = executor.get_capacity().cpu_count;
+        let local_action = task.local_builds[0].build.compute_action_id();
+        let reservation = executor
+            .0
+            .resources
+            .reserve_resources(task.build.resources)
+            .await;
+        let guard = executor.0.local_inputs.lock_copy(local_action).await;
+        let run = Run::new(create_builder("", None), assignment);
+        let wait_for_phase = async |phase| {
+            while run.clock.read_progress().0 != phase {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let release_locks = async {
+            wait_for_phase(RunPhase::WaitingForResources).await;
+            drop(reservation);
+            wait_for_phase(RunPhase::WaitingForLocalInput).await;
+            drop(guard);
+        };
+        let execution = futures::future::join(executor.execute(&run), release_locks);
+        let (result, ()) = tokio::time::timeout(Duration::from_secs(60), execution)
+            .await
+            .unwrap();
+        assert!(result.unwrap().outcome.get_outputs().is_some());
+    }
+
+    #[tokio::test]
+    async fn only_a_final_run_signs_the_failure_of_a_local_input() {
+        let (executor, _directory) = create_executor();
+        for is_final in [false, true] {
+            let mut run = Run::new(create_builder("", None), create_local_assignment(u64::MAX));
+            run.is_final = is_final;
+            match run.complete(&executor, Arc::new(Semaphore::new(1))).await {
+                RunResult::Completed(Outcome::Failure { .. }) => assert!(is_final),
+                RunResult::LocalInputFailed(_) => assert!(!is_final),
+                result => panic!("{result:?}"),
+            }
+        }
+    }
 
     #[tokio::test]
     async fn only_the_failure_of_an_isolated_build_is_repeated() {

@@ -7,6 +7,7 @@ mod builder;
 mod caches;
 mod executor;
 mod input_cache;
+mod local_inputs;
 mod metrics;
 mod node;
 mod outbox;

@@ -240,10 +240,10 @@ impl<E: Executor> Poller<E> {
             SHORT_RUN_DELAY
         };
         self.answered_sequence = self.answered_sequence.max(poll.sequence);
-        response
-            .assignments
-            .into_iter()
-            .for_each(|assignment| self.start_run(assignment));
+        for assignment in response.assignments {
+            let is_final = response.final_leases.contains(&assignment.lease);
+            self.start_run(assignment, is_final);
+        }
         for lease in response
             .cancelled_leases
             .iter()
@@ -281,7 +281,7 @@ impl<E: Executor> Poller<E> {
         }
     }
 
-    fn start_run(&mut self, assignment: Assignment) {
+    fn start_run(&mut self, assignment: Assignment, is_final: bool) {
         let (lease, level) = (assignment.lease, assignment.task.build.level);
         let max_run_count = MAX_ACTIVE_RUNS_PER_SLOT * self.builder.options.slot_count as usize;
         if self.leases.contains_key(&lease)
@@ -290,7 +290,9 @@ impl<E: Executor> Poller<E> {
         {
             return;
         }
-        let run = Run::new(self.builder.clone(), assignment);
+        let mut run = Run::new(self.builder.clone(), assignment);
+        // A failure at the serial level would make the action local.
+        run.is_final = is_final && level == Level::Base;
         let (action, cancel, clock) = (run.action, run.cancel.clone(), run.clock.clone());
         self.leases.insert(
             lease,

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use hearth_api::scheduler::{Assignment, Build, RunPhase, RunResult};
 use hearth_core::{ActionId, BlobId};
+use hearth_executor::LocalBuildFailure;
 use hearth_io::CancellationToken;
 use hearth_sandbox::HostError;
 use hearth_transfer::{FetchError, VolunteerFetcher};
@@ -38,6 +39,8 @@ pub enum RunError {
     /// The action names an input that no machine can unpack. This one is signed, as a failure.
     #[error("input {0} is invalid: {1}")]
     InvalidInput(BlobId, String),
+    #[error("{0}")]
+    LocalInputFailed(String),
     #[error("{0:#}")]
     Host(anyhow::Error),
 }
@@ -46,6 +49,7 @@ impl From<anyhow::Error> for RunError {
     fn from(error: anyhow::Error) -> Self {
         match error.downcast_ref() {
             Some(HostError::LimitExceeded { .. }) => Self::LimitExceeded(format!("{error:#}")),
+            _ if error.is::<LocalBuildFailure>() => Self::LocalInputFailed(format!("{error:#}")),
             _ => Self::Host(error),
         }
     }
@@ -71,15 +75,16 @@ impl From<std::io::Error> for RunError {
 }
 
 /// Holds the start of a run's build. It is `None` while the run waits for a slot or for its inputs.
+/// The second field is the run's phase while it waits for another run.
 #[derive(Clone, Default)]
-pub(crate) struct BuildClock(watch::Sender<Option<Instant>>);
+pub(crate) struct BuildClock(watch::Sender<Option<Instant>>, Arc<Mutex<Option<RunPhase>>>);
 
 impl BuildClock {
     /// Returns the run's phase and its build time in milliseconds.
     pub(crate) fn read_progress(&self) -> (RunPhase, u64) {
         match *self.0.borrow() {
             Some(started_at) => (RunPhase::Building, started_at.elapsed().as_millis() as u64),
-            None => (RunPhase::Fetching, 0),
+            None => (self.1.lock().unwrap_or(RunPhase::Fetching), 0),
         }
     }
 
@@ -109,6 +114,8 @@ pub struct Run {
     pub cancel: CancellationToken,
     pub(crate) builder: Builder,
     pub(crate) clock: BuildClock,
+    /// Whether the failure of a local input is signed as that of the action.
+    pub(crate) is_final: bool,
     slot: Mutex<Option<OwnedSemaphorePermit>>,
 }
 
@@ -127,6 +134,7 @@ impl Run {
             cancel: CancellationToken::new(),
             builder,
             clock: BuildClock::default(),
+            is_final: false,
             slot: Mutex::default(),
         }
     }
@@ -136,6 +144,22 @@ impl Run {
         self.clock.0.send_replace(None);
         let result = fetch.await;
         self.clock.0.send_replace(Some(Instant::now()));
+        result
+    }
+
+    /// Runs `wait` within the fetch phase. Polls report `phase` meanwhile.
+    pub(crate) async fn run_wait_phase<T>(
+        &self,
+        phase: RunPhase,
+        wait: impl Future<Output = T>,
+    ) -> T {
+        let mut wait = pin!(wait);
+        if let std::task::Poll::Ready(result) = futures::poll!(&mut wait) {
+            return result;
+        }
+        *self.clock.1.lock() = Some(phase);
+        let result = wait.await;
+        *self.clock.1.lock() = None;
         result
     }
 
@@ -213,9 +237,10 @@ impl Run {
         };
         drop(self.slot.lock().take());
         let result = result.or_else(|error| match error {
-            RunError::InvalidInput(..) => Ok(BuildResult::from_failure_log(
-                format!("hearth: {error}\n").into(),
-            )),
+            RunError::LocalInputFailed(_) if !self.is_final => Err(error),
+            RunError::InvalidInput(..) | RunError::LocalInputFailed(_) => Ok(
+                BuildResult::from_failure_log(format!("hearth: {error}\n").into()),
+            ),
             error => Err(error),
         });
         match result {
@@ -236,6 +261,7 @@ impl Run {
                         RunResult::InputUnavailable(blob)
                     }
                     RunError::LimitExceeded(reason) => RunResult::LimitExceeded(reason),
+                    RunError::LocalInputFailed(reason) => RunResult::LocalInputFailed(reason),
                     other => RunResult::HostError(other.to_string()),
                 }
             }

@@ -105,6 +105,17 @@ impl DerivedCache {
         })
     }
 
+    /// Returns an empty cache in the scratch directory. Dropping the tree removes it.
+    pub fn create_temporary_cache(&self) -> io::Result<(Self, TemporaryTree)> {
+        let tree = TemporaryTree::new(&self.scratch_directory);
+        let cache = Self::open(
+            tree.to_path_buf(),
+            self.scratch_directory.clone(),
+            self.max_bytes,
+        )?;
+        Ok((cache, tree))
+    }
+
     fn get_entry_path(&self, key: DerivedKey) -> PathBuf {
         self.directory
             .join(blake3::Hash::from(key.0).to_hex().as_str())

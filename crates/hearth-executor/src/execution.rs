@@ -139,6 +139,11 @@ impl Execution<'_> {
         self.select_copy(self.plan.action)
     }
 
+    /// Returns the local inputs that were not cached, each after those that it needs.
+    pub fn list_missing_copies(&self) -> Vec<ActionId> {
+        self.plan.missing_copies.clone()
+    }
+
     fn build_missing_copies(&self) -> anyhow::Result<Vec<DerivedTrees>> {
         self.plan
             .missing_copies
@@ -148,7 +153,7 @@ impl Execution<'_> {
     }
 
     /// Builds `action` against the selected inputs unless that is cached, and selects the result.
-    fn select_copy(&self, action: ActionId) -> anyhow::Result<DerivedTrees> {
+    pub fn select_copy(&self, action: ActionId) -> anyhow::Result<DerivedTrees> {
         let (copies, name) = (&self.plan.copies, &self.plan.builds[&action].recipe.name);
         let copy = (copies.describe_copy(action))
             .with_context(|| format!("a local input of {name} is not built"))?;
@@ -199,11 +204,10 @@ impl Execution<'_> {
                 .get_or_build(key, self.options.cancel, run_attempts)?)
             .map_err(|log| {
                 let tail = String::from_utf8_lossy(&log[log.len().saturating_sub(500)..]);
-                anyhow!(
-                    "the local build of {} failed: {}",
-                    build.recipe.name,
-                    tail.trim_end()
-                )
+                anyhow!(crate::LocalBuildFailure {
+                    package: build.recipe.name.clone(),
+                    log_tail: tail.trim_end().to_owned(),
+                })
             })
         };
         let [shared_key, own_key] = copy.list_keys(self.cache)?;

@@ -21,7 +21,7 @@ pub const HEARTBEAT_INTERVAL_MS: Millis = 200;
 /// A node is lost after this long without a new heartbeat or an answer in a session.
 const NODE_TIMEOUT_MS: Millis = 1_500;
 /// A duty is stalled after this long without progress. It covers an election of the log's leader.
-const STALL_TIMEOUT_MS: Millis = 4_000;
+pub const STALL_TIMEOUT_MS: Millis = 4_000;
 /// How long another node must do better before this one leaves the role to it. When a shared outage
 /// ends, every node recovers within this time.
 const HANDOVER_DELAY_MS: Millis = 2_000;
@@ -31,6 +31,14 @@ const SESSION_SILENCE_TIMEOUT_MS: Millis = 3_000;
 /// The lowest bit of [`Heartbeat::stalled_duties`]: peers are alive, and none reaches the node. It ranks
 /// below each [`Duty`], because the fault may be that of peers that reach nothing.
 const UNREACHABLE_BIT: u8 = 1;
+/// The bits from this one up hold the value of [`Election::set_mirror_deficit`].
+const MIRROR_DEFICIT_SHIFT: u32 = 4;
+const MAX_MIRROR_DEFICIT: u8 = u8::MAX >> MIRROR_DEFICIT_SHIFT;
+
+/// Orders values of [`Heartbeat::stalled_duties`], the healthiest first. The mirror deficit counts least.
+fn compute_rank(stalled_duties: u8) -> u8 {
+    stalled_duties.rotate_right(MIRROR_DEFICIT_SHIFT)
+}
 
 /// What a node must be able to do in order to plan, the least important first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -74,6 +82,7 @@ pub struct Election {
     sequence: u64,
     peers: BTreeMap<NodeIndex, Peer>,
     progress_times: [Millis; Duty::ALL.len()],
+    mirror_deficit: u8,
     /// When a peer last reached this node, or no peer was alive.
     inbound_contact_at: Millis,
     /// Since when another node has had fewer stalled duties.
@@ -95,6 +104,7 @@ impl Election {
             sequence: 0,
             peers: BTreeMap::new(),
             progress_times: [now; Duty::ALL.len()],
+            mirror_deficit: 0,
             inbound_contact_at: now,
             outranked_since: None,
             session_contact_at: now,
@@ -105,6 +115,17 @@ impl Election {
 
     pub fn record_progress(&mut self, now: Millis, duty: Duty) {
         self.progress_times[duty as usize] = now;
+    }
+
+    /// Sets how many more mirrors must answer this node before it reaches a holder of every blob.
+    pub fn set_mirror_deficit(&mut self, mirror_count: usize) {
+        self.mirror_deficit = mirror_count.min(MAX_MIRROR_DEFICIT.into()) as u8;
+    }
+
+    /// Whether this node has a mirror deficit, and a peer without a stalled duty has a smaller one.
+    pub fn is_cut_from_mirrors(&self, now: Millis) -> bool {
+        (self.list_live_peers(now))
+            .any(|(_, peer)| compute_rank(peer.stalled_duties) < self.mirror_deficit)
     }
 
     /// Notes that a peer sent its heartbeat to this node directly, and receives the responses.
@@ -153,7 +174,8 @@ impl Election {
             self.inbound_contact_at = now;
         }
         let stalled_duties = self.get_stalled_bits(now);
-        let is_outranked = (peers.iter()).any(|(_, peer)| peer.stalled_duties < stalled_duties);
+        let is_outranked = (peers.iter())
+            .any(|(_, peer)| compute_rank(peer.stalled_duties) < compute_rank(stalled_duties));
         self.outranked_since = is_outranked.then(|| self.outranked_since.unwrap_or(now));
         self.sequence = self.sequence.saturating_add(1);
         let mut heartbeat = Heartbeat {
@@ -191,6 +213,7 @@ impl Election {
         let is_unreachable = now >= self.inbound_contact_at + STALL_TIMEOUT_MS;
         let first_bit = UNREACHABLE_BIT * u8::from(is_unreachable);
         (self.list_stalled_duties(now)).fold(first_bit, |bits, duty| bits | duty.get_bit())
+            | (self.mirror_deficit << MIRROR_DEFICIT_SHIFT)
     }
 
     /// Returns the live peers that no other node reaches.
@@ -204,7 +227,8 @@ impl Election {
     /// Whether no peer reaches this node, although one of them is healthy.
     pub fn is_unreachable(&self, now: Millis) -> bool {
         self.get_stalled_bits(now) & UNREACHABLE_BIT != 0
-            && (self.list_live_peers(now)).any(|(_, peer)| peer.stalled_duties == 0)
+            && (self.list_live_peers(now))
+                .any(|(_, peer)| compute_rank(peer.stalled_duties) <= MAX_MIRROR_DEFICIT)
     }
 
     /// Whether neither this node nor a live peer can use the log, while a node that it does not hear
@@ -240,7 +264,7 @@ fn choose_planner(
         .max_by_key(|(node, heartbeat)| {
             (
                 heartbeat.is_planner.then_some(heartbeat.machine_count),
-                Reverse(heartbeat.stalled_duties),
+                Reverse(compute_rank(heartbeat.stalled_duties)),
                 Reverse(*node),
             )
         })
@@ -329,6 +353,19 @@ mod tests {
             assert_eq!(group.run_for(60_000), [2]);
             assert_eq!(group.takeover_count, 2);
         }
+    }
+
+    #[test]
+    fn a_planner_hands_over_to_a_healthy_node_with_a_smaller_mirror_deficit() {
+        let mut group = Group::start();
+        (group.elections.iter_mut()).for_each(|election| election.set_mirror_deficit(1));
+        assert_eq!(group.run_for(60_000), [0]);
+        assert!(!group.elections[0].is_cut_from_mirrors(group.now));
+        group.elections[2].set_mirror_deficit(0);
+        assert_eq!(group.run_for(4_000), [2]);
+        assert!(group.elections[0].is_cut_from_mirrors(group.now));
+        group.stalled_duties = vec![(2, Duty::AppendToLog)];
+        assert_eq!(group.run_for(8_000), [0]);
     }
 
     #[test]

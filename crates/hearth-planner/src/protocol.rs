@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hearth_api::scheduler::{LeaseId, RunResult, Task};
+use hearth_api::scheduler::{LeaseId, RunPhase, RunResult, Task};
 use hearth_core::{ActionId, KeyIndex, Level, OperatorId, Platform, Resources, SandboxProfile};
 
 use crate::Millis;
@@ -145,6 +145,8 @@ pub enum Order {
         nodes: Vec<NodeIndex>,
         last_ticket_id: u64,
     },
+    /// Makes the queued run one of [`hearth_api::scheduler::PollResponse::final_leases`].
+    MarkFinal { job: JobId, operator: OperatorId },
 }
 
 /// Orders the states of one machine across nodes: the sequence of its latest poll, and the number of
@@ -163,6 +165,8 @@ pub enum Report {
         last_ticket_id: u64,
         runs: Vec<(JobId, u64)>,
     },
+    /// Follows the [`Report::Machine`] of that version if some of its runs wait for others.
+    WaitingRuns(KeyIndex, Version, Vec<(JobId, RunPhase)>),
 }
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]

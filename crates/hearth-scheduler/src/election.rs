@@ -14,8 +14,9 @@ use hearth_api::mirror::HAS_BLOBS_PATH;
 use hearth_core::{BlobId, Charter, Scheduler, Signed};
 use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
 use hearth_planner::Millis;
-use hearth_planner::election::{Duty, Election, HEARTBEAT_INTERVAL_MS, Role};
+use hearth_planner::election::{Duty, Election, HEARTBEAT_INTERVAL_MS, Role, STALL_TIMEOUT_MS};
 use hearth_planner::protocol::NodeIndex;
+use hearth_transfer::COPY_COUNT;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -87,6 +88,15 @@ impl SharedElection {
     pub(crate) fn check_reachability(&self) -> Result<(), &'static str> {
         match self.with_candidate(|candidate, now| candidate.election.is_unreachable(now)) {
             Some(true) => Err("no other scheduler can reach this node"),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn check_mirror_links(&self) -> Result<(), &'static str> {
+        match self.with_candidate(|candidate, now| candidate.election.is_cut_from_mirrors(now)) {
+            Some(true) => Err(
+                "this node cannot query three or more mirrors, and another scheduler reaches more",
+            ),
             _ => Ok(()),
         }
     }
@@ -316,7 +326,10 @@ async fn send_heartbeats(node: &Node, charter: &Charter, heartbeat: &watch::Send
 }
 
 async fn probe_mirrors(node: &Node, charter: &Charter) {
-    let probe_mirror = async |url: &String| {
+    let urls = &charter.services.mirror_urls;
+    // A mirror is silent until its first answer, so a restarted node does not outrank the planner.
+    let silence_times = Mutex::new(vec![0; urls.len()]);
+    let probe_mirror = async |(index, url): (usize, &String)| {
         let url = node.config.url_overrides.resolve_url(url) + HAS_BLOBS_PATH;
         loop {
             let request = node.http.post(&url).timeout(REQUEST_TIMEOUT);
@@ -328,19 +341,31 @@ async fn probe_mirrors(node: &Node, charter: &Charter) {
                 .is_none_or(|error| error.get_status() == Some(StatusCode::TOO_MANY_REQUESTS))
             {
                 node.election.record_progress(Duty::QueryMirror);
+                silence_times.lock()[index] = node.election.read_clock() + STALL_TIMEOUT_MS;
             }
             sleep(PROBE_INTERVAL).await;
         }
     };
-    join_all(Vec::from_iter(
-        charter.services.mirror_urls.iter().map(probe_mirror),
-    ))
-    .await;
-    // A charter without mirrors has none to query.
-    loop {
-        node.election.record_progress(Duty::QueryMirror);
-        sleep(PROBE_INTERVAL).await;
-    }
+    let update_deficit = async {
+        loop {
+            // A charter without mirrors has none to query.
+            if urls.is_empty() {
+                node.election.record_progress(Duty::QueryMirror);
+            }
+            sleep(PROBE_INTERVAL).await;
+            node.election.with_candidate(|candidate, now| {
+                let silent_count = silence_times
+                    .lock()
+                    .iter()
+                    .filter(|time| **time <= now)
+                    .count();
+                (candidate.election)
+                    .set_mirror_deficit(silent_count.saturating_sub(COPY_COUNT - 1));
+            });
+        }
+    };
+    let probes = join_all(Vec::from_iter(urls.iter().enumerate().map(probe_mirror)));
+    tokio::join!(probes, update_deficit);
 }
 
 /// An empty page proves nothing, because a replica that is cut off serves one too.

@@ -1,6 +1,6 @@
 //! Asks the mirrors which inputs they store, and which outputs they have lost.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -170,8 +170,9 @@ async fn fetch_lost_outputs(node: &Node, url: &str) -> Option<Vec<BlobRef>> {
     Some(outputs.ok()?.iter().map(|lost| lost.output).collect())
 }
 
-/// Returns the outputs to rebuild, the most urgent first, or `None` if no mirror answered.
-async fn list_lost_outputs(node: &Node) -> Option<Vec<BlobId>> {
+/// Returns the outputs to rebuild, the most urgent first, and those of them that no mirror claims to
+/// hold. Returns `None` if no mirror answered.
+async fn list_lost_outputs(node: &Node) -> Option<(Vec<BlobId>, BTreeSet<BlobId>)> {
     let urls = list_mirror_urls(node).await;
     let lists = join_all(urls.iter().map(|url| fetch_lost_outputs(node, url))).await;
     let listed_blobs: HashSet<_> = lists.iter().flatten().flatten().copied().collect();
@@ -196,7 +197,10 @@ async fn list_lost_outputs(node: &Node) -> Option<Vec<BlobId>> {
         outputs.extend(blobs.map(|blob| blob.id).enumerate());
     }
     outputs.sort_unstable();
-    (lists.iter().any(Option::is_some)).then(|| outputs.into_iter().map(|(_, id)| id).collect())
+    let output_ids = outputs.into_iter().map(|(_, id)| id);
+    let stored_ids = BTreeSet::from_iter(stored_blobs.iter().map(|blob| blob.id));
+    let unavailable_ids = output_ids.clone().filter(|id| !stored_ids.contains(id));
+    (lists.iter().any(Option::is_some)).then(|| (output_ids.collect(), unavailable_ids.collect()))
 }
 
 pub(crate) async fn restore_outputs_forever(node: &Node) -> Infallible {
@@ -205,11 +209,14 @@ pub(crate) async fn restore_outputs_forever(node: &Node) -> Infallible {
         if node.call(|driver| driver.planner.is_none()).await {
             continue;
         }
-        let Some(blobs) = list_lost_outputs(node).await else {
+        let Some((blobs, unavailable_ids)) = list_lost_outputs(node).await else {
             continue;
         };
         let added_count = node.try_call(move |driver| match &mut driver.planner {
-            Some(planner) => planner.set_lost_outputs(&driver.state, &blobs),
+            Some(planner) => {
+                planner.set_unavailable_blobs(unavailable_ids);
+                planner.set_lost_outputs(&driver.state, &blobs)
+            }
             None => Ok(0),
         });
         node.metrics

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use hearth_api::{LogClient, open_state, read_trust_file};
 use hearth_core::{Charter, NetworkId, SecretKey};
+use hearth_io::fs::{DirectoryLock, create_directory};
 use hearth_io::{CancellationToken, ClientOptions, Listener, build_client};
 use hearth_planner::{Replication, TICK_INTERVAL_MS};
 use hearth_state::StoreError;
@@ -46,6 +47,7 @@ pub(crate) struct Node {
     pub encoded_estimates: watch::Sender<bytes::Bytes>,
     /// Each sender awaits its reply, so the open connections bound the queue.
     commands: Sender<Command>,
+    _lock: Arc<DirectoryLock>,
 }
 
 impl Node {
@@ -56,6 +58,9 @@ impl Node {
         key: SecretKey,
         effect_senders: EffectSenders,
     ) -> anyhow::Result<(Arc<Self>, oneshot::Receiver<StoreError>)> {
+        create_directory(&config.data_directory)?;
+        let lock = Arc::new(DirectoryLock::acquire(&config.data_directory)?);
+        let driver_lock = lock.clone();
         let http = build_client(&ClientOptions::default())?;
         let path = config.data_directory.join(STATE_FILE_NAME);
         let state = open_state(&path, genesis)
@@ -76,6 +81,8 @@ impl Node {
                 if let Err(error) = run_commands(driver, &command_receiver) {
                     let _ = error_sender.send(error);
                 }
+                // The thread outlives the node, and has only now closed the state's database.
+                drop(driver_lock);
             })?;
         let node = Arc::new(Self {
             genesis: genesis.clone(),
@@ -95,6 +102,7 @@ impl Node {
             planner_url: watch::Sender::default(),
             encoded_estimates: watch::Sender::default(),
             commands,
+            _lock: lock,
         });
         Ok((node, error_receiver))
     }
@@ -136,9 +144,6 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     config.policy.check_keys()?;
     let genesis = read_trust_file(&config.trust_file)?;
     let key = hearth_io::key_file::read_key_file(&config.key_file)?;
-    hearth_io::fs::create_directory(&config.data_directory)?;
-    let _lock = hearth_io::fs::DirectoryLock::acquire(&config.data_directory)?;
-    let listener = Listener::bind(config.listen, config.tls.as_ref())?;
     let (schedules, schedule_receiver) = mpsc::unbounded_channel();
     let (inputs, input_receiver) = mpsc::unbounded_channel();
     let (speculative_outputs, output_receiver) = mpsc::unbounded_channel();
@@ -148,6 +153,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         speculative_outputs,
     };
     let (node, error_receiver) = Node::start(config, &genesis, key, effect_senders)?;
+    let listener = Listener::bind(node.config.listen, node.config.tls.as_ref())?;
     tracing::info!("scheduler listens at {}", listener.get_url());
     let serve_and_save = async {
         listener
@@ -210,5 +216,49 @@ fn run_commands(mut driver: Driver, receiver: &Receiver<Command>) -> Result<(), 
             .metrics
             .busy_seconds
             .inc_by(started_at.elapsed().as_secs_f64());
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use hearth_core::DrawPolicy;
+    use hearth_state::fixture::UnsignedLog;
+
+    use super::*;
+
+    pub(crate) fn start_node(
+        directory: &std::path::Path,
+        genesis: &Charter,
+        key: SecretKey,
+    ) -> Arc<Node> {
+        let config = Config {
+            listen: ([127, 0, 0, 1], 0).into(),
+            tls: None,
+            data_directory: directory.into(),
+            trust_file: "unused".into(),
+            key_file: "unused".into(),
+            url_overrides: Default::default(),
+            policy: Default::default(),
+        };
+        let effect_senders = EffectSenders {
+            schedules: mpsc::unbounded_channel().0,
+            inputs: mpsc::unbounded_channel().0,
+            speculative_outputs: mpsc::unbounded_channel().0,
+        };
+        Node::start(config, genesis, key, effect_senders).unwrap().0
+    }
+
+    #[tokio::test]
+    async fn directory_stays_locked_until_the_database_is_closed() {
+        let directory = tempfile::tempdir().unwrap();
+        let log = UnsignedLog::new(&[], [], DrawPolicy::DEFAULT).unwrap();
+        let node = start_node(directory.path(), &log.genesis, SecretKey::generate());
+        let (resume_sender, resume_receiver) = std::sync::mpsc::channel::<()>();
+        node.send_command(move |_| _ = resume_receiver.recv());
+        drop(node);
+        assert!(DirectoryLock::try_acquire(directory.path()).is_err());
+        drop(resume_sender);
+        drop(DirectoryLock::acquire_blocking(directory.path()).unwrap());
+        start_node(directory.path(), &log.genesis, SecretKey::generate());
     }
 }

@@ -38,6 +38,7 @@ pub(crate) fn create_router(node: Arc<Node>) -> Router {
         let is_ready = health_node.metrics.is_ready.load(Relaxed);
         is_ready.then_some(()).ok_or(NOT_READY_MESSAGE)?;
         health_node.election.check_duties()?;
+        health_node.election.check_mirror_links()?;
         health_node.election.check_reachability()?;
         Ok(health_node.election.check_planner_link()?)
     });
@@ -226,7 +227,6 @@ mod tests {
     use hearth_io::wire::{encode, fetch_bytes};
     use hearth_io::{CancellationToken, ClientOptions, Listener, ServerLimits, build_client};
     use hearth_state::fixture::UnsignedLog;
-    use tokio::sync::mpsc::unbounded_channel;
 
     use super::*;
 
@@ -248,21 +248,7 @@ mod tests {
             url: url.clone(),
             key: key.public_key(),
         });
-        let config = crate::Config {
-            listen,
-            tls: None,
-            data_directory: directory.path().into(),
-            trust_file: "unused".into(),
-            key_file: "unused".into(),
-            url_overrides: Default::default(),
-            policy: Default::default(),
-        };
-        let effect_senders = crate::driver::EffectSenders {
-            schedules: unbounded_channel().0,
-            inputs: unbounded_channel().0,
-            speculative_outputs: unbounded_channel().0,
-        };
-        let (node, _) = Node::start(config, &genesis, key, effect_senders).unwrap();
+        let node = crate::node::tests::start_node(directory.path(), &genesis, key);
         let page = hearth_api::LogPage {
             start: 0,
             entries: Vec::new(),

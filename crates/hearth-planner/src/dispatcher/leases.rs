@@ -3,6 +3,7 @@
 use hearth_api::scheduler::{ActiveRun, MAX_FINISHED_RUN_COUNT, Poll, RunPhase, RunResult};
 use hearth_core::KeyIndex;
 
+use super::failures::FAILURE_LIFETIME_MS;
 use super::machine::{Lease, Machine};
 use super::{MAX_SLOT_COUNT, Operator};
 use crate::Millis;
@@ -16,6 +17,7 @@ fn truncate_error(result: &RunResult) -> RunResult {
     match result {
         RunResult::HostError(text) => RunResult::HostError(truncate(text)),
         RunResult::LimitExceeded(text) => RunResult::LimitExceeded(truncate(text)),
+        RunResult::LocalInputFailed(text) => RunResult::LocalInputFailed(truncate(text)),
         _ => result.clone(),
     }
 }
@@ -31,6 +33,7 @@ pub(super) fn reconcile_leases(
     let active_runs = &poll.active_runs[..poll.active_runs.len().min(MAX_SLOT_COUNT)];
     let finished_runs = || poll.finished_runs.iter().rev().take(MAX_FINISHED_RUN_COUNT);
     let update_phase = |lease: &mut Lease, run: &ActiveRun| {
+        lease.phase = run.phase;
         if !lease.is_building && run.phase == RunPhase::Building {
             (lease.is_building, lease.started_at) = (true, now.saturating_sub(run.build_ms));
         }
@@ -52,6 +55,15 @@ pub(super) fn reconcile_leases(
             }
             Some(RunResult::Completed(outcome)) => {
                 machine.recent_blobs.extend(outcome.list_blobs());
+                machine.failures.record_success(&lease.job);
+            }
+            Some(
+                RunResult::HostError(_)
+                | RunResult::InputUnavailable(_)
+                | RunResult::LocalInputFailed(_),
+            ) => {
+                machine.failures.record_error(now, lease.job);
+                operator.failures_expire_at = now + FAILURE_LIFETIME_MS;
             }
             _ => {}
         }
@@ -78,9 +90,11 @@ pub(super) fn reconcile_leases(
             job,
             started_at: now,
             is_building: false,
+            phase: run.phase,
             local_ms: 0.0,
             expected_ms: 0.0,
             undelivered: None,
+            is_final: false,
             is_cancelled: operator.leased_jobs.contains_key(&job),
         };
         update_phase(&mut lease, run);

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use hearth_api::scheduler::{Assignment, LeaseId, POLL_WAIT_MS, PollResponse, Task};
+use hearth_api::scheduler::{Assignment, LeaseId, POLL_WAIT_MS, PollResponse, RunPhase, Task};
 use hearth_core::{KeyIndex, OperatorId};
 
+use super::failures::Failures;
 use super::placement::RecentBlobs;
 use crate::Millis;
 use crate::protocol::{
@@ -25,6 +26,8 @@ pub(super) struct Lease {
     /// When the build started or, before that, when the lease was granted.
     pub started_at: Millis,
     pub is_building: bool,
+    /// The phase in the latest poll.
+    pub phase: RunPhase,
     /// The expected durations of the local builds, and of its own.
     pub local_ms: f32,
     pub expected_ms: f32,
@@ -32,6 +35,7 @@ pub(super) struct Lease {
     pub undelivered: Option<(Arc<Task>, Millis)>,
     /// A cancelled lease holds its slot until the builder stops listing it.
     pub is_cancelled: bool,
+    pub is_final: bool,
 }
 
 #[derive(Debug)]
@@ -40,6 +44,7 @@ pub(super) struct Machine {
     pub offer: Arc<Offer>,
     pub speed: f32,
     pub recent_blobs: RecentBlobs,
+    pub failures: Failures,
     pub version: Version,
     pub leases: Vec<Lease>,
     /// Those of the latest poll.
@@ -73,6 +78,14 @@ impl Machine {
                 .chain(active_runs)
                 .collect(),
         }
+    }
+
+    /// Returns the runs that wait for another run on this machine.
+    pub(super) fn list_waiting_runs(&self) -> Vec<(JobId, RunPhase)> {
+        let leases = self.leases.iter().filter(|lease| {
+            !lease.is_cancelled && !matches!(lease.phase, RunPhase::Fetching | RunPhase::Building)
+        });
+        leases.map(|lease| (lease.job, lease.phase)).collect()
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -109,6 +122,9 @@ impl Machine {
             match &lease.undelivered {
                 _ if lease.is_cancelled => response.cancelled_leases.push(lease.id),
                 Some((task, timeout_ms)) if node_count < MAX_RESPONSE_NODE_COUNT => {
+                    response
+                        .final_leases
+                        .extend(lease.is_final.then_some(lease.id));
                     node_count += task.closure.len();
                     response.assignments.push(Assignment {
                         lease: lease.id,

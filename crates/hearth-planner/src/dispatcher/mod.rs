@@ -1,6 +1,7 @@
 //! The dispatcher: one node's operator queues, builder polls and leases. It keeps starting queued
 //! runs while it has no planner. No step's cost grows faster than the logarithm of a queue's length.
 
+mod failures;
 mod leases;
 mod machine;
 mod placement;
@@ -9,9 +10,10 @@ mod queue;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use hearth_api::scheduler::{LeaseId, Poll, PollResponse};
+use hearth_api::scheduler::{LeaseId, Poll, PollResponse, RunPhase};
 use hearth_core::{KeyIndex, OperatorId};
 
+use self::failures::Failures;
 use self::leases::reconcile_leases;
 use self::machine::{Lease, Machine, OFFLINE_TIMEOUT_MS};
 use self::placement::{RecentBlobs, choose_machine, list_largest_inputs};
@@ -26,6 +28,8 @@ const MAX_SLOT_COUNT: usize = 1024;
 const MAX_PROFILE_COUNT: usize = 16;
 /// A machine that returns this soon after a redirect cannot reach that node, and is served here.
 const REDIRECT_INTERVAL_MS: Millis = 20_000;
+/// Such a machine is redirected again after this long, because each attempt can cost it a poll timeout.
+const REDIRECT_RETRY_INTERVAL_MS: Millis = 600_000;
 
 /// How far past runs that wait for a better machine a dispatcher looks for one that can start.
 const LOOKAHEAD_COUNT: usize = 32;
@@ -42,6 +46,8 @@ struct Operator {
     idle_machines: BTreeSet<(SpeedKey, KeyIndex)>,
     /// The node that serves the operator, once computed for the current set of nodes.
     home_node: Option<NodeIndex>,
+    /// From then on, none of its machines has [`Failures`] that count.
+    failures_expire_at: Millis,
 }
 
 #[derive(Debug)]
@@ -55,7 +61,8 @@ pub struct Dispatcher {
     granted_lease_count: u64,
     machines: Machines,
     operators: BTreeMap<OperatorId, Operator>,
-    redirect_times: BTreeMap<KeyIndex, Millis>,
+    /// When each machine was redirected, and the interval until it may be again.
+    redirect_times: BTreeMap<KeyIndex, (Millis, Millis)>,
     dirty_operators: BTreeSet<OperatorId>,
     dirty_machines: Vec<KeyIndex>,
     unreported_machines: BTreeSet<KeyIndex>,
@@ -101,10 +108,11 @@ impl Dispatcher {
             )
         });
         let home_node = state.home_node.filter(|node| *node != self.node)?;
-        if self.redirect_times.contains_key(&key) {
+        if let Some((_, interval_ms)) = self.redirect_times.get_mut(&key) {
+            *interval_ms = REDIRECT_RETRY_INTERVAL_MS;
             return None;
         }
-        self.redirect_times.insert(key, now);
+        self.redirect_times.insert(key, (now, REDIRECT_INTERVAL_MS));
         // The planner keeps the machine's runs until the other node reports them.
         self.remove_machine(key);
         Some(home_node)
@@ -144,6 +152,7 @@ impl Dispatcher {
             offer: offer.clone(),
             speed: 1.0,
             recent_blobs: RecentBlobs::default(),
+            failures: Failures::default(),
             version: (0, 0),
             leases: Vec::new(),
             finished_runs: Vec::new(),
@@ -201,6 +210,7 @@ impl Dispatcher {
                             local_inputs: local_inputs.clone(),
                             deadline: now.saturating_add(ticket.deadline_ms),
                             ticket,
+                            is_final: false,
                         });
                     }
                 }
@@ -211,6 +221,13 @@ impl Dispatcher {
                     .or_default()
                     .queue
                     .remove(&job);
+            }
+            Order::MarkFinal { job, operator } => {
+                self.operators
+                    .entry(operator)
+                    .or_default()
+                    .queue
+                    .mark_final(&job);
             }
             Order::Cancel { machine, lease } => drop(self.cancel_lease(machine, lease)),
             Order::SetSpeed(machine, speed) => self.set_speed(machine, speed),
@@ -278,7 +295,7 @@ impl Dispatcher {
     pub fn handle_tick(&mut self, now: Millis) {
         self.now = now;
         self.redirect_times
-            .retain(|_, time| now < *time + REDIRECT_INTERVAL_MS);
+            .retain(|_, (time, interval_ms)| now < *time + *interval_ms);
         // A run that waits for a faster machine reconsiders as that machine overruns.
         let is_waiting =
             |state: &Operator| !state.queue.is_empty() && !state.idle_machines.is_empty();
@@ -357,6 +374,7 @@ impl Dispatcher {
             job,
             started_at: now,
             is_building: false,
+            phase: RunPhase::Fetching,
             local_ms: (state.local_copies).add_run(
                 now,
                 operator,
@@ -366,6 +384,7 @@ impl Dispatcher {
             expected_ms: run.ticket.work_ms as f32 / machine.speed,
             undelivered: Some((run.task, run.ticket.timeout_ms)),
             is_cancelled: false,
+            is_final: run.is_final,
         };
         self.unreported_machines.insert(key);
         machine.leases.push(lease);
@@ -387,8 +406,13 @@ impl Dispatcher {
     pub fn take_reports(&mut self) -> Vec<Report> {
         let mut reports = std::mem::take(&mut self.offline_reports);
         for key in std::mem::take(&mut self.unreported_machines) {
-            let machine = self.machines.get_mut(&key);
-            reports.extend(machine.map(|each| Report::Machine(key, each.describe_state(self.now))));
+            if let Some(machine) = self.machines.get_mut(&key) {
+                reports.push(Report::Machine(key, machine.describe_state(self.now)));
+                let runs = machine.list_waiting_runs();
+                if !runs.is_empty() {
+                    reports.push(Report::WaitingRuns(key, machine.version, runs));
+                }
+            }
         }
         if let Some(last_ticket_id) = self.queue_request.take() {
             reports.extend(self.operators.iter().map(|(id, state)| Report::Queue {

@@ -14,6 +14,8 @@ use crate::{Millis, TICK_INTERVAL_MS};
 
 /// How many machines that can run the task one decision compares.
 const CANDIDATE_COUNT: usize = 8;
+/// How many such machines it reads to find one with fewer errors.
+const MAX_RANKED_MACHINE_COUNT: usize = 256;
 /// Smaller inputs cost less to fetch than to remember.
 const MIN_REMEMBERED_BYTES: u64 = 4096;
 const REMEMBERED_BLOB_COUNT: usize = 256;
@@ -72,6 +74,7 @@ fn count_missing_bytes(machine: &Machine, run: &QueuedRun) -> u64 {
 /// The default is the machine with the least to fetch among the slowest idle ones that meet the
 /// deadline, so that fast machines stay free for runs that need them. If none meets it, the default is
 /// the fastest idle one, and faster ones compete with it. So do the machines that have a local input.
+/// Machines with more recent errors than another idle one are left out.
 /// `waiting_count` runs ahead of it wait for other machines.
 pub(super) fn choose_machine(
     now: Millis,
@@ -87,10 +90,30 @@ pub(super) fn choose_machine(
         (offer.is_accepting_runs && offer.platform == needs.platform && offer.meets(needs))
             .then_some((key, machine))
     };
+    let (mut max_rank, idle_machines) = (usize::MAX, &operator.idle_machines);
+    if now < operator.failures_expire_at {
+        let (_, best) = (idle_machines.iter().filter_map(|each| get_capable(each.1)))
+            .take(MAX_RANKED_MACHINE_COUNT)
+            .min_by_key(|(_, machine)| machine.failures.compute_rank(now, &run.job))?;
+        let count_errors = |machine: &Machine| machine.failures.count_errors(now, &run.job);
+        if best.failures.is_excluded(now, &run.job)
+            && (operator
+                .machines
+                .iter()
+                .filter_map(|each| get_capable(each.1)))
+            .take(MAX_RANKED_MACHINE_COUNT)
+            .any(|(_, machine)| count_errors(machine) < count_errors(best))
+        {
+            return None;
+        }
+        max_rank = best.failures.compute_rank(now, &run.job);
+    }
+    let get_capable = |key| {
+        get_capable(key).filter(|(_, each)| each.failures.compute_rank(now, &run.job) <= max_rank)
+    };
     let available_ms = run.deadline.saturating_sub(now) as f32;
     let local_work_ms: f32 = run.local_inputs.iter().map(|input| input.work_ms).sum();
     let required_speed = (ticket.work_ms as f32 + local_work_ms) / available_ms.max(0.001);
-    let idle_machines = &operator.idle_machines;
     let sufficient = (idle_machines.range((SpeedKey::new(required_speed), KeyIndex(0))..))
         .filter_map(|each| get_capable(each.1))
         .take(CANDIDATE_COUNT)

@@ -21,6 +21,8 @@ pub(super) struct QueuedRun {
     pub ticket: Ticket,
     /// The ticket's deadline on the local clock.
     pub deadline: crate::Millis,
+    /// See [`crate::protocol::Order::MarkFinal`].
+    pub is_final: bool,
 }
 
 /// Runs are grouped by their requirements, so those that no idle machine can take hide no other.
@@ -53,6 +55,14 @@ impl Queue {
     pub(super) fn remove(&mut self, job: &JobId) -> Option<QueuedRun> {
         let (index, key) = self.positions.remove(job)?;
         self.groups[index].remove(&key)
+    }
+
+    pub(super) fn mark_final(&mut self, job: &JobId) {
+        if let Some(&(index, key)) = self.positions.get(job) {
+            self.groups[index]
+                .entry(key)
+                .and_modify(|run| run.is_final = true);
+        }
     }
 
     /// Returns each job with its ticket's id.

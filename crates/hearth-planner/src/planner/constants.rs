@@ -17,6 +17,8 @@ pub(super) const MIN_SHARE_SLOT_COUNT: f32 = 0.5;
 /// A small release preempts a run only up to this multiple of the mean build time, which bounds
 /// the lost work and lets every longer build finish.
 pub(super) const MAX_VICTIM_AGE_FACTOR: f32 = 8.0;
+/// One report lets at most this many of a machine's runs preempt for resources, which bounds its CPU time.
+pub(super) const MAX_SCANNED_WAITER_COUNT: usize = 32;
 /// An operator counts with at most this multiple of the median operator's slots. It votes once for
 /// each action, so further slots add little throughput, and they may be a false claim.
 pub(super) const MAX_POOL_FACTOR: f32 = 8.0;

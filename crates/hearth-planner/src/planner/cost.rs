@@ -145,12 +145,11 @@ impl Selector<'_> {
         };
         let pool = self.fleet.get_pool(job.platform, operator)?;
         let mut timing = pool.estimate_timing(&self.fleet.machines, &request)?;
-        let (machines, release) = (&self.fleet.machines, job.release);
-        if job.can_unblock(class, self.estimates)
-            && let Some((preempt_at, _)) =
-                pool.find_blocking_run(machines, request.requirements, (class, release), queued_at)
+        let preemptor = job.create_preemptor(class, queued_at, self.estimates);
+        if let Some(victim) =
+            pool.find_blocking_run(&self.fleet.machines, request.requirements, &preemptor)
         {
-            let gain_ms = (timing.wait_ms - preempt_at.saturating_sub(now) as f32).max(0.0);
+            let gain_ms = (timing.wait_ms - victim.preempt_at.saturating_sub(now) as f32).max(0.0);
             (timing.wait_ms, timing.finish_ms) =
                 (timing.wait_ms - gain_ms, timing.finish_ms - gain_ms);
         }

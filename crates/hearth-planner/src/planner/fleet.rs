@@ -200,7 +200,7 @@ impl Fleet {
     }
 
     /// Recomputes the pools of each operator whose machines changed. Returns the operators whose
-    /// queue is on a node that they left.
+    /// queued runs may be on a node that their capable machines left.
     pub(super) fn refresh_pools(&mut self, now: Millis) -> BTreeSet<OperatorId> {
         let (mut moved_operators, mut has_new_size) = (BTreeSet::new(), false);
         while let Some((operator, has_new_machine)) = self.dirty_operators.pop_first() {
@@ -210,13 +210,14 @@ impl Fleet {
                 let pools = &mut self.platforms[index].pools;
                 pools.resize_with(pools.len().max(operator.0 as usize + 1), Pool::default);
                 let pool = &mut pools[operator.0 as usize];
-                if pool.node.is_some() && pool.node != current.node {
+                if pool.nodes != current.nodes || current.nodes.len() > 1 {
                     moved_operators.insert(operator);
                 }
                 has_new_size |= pool.slot_count != current.slot_count;
                 let joined_at = if has_new_machine { now } else { pool.joined_at };
                 *pool = Pool {
                     backlog: pool.backlog,
+                    queue_lengths: std::mem::take(&mut pool.queue_lengths),
                     mean_queue_ms: pool.mean_queue_ms,
                     last_start_at: pool.last_start_at,
                     joined_at,
@@ -258,21 +259,10 @@ impl Fleet {
                 machine.offer.platform == *platform && machine.offer.slot_count > 0
             })
             .collect();
-        let mut slot_counts = BTreeMap::<NodeIndex, u32>::new();
-        for (_, machine) in &machines {
-            *slot_counts.entry(machine.node).or_default() += machine.offer.slot_count;
-        }
-        let node = slot_counts
-            .into_iter()
-            .max_by_key(|each| each.1)
-            .map(|each| each.0);
-        machines.retain(|(_, machine)| Some(machine.node) == node);
         machines.sort_by(|left, right| right.1.speed.total_cmp(&left.1.speed));
-        let mut pool = Pool {
-            node,
-            ..Pool::default()
-        };
+        let mut pool = Pool::default();
         for (key, machine) in machines {
+            pool.nodes.insert(machine.node);
             pool.machines.push(key);
             pool.slot_count += machine.offer.slot_count;
             pool.idle_slot_count += machine.count_idle_slots();
@@ -313,6 +303,7 @@ impl Fleet {
     fn count_queue_entry(&mut self, operator: OperatorId, entry: &QueueEntry, sign: i32) {
         let platform = &mut self.platforms[entry.platform];
         let pool = &mut platform.pools[operator.0 as usize];
+        *pool.queue_lengths.entry(entry.node).or_default() += sign;
         pool.backlog.add_runs(entry.class, sign, entry.work_ms);
         platform.backlog.add_runs(entry.class, sign, entry.work_ms);
     }
@@ -345,10 +336,8 @@ impl Fleet {
             && let Some(&platform) = self.platform_indexes.get(&machine.offer.platform)
         {
             let pool = &mut self.platforms[platform].pools[machine.operator.0 as usize];
-            if pool.node == Some(machine.node) {
-                pool.idle_slot_count =
-                    pool.idle_slot_count + machine.count_idle_slots() - previous_count;
-            }
+            pool.idle_slot_count =
+                pool.idle_slot_count + machine.count_idle_slots() - previous_count;
         }
     }
 

@@ -5,8 +5,11 @@
 //! may be a long, honest build. Until half of the runs have finished, the expectation itself is in
 //! doubt, so only [`HEDGES_PER_DOUBLING`] runs become overdue each time that their age doubles.
 
+use std::collections::BTreeSet;
+
 use hearth_api::scheduler::{POLL_WAIT_MS, Task};
 use hearth_core::Level;
+use hearth_state::{Action, Draw};
 
 use super::constants::{
     GRACE_MS, HEDGES_PER_DOUBLING, MAX_BACKOFF_MS, MIN_LINK_BYTES_PER_MS, OVERDUE_FACTOR,
@@ -16,6 +19,7 @@ use super::estimates::{Estimates, select_median};
 use super::fleet::Fleet;
 use super::job::Job;
 use super::run::{Run, RunState};
+use super::tally::list_votes;
 use crate::{Limits, Millis};
 
 #[derive(Debug, Default)]
@@ -30,6 +34,10 @@ pub(super) struct Hedging {
     pub host_error_count: u32,
     /// Whether they have repeated so often that no machine seems able to finish the job.
     pub is_failing: bool,
+    /// Whether an assigned run has exceeded a limit. A suspended job then runs only in its reservations.
+    pub has_exceeded_limit: bool,
+    /// Whether builders are told to sign the next failure of a local input.
+    pub is_local_failure_final: bool,
     /// The longest time from a lease to its host error.
     pub max_host_error_ms: Millis,
     /// Until then, the job gets no new run without a reservation.
@@ -140,6 +148,24 @@ impl Job {
                 >= HEDGES_PER_DOUBLING * failed_count.min(threshold).max(1);
     }
 
+    /// Makes the failure of a local input final once the operators that have seen it repeatedly pass the
+    /// draw rule, unless a run has got past the local inputs. Signed failures count with them.
+    pub(super) fn judge_local_failures(&mut self, action: &Action, draw: &Draw) {
+        let runs = (self.runs.iter()).filter(|run| run.local_failure_count >= HEDGES_PER_DOUBLING);
+        let votes = list_votes(action, self.id.level);
+        let operators =
+            (runs.clone().map(|run| run.operator)).chain(votes.clone().map(|vote| vote.operator));
+        self.hedging.is_local_failure_final = runs.count() > 0
+            && (action.outcomes.iter()).all(|outcome| outcome.get_outputs().is_none())
+            && !self.has_run(|run| {
+                run.is_pending() && run.is_started() && run.times.build_started_at.is_some()
+            })
+            && draw
+                .create_judge()
+                .check_vouchers(BTreeSet::from_iter(operators))
+                .is_some();
+    }
+
     /// Whether further runs are unlikely to finish, and so may use only idle slots and reservations.
     pub(super) fn is_demoted(&self) -> bool {
         self.is_stalled() || self.hedging.is_failing
@@ -156,7 +182,9 @@ impl Job {
             .filter(|pool| pool.idle_slot_count > 0)?;
         let requirements = self.get_requirements(fleet, run.operator)?;
         let machines = pool.list_capable_machines(&fleet.machines, &requirements);
-        let idle_since = machines.filter_map(|machine| machine.idle_since).min()?;
+        let idle_since = (machines.filter(|machine| machine.node == entry.node))
+            .filter_map(|machine| machine.idle_since)
+            .min()?;
         let timeout_ms = (POLL_WAIT_MS + GRACE_MS)
             .saturating_add((OVERDUE_FACTOR * self.get_total_work()) as Millis);
         let waiting_since = entry

@@ -97,6 +97,8 @@ pub struct Planner {
     budget: PropagationBudget,
     reservations: Reservations,
     restoration: Restoration,
+    /// The argument of the last [`Self::set_unavailable_blobs`].
+    unavailable_blobs: BTreeSet<BlobId>,
     fleet: Fleet,
     reports: Reports,
     estimates: Estimates,
@@ -310,6 +312,27 @@ impl Planner {
         restoration.update_lost_outputs(&self.storage, |id| self.describe_producer(id));
         self.restoration = restoration;
         Ok(added_count)
+    }
+
+    /// Names the lost outputs that no mirror claims to hold. A job that needs one starts no further
+    /// run, and its runs that still fetch yield their slots.
+    pub fn set_unavailable_blobs(&mut self, blobs: BTreeSet<BlobId>) {
+        let previous_blobs = std::mem::replace(&mut self.unavailable_blobs, blobs);
+        let added_blobs = &self.unavailable_blobs - &previous_blobs;
+        if added_blobs.is_empty() {
+            return;
+        }
+        added_blobs
+            .iter()
+            .for_each(|id| self.storage.forget_blob(id));
+        for id in self.jobs.list_ids(|job| {
+            (job.task.iter().flat_map(|task| task.list_input_blobs()))
+                .any(|blob| added_blobs.contains(&blob.id))
+        }) {
+            if let Some(job) = self.jobs.reselect_job(id) {
+                job.task = None;
+            }
+        }
     }
 
     pub fn handle_tick(&mut self, now: Millis, state: &State<impl Store>) -> Result {

@@ -179,6 +179,7 @@ impl Planner {
         if job.is_suspended() {
             job.suspend_runs(now, &mut self.fleet);
         }
+        job.reservation.is_expected_to_finish = job.is_expected_to_finish(&self.estimates);
         job.is_voting = tally.is_some();
         let priority = Priority::compute(now, job, &self.graph, &self.fleet, &self.estimates);
         self.admission.assign_flow(job, &priority, &self.fleet);
@@ -213,6 +214,7 @@ impl Planner {
         }
         job.is_short_of_operators = !quorum.is_sufficient;
         job.judge_host_errors(self.fleet.platforms[job.platform].threshold);
+        job.judge_local_failures(action, draw);
         job.expected_finish_at = quorum
             .is_sufficient
             .then(|| now.saturating_add(quorum.finish_ms as Millis));

@@ -1,6 +1,8 @@
 //! A pool is one operator's machines on one platform. This estimates when it would finish a run.
 
-use hearth_api::scheduler::POLL_WAIT_MS;
+use std::collections::{BTreeMap, BTreeSet};
+
+use hearth_api::scheduler::{POLL_WAIT_MS, RunPhase};
 use hearth_core::{KeyIndex, OperatorId};
 
 use super::constants::{MAX_BACKOFF_MS, MAX_SCANNED_MACHINE_COUNT};
@@ -64,9 +66,15 @@ pub(super) struct Machine {
     pub occupants: Vec<Occupant>,
     /// The time of the first of the latest consecutive reports that left it with an idle slot.
     pub idle_since: Option<Millis>,
+    /// The runs that wait for another run on the machine, by its latest report.
+    pub waiting_runs: BTreeMap<JobId, RunPhase>,
 }
 
 impl Machine {
+    pub(super) fn find_waiting_phase(&self, job: JobId) -> Option<RunPhase> {
+        self.waiting_runs.get(&job).copied()
+    }
+
     pub(super) fn count_idle_slots(&self) -> u32 {
         let slot_count = self.offer.slot_count * u32::from(self.offer.is_accepting_runs);
         slot_count.saturating_sub(self.occupants.len() as u32)
@@ -94,9 +102,11 @@ impl Backlog {
 
 #[derive(Debug, Default)]
 pub(super) struct Pool {
-    /// The node that has the queue: the one that most of the slots poll.
-    pub node: Option<NodeIndex>,
-    /// The machines that poll that node, the fastest first.
+    /// The nodes that its machines poll. There are several only during a failover or while a link is cut.
+    pub nodes: BTreeSet<NodeIndex>,
+    /// The number of queued runs at each node.
+    pub queue_lengths: BTreeMap<NodeIndex, i32>,
+    /// The fastest first.
     pub machines: Vec<KeyIndex>,
     pub slot_count: u32,
     pub idle_slot_count: u32,
@@ -156,6 +166,30 @@ impl Pool {
             .iter()
             .filter_map(|key| machines[key.0 as usize].as_ref()))
         .filter(|machine| machine.offer.meets(requirements))
+    }
+
+    /// Returns the queued and running runs per capable slot, for each node that a capable machine polls.
+    pub(super) fn compute_node_loads(
+        &self,
+        machines: &[Option<Machine>],
+        requirements: &Requirements,
+    ) -> BTreeMap<NodeIndex, f32> {
+        let mut slot_counts = BTreeMap::<NodeIndex, (u32, u32)>::new();
+        for machine in self.list_capable_machines(machines, requirements) {
+            let (busy_count, total_count) = slot_counts.entry(machine.node).or_default();
+            *busy_count += machine.offer.slot_count - machine.count_idle_slots();
+            *total_count += machine.offer.slot_count;
+        }
+        let loads = slot_counts
+            .into_iter()
+            .map(|(node, (busy_count, total_count))| {
+                let queue_length = self.queue_lengths.get(&node).copied().unwrap_or(0);
+                (
+                    node,
+                    (queue_length as f32 + busy_count as f32) / total_count as f32,
+                )
+            });
+        loads.collect()
     }
 
     /// Returns `None` if no machine is capable.

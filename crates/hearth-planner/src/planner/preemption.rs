@@ -1,21 +1,26 @@
 //! Bounded preemption.
 //!
-//! A run can take the slot of an idle-class run, of a young bulk run, or of an overdue run. Each
+//! A run can take the slot of an idle-class run, of a young bulk run, or of an overdue or waiting run. Each
 //! preemption doubles the victim's *interval*: the age up to which its next protected attempt keeps
 //! its slot. Work that a release needs and that is not demoted is always protected for its interval.
 //! Any other work is protected only by a [`super::reservation`], which its flow pays for.
 
 use std::cmp::Reverse;
 
-use hearth_core::OperatorId;
+use hearth_api::scheduler::RunPhase;
+use hearth_core::{KeyIndex, OperatorId, Resources};
 
-use super::constants::{GRACE_MS, MAX_BACKOFF_MS, MAX_VICTIM_AGE_FACTOR};
+use super::constants::{
+    GRACE_MS, MAX_BACKOFF_MS, MAX_SCANNED_MACHINE_COUNT, MAX_SCANNED_WAITER_COUNT,
+    MAX_VICTIM_AGE_FACTOR,
+};
 use super::estimates::Estimates;
 use super::fleet::Fleet;
 use super::graph::ReleaseIndex;
 use super::job::Job;
+use super::job_table::JobTable;
 use super::pool::{Machine, Occupant, Pool, Request};
-use super::run::Run;
+use super::run::{Run, RunState};
 use crate::Millis;
 use crate::protocol::{Class, JobId, Requirements};
 
@@ -25,6 +30,9 @@ pub(super) struct Tenure {
     pub protected_until: Millis,
     /// Whether the run is overdue, or its job is stalled.
     pub is_overdue: bool,
+    pub is_suspended: bool,
+    /// Since when no mirror has confirmed an input, if the run is still fetching.
+    pub missing_input_since: Option<Millis>,
     pub release: Option<ReleaseIndex>,
 }
 
@@ -44,50 +52,168 @@ impl Request<'_> {
     }
 }
 
-impl Pool {
-    /// If every capable slot has an overdue run, or an idle-class run while `own_class` is another,
-    /// returns the one that a run of `release`, queued at `queued_at`, may preempt first, and when. An
-    /// overdue run of the same release may be a long build that the release waits for, so only a
-    /// reserved run, which passes `None`, preempts it.
-    pub(super) fn find_blocking_run(
+/// A run that waits for a slot or for resources.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Preemptor {
+    class: Class,
+    /// An overdue run of this release may be a long build that the release waits for, and is no victim.
+    pub release: Option<ReleaseIndex>,
+    waiting_since: Millis,
+    /// In the idle class, the job must be expected to finish, or hung builds would preempt each other.
+    can_preempt_overdue_runs: bool,
+    is_suspended: bool,
+}
+
+/// A run to preempt. The earliest comes first, and then the youngest.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Victim {
+    pub preempt_at: Millis,
+    leased_at: Reverse<Millis>,
+    pub job: JobId,
+}
+
+impl Victim {
+    fn new(occupant: &Occupant, preempt_at: Millis) -> Self {
+        Self {
+            preempt_at,
+            leased_at: Reverse(occupant.times.leased_at),
+            job: occupant.job,
+        }
+    }
+}
+
+impl Preemptor {
+    fn has_same_release(&self, occupant: &Occupant) -> bool {
+        self.release.is_some() && occupant.tenure.release == self.release
+    }
+
+    /// Returns the first victim if each of `occupants` is overdue, or of the idle class while
+    /// `self.class` is another.
+    fn find_overdue_victim<'a>(
         &self,
-        machines: &[Option<Machine>],
-        requirements: &Requirements,
-        (own_class, release): (Class, Option<ReleaseIndex>),
-        queued_at: Millis,
-    ) -> Option<(Millis, JobId)> {
-        let wait_ms = match own_class {
+        occupants: impl Iterator<Item = &'a Occupant>,
+    ) -> Option<Victim> {
+        let wait_ms = match self.class {
+            _ if !self.can_preempt_overdue_runs => return None,
             Class::Idle => MAX_BACKOFF_MS,
             _ => GRACE_MS,
         };
         let mut first = None;
-        for machine in self.list_capable_machines(machines, requirements) {
-            if machine.count_idle_slots() > 0 {
+        for occupant in occupants {
+            let tenure = occupant.tenure;
+            let is_victim = match occupant.class {
+                Class::Idle => tenure.is_overdue || self.class != Class::Idle,
+                _ if tenure.is_overdue && self.has_same_release(occupant) => continue,
+                _ => tenure.is_overdue,
+            };
+            if !is_victim {
                 return None;
             }
-            for &Occupant {
-                job,
-                class,
-                times,
-                tenure,
-                ..
-            } in &machine.occupants
-            {
-                let is_same_release = release.is_some() && tenure.release == release;
-                let is_victim = match class {
-                    Class::Idle => tenure.is_overdue || own_class != Class::Idle,
-                    _ if tenure.is_overdue && is_same_release => continue,
-                    _ => tenure.is_overdue,
-                };
-                if !is_victim {
-                    return None;
-                }
-                let preempt_at = tenure.protected_until.max(queued_at + wait_ms);
-                let victim = (preempt_at, Reverse(times.leased_at), job);
-                first = Some(first.map_or(victim, |other| victim.min(other)));
-            }
+            let preempt_at = tenure.protected_until.max(self.waiting_since + wait_ms);
+            let victim = Victim::new(occupant, preempt_at);
+            first = Some(first.map_or(victim, |other| victim.min(other)));
         }
-        first.map(|(preempt_at, _, job)| (preempt_at, job))
+        first
+    }
+
+    fn check_suspended_run(&self, occupant: &Occupant) -> Option<Victim> {
+        let preempt_at = (occupant.tenure.protected_until).max(self.waiting_since + GRACE_MS);
+        (occupant.tenure.is_suspended && !self.is_suspended)
+            .then(|| Victim::new(occupant, preempt_at))
+    }
+
+    /// Returns `occupant` if it holds its slot on `machine` only to wait.
+    fn check_waiting_run(&self, machine: &Machine, occupant: &Occupant) -> Option<Victim> {
+        // A preempted express run would take the slot of a run that makes progress.
+        let is_outranked = self.class > Class::Express && occupant.class <= Class::Express;
+        if self.class == Class::Idle || is_outranked || self.has_same_release(occupant) {
+            return None;
+        }
+        let waiting_since = match machine.find_waiting_phase(occupant.job) {
+            // It would lose its position in the machine's queue, so its protection applies.
+            Some(RunPhase::WaitingForResources) => occupant.tenure.protected_until,
+            Some(_) => occupant.times.leased_at,
+            None => occupant.tenure.missing_input_since?,
+        };
+        let preempt_at = waiting_since.max(self.waiting_since);
+        Some(Victim::new(occupant, preempt_at.saturating_add(GRACE_MS)))
+    }
+}
+
+impl Pool {
+    /// If no capable slot is idle, returns the run whose slot `preemptor` may take first.
+    pub(super) fn find_blocking_run(
+        &self,
+        machines: &[Option<Machine>],
+        requirements: &Requirements,
+        preemptor: &Preemptor,
+    ) -> Option<Victim> {
+        let list_machines = || self.list_capable_machines(machines, requirements);
+        let inactive_runs = (list_machines().take(MAX_SCANNED_MACHINE_COUNT)).flat_map(|machine| {
+            machine.occupants.iter().filter_map(|occupant| {
+                (preemptor.check_waiting_run(machine, occupant))
+                    .or_else(|| preemptor.check_suspended_run(occupant))
+            })
+        });
+        let occupants = list_machines().flat_map(|machine| &machine.occupants);
+        let victims = [
+            inactive_runs.min(),
+            preemptor.find_overdue_victim(occupants),
+        ];
+        let victim = victims
+            .into_iter()
+            .flatten()
+            .min_by_key(|each| each.preempt_at);
+        victim.filter(|_| list_machines().all(|machine| machine.count_idle_slots() == 0))
+    }
+}
+
+fn has_common_resource(left: Resources, right: Resources) -> bool {
+    left.memory_bytes.min(right.memory_bytes) > 0
+        || left.disk_bytes.min(right.disk_bytes) > 0
+        || left.cpu_count.min(right.cpu_count) > 0
+}
+
+impl JobTable {
+    /// Preempts a run on the machine `key` whose resources another waits for, by the rule for slots.
+    pub(super) fn preempt_resource_holder(
+        &mut self,
+        now: Millis,
+        key: KeyIndex,
+        fleet: &mut Fleet,
+        estimates: &Estimates,
+    ) -> Option<()> {
+        let machine = fleet.get_machine(key)?;
+        let operator = machine.operator;
+        let get_needs = |id| Some(self.get_job(&id)?.requirements.as_ref()?.resources);
+        let (waiters, holders): (Vec<&Occupant>, Vec<_>) =
+            (machine.occupants.iter()).partition(|each| {
+                machine.find_waiting_phase(each.job) == Some(RunPhase::WaitingForResources)
+            });
+        let (waiter, victim) =
+            waiters
+                .iter()
+                .take(MAX_SCANNED_WAITER_COUNT)
+                .find_map(|waiter| {
+                    let (job, needs) = (self.get_job(&waiter.job)?, get_needs(waiter.job)?);
+                    let run = job.find_run(operator)?;
+                    let waiting_since = run.times.leased_at.max(run.last_preemption_at);
+                    let preemptor = job.create_preemptor(run.class, waiting_since, estimates);
+                    let rivals = holders.iter().copied().filter(|holder| {
+                        get_needs(holder.job).is_some_and(|other| has_common_resource(needs, other))
+                    });
+                    let suspended_runs =
+                        (rivals.clone()).filter_map(|each| preemptor.check_suspended_run(each));
+                    let victim = suspended_runs
+                        .chain(preemptor.find_overdue_victim(rivals))
+                        .min()?;
+                    (victim.preempt_at <= now).then_some((waiter.job, victim.job))
+                })?;
+        self.edit_job(waiter)?
+            .get_or_add_run(operator)
+            .last_preemption_at = now;
+        self.reselect_job(victim)?.preempt_run(now, operator, fleet);
+        Some(())
     }
 }
 
@@ -103,10 +229,15 @@ impl Job {
 
     /// Stops the operator's run for the sake of other work.
     pub(super) fn preempt_run(&mut self, now: Millis, operator: OperatorId, fleet: &mut Fleet) {
-        let is_stalled = self.is_stalled();
+        let (id, is_stalled) = (self.id, self.is_stalled());
         let run = self.get_or_add_run(operator);
-        run.is_demoted |= is_stalled || run.is_overdue;
+        let machine = run.get_machine().and_then(|key| fleet.get_machine(key));
+        let waiting_phase = machine.and_then(|machine| machine.find_waiting_phase(id));
+        run.is_demoted |= waiting_phase.is_none() && (is_stalled || run.is_overdue);
         run.stop(fleet);
+        if waiting_phase == Some(RunPhase::WaitingForLocalInput) {
+            return;
+        }
         let run = *run;
         self.interval_ms = self.compute_interval_ms(now - run.times.leased_at);
         // An unprotected attempt that started at once would probably be preempted again.
@@ -121,25 +252,35 @@ impl Job {
         self.is_needed() && !self.is_over_budget && !run.is_demoted && !self.is_demoted()
     }
 
-    /// Whether a queued run of `class` takes the slot of a blocking run. In the idle class, the job
-    /// must be expected to finish, or hung builds would preempt each other.
-    pub(super) fn can_unblock(&self, class: Class, estimates: &Estimates) -> bool {
-        let can_finish = self.hedging.answer_count > 0 || self.has_known_duration(estimates);
-        class != Class::Idle || (!self.is_demoted() && can_finish)
+    /// Whether the job does not seem to hang, and its build is known to end.
+    pub(super) fn is_expected_to_finish(&self, estimates: &Estimates) -> bool {
+        !self.is_demoted() && (self.hedging.answer_count > 0 || self.has_known_duration(estimates))
     }
 
-    /// Whether the job may hang and no release needs it. It then runs only in its reservations.
+    pub(super) fn create_preemptor(
+        &self,
+        class: Class,
+        waiting_since: Millis,
+        estimates: &Estimates,
+    ) -> Preemptor {
+        Preemptor {
+            class,
+            release: self.release.filter(|_| self.rebuild_index.is_none()),
+            waiting_since,
+            can_preempt_overdue_runs: class != Class::Idle || self.is_expected_to_finish(estimates),
+            is_suspended: self.is_suspended(),
+        }
+    }
+
+    /// Whether the job may hang and no release needs it. Outside its reservations it then queues no
+    /// run behind another, and yields its slots to any other job.
     pub(super) fn is_suspended(&self) -> bool {
         !self.is_needed() && self.is_stalled()
     }
 
     pub(super) fn suspend_runs(&mut self, now: Millis, fleet: &mut Fleet) {
-        for run in self.runs.clone() {
-            if run.is_running() && now >= run.get_protected_until() {
-                self.preempt_run(now, run.operator, fleet);
-            }
-        }
-        self.stop_runs(fleet, |run| run.is_queued() && !run.is_reserved);
+        let is_blocked = |run: &Run| matches!(run.get_state(), RunState::Queued(entry) if now >= entry.queued_at + GRACE_MS);
+        self.stop_runs(fleet, |run| is_blocked(run) && !run.is_reserved);
     }
 
     /// Tells `fleet` how the operator's run occupies its slot, if it is running.
@@ -155,6 +296,9 @@ impl Job {
                 tenure: Tenure {
                     protected_until: run.get_protected_until(),
                     is_overdue,
+                    is_suspended: self.is_suspended(),
+                    missing_input_since: (self.missing_input_since)
+                        .filter(|_| run.times.build_started_at.is_none()),
                     release: self.release,
                 },
             };

@@ -85,11 +85,19 @@ impl JobTable {
         }
     }
 
-    /// Withdraws the queued runs of operators that left their node, so that their jobs select again.
+    /// Withdraws the queued runs whose capable machines left their node, so that their jobs select again.
     pub(super) fn withdraw_stranded_runs(&mut self, now: Millis, fleet: &mut Fleet) {
         for operator in fleet.refresh_pools(now) {
-            for id in fleet.list_queue_entries(operator).into_keys() {
-                if let Some(job) = self.reselect_job(id) {
+            for (id, entry) in fleet.list_queue_entries(operator) {
+                let pool = fleet.get_pool(entry.platform, operator);
+                let needs =
+                    (self.get_job(&id)).and_then(|job| job.get_requirements(fleet, operator));
+                let can_start = fleet.nodes.contains(&entry.node)
+                    && pool.zip(needs).is_some_and(|(pool, needs)| {
+                        (pool.list_capable_machines(&fleet.machines, &needs))
+                            .any(|machine| machine.node == entry.node)
+                    });
+                if !can_start && let Some(job) = self.reselect_job(id) {
                     let run = job.get_or_add_run(operator);
                     let state = run.get_state();
                     run.stop(fleet);
@@ -135,7 +143,13 @@ impl Reconciler<'_> {
                 last_ticket_id,
                 runs,
             } => (self.jobs).reconcile_queue(self.fleet, (node, operator), last_ticket_id, runs),
-            Report::Machine(..) | Report::Offline(..) => {}
+            Report::WaitingRuns(key, version, runs) if get_version(key) == Some(version) => {
+                if let Some(Some(machine)) = self.fleet.machines.get_mut(key.0 as usize) {
+                    machine.waiting_runs = runs.into_iter().collect();
+                }
+                (self.jobs).preempt_resource_holder(now, key, self.fleet, self.estimates);
+            }
+            Report::Machine(..) | Report::Offline(..) | Report::WaitingRuns(..) => {}
         }
     }
 
@@ -159,6 +173,7 @@ impl Reconciler<'_> {
                 speed,
                 occupants: known.map_or_else(Vec::new, |known| known.occupants.clone()),
                 idle_since: known.and_then(|known| known.idle_since),
+                waiting_runs: BTreeMap::new(),
             };
             self.fleet.insert_machine(now, key, machine);
         }
@@ -196,6 +211,7 @@ impl Reconciler<'_> {
             }
         }
         if let Some(machine) = &mut self.fleet.machines[key.0 as usize] {
+            machine.waiting_runs.clear();
             machine.idle_since =
                 (machine.count_idle_slots() > 0).then(|| machine.idle_since.unwrap_or(now));
         }
@@ -268,7 +284,9 @@ impl Reconciler<'_> {
                 run.exceeded_limit = Some((capacity, now));
                 Some(message.clone())
             }
-            Some(RunResult::HostError(message)) => Some(message.clone()),
+            Some(RunResult::HostError(message) | RunResult::LocalInputFailed(message)) => {
+                Some(message.clone())
+            }
             Some(RunResult::Cancelled) => Some("the builder dropped the run".to_owned()),
         };
         if !is_planned || error.is_some() {
@@ -281,7 +299,11 @@ impl Reconciler<'_> {
         if !std::mem::take(&mut run.has_ticket) {
             return None;
         }
-        if matches!(listed.result, Some(RunResult::HostError(_))) {
+        let is_local_failure = matches!(listed.result, Some(RunResult::LocalInputFailed(_)));
+        run.local_failure_count += u32::from(is_local_failure);
+        job.hedging.has_exceeded_limit |=
+            matches!(listed.result, Some(RunResult::LimitExceeded(_)));
+        if is_local_failure || matches!(listed.result, Some(RunResult::HostError(_))) {
             job.hedging.host_error_count += 1;
             job.hedging.max_host_error_ms = job.hedging.max_host_error_ms.max(age_ms.unwrap_or(0));
         }

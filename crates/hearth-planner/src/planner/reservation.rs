@@ -32,11 +32,17 @@ enum Status {
     },
 }
 
+/// A flow, and whether the account is that of the background jobs that are expected to finish. Those
+/// would otherwise wait in proportion to the number of superseded builds that hang.
+type AccountKey = (Flow, bool);
+
 /// A job's side of its reservations.
 #[derive(Debug, Default)]
 pub(super) struct Reservation {
     status: Status,
-    flow: Flow,
+    account: AccountKey,
+    /// The value of [`Job::is_expected_to_finish`] at the last selection.
+    pub is_expected_to_finish: bool,
     /// This plus its interval is its position among the requests. It is kept while its reservations
     /// are unused or end in votes, so that the job gets a whole quorum before the next one starts.
     start_tag: Option<u64>,
@@ -61,11 +67,14 @@ struct Account {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Reservations(BTreeMap<(PlatformIndex, Flow), Account>);
+pub(super) struct Reservations(BTreeMap<(PlatformIndex, AccountKey), Account>);
 
 impl Reservations {
     fn get_account(&mut self, job: &Job) -> &mut Account {
-        (self.0.entry((job.platform, job.reservation.flow.clone()))).or_default()
+        (self
+            .0
+            .entry((job.platform, job.reservation.account.clone())))
+        .or_default()
     }
 
     /// Credits one review interval, and grants the requests that are paid for.
@@ -101,7 +110,12 @@ impl Reservations {
 
     /// Makes or withdraws the job's request.
     pub(super) fn set_request(&mut self, job: &mut Job, is_requested: bool) {
-        let is_same_flow = job.reservation.flow == *job.get_flow();
+        let is_background = *job.get_flow() == Flow::Background;
+        let key = (
+            job.get_flow().clone(),
+            is_background && job.reservation.is_expected_to_finish,
+        );
+        let is_same_flow = job.reservation.account == key;
         match (job.reservation.status, job.reservation.start_tag) {
             (Status::Granted { .. }, _) => return,
             (Status::Requested { interval_ms }, _)
@@ -120,7 +134,7 @@ impl Reservations {
         job.reservation.status = Status::Unrequested;
         if is_requested {
             let kept_tag = job.reservation.start_tag.filter(|_| is_same_flow);
-            job.reservation.flow = job.get_flow().clone();
+            job.reservation.account = key;
             let (account, interval_ms) = (self.get_account(job), job.compute_interval_ms(0));
             let tag = (account.virtual_time_ms as u64).min(kept_tag.unwrap_or(u64::MAX));
             account

@@ -52,6 +52,10 @@ pub(super) struct Run {
     pub is_demoted: bool,
     /// Whether the attempt has its job's reservation.
     pub is_reserved: bool,
+    /// When the run last preempted another for its resources.
+    pub last_preemption_at: Millis,
+    /// The machine of the latest attempt that failed.
+    pub failed_machine: Option<KeyIndex>,
     /// The age up to which the attempt is not preempted.
     pub protected_ms: Millis,
     /// The machine and the lease of the latest attempt.
@@ -72,6 +76,8 @@ pub(super) struct Run {
     pub build_ms: Option<Millis>,
     /// The number of attempts that ended without a record.
     pub failure_count: u32,
+    /// The number of assigned attempts in which the recipe of a local input failed.
+    pub local_failure_count: u32,
     /// The capacity of the machine on which the build last exceeded a limit, and when it did.
     pub exceeded_limit: Option<(Resources, Millis)>,
 }
@@ -99,6 +105,8 @@ impl Run {
             is_credible: false,
             is_demoted: false,
             is_reserved: false,
+            last_preemption_at: 0,
+            failed_machine: None,
             protected_ms: 0,
             lease: None,
             ended_lease: None,
@@ -110,6 +118,7 @@ impl Run {
             times: StartTimes::default(),
             build_ms: None,
             failure_count: 0,
+            local_failure_count: 0,
             exceeded_limit: None,
         }
     }
@@ -255,6 +264,7 @@ impl Run {
     /// Stops an attempt that will give no record.
     pub(super) fn fail(&mut self, now: Millis, fleet: &mut Fleet) {
         self.stop(fleet);
+        self.failed_machine = self.get_machine().or(self.failed_machine);
         let backoff_ms = compute_backoff_ms(self.failure_count);
         self.failure_count += 1;
         self.set_state(fleet, RunState::Backoff(now + backoff_ms));

@@ -8,11 +8,12 @@ use super::estimates::Estimates;
 use super::fleet::{Fleet, QueueEntry};
 use super::job::{Job, Stage};
 use super::job_table::JobTable;
+use super::pool::Pool;
 use super::priority::Priority;
 use super::reservation::Reservations;
 use super::run::{Run, RunState};
 use super::selection::Quorum;
-use crate::protocol::{Class, NodeIndex, Order, Ticket};
+use crate::protocol::{Class, NodeIndex, Order, Requirements, Ticket};
 use crate::{Limits, Millis};
 
 impl Job {
@@ -103,6 +104,43 @@ impl TicketIssuer<'_> {
                 self.fleet.send_order(group[0].0, order);
             }
         }
+        for (node, ticket) in tickets
+            .iter()
+            .filter(|_| job.hedging.is_local_failure_final)
+        {
+            let (job, operator) = (job.id, ticket.operator);
+            self.fleet
+                .send_order(*node, Order::MarkFinal { job, operator });
+        }
+    }
+
+    /// Returns the node that queues `run`: the least loaded one, but not that of its last failure.
+    /// A queued run moves only to a free slot.
+    fn choose_node(
+        &self,
+        pool: &Pool,
+        run: &Run,
+        requirements: &Requirements,
+    ) -> Option<NodeIndex> {
+        if pool.nodes.len() == 1 {
+            return pool.nodes.first().copied();
+        }
+        let loads = pool.compute_node_loads(&self.fleet.machines, requirements);
+        let failed_machine = run
+            .failed_machine
+            .and_then(|key| self.fleet.get_machine(key));
+        let (&best_node, &min_load) = loads.iter().min_by_key(|&(node, load)| {
+            let has_failed = failed_machine.is_some_and(|machine| machine.node == *node);
+            // The bits of non-negative floats are ordered like their values.
+            (!self.fleet.nodes.contains(node), has_failed, load.to_bits())
+        })?;
+        if let RunState::Queued(entry) = run.get_state()
+            && let Some(&load) = loads.get(&entry.node)
+            && (load <= 1.0 || min_load >= 1.0)
+        {
+            return Some(entry.node);
+        }
+        Some(best_node)
     }
 
     /// Returns a ticket and its node, unless the run is started or queued as it should be.
@@ -115,7 +153,7 @@ impl TicketIssuer<'_> {
         queued_at: Millis,
     ) -> Option<(NodeIndex, Ticket)> {
         let run = *job.find_run(operator)?;
-        let is_paused = now < job.hedging.paused_until || job.is_suspended();
+        let is_paused = now < job.hedging.paused_until;
         let previous = match run.get_state() {
             RunState::Queued(entry) => Some(entry),
             RunState::Unassigned
@@ -132,29 +170,31 @@ impl TicketIssuer<'_> {
         };
         let requirements = job.get_requirements(self.fleet, operator)?;
         let pool = self.fleet.get_pool(job.platform, operator)?;
-        let (node, queued_at) = (
-            pool.node?,
-            previous.map_or(queued_at, |entry| entry.queued_at),
-        );
-        let release = job.release.filter(|_| !run.is_reserved);
-        let blocker = pool.find_blocking_run(
-            &self.fleet.machines,
-            &requirements,
-            (class, release),
-            queued_at,
-        );
+        let queued_at = previous.map_or(queued_at, |entry| entry.queued_at);
+        let has_free_slot = pool.backlog.sum_through(Class::Idle).0 < pool.idle_slot_count;
+        if job.is_suspended()
+            && !run.is_reserved
+            && (job.hedging.has_exceeded_limit || !has_free_slot)
+        {
+            return None;
+        }
+        let mut preemptor = job.create_preemptor(class, queued_at, self.estimates);
+        preemptor.release.take_if(|_| run.is_reserved);
         let mut victim = None;
-        match blocker.filter(|_| job.can_unblock(class, self.estimates)) {
-            Some((preempt_at, id)) if preempt_at <= now => {
-                (class, victim) = (Class::Reserved, Some(id))
+        match pool.find_blocking_run(&self.fleet.machines, &requirements, &preemptor) {
+            Some(blocker) if blocker.preempt_at <= now => {
+                (class, victim) = (Class::Reserved, Some(blocker.job))
             }
-            Some((preempt_at, _)) => job.reselect_at = job.reselect_at.min(preempt_at),
+            Some(blocker) => job.reselect_at = job.reselect_at.min(blocker.preempt_at),
             // The runs ahead of it may become overdue at any time.
             None if priority.is_small => job.reselect_at = job.reselect_at.min(now + GRACE_MS),
             None => {}
         }
-        let is_current =
-            |entry: QueueEntry| class == entry.class || (entry.class..Class::Idle).contains(&class);
+        let mut node = self.choose_node(pool, &run, &requirements)?;
+        let is_current = |entry: QueueEntry| {
+            entry.node == node
+                && (class == entry.class || (entry.class..Class::Idle).contains(&class))
+        };
         if victim.is_none() && previous.is_some_and(is_current) {
             return None;
         }
@@ -165,7 +205,12 @@ impl TicketIssuer<'_> {
             .or(timing.victim)
             .and_then(|id| self.jobs.reselect_job(id))
         {
+            let key = other.find_run(operator).and_then(Run::get_machine);
+            node = (key.and_then(|key| self.fleet.get_machine(key))).map_or(node, |each| each.node);
             other.preempt_run(now, operator, self.fleet);
+        }
+        if previous.is_some_and(|entry| entry.node != node) {
+            job.get_or_add_run(operator).stop(self.fleet);
         }
         self.fleet.last_ticket_id += 1;
         let ticket = Ticket {
@@ -195,9 +240,10 @@ impl TicketIssuer<'_> {
             queued_at: victim.map_or(queued_at, |_| now),
             expected_start_at: now + (timing.wait_ms as Millis).min(self.limits.max_lease_ms),
         };
-        let protected_ms = job.interval_ms * Millis::from(job.is_protected(&run));
+        let protected_ms =
+            (job.interval_ms * Millis::from(job.is_protected(&run))).max(run.protected_ms);
         let run = job.get_or_add_run(operator);
-        run.protected_ms = run.protected_ms.max(protected_ms);
+        run.protected_ms = protected_ms;
         run.enqueue(self.fleet, entry);
         Some((node, ticket))
     }

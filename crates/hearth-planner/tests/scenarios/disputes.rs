@@ -7,7 +7,7 @@ use hearth_core::{
     CommandJob, DependencyKind, DrawPolicy, Entry, Job, Level, OperatorId, Package, hash_in_domain,
 };
 use hearth_planner::WaitKind;
-use hearth_state::PackageStatus::{Inconclusive, Installable, NeedsLocalBuild};
+use hearth_state::PackageStatus::{Failed, Inconclusive, Installable, NeedsLocalBuild};
 
 use crate::network::{Ending, GIB, Network, Script, create_package, get_name};
 
@@ -606,4 +606,23 @@ fn a_stricter_policy_during_the_serial_level_reopens_the_base_level() {
     network.set_min_operators(4);
     (network.builders.iter_mut()).for_each(|builder| builder.is_online = true);
     network.wait_for_status("stable", "library", NeedsLocalBuild, 300_000);
+}
+
+#[test]
+fn a_failing_local_input_fails_its_dependent_only_on_a_whole_quorum() {
+    for (broken_count, expected) in [(5, Failed), (2, NeedsLocalBuild)] {
+        let mut network = create_network(5, &[Level::Base, Level::Serial]);
+        network.publish("stable", create_dependents("program", 0));
+        network.wait_for_status("stable", "library", NeedsLocalBuild, 30_000);
+        (network.builders[3..].iter_mut()).for_each(|builder| builder.is_online = false);
+        network.choose_script = Box::new(move |index, _| match index < broken_count {
+            true => Script::with_ending(Ending::LocalInputFailure),
+            false => Script::QUICK,
+        });
+        network.publish("stable", create_dependents("program", 1));
+        network.advance(120_000);
+        network.choose_script = Box::new(|_, _| Script::QUICK);
+        network.wait_for_status("stable", "program-0", expected, 40_000);
+        network.wait_until_idle(1_000);
+    }
 }

@@ -58,7 +58,7 @@ fn a_hung_recipe_does_not_block_its_own_release_for_ever() {
 }
 
 #[test]
-fn a_hung_recipe_holds_few_slots_and_none_once_it_is_removed() {
+fn a_hung_recipe_holds_few_slots_and_only_idle_ones_once_it_is_removed() {
     let mut network = create_network_with_hanging_builds(16);
     network.publish("staging", [create_package("hung", &[])]);
     for _ in 0..60 {
@@ -76,7 +76,27 @@ fn a_hung_recipe_holds_few_slots_and_none_once_it_is_removed() {
     assert_eq!(network.estimate_remaining_ms(), None);
     network.publish("staging", []);
     network.advance(1_000);
+    assert!(network.count_running("hung") <= 9);
+    let packages = (0..100).map(|index| create_package(&format!("program-{index}"), &[]));
+    network.publish("stable", packages);
+    network.advance(1_000);
     assert_eq!(network.count_running("hung"), 0);
+}
+
+#[test]
+fn a_removed_hung_recipe_holds_no_slot_after_its_time_limit() {
+    let mut network = Network::new(16, |_, _| Script {
+        build_ms: 600_000,
+        ..Script::with_ending(Ending::OverLimit)
+    });
+    network.publish("staging", [create_package("hung", &[])]);
+    network.advance(60_000);
+    network.publish("staging", []);
+    network.advance(1_200_000);
+    for _ in 0..100 {
+        network.advance(10_000);
+        assert_eq!(network.count_running("hung"), 0);
+    }
 }
 
 #[test]

@@ -2,11 +2,13 @@
 //! that need generated workloads or several nodes.
 
 mod channels;
+mod contention;
 mod disputes;
 mod false_reports;
 mod hedging;
 mod history;
 mod limits;
+mod machines;
 mod network;
 mod preemption;
 mod reports;

@@ -187,3 +187,34 @@ fn a_superseded_build_of_known_duration_takes_the_slots_of_hung_builds() {
     // Its three runs would take 900 s of reservations.
     wait_for_verdict(&mut network, action, 200_000);
 }
+
+#[test]
+fn an_idle_fleet_does_not_restart_a_superseded_long_build() {
+    let mut network = create_long_build_network(3);
+    (network.builders.iter_mut()).for_each(|builder| builder.poll.slot_count = 8);
+    let mut packages = create_packages("hung", 6);
+    packages.push(create_version("program", 1));
+    network.publish("stable", packages);
+    network.advance(2_000);
+    let action = network.get_action("stable", "program");
+    network.publish("stable", []);
+    wait_for_verdict(&mut network, action, 155_000);
+    assert_eq!(network.count_started("program"), 3);
+}
+
+#[test]
+fn a_superseded_action_with_votes_shares_no_reservations_with_hung_builds() {
+    let mut network = create_network(3);
+    network.builders[2].is_online = false;
+    network.advance(10_000);
+    network.publish("stable", create_packages("long", 1));
+    network.advance(15_000);
+    let action = network.get_action("stable", "long-0");
+    network.publish("stable", []);
+    for prefix in ["hung-superseded", "hung-current"] {
+        network.publish("staging", create_packages(prefix, 8));
+        network.advance(2_000);
+    }
+    network.builders[2].is_online = true;
+    wait_for_verdict(&mut network, action, 100_000);
+}

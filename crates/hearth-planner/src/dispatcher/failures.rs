@@ -1,0 +1,58 @@
+//! One machine's recent errors, by which a retry goes to another machine of its operator.
+
+use foldhash::HashMap;
+
+use crate::Millis;
+use crate::protocol::JobId;
+
+/// How long a job waits for a busy machine after its first, second and further errors on an idle one.
+const EXCLUSION_DURATIONS_MS: [Millis; 3] = [5_000, 40_000, 320_000];
+/// After an error, a machine gets other jobs only if no other is idle, for this long or until a success.
+const PENALTY_DURATION_MS: Millis = 60_000;
+/// A job's errors are forgotten this long after the last.
+pub(super) const FAILURE_LIFETIME_MS: Millis = 3_600_000;
+/// The most jobs whose errors are kept for one machine.
+const MAX_JOB_COUNT: usize = 1_024;
+
+#[derive(Debug, Default)]
+pub(super) struct Failures {
+    /// The time of each job's last error, and the number of its errors.
+    jobs: HashMap<JobId, (Millis, usize)>,
+    penalized_until: Millis,
+}
+
+impl Failures {
+    pub(super) fn record_error(&mut self, now: Millis, job: JobId) {
+        self.penalized_until = now + PENALTY_DURATION_MS;
+        self.jobs
+            .insert(job, (now, self.count_errors(now, &job) + 1));
+        if self.jobs.len() > MAX_JOB_COUNT {
+            let mut entries = Vec::from_iter(self.jobs.drain());
+            entries.sort_unstable_by_key(|&(job, (failed_at, _))| (failed_at, job));
+            self.jobs.extend(entries.drain(MAX_JOB_COUNT / 2..));
+        }
+    }
+
+    pub(super) fn record_success(&mut self, job: &JobId) {
+        self.penalized_until = 0;
+        self.jobs.remove(job);
+    }
+
+    pub(super) fn count_errors(&self, now: Millis, job: &JobId) -> usize {
+        let entry = self.jobs.get(job);
+        (entry.filter(|(failed_at, _)| now < failed_at + FAILURE_LIFETIME_MS))
+            .map_or(0, |(_, count)| *count)
+    }
+
+    /// Of the idle machines, only those of the lowest rank get `job`.
+    pub(super) fn compute_rank(&self, now: Millis, job: &JobId) -> usize {
+        2 * self.count_errors(now, job) + usize::from(now < self.penalized_until)
+    }
+
+    /// Whether `job` waits for a busy machine with fewer errors instead of starting here.
+    pub(super) fn is_excluded(&self, now: Millis, job: &JobId) -> bool {
+        self.jobs.get(job).is_some_and(|&(failed_at, count)| {
+            now < failed_at + EXCLUSION_DURATIONS_MS[count.min(EXCLUSION_DURATIONS_MS.len()) - 1]
+        })
+    }
+}
