@@ -10,6 +10,7 @@ use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 
 use crate::messages::Request;
+use crate::silence::SilenceTracker;
 use crate::types::Raft;
 use crate::{Consensus, Role};
 
@@ -121,6 +122,7 @@ impl Consensus {
             ]
         };
         let (mut has_handed_over, mut campaign_time) = (false, Instant::now());
+        let (mut silence, mut last_contact) = (SilenceTracker::new(Instant::now()), None);
         loop {
             let before = read_indexes();
             tokio::time::sleep(SAMPLE_INTERVAL).await;
@@ -132,6 +134,21 @@ impl Consensus {
             let samples = &self.0.stall_samples;
             samples.store(samples.load(Relaxed) << 1 | u32::from(is_stalled), Relaxed);
             let (status, stall_count) = (self.get_status(), self.count_stalls());
+            let contact = {
+                let receiver = raft.metrics();
+                let metrics = receiver.borrow_watched();
+                (
+                    status.role == Role::Leader,
+                    metrics.last_quorum_acked,
+                    metrics.last_leader_contact,
+                )
+            };
+            silence.record_sample(
+                Instant::now(),
+                last_contact.replace(contact) != Some(contact),
+            );
+            let is_silent = status.role == Role::Leader && !silence.allows_appends();
+            self.0.transport.is_leader_silent.store(is_silent, Relaxed);
             {
                 let mut activity = self.0.activity.lock();
                 activity.sample_count += 1;
@@ -165,7 +182,8 @@ impl Consensus {
                 let _ = raft.trigger().transfer_leader(successor_id).await;
             }
             let mut backoff = self.0.election_backoff.lock();
-            let may_campaign = backoff.allows_campaign(status.term, Instant::now());
+            let may_campaign =
+                backoff.allows_campaign(status.term, Instant::now()) && silence.allows_campaign();
             raft.runtime_config()
                 .elect(may_campaign && !has_handed_over && Instant::now() >= campaign_time);
         }

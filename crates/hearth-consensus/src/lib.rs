@@ -25,6 +25,7 @@ mod requests;
 mod scan;
 mod segments;
 mod server;
+mod silence;
 mod store;
 mod transport;
 mod types;

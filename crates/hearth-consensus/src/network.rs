@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -79,6 +80,13 @@ type RpcResult<T> = Result<T, RPCError<RaftTypes>>;
 
 impl Link {
     async fn call<T: BorshDeserialize>(&self, request: Request, timeout: Duration) -> RpcResult<T> {
+        if matches!(request, Request::Append(_) | Request::PipelinedAppend(_))
+            && self.network.transport.is_leader_silent.load(Relaxed)
+        {
+            return Err(
+                Unreachable::new(&std::io::Error::other("the leader hears no majority")).into(),
+            );
+        }
         let result = self
             .network
             .transport

@@ -115,8 +115,6 @@ fn create_raft_config() -> openraft::Config {
         election_timeout_max: ELECTION_TIMEOUT_MS.end,
         // Fences are learned in the pre-vote round.
         enable_pre_vote: Some(true),
-        // A leader that can send but not receive must fall silent, or no other is elected.
-        quorum_loss_probe_interval: Some(3 * ELECTION_TIMEOUT_MS.end),
         enable_leader_restore: Some(false),
         // Recovery keeps acknowledged entries, except after an operator accepts data loss.
         allow_log_reversion: Some(true),

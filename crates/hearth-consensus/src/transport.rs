@@ -76,6 +76,8 @@ pub(crate) struct Transport {
     /// The membership of the most advanced log that a peer has reported, with that log's end.
     reported: Mutex<Option<(Position, Membership)>>,
     pub discovered_members: Mutex<Vec<Member>>,
+    /// Set while this leader sends no appends; see [`crate::silence`].
+    pub is_leader_silent: AtomicBool,
     failures: Mutex<HashMap<u64, Failure>>,
     pair_keys: Mutex<HashMap<PublicKey, Option<PairKey>>>,
 }
@@ -97,6 +99,7 @@ impl Transport {
             progress,
             reported: Mutex::default(),
             discovered_members: Mutex::default(),
+            is_leader_silent: false.into(),
             failures: Mutex::default(),
             pair_keys: Mutex::default(),
         })
