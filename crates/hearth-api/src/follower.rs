@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use hearth_core::{Charter, Entry};
 use hearth_state::State;
-use hearth_store::{DiskStore, StoreError};
+use hearth_store::{DiskStore, Key, Store, StoreError};
+use hearth_tlog::{Frontier, hash_leaf};
 use tokio::task::JoinHandle;
 
 use crate::log::EntryPage;
@@ -48,6 +49,9 @@ pub struct LogFollower {
     charter: Charter,
     next_index: u64,
     requires_attestation: bool,
+    /// The leaves before `next_index`, which every page must extend, if the follower was resumed.
+    tree: Option<Frontier>,
+    is_tree_confirmed: bool,
     /// Gives a replica's index and its size, [`MAX_LAG`] after it had that size.
     lag_check: Option<JoinHandle<Option<(usize, u64)>>>,
     check_count: usize,
@@ -64,6 +68,8 @@ impl LogFollower {
             charter: charter.clone(),
             next_index,
             requires_attestation: true,
+            tree: None,
+            is_tree_confirmed: false,
             lag_check: None,
             check_count: 0,
             replacement: None,
@@ -77,21 +83,36 @@ impl LogFollower {
     }
 
     /// Continues after the last entry that `state` has applied.
-    pub fn resume(log: LogClient, state: &State<impl hearth_store::Store>) -> Self {
-        Self::new(log, state.get_registry().get_charter(), state.get_size())
+    pub fn resume(log: LogClient, state: &State<impl Store>) -> Self {
+        Self {
+            tree: read_applied_tree(state).ok().flatten(),
+            ..Self::new(log, state.get_registry().get_charter(), state.get_size())
+        }
     }
 
     /// A replica that keeps answering gets no hedged request, however late its entries are. So the
     /// follower compares it with each of the others in turn.
     async fn fetch_leaves(&mut self) -> Result<EntryPage, LogError> {
+        if let Some(tree) = &self.tree
+            && (!self.is_tree_confirmed || self.log.check_divergence().is_err())
+        {
+            (self
+                .log
+                .confirm_applied_tree(tree.size(), tree.compute_root()))
+            .await?;
+            self.is_tree_confirmed = true;
+        }
         (self.replacement).take_if(|(_, since)| since.elapsed() > REPLACEMENT_DURATION);
         let replica_index = self.replacement.as_ref().map(|(index, _)| index);
         let (start, started_at) = (self.next_index, Instant::now());
         let page = match self.requires_attestation {
             true => {
-                (self
-                    .log
-                    .fetch_attested_leaves(replica_index, start, POLL_WAIT))
+                (self.log.fetch_attested_leaves(
+                    replica_index,
+                    start,
+                    self.tree.as_mut(),
+                    POLL_WAIT,
+                ))
                 .await?
             }
             false => {
@@ -162,6 +183,49 @@ impl LogFollower {
     }
 }
 
+#[derive(borsh::BorshSerialize)]
+struct AppliedTreeKey;
+
+impl Key for AppliedTreeKey {
+    const TABLE: u8 = 255;
+    type Row = Frontier;
+}
+
+/// Returns `None` unless [`record_applied_leaves`] got every leaf of `state`.
+fn read_applied_tree(state: &State<impl Store>) -> Result<Option<Frontier>, StoreError> {
+    let tree = AppliedTreeKey
+        .read_row(state.get_store())?
+        .unwrap_or_default();
+    Ok((tree.size() == state.get_size()).then_some(tree))
+}
+
+/// Saves the hashes of the `leaves` that `state` has just applied, so that [`LogFollower::resume`]
+/// can check that the log still has them.
+pub fn record_applied_leaves(
+    state: &mut State<impl Store>,
+    leaves: &[Vec<u8>],
+) -> Result<(), StoreError> {
+    if !leaves.is_empty() {
+        let mut tree = AppliedTreeKey
+            .read_row(state.get_store())?
+            .unwrap_or_default();
+        leaves.iter().for_each(|leaf| tree.push(hash_leaf(leaf)));
+        AppliedTreeKey.write_row(state.get_store_mut(), &tree);
+    }
+    Ok(())
+}
+
+/// As [`open_state`], but it also replaces a state that lacks the hashes of its leaves.
+pub fn open_follower_state(path: &Path, genesis: &Charter) -> Result<State<DiskStore>, StoreError> {
+    let state = open_state(path, genesis)?;
+    if read_applied_tree(&state)?.is_some() {
+        return Ok(state);
+    }
+    drop(state);
+    std::fs::remove_file(path)?;
+    open_state(path, genesis)
+}
+
 /// Opens the state in the file at `path`. A corrupt or outdated file is replaced by an empty one,
 /// which the follower fills from the log again.
 pub fn open_state(path: &Path, genesis: &Charter) -> Result<State<DiskStore>, StoreError> {
@@ -202,6 +266,6 @@ impl LogClient {
                 Some(()) = other_size.then(wait_for_size) => Some(()),
             }
         };
-        tokio::time::timeout(timeout, wait).await == Ok(Some(()))
+        tokio::time::timeout(timeout, wait).await == Ok(Some(())) && self.check_divergence().is_ok()
     }
 }

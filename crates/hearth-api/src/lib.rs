@@ -24,7 +24,7 @@ mod trust_file;
 
 pub use backoff::Backoff;
 pub use confirmation::create_confirmation;
-pub use follower::{LogFollower, LogPage, open_state};
+pub use follower::{LogFollower, LogPage, open_follower_state, open_state, record_applied_leaves};
 pub use log_client::{LogClient, LogError, UrlOverrides};
 pub use regressions::list_regressions;
 pub use release_report::{UnknownName, report_lost, report_package, report_release};

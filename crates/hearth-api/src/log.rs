@@ -66,8 +66,8 @@ pub const STATUS_PATH: &str = "/v1/status";
 pub const NETWORK_HEADER: &str = "hearth-network";
 /// Holds the leader's replica id.
 pub const LEADER_HEADER: &str = "hearth-leader";
-/// On an append, holds the id of a replica that the client cannot reach. If that is the leader, a
-/// follower forwards the append to it.
+/// On an append or an attestation, holds the id of a replica that the client cannot reach. If that is the leader, a
+/// follower forwards the request to it.
 pub const UNREACHABLE_HEADER: &str = "hearth-unreachable";
 /// The maximum number of submissions in one request.
 pub const MAX_APPEND_LENGTH: usize = 4096;

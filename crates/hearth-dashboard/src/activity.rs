@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hearth_api::open_state;
+use hearth_api::open_follower_state;
 use hearth_core::{ActionId, Charter, KeyIndex, OperatorId};
 use hearth_state::{Action, Event, RecordSummary};
 use hearth_store::{Key, StoreError};
@@ -93,11 +93,11 @@ impl RecordList {
 
 /// Opens the state at `path`, or an empty one if that has other rows than [`ROWS_VERSION`].
 pub(crate) fn open_dashboard_state(path: &Path, genesis: &Charter) -> Result<LogState, StoreError> {
-    let mut state = open_state(path, genesis)?;
+    let mut state = open_follower_state(path, genesis)?;
     if state.get_size() > 0 && VersionKey.read_row(state.get_store())? != Some(ROWS_VERSION) {
         drop(state);
         std::fs::remove_file(path)?;
-        state = open_state(path, genesis)?;
+        state = open_follower_state(path, genesis)?;
     }
     VersionKey.write_row(state.get_store_mut(), &ROWS_VERSION);
     Ok(state)

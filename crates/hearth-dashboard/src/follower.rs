@@ -30,7 +30,10 @@ pub(crate) async fn follow_log(dashboard: &Dashboard) -> Result<(), StoreError> 
         caught_up_at = page.is_last().then(Instant::now).or(caught_up_at);
         block_in_place(|| {
             (page.entries.chunks(ENTRIES_PER_LOCK))
-                .try_for_each(|chunk| apply_entries(dashboard, chunk, read_time))?;
+                .zip(page.leaves.chunks(ENTRIES_PER_LOCK))
+                .try_for_each(|(entries, leaves)| {
+                    apply_entries(dashboard, entries, leaves, read_time)
+                })?;
             dashboard.state.write().save().flush()
         })?;
     }
@@ -39,6 +42,7 @@ pub(crate) async fn follow_log(dashboard: &Dashboard) -> Result<(), StoreError> 
 fn apply_entries(
     dashboard: &Dashboard,
     entries: &[Entry],
+    leaves: &[Vec<u8>],
     read_time: ReadTime,
 ) -> Result<(), StoreError> {
     let mut state = dashboard.state.write();
@@ -53,6 +57,7 @@ fn apply_entries(
             ));
         }
     }
+    hearth_api::record_applied_leaves(&mut state, leaves)?;
     dashboard.applied_size.send_replace(state.get_size());
     Ok(())
 }

@@ -105,6 +105,7 @@ pub async fn serve_dashboard(
     });
     let [monitored, followed, sampled, polled] = [(); 4].map(|()| dashboard.clone());
     let check_health = move || {
+        (monitored.log.check_divergence()).map_err(|error| error.to_string())?;
         let is_reachable = |node: &NodeHealth| node.role == Role::Log && node.detail.is_ok();
         (monitored.nodes.read().iter().any(is_reachable))
             .then_some(())

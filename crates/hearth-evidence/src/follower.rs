@@ -34,6 +34,7 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Preloading sleeps this many times as long as it worked, so it takes at most 5% of a core.
 const PRELOAD_IDLE_FACTOR: u32 = 20;
 const SYNC_INTERVAL: Duration = Duration::from_secs(5);
+const DIVERGENCE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const CHARTER_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The delay before the files are checked again after a failure to write them.
@@ -60,13 +61,31 @@ impl EvidenceService {
     /// Follows the log until `shutdown`. Failures are logged and retried; meanwhile the routes
     /// serve the last head.
     pub async fn follow_log(self, log: LogClient, shutdown: CancellationToken) {
-        let tasks = futures::future::join4(
+        let tasks = futures::future::join5(
+            self.detect_divergence(&log),
             self.run_rounds(&log),
             self.preload_releases(),
             self.run_checks(),
             self.run_syncs(),
         );
         shutdown.run_until_cancelled(tasks).await;
+    }
+
+    /// Tells an operator why the rounds fail, if the log has lost entries of the served head.
+    async fn detect_divergence(&self, log: &LogClient) {
+        loop {
+            sleep(DIVERGENCE_CHECK_INTERVAL).await;
+            let is_stalled = self.get_checkpoint_age() > DIVERGENCE_CHECK_INTERVAL;
+            let head = self.0.head.borrow().clone();
+            if let Some(head) = head.filter(|_| is_stalled || log.check_divergence().is_err()) {
+                let root = head.checkpoint.checkpoint.root;
+                if let Err(error @ LogError::Diverged) =
+                    log.confirm_applied_tree(head.get_size(), root).await
+                {
+                    tracing::error!("{error}");
+                }
+            }
+        }
     }
 
     /// Syncs the served head whenever the log has grown, without delaying a round.

@@ -118,29 +118,31 @@ pub fn check_directory(
         Err(error @ StoreError::Corrupt(_)) => (None, Some(error.to_string())),
         result => (result?, None),
     };
-    let scratch_directory = data_directory.join("index.fsck");
-    remove_tree(&scratch_directory)?;
-    let mut replay = Replay {
-        machine: LogMachine::open(genesis, DiskLogStore::open(&scratch_directory)?)?,
-        network: genesis.compute_network_id(),
-        commands: Vec::new(),
-        command_bytes: 0,
-        required_blobs: BTreeSet::new(),
-        unconfirmed: stored,
+    remove_tree(&layout.scratch_directory)?;
+    let replay_log = || {
+        let mut replay = Replay {
+            machine: LogMachine::open(genesis, DiskLogStore::open(&layout.scratch_directory)?)?,
+            network: genesis.compute_network_id(),
+            commands: Vec::new(),
+            command_bytes: 0,
+            required_blobs: BTreeSet::new(),
+            unconfirmed: stored,
+        };
+        let raft = hearth_consensus::check_directory(&layout.raft_directory, |command| {
+            replay.push_command(command)
+        })?;
+        replay.apply_commands()?;
+        let leaf_count = replay.machine.get_store().count_leaves();
+        anyhow::Ok((raft, leaf_count, replay.required_blobs, replay.unconfirmed))
     };
-    let raft = hearth_consensus::check_directory(&layout.raft_directory, |command| {
-        replay.push_command(command)
+    let result = replay_log();
+    layout::remove_scratch_index(data_directory);
+    let (raft, leaf_count, required_blobs, unconfirmed) = result.with_context(|| {
+        format!(
+            "cannot replay the log into {}",
+            layout.scratch_directory.display()
+        )
     })?;
-    replay.apply_commands()?;
-    let Replay {
-        machine,
-        required_blobs,
-        unconfirmed,
-        ..
-    } = replay;
-    let leaf_count = machine.get_store().count_leaves();
-    drop(machine);
-    fs_err::remove_dir_all(&scratch_directory)?;
     if let Some(Fingerprint { applied_index, .. }) = unconfirmed {
         index_problem = Some(format!(
             "the index differs from the Raft log's commands up to {applied_index}"

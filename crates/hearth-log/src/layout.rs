@@ -13,6 +13,8 @@ const FORK_MARKER_NAME: &str = "forked";
 pub struct Layout {
     pub raft_directory: PathBuf,
     pub index_directory: PathBuf,
+    /// Where `fsck` rebuilds the index for comparison.
+    pub scratch_directory: PathBuf,
 }
 
 impl Layout {
@@ -20,6 +22,7 @@ impl Layout {
         Self {
             raft_directory: data_directory.join("raft"),
             index_directory: data_directory.join("index"),
+            scratch_directory: data_directory.join("index.fsck"),
         }
     }
 
@@ -60,6 +63,13 @@ pub(crate) fn check_fork_marker(data_directory: &Path) -> io::Result<()> {
             "{} holds a fork of the log: {cause}; move that directory away, and start the replica with an empty one",
             data_directory.display()
         ))),
+    }
+}
+
+/// Frees the space of an `fsck`, also of one that was killed.
+pub(crate) fn remove_scratch_index(data_directory: &Path) {
+    if let Err(error) = remove_tree(&Layout::new(data_directory).scratch_directory) {
+        tracing::warn!(%error, "cannot remove the scratch index of fsck");
     }
 }
 

@@ -331,6 +331,7 @@ impl Mirror {
     }
 
     fn check_health(&self) -> Result<(), String> {
+        (self.log.check_divergence()).map_err(|error| error.to_string())?;
         let mut problems = Vec::from_iter(self.check_caught_up().err());
         let age = self.evidence.get_checkpoint_age();
         if problems.is_empty() && age > MAX_CHECKPOINT_AGE {

@@ -107,6 +107,7 @@ impl Driver {
                 }
             }
         }
+        hearth_api::record_applied_leaves(&mut self.state, &page.leaves)?;
         self.state.save().flush()?;
         if self.log_contact_at.is_none() && !page.is_last() {
             return Ok(());

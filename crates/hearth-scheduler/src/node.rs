@@ -5,7 +5,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use hearth_api::{LogClient, open_state, read_trust_file};
+use hearth_api::{LogClient, open_follower_state, read_trust_file};
 use hearth_core::{Charter, NetworkId, SecretKey};
 use hearth_io::fs::{DirectoryLock, create_directory};
 use hearth_io::{CancellationToken, ClientOptions, Listener, build_client};
@@ -63,7 +63,7 @@ impl Node {
         let driver_lock = lock.clone();
         let http = build_client(&ClientOptions::default())?;
         let path = config.data_directory.join(STATE_FILE_NAME);
-        let state = open_state(&path, genesis)
+        let state = open_follower_state(&path, genesis)
             .with_context(|| format!("cannot open {}", path.display()))?;
         let mut driver = Driver::new(
             state,

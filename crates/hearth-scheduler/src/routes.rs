@@ -35,6 +35,7 @@ const MIN_POLL_CHARGE_BYTES: usize = 2 << 10;
 pub(crate) fn create_router(node: Arc<Node>) -> Router {
     let health_node = node.clone();
     let monitoring = create_monitoring_router(node.metrics.create_registry(), move || {
+        (health_node.log.check_divergence()).map_err(|error| error.to_string())?;
         let is_ready = health_node.metrics.is_ready.load(Relaxed);
         is_ready.then_some(()).ok_or(NOT_READY_MESSAGE)?;
         health_node.election.check_duties()?;

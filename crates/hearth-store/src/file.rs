@@ -58,10 +58,11 @@ impl RowFile {
     }
 
     fn open_with_cache(path: &Path, cache_bytes: usize) -> Result<Self, StoreError> {
-        let file = (std::fs::File::options().read(true).write(true))
+        let file = (fs_err::File::options().read(true).write(true))
             .create(true)
             .truncate(false)
-            .open(path)?;
+            .open(path)?
+            .into_file();
         let file_bytes = file.metadata()?.len();
         let mut database = run_redb_operation(|| {
             Ok(Database::builder()

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use ed25519_zebra::{Signature, SigningKey, VerificationKey};
+use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey};
 use sha2::{Digest, Sha256};
 
 use crate::Error;
@@ -54,7 +54,7 @@ impl NoteKey {
         signature.name == self.name && signature.key_id == self.compute_id()
     }
 
-    /// Checks `signature` over the note `text` under ZIP-215 rules.
+    /// Checks `signature` over the note `text` as Go does: without the cofactor, and with a canonical `R`.
     pub fn verify(&self, text: &str, signature: &NoteSignature) -> Result<(), Error> {
         self.verify_bytes(text, &signature.bytes)
             .filter(|()| self.matches(signature))
@@ -73,8 +73,8 @@ impl NoteKey {
             }
         };
         let signature = Signature::from_slice(signature).ok()?;
-        let key = VerificationKey::try_from(self.public_key).ok()?;
-        key.verify(&signature, message.as_bytes()).ok()
+        let key = VerifyingKey::from_bytes(&self.public_key).ok()?;
+        key.verify(message.as_bytes(), &signature).ok()
     }
 }
 
@@ -199,7 +199,7 @@ impl NoteSigner {
     }
 
     pub fn get_key(&self, key_type: KeyType) -> NoteKey {
-        let public_key = VerificationKey::from(&self.signing_key).into();
+        let public_key = self.signing_key.verifying_key().to_bytes();
         NoteKey {
             name: self.name.clone(),
             key_type,
@@ -225,5 +225,20 @@ impl NoteSigner {
             key_id: self.get_key(key_type).compute_id(),
             bytes: [prefix, &signature].concat(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_noncanonical_signature_is_invalid() {
+        // The identity point, as y = 1 and as y = 2^255 - 18. With s = 0 it signs under itself as the key.
+        let (mut canonical, mut noncanonical) = ([0; 32], [0xff; 32]);
+        (canonical[0], noncanonical[0], noncanonical[31]) = (1, 0xee, 0x7f);
+        let key = NoteKey::for_log("example.org/log", canonical);
+        let verify = |point| key.verify_bytes("text\n", &[point, [0; 32]].concat());
+        assert_eq!([canonical, noncanonical].map(verify), [Some(()), None]);
     }
 }

@@ -28,7 +28,7 @@ pub(crate) fn hash_empty_tree() -> Hash {
 }
 
 /// The right edge of a tree: enough to append leaves and compute the root in O(log size) space.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Frontier {
     size: u64,
     /// The roots of the maximal complete subtrees, left to right: one per set bit of `size`.
@@ -51,6 +51,10 @@ impl Frontier {
 
     pub fn size(&self) -> u64 {
         self.size
+    }
+
+    pub fn get_subtree_roots(&self) -> &[Hash] {
+        &self.subtree_roots
     }
 
     /// Appends one leaf hash.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 # Promise: L10 and L16 (a lost `blobs/` is copied from the other replicas), O6, O1.
 # Trigger: `blobs/` of the running leader is deleted. Later one follower restarts with an intact disk.
 # Expected: the leader copies its sources again, and the follower recovers.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promises: O9, L10.
 Trigger: a replica runs as a service user, as in packaging/systemd. It is stopped, and `index/rows.redb` is deleted. Root
 runs `fsck log`, without `--repair` and with umask 022.

@@ -19,7 +19,7 @@ use hearth_core::{
 };
 use hearth_io::RequestError;
 use hearth_io::wire::{encode, fetch_bytes};
-use hearth_tlog::SignedCheckpoint;
+use hearth_tlog::{Frontier, SignedCheckpoint};
 use parking_lot::Mutex;
 use reqwest::RequestBuilder;
 use serde::{Deserialize, Serialize};
@@ -78,6 +78,10 @@ pub enum LogError {
     InvalidResponse,
     #[error("the log's amendments do not follow the trust file")]
     InvalidCharter(#[from] CharterError),
+    #[error(
+        "the log lacks entries that this node has applied; if their loss was accepted, reset the node as docs/recovery.md describes"
+    )]
+    Diverged,
     #[error("the log's roster is invalid")]
     InvalidRoster(#[from] RosterError),
 }
@@ -108,6 +112,8 @@ struct Replicas {
     reader_index: AtomicUsize,
     /// When `reader_index` was last rotated, or set to the leader.
     reader_selected_at: Mutex<Instant>,
+    /// The result of the last [`LogClient::confirm_applied_tree`].
+    has_diverged: std::sync::atomic::AtomicBool,
 }
 
 /// Clones share the connection pool, the charter and the knowledge of the leader.
@@ -133,6 +139,7 @@ impl LogClient {
             overrides,
             set: ReplicaSet::default(),
             leader_index: AtomicUsize::new(0),
+            has_diverged: false.into(),
             reader_index: AtomicUsize::new(rand::random::<u16>().into()),
             reader_selected_at: Instant::now().into(),
         };
@@ -230,23 +237,62 @@ impl LogClient {
         Ok(self.fetch_leaves_from(None, start, wait).await?.0)
     }
 
-    /// As [`Self::fetch_leaves_from`], but a majority attests the leaves.
+    /// As [`Self::fetch_leaves_from`], but a majority attests the leaves. With `tree`, which holds the
+    /// leaves before `start`, it attests those too, and the page is added to it.
     pub(crate) async fn fetch_attested_leaves(
         &self,
         replica_index: Option<&AtomicUsize>,
         start: u64,
+        tree: Option<&mut Frontier>,
         wait: Duration,
     ) -> Result<EntryPage, LogError> {
-        self.retry_until_attested(|| async {
+        let old_tree = tree.as_deref();
+        let fetch = self.retry_until_attested(|| async {
             let (page, responder) = self.fetch_leaves_from(replica_index, start, wait).await?;
-            let (end, claim) = (
-                start + page.leaves.len() as u64,
-                Claim::from_leaves(start, &page.leaves),
-            );
+            let (end, mut new_tree) = (start + page.leaves.len() as u64, old_tree.cloned());
+            let claim = match &mut new_tree {
+                Some(tree) => {
+                    (page.leaves.iter()).for_each(|leaf| tree.push(hearth_tlog::hash_leaf(leaf)));
+                    let roots = tree.get_subtree_roots().to_vec();
+                    Claim::Leaves { start: 0, roots }
+                }
+                None => Claim::from_leaves(start, &page.leaves),
+            };
             let is_attested = end == start || self.check_claim(end, &claim, &|_, _| true).await?;
-            Ok((is_attested.then_some(page), responder))
-        })
-        .await
+            if let Some(tree) = old_tree.filter(|_| !is_attested || page.log_size < start) {
+                self.confirm_applied_tree(start, tree.compute_root())
+                    .await?;
+            }
+            Ok((is_attested.then_some((page, new_tree)), responder))
+        });
+        let (page, new_tree) = fetch.await?;
+        if let Some((tree, new_tree)) = tree.zip(new_tree) {
+            *tree = new_tree;
+        }
+        Ok(page)
+    }
+
+    /// Fails unless a majority attests that the first `size` leaves, which this node has applied,
+    /// have `root`. After an accepted loss of data, the log may lack some of them.
+    pub async fn confirm_applied_tree(
+        &self,
+        size: u64,
+        root: hearth_tlog::Hash,
+    ) -> Result<(), LogError> {
+        let is_prefix = size == 0
+            || self
+                .check_claim(size, &Claim::Root(root), &|_, _| true)
+                .await?;
+        self.replicas.has_diverged.store(!is_prefix, Relaxed);
+        self.check_divergence()
+    }
+
+    /// Repeats the last verdict of [`Self::confirm_applied_tree`].
+    pub fn check_divergence(&self) -> Result<(), LogError> {
+        match self.replicas.has_diverged.load(Relaxed) {
+            true => Err(LogError::Diverged),
+            false => Ok(()),
+        }
     }
 
     /// Makes the next read start at a random other replica.

@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 use super::{LogClient, LogError};
 use crate::Backoff;
 use crate::attestation::{ATTEST_PATH, Attestation, AttestationRequest, Claim, SubmissionRef};
-use crate::log::{AppendResult, NETWORK_HEADER};
+use crate::log::{AppendResult, NETWORK_HEADER, UNREACHABLE_HEADER};
 use crate::replica_set::Responder;
 
 const MAX_ATTESTATION_BYTES: usize = 1024;
@@ -30,13 +30,17 @@ const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Once a majority has answered without agreeing, the other replicas get this long, plus the time
 /// that the majority took.
 const MINORITY_TIMEOUT: Duration = Duration::from_secs(1);
+/// A leader that is silent for this long is also asked through one of its followers.
+const RELAY_DELAY: Duration = Duration::from_millis(500);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 impl LogClient {
+    /// With `leader_id`, `replica` returns that leader's attestation instead of its own.
     async fn request_attestation(
         &self,
         replica: &Replica,
+        leader_id: Option<u64>,
         body: Bytes,
         timeout: Duration,
     ) -> Result<Signed<Attestation>, RequestError> {
@@ -46,8 +50,11 @@ impl LogClient {
             .clone();
         let permit = permits.acquire_owned().await;
         let url = self.replicas.overrides.resolve_url(&replica.url) + ATTEST_PATH;
-        let request = (self.http.post(url).body(body).timeout(timeout))
+        let mut request = (self.http.post(url).body(body).timeout(timeout))
             .header(NETWORK_HEADER, self.replicas.network.to_string());
+        if let Some(id) = leader_id {
+            request = request.header(UNREACHABLE_HEADER, id);
+        }
         // The request outlives a call that has its majority, since cancelling it closes the connection.
         let task =
             tokio::spawn(
@@ -78,22 +85,44 @@ impl LogClient {
         let errors = &Mutex::new(BTreeMap::from_iter(
             (indexes.clone()).map(|index| (index, RequestError::TimedOut(self.timeout))),
         ));
-        let ask_replica = |index: usize| async move {
+        let is_signed_by = |signed: &Signed<Attestation>, replica: &Replica| {
+            (signed.signer, signed.body.request_hash) == (replica.key, request_hash)
+                && signed.verify(&self.replicas.network).is_ok()
+        };
+        // The index of each replica that has answered and not relayed, with its leader.
+        let relays = &Mutex::new(Vec::<(usize, Option<u64>)>::new());
+        let ask_followers = |index: usize| async move {
+            let leader = &charter.replicas[index];
+            loop {
+                tokio::time::sleep(RELAY_DELAY).await;
+                let relay = (relays
+                    .lock()
+                    .extract_if(.., |(_, id)| *id == Some(leader.id)))
+                .next();
+                if let Some((relay_index, leader_id)) = relay
+                    && let Ok(signed) = self
+                        .request_attestation(
+                            &charter.replicas[relay_index],
+                            leader_id,
+                            body.clone(),
+                            FIRST_ATTEMPT_TIMEOUT,
+                        )
+                        .await
+                    && is_signed_by(&signed, leader)
+                {
+                    return signed.body;
+                }
+            }
+        };
+        let ask_directly = |index: usize| async move {
             let (replica, mut timeout) = (&charter.replicas[index], FIRST_ATTEMPT_TIMEOUT);
             let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
             loop {
                 let error = match self
-                    .request_attestation(replica, body.clone(), timeout)
+                    .request_attestation(replica, None, body.clone(), timeout)
                     .await
                 {
-                    Ok(signed)
-                        if (signed.signer, signed.body.request_hash)
-                            == (replica.key, request_hash)
-                            && signed.verify(&self.replicas.network).is_ok() =>
-                    {
-                        errors.lock().remove(&index);
-                        return (replica.id, signed.body);
-                    }
+                    Ok(signed) if is_signed_by(&signed, replica) => return signed.body,
                     Ok(_) => RequestError::Malformed(std::io::Error::other(format!(
                         "replica {} did not sign the attestation for this request",
                         replica.id
@@ -106,6 +135,15 @@ impl LogClient {
                 errors.lock().insert(index, error);
                 backoff.wait().await;
             }
+        };
+        let ask_replica = |index: usize| async move {
+            let attestation = tokio::select! {
+                attestation = ask_directly(index) => attestation,
+                attestation = ask_followers(index) => attestation,
+            };
+            errors.lock().remove(&index);
+            relays.lock().push((index, attestation.leader_id));
+            (charter.replicas[index].id, attestation)
         };
         let mut responses = FuturesUnordered::from_iter(indexes.map(ask_replica));
         let (start_time, majority) = (Instant::now(), charter.get_majority());

@@ -29,10 +29,7 @@ pub(super) async fn handle_append(
     body: Body,
 ) -> Result<Borsh<Vec<AppendResult>>, NodeError> {
     let (body, address_permit) = node.address_limits.admit_body(client.ip(), body).await?;
-    let unreachable_id =
-        (headers.get(UNREACHABLE_HEADER)).and_then(|value| value.to_str().ok()?.parse().ok());
-    let leader_id = node.consensus.get_status().leader_id;
-    let results = match leader_id.filter(|id| Some(*id) == unreachable_id && *id != node.id) {
+    let results = match node.find_unreachable_leader(&headers) {
         Some(leader_id) => node.forward_append(leader_id, client.ip(), body).await,
         None => node.queue_append(body, address_permit).await,
     };
@@ -40,6 +37,17 @@ pub(super) async fn handle_append(
 }
 
 impl Node {
+    /// Returns this follower's leader if `headers` say that the client cannot reach it.
+    pub(super) fn find_unreachable_leader(&self, headers: &HeaderMap) -> Option<u64> {
+        let id = headers
+            .get(UNREACHABLE_HEADER)?
+            .to_str()
+            .ok()?
+            .parse()
+            .ok()?;
+        (self.consensus.get_status().leader_id == Some(id) && id != self.id).then_some(id)
+    }
+
     async fn forward_append(
         &self,
         leader_id: u64,

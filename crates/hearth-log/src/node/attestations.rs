@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use hearth_api::attestation::{
     Attestation, AttestationRequest, Claim, hash_amendments, hash_heads, list_subtrees,
 };
@@ -13,6 +13,7 @@ use hearth_core::Signed;
 use hearth_io::{Borsh, HttpError};
 use hearth_tlog::{Hash, SubtreeReader};
 
+use super::peer::PeerRequest;
 use super::{Node, NodeError};
 use crate::StoreError;
 
@@ -32,8 +33,19 @@ pub(super) async fn check_network(
 
 pub(super) async fn attest_claim(
     State(node): State<Arc<Node>>,
+    headers: HeaderMap,
     Borsh(request): Borsh<AttestationRequest>,
 ) -> Result<Borsh<Signed<Attestation>>, NodeError> {
+    Ok(Borsh(match node.find_unreachable_leader(&headers) {
+        Some(id) => node.call_peer(id, &PeerRequest::Attest(request)).await?,
+        None => sign_attestation(&node, request).await?,
+    }))
+}
+
+pub(super) async fn sign_attestation(
+    node: &Arc<Node>,
+    request: AttestationRequest,
+) -> Result<Signed<Attestation>, NodeError> {
     node.check_recovered()?;
     // Builds wait for these two, and no later entry makes them false.
     let is_immutable = matches!(request.claim, Claim::Leaves { .. } | Claim::Receipts(_));
@@ -58,7 +70,7 @@ pub(super) async fn attest_claim(
             charter_sequence: node.get_charter().sequence,
             leader_id: node.consensus.get_status().leader_id,
         };
-        Ok(Borsh(node.keys.sign_response(&node.network, attestation)))
+        Ok(node.keys.sign_response(&node.network, attestation))
     };
     node.run_read(queue, attest).await
 }

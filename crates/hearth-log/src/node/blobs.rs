@@ -11,8 +11,6 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::routing::put;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use hearth_blob::{BlobDirectory, BlobError, Durability, MAX_BLOB_BYTES};
 use hearth_core::{BlobId, BlobRef, Object, PublicKey, Submission, hash_in_domain};
 use hearth_io::{Borsh, HttpError};
@@ -49,6 +47,16 @@ fn compute_reserved_bytes(data_directory: &Path) -> std::io::Result<u64> {
 pub(super) fn open_blob_directory(data_directory: &Path) -> std::io::Result<BlobDirectory> {
     let reserved_bytes = compute_reserved_bytes(data_directory)?;
     Ok(BlobDirectory::open(data_directory, Durability::Synced)?.with_reserve(reserved_bytes))
+}
+
+/// Creates `blobs/` again if it has been deleted, so that [`run_repair`] refills it.
+fn list_blob_ids(blobs: &BlobDirectory) -> std::io::Result<Vec<BlobId>> {
+    match blobs.list_ids() {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound && blobs.get_root().exists() => {
+            BlobDirectory::open_without_cleanup(blobs.get_root(), Durability::Synced)?.list_ids()
+        }
+        result => result,
+    }
 }
 
 #[derive(Clone)]
@@ -156,60 +164,12 @@ pub(crate) fn list_required_blobs(operation: &Operation) -> Vec<BlobRef> {
     }
 }
 
-/// Returns those of `blobs` that a majority of replicas did not confirm.
-pub(super) async fn find_missing_blobs(
-    node: &Arc<Node>,
-    blobs: Vec<BlobRef>,
-) -> Result<BTreeSet<BlobRef>, NodeError> {
-    let (charter, ids): (_, Vec<_>) = (
-        node.get_charter(),
-        blobs.iter().map(|blob| blob.id).collect(),
-    );
-    let describe = async |replica_id: u64| match replica_id == node.id {
-        true => node.describe_blobs(ids.clone()).await,
-        false => {
-            node.call_peer(replica_id, &PeerRequest::DescribeBlobs(ids.clone()))
-                .await
-        }
-    };
-    let mut responses = FuturesUnordered::new();
-    for replica in &charter.replicas {
-        responses.push(describe(replica.id));
-    }
-    let (mut counts, mut answer_count, majority) =
-        (vec![0; blobs.len()], 0, charter.get_majority());
-    // Stops as soon as the replicas that have not answered cannot change any result.
-    while counts
-        .iter()
-        .any(|count| (majority.saturating_sub(responses.len())..majority).contains(count))
-        && let Some(response) = responses.next().await
-    {
-        let Ok(descriptions) = response else { continue };
-        answer_count += 1;
-        for ((count, blob), held) in counts.iter_mut().zip(&blobs).zip(descriptions) {
-            *count += usize::from(held == Some(*blob));
-        }
-    }
-    if answer_count + responses.len() < majority {
-        return Err(NodeError::unavailable(
-            "fewer than a majority of replicas answered",
-        ));
-    }
-    Ok(blobs
-        .iter()
-        .zip(counts)
-        .filter(|(_, count)| *count < majority)
-        .map(|(blob, _)| *blob)
-        .collect())
-}
-
 /// Reads every blob and returns those that are corrupt or unreadable.
 pub(crate) fn find_damaged_blobs(
     blobs: &BlobDirectory,
     is_cancelled: impl Fn() -> bool,
 ) -> std::io::Result<Vec<(BlobId, BlobError)>> {
-    let ids = blobs
-        .list_ids()?
+    let ids = list_blob_ids(blobs)?
         .into_iter()
         .take_while(|_| !is_cancelled());
     Ok(ids
@@ -257,7 +217,7 @@ impl Node {
     /// Returns the sorted ids and their hash. A failure to list does not stop the replica.
     async fn list_own_blobs(self: &Arc<Self>) -> Result<(Vec<BlobId>, [u8; 32]), NodeError> {
         let list = |node: &Node| {
-            Ok(node.blobs.list_ids().map(|mut ids| {
+            Ok(list_blob_ids(&node.blobs).map(|mut ids| {
                 ids.sort_unstable();
                 let digest = hash_in_domain("blob-list", &ids);
                 (ids, digest)
@@ -282,7 +242,7 @@ impl Node {
     }
 
     /// Stores those of `blobs` that are absent.
-    async fn fetch_blobs(
+    pub(super) async fn fetch_blobs(
         &self,
         directory: &BlobDirectory,
         blobs: &[BlobRef],
@@ -371,10 +331,8 @@ impl Node {
                     .await
                     .is_err()
                 {
-                    let sources = (self.consensus.list_peer_ids().into_iter())
-                        .filter_map(|id| Some(Source::parse(&self.consensus.get_peer_url(id)?)));
-                    self.fetch_blobs(&directory, &blobs, sources.collect())
-                        .await?;
+                    let sources = self.list_sources(self.consensus.list_peer_ids());
+                    self.fetch_blobs(&directory, &blobs, sources).await?;
                 }
             }
             if after.is_none() {

@@ -1,5 +1,5 @@
-//! Checkpoints. The leader proposes a size, every replica signs the root that it computed itself,
-//! and the leader distributes the result once a majority agrees.
+//! Checkpoints. The leader proposes a size and a root, every replica that computes the same root
+//! signs it, and the leader distributes the result once a majority agrees.
 //!
 //! A replica whose root differs from a majority's has a corrupt index, and rebuilds it.
 
@@ -35,13 +35,17 @@ const MINORITY_WAIT: Duration = Duration::from_millis(3);
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 /// How often an idle log is cosigned again. Clients take a checkpoint as current for 30 s.
 const COSIGN_INTERVAL: Duration = Duration::from_secs(4);
+/// A proposal without a majority is then replaced by a larger one, because a replica that has
+/// restarted since refuses its size. The timeout doubles, so that slow replicas can answer.
+const FIRST_MAJORITY_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_MAJORITY_TIMEOUT: Duration = Duration::from_secs(16);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The signatures collected for one checkpoint.
 #[derive(Debug, Clone)]
 pub(super) struct Proposal {
     pub checkpoint: Checkpoint,
-    /// Each replica's own signed checkpoint of this size, whose root may differ.
+    /// Each replica's own checkpoint of this size. One with another root is unsigned.
     responses: BTreeMap<u64, SignedCheckpoint>,
     /// By the cosigner's index in the configuration. `None` if it is not worth waiting for.
     pub outside_signatures: BTreeMap<usize, Option<NoteSignature>>,
@@ -164,7 +168,13 @@ async fn publish_proposals(
             (proposal.responses.values())
                 .any(|signed| proposal.count_signers(&signed.checkpoint) >= charter.get_majority())
         };
-        let _ = updates.wait_for(has_any_majority).await;
+        let mut majority_timeout = FIRST_MAJORITY_TIMEOUT;
+        while (timeout(majority_timeout, updates.wait_for(has_any_majority)).await).is_err() {
+            if *size.borrow() > proposal.borrow().checkpoint.size {
+                proposal.send_replace(create_proposal(node, charter).await?);
+                majority_timeout = MAX_MAJORITY_TIMEOUT.min(majority_timeout * 2);
+            }
+        }
         let proposed_size = updates.borrow().checkpoint.size;
         if !updates.borrow().has_majority(charter) {
             return Err(node.report_divergence(proposed_size));
@@ -213,7 +223,7 @@ async fn announce_checkpoints(node: &Node, replica: &Replica) {
         if let Some(signed) = published {
             let request = PeerRequest::SyncCheckpoint {
                 published: Some(Arc::unwrap_or_clone(signed)),
-                proposed_size: None,
+                proposed: None,
             };
             if node
                 .call_peer::<Option<SignedCheckpoint>>(replica.id, &request)
@@ -237,12 +247,12 @@ async fn request_signatures(
 ) {
     let mut updates = proposal.subscribe();
     let is_unsigned = |proposal: &Proposal| !proposal.responses.contains_key(&replica.id);
-    while let Ok(size) =
-        (updates.wait_for(is_unsigned).await).map(|proposal| proposal.checkpoint.size)
+    while let Ok((size, root)) = (updates.wait_for(is_unsigned).await)
+        .map(|proposal| (proposal.checkpoint.size, proposal.checkpoint.root))
     {
         let request = PeerRequest::SyncCheckpoint {
             published: None,
-            proposed_size: Some(size),
+            proposed: Some((size, root)),
         };
         match node
             .call_peer::<Option<SignedCheckpoint>>(replica.id, &request)
@@ -250,8 +260,9 @@ async fn request_signatures(
         {
             Ok(Some(signed))
                 if signed.checkpoint.size == size
-                    && signed.signatures.len() == 2
-                    && is_signed_by(charter, replica, &signed) =>
+                    && (signed.checkpoint.root != root
+                        || signed.signatures.len() == 2
+                            && is_signed_by(charter, replica, &signed)) =>
             {
                 proposal.send_if_modified(|proposal| {
                     proposal.checkpoint.size == size
@@ -318,6 +329,41 @@ impl Node {
         self.run_blocking(sign)
             .await?
             .ok_or_else(|| NodeError::unavailable("this replica is not in the charter"))
+    }
+
+    async fn find_min_signed_size(&self) -> Result<u64, NodeError> {
+        let read_size = || async { self.wait_for_barrier().await.map(|()| *self.size.borrow()) };
+        self.min_signed_size
+            .get_or_try_init(read_size)
+            .await
+            .copied()
+    }
+
+    /// Returns this replica's checkpoint of `size`. It is signed only if it has `root`, so that one
+    /// wrong index never releases a signature.
+    ///
+    /// A cosignature states the largest tree that its signer has observed. So a replica that serves
+    /// a larger checkpoint returns that one, and one that may have served it before its start fails.
+    pub(super) async fn answer_proposal(
+        self: &Arc<Self>,
+        size: u64,
+        root: hearth_tlog::Hash,
+    ) -> Result<SignedCheckpoint, NodeError> {
+        let served = self.checkpoint.borrow().clone();
+        if let Some(served) = served.filter(|served| served.checkpoint.size > size) {
+            return Ok(Arc::unwrap_or_clone(served));
+        }
+        let min_size = self.find_min_signed_size().await?;
+        if size < min_size {
+            return Err(NodeError::unavailable(format!(
+                "size {size} is below {min_size}, the size when this replica started"
+            )));
+        }
+        let mut signed = self.sign_checkpoint(size).await?;
+        if signed.checkpoint.root != root {
+            signed.signatures.clear();
+        }
+        Ok(signed)
     }
 
     /// Serves the leader's checkpoint once its signatures and its root are confirmed here.

@@ -54,6 +54,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let data_directory = &config.data_directory.clone();
     let _lock = DirectoryLock::acquire(data_directory)?;
     layout::check_fork_marker(data_directory)?;
+    layout::remove_scratch_index(data_directory);
     let raft_directory = Layout::new(data_directory).raft_directory;
     let is_new_network = hearth_consensus::has_founding_marker(&raft_directory)?;
     layout::move_founding_marker(&config)?;
@@ -250,6 +251,7 @@ async fn open_node(
         machine: RwLock::new(machine),
         state_thread: super::state_thread::StateThread::spawn()?,
         checkpoint: watch::Sender::new(None),
+        min_signed_size: Default::default(),
         verified_commands: Mutex::default(),
         append_queue,
         seed_queue,
@@ -315,10 +317,9 @@ fn create_router(node: &Arc<Node>) -> axum::Router {
     };
     routes::create_router(node.clone())
         .merge(blobs::create_router(node.clone()))
-        .merge(
-            node.consensus
-                .create_router(move |_, body| peer::handle_peer_request(peer_node.clone(), body)),
-        )
+        .merge(node.consensus.create_router(move |sender_id, body| {
+            peer::handle_peer_request(peer_node.clone(), sender_id, body)
+        }))
         .merge(create_monitoring_router(
             node.metrics.create_registry(),
             check_health,

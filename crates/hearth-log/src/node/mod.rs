@@ -3,6 +3,7 @@
 mod appends;
 mod applier;
 mod attestations;
+mod blob_quorum;
 mod blobs;
 mod checkpoints;
 mod confirmations;
@@ -78,6 +79,8 @@ struct Node {
     pending_seeds: watch::Sender<BTreeMap<u64, SeedInput>>,
     /// The newest checkpoint that a majority has signed. It never exceeds `size`.
     checkpoint: watch::Sender<Option<Arc<SignedCheckpoint>>>,
+    /// The size at the first barrier. It covers every checkpoint that was served before the start.
+    min_signed_size: tokio::sync::OnceCell<u64>,
     /// The hashes of this replica's proposals in flight, whose signatures it has checked.
     verified_commands: Mutex<HashSet<blake3::Hash>>,
     append_queue: mpsc::Sender<round::Request>,

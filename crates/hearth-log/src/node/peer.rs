@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use hearth_core::BlobId;
+use hearth_api::attestation::AttestationRequest;
+use hearth_core::{BlobId, BlobRef};
 use hearth_io::HttpError;
 use hearth_io::wire::encode;
-use hearth_tlog::SignedCheckpoint;
+use hearth_tlog::{Hash, SignedCheckpoint};
 
 use super::{Node, NodeError};
 
@@ -19,13 +20,11 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) enum PeerRequest {
     /// Schedule indexes to `Vec<VrfProof>`.
     ProveShares(Vec<u64>),
-    /// Announces the leader's cosigned checkpoint, and asks for this replica's own signed
-    /// checkpoint at `proposed_size`: `Option<SignedCheckpoint>`. A replica that serves a larger
-    /// checkpoint returns that one, because a cosignature states the largest tree that its signer
-    /// has observed at its timestamp.
+    /// Announces the leader's cosigned checkpoint, and proposes a size and a root. To
+    /// `Option<SignedCheckpoint>`, from [`Node::answer_proposal`].
     SyncCheckpoint {
         published: Option<SignedCheckpoint>,
-        proposed_size: Option<u64>,
+        proposed: Option<(u64, Hash)>,
     },
     /// To one `Option<BlobRef>` each, which is present if the replica durably holds the blob.
     DescribeBlobs(Vec<BlobId>),
@@ -36,6 +35,10 @@ pub(super) enum PeerRequest {
     },
     /// The body of an append by the client at `address`, to `Vec<AppendResult>`.
     Append { address: IpAddr, body: Vec<u8> },
+    /// To `()`, once the replica has copied these blobs from the sender.
+    FetchBlobs(Vec<BlobRef>),
+    /// A client's request, to `Signed<Attestation>`.
+    Attest(AttestationRequest),
 }
 
 impl Node {
@@ -53,22 +56,24 @@ impl Node {
     }
 }
 
-pub(super) async fn handle_peer_request(node: Arc<Node>, body: Bytes) -> Result<Bytes, HttpError> {
+pub(super) async fn handle_peer_request(
+    node: Arc<Node>,
+    sender_id: u64,
+    body: Bytes,
+) -> Result<Bytes, HttpError> {
     let response = match hearth_core::decode(&body).map_err(HttpError::bad_request)? {
         PeerRequest::ProveShares(indexes) => encode(&node.prove_shares(indexes).await?),
         PeerRequest::SyncCheckpoint {
             published,
-            proposed_size,
+            proposed,
         } => {
             node.check_recovered()?;
             if let Some(published) = published {
                 node.adopt_checkpoint(published).await?;
             }
-            let served = node.checkpoint.borrow().as_deref().cloned();
-            encode(&match (proposed_size, served) {
-                (Some(size), Some(served)) if served.checkpoint.size > size => Some(served),
-                (Some(size), _) => Some(node.sign_checkpoint(size).await?),
-                (None, _) => None,
+            encode(&match proposed {
+                Some((size, root)) => Some(node.answer_proposal(size, root).await?),
+                None => None,
             })
         }
         PeerRequest::DescribeBlobs(ids) => encode(&node.describe_blobs(ids).await?),
@@ -76,6 +81,12 @@ pub(super) async fn handle_peer_request(node: Arc<Node>, body: Bytes) -> Result<
             known_digest,
             after,
         } => encode(&node.list_blobs(known_digest, after).await?),
+        PeerRequest::FetchBlobs(blobs) => {
+            encode(&node.fetch_blobs_from(&blobs, [sender_id].into()).await?)
+        }
+        PeerRequest::Attest(request) => {
+            encode(&super::attestations::sign_attestation(&node, request).await?)
+        }
         PeerRequest::Append { address, body } => {
             encode(&node.accept_forwarded_append(address, body).await?)
         }

@@ -337,7 +337,7 @@ pub(super) async fn commit_round(
         .collect();
     if required_blobs.iter().any(|blobs| !blobs.is_empty()) {
         *permit = None;
-        let missing = super::blobs::find_missing_blobs(node, required_blobs.concat()).await?;
+        let missing = super::blob_quorum::find_missing_blobs(node, required_blobs.concat()).await?;
         round.finish_operations(requests, |index, _| {
             let blob = required_blobs[index]
                 .iter()

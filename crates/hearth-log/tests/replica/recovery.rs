@@ -104,6 +104,84 @@ async fn an_index_that_outlived_its_raft_log_is_rebuilt() {
     cluster.stop().await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn fsck_removes_its_scratch_index_after_a_failure() {
+    let mut cluster = Cluster::start(1, Options::default()).await;
+    cluster.fetch_checkpoint(0).await;
+    cluster.stop().await;
+    let directory = cluster.get_data_directory(0);
+    std::fs::create_dir(directory.join("raft/99.segment")).unwrap();
+    check_directory(&directory, &cluster.network.genesis, false).unwrap_err();
+    assert!(!directory.join("index.fsck").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_refuses_a_log_that_lacks_its_leaves() {
+    let mut cluster = Cluster::start(3, Options::default()).await;
+    cluster.append_all(&cluster.network.create_setup(4)).await;
+    let (log, genesis) = (&cluster.log, &cluster.network.genesis);
+    let entry = Entry::Genesis(genesis.clone().into());
+    for (leaf, count, is_prefix) in [
+        (vec![7], 1, false),
+        (encode(&entry), 999, false),
+        (encode(&entry), 1, true),
+    ] {
+        let mut state =
+            hearth_state::State::open(genesis, hearth_store::MemoryStore::default()).unwrap();
+        (0..count).for_each(|_| drop(state.apply_entry(&entry).unwrap()));
+        hearth_api::record_applied_leaves(&mut state, &vec![leaf; count]).unwrap();
+        let result = hearth_api::LogFollower::resume(log.clone(), &state)
+            .try_fetch_page()
+            .await;
+        assert_eq!(result.is_ok(), is_prefix, "{result:?}");
+        assert_eq!(log.check_divergence().is_ok(), is_prefix);
+    }
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_signs_neither_a_disputed_root_nor_an_old_size_after_a_restart() {
+    let mut cluster = Cluster::start(3, Options::default()).await;
+    let old = cluster.fetch_checkpoint(2).await.checkpoint;
+    cluster.append_all(&cluster.network.create_setup(4)).await;
+    let current = cluster.fetch_checkpoint(2).await.checkpoint;
+    let directory = tempfile::tempdir().unwrap();
+    let peer = hearth_consensus::Consensus::open(hearth_consensus::Config {
+        directory: directory.path().to_owned(),
+        network: cluster.network.id,
+        id: 0,
+        key: create_key("replica", 0),
+        genesis_members: cluster
+            .network
+            .genesis
+            .replicas
+            .iter()
+            .map(Into::into)
+            .collect(),
+        known_members: Vec::new(),
+        url_overrides: Default::default(),
+    })
+    .unwrap();
+    let propose = async |size: u64, root: hearth_tlog::Hash| {
+        // `PeerRequest::SyncCheckpoint`.
+        let request = encode(&(1_u8, None::<()>, Some((size, root))));
+        let response = peer
+            .call_peer(2, request.into(), Duration::from_secs(5))
+            .await;
+        borsh::from_slice::<Option<SignedCheckpoint>>(&response.ok()?).unwrap()
+    };
+    let disputed = wait_until("an answer", async || propose(current.size, [0; 32]).await).await;
+    assert_eq!(
+        (&disputed.checkpoint, disputed.signatures.len()),
+        (&current, 0)
+    );
+    cluster.stop().await;
+    (0..3).for_each(|index| cluster.start_replica(index));
+    let answer = wait_until("an answer", async || propose(old.size, old.root).await).await;
+    assert_eq!(answer.checkpoint, current);
+    cluster.stop().await;
+}
+
 fn copy_directory(source: &Path, destination: &Path) {
     hearth_io::remove_tree(destination).unwrap();
     let mut command = std::process::Command::new("cp");

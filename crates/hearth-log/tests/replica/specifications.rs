@@ -89,8 +89,8 @@ async fn a_replica_does_not_cosign_less_than_it_serves() {
         url_overrides: Default::default(),
     })
     .unwrap();
-    // `PeerRequest::SyncCheckpoint { published: None, proposed_size: Some(5) }`
-    let request = hearth_core::encode(&(1u8, None::<u8>, Some(5u64)));
+    // `PeerRequest::SyncCheckpoint { published: None, proposed: Some((5, [0; 32])) }`
+    let request = hearth_core::encode(&(1u8, None::<u8>, Some((5u64, [0u8; 32]))));
     let response = peer
         .call_peer(0, request.into(), Duration::from_secs(60))
         .await;

@@ -1,8 +1,11 @@
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::anyhow;
 use hearth_api::read_trust_file;
 use hearth_io::load_toml;
+use rustix::process::{Gid, Uid, geteuid};
+use rustix::thread::{capabilities, set_capabilities, set_thread_res_gid, set_thread_res_uid};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -72,6 +75,29 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     }
 }
 
+/// Makes the files that root creates on this thread, and on those that it spawns, belong to the owner
+/// of `directory`, so that the node can use them. Root keeps its capabilities.
+fn act_as_owner(directory: &Path) -> anyhow::Result<()> {
+    if let Ok(metadata) = directory.metadata()
+        && geteuid().is_root()
+        && metadata.uid() != 0
+    {
+        let switch_user = || {
+            let root_capabilities = capabilities(None)?;
+            set_thread_res_gid(None, Gid::from_raw(metadata.gid()), None)?;
+            set_thread_res_uid(None, Uid::from_raw(metadata.uid()), None)?;
+            set_capabilities(None, root_capabilities)
+        };
+        switch_user().map_err(|error| {
+            anyhow!(
+                "cannot act as the owner of {}: {error}",
+                directory.display()
+            )
+        })?;
+    }
+    Ok(())
+}
+
 /// A cache's directory is a mirror's without the evidence and the tables.
 fn check_mirror(
     role: Role,
@@ -81,6 +107,7 @@ fn check_mirror(
 ) -> anyhow::Result<()> {
     let (paths, base): (NodePaths, _) = (load_toml(config_path)?, config_path.with_file_name(""));
     let directory = base.join(paths.data_directory);
+    act_as_owner(&directory)?;
     let blobs = hearth_mirror::check_directory(&directory, repair)?;
     let blob_count = blobs.blob_count as usize + blobs.damaged_blobs.len();
     let (mut problems, mut leaf_count): (Vec<_>, _) =
@@ -113,7 +140,9 @@ fn check_replica(config_path: &Path, repair: bool, context: &Context) -> anyhow:
     let (config, base): (hearth_log::Config, _) =
         (load_toml(config_path)?, config_path.with_file_name(""));
     let genesis = read_trust_file(&base.join(config.trust_file))?;
-    let report = hearth_log::check_directory(&base.join(config.data_directory), &genesis, repair)?;
+    let directory = base.join(config.data_directory);
+    act_as_owner(&directory)?;
+    let report = hearth_log::check_directory(&directory, &genesis, repair)?;
     let scope = format!(
         "a log of size {} and {}",
         report.leaf_count,
