@@ -23,10 +23,12 @@ const MIN_IMPROVEMENT_FACTOR: u32 = 4;
 const PEER_TIMEOUT: Duration = Duration::from_millis(500);
 /// A tracked operation is stuck after 3 s.
 const MAX_OPERATION_SAMPLE_COUNT: u64 = 30;
-/// A follower dials its leader every 0.4 s, so it cannot if it has been silent for 5 s.
+/// A follower dials its leader every 0.4 s, so it is cut off if it has not reported a connection for 5 s.
 const MAX_SILENT_SAMPLE_COUNT: u64 = 50;
 /// A request within 1 s shows that its sender is live, although a request to it has failed.
 const RECENT_SAMPLE_COUNT: u64 = 10;
+/// A leader sends an append every 0.1 s, and the next one after at most 2 s if a request hangs.
+const APPEND_SAMPLE_COUNT: u64 = 30;
 /// How long a replica that could not serve as the leader does not campaign. It is bounded because
 /// that replica may have the only log that can win.
 const CAMPAIGN_DELAY: Duration = Duration::from_secs(10);
@@ -39,6 +41,12 @@ pub(crate) struct Activity {
     leadership_start: u64,
     /// When each peer's last request arrived.
     request_times: BTreeMap<u64, u64>,
+    /// When each peer last asked for a read index, which only a running replica does.
+    read_times: BTreeMap<u64, u64>,
+    /// When each peer last reported that it is connected to this leader in both directions.
+    connection_times: BTreeMap<u64, u64>,
+    /// When each leader's last append arrived.
+    append_times: BTreeMap<u64, u64>,
     /// The start of each tracked operation in progress.
     operation_starts: Vec<u64>,
 }
@@ -48,14 +56,34 @@ impl Activity {
         self.request_times.insert(sender_id, self.sample_count);
     }
 
-    fn is_dialed_by_majority(&self, own_id: u64, voter_ids: &BTreeSet<u64>) -> bool {
-        let has_dialed = |id: &&u64| {
-            let request_time = self.request_times.get(id).copied().unwrap_or(0);
+    pub(crate) fn record_read(&mut self, sender_id: u64, is_connected: bool) {
+        self.read_times.insert(sender_id, self.sample_count);
+        if is_connected {
+            self.connection_times.insert(sender_id, self.sample_count);
+        }
+    }
+
+    pub(crate) fn record_append(&mut self, leader_id: u64) {
+        self.append_times.insert(leader_id, self.sample_count);
+    }
+
+    pub(crate) fn has_recent_append(&self, leader_id: u64) -> bool {
+        (self.append_times.get(&leader_id))
+            .is_some_and(|time| self.sample_count - time <= APPEND_SAMPLE_COUNT)
+    }
+
+    fn has_recent_read(&self, id: u64) -> bool {
+        (self.read_times.get(&id))
+            .is_some_and(|time| self.sample_count - time <= RECENT_SAMPLE_COUNT)
+    }
+
+    fn is_connected_to_majority(&self, own_id: u64, voter_ids: &BTreeSet<u64>) -> bool {
+        let is_connected = |id: &&u64| {
+            let time = self.connection_times.get(id).copied().unwrap_or(0);
             **id == own_id
-                || self.sample_count - request_time.max(self.leadership_start)
-                    <= MAX_SILENT_SAMPLE_COUNT
+                || self.sample_count - time.max(self.leadership_start) <= MAX_SILENT_SAMPLE_COUNT
         };
-        voter_ids.iter().filter(has_dialed).count() > voter_ids.len() / 2
+        voter_ids.iter().filter(is_connected).count() > voter_ids.len() / 2
     }
 }
 
@@ -97,7 +125,7 @@ impl Consensus {
         } else if activity.operation_starts.first().is_some_and(is_stuck) {
             Some("a read of this replica's index is stuck")
         } else if status.role == Role::Leader
-            && !activity.is_dialed_by_majority(own_id, &status.voter_ids)
+            && !activity.is_connected_to_majority(own_id, &status.voter_ids)
         {
             Some("most replicas cannot connect to this leader")
         } else {
@@ -193,11 +221,17 @@ impl Consensus {
     async fn find_successor(&self, max_stall_count: u32) -> Option<u64> {
         let (transport, voter_ids) = (&self.0.transport, self.get_status().voter_ids);
         let check_peer = async |&id: &u64| {
-            let count: u32 = transport
-                .call(id, &Request::CountStalls, PEER_TIMEOUT)
+            let is_eligible = match transport
+                .call::<u32>(id, &Request::CountStalls, PEER_TIMEOUT)
                 .await
-                .ok()?;
-            (count <= max_stall_count).then_some(id)
+            {
+                Ok(count) => count <= max_stall_count,
+                // A running replica that this leader cannot dial can vote, but its speed is unknown.
+                Err(_) => {
+                    max_stall_count >= MAX_STALL_COUNT && self.0.activity.lock().has_recent_read(id)
+                }
+            };
+            is_eligible.then_some(id)
         };
         let peer_ids = voter_ids.iter().filter(|id| **id != transport.config.id);
         let faster_ids = Vec::from_iter(

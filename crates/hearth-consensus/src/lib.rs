@@ -38,7 +38,7 @@ pub use recovery::{Recovered, RestartReason};
 pub use requests::{Applied, ConsensusError};
 pub use scan::{DirectoryReport, check_directory, find_stored_member_id};
 pub use store::{has_founding_marker, write_founding_marker};
-pub use transport::{PeerError, find_member_id};
+pub use transport::PeerError;
 pub use types::{Ballot, Member, Membership, Position};
 
 /// Largest command that [`Consensus::propose`] accepts.

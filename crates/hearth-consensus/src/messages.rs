@@ -26,8 +26,9 @@ pub(crate) enum Request {
         last: Option<Position>,
         fence: Option<Fence>,
     },
-    /// Answered by the position that a linearizable read must wait for.
-    ReadIndex,
+    /// Answered by the position that a linearizable read must wait for. `is_connected` says
+    /// that the sender got its previous read index, and receives the leader's appends.
+    ReadIndex { is_connected: bool },
     /// Answered by [`ProbeResponse`], once the receiver has saved `absences`.
     Probe {
         incarnation: u64,

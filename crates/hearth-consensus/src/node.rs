@@ -297,7 +297,12 @@ impl Consensus {
                 tokio::time::timeout(READ_BARRIER_TIMEOUT, self.get_shared_read_index()).await;
             if matches!(result, Ok(Ok(_))) {
                 let now = Instant::now();
-                *last_contact.lock() = now;
+                let receives_entries = |id| {
+                    id == self.0.transport.config.id || self.0.activity.lock().has_recent_append(id)
+                };
+                if self.get_status().leader_id.is_some_and(receives_entries) {
+                    *last_contact.lock() = now;
+                }
                 *self.0.election_backoff.lock() = ElectionBackoff::new(self.get_status().term, now);
             }
             tokio::time::sleep(CONTACT_CHECK_INTERVAL).await;

@@ -106,12 +106,18 @@ impl Consensus {
         let result = match leader_id {
             None => Err(self.describe_unavailability()),
             Some(id) if id == self.0.transport.config.id => self.confirm_read_index().await,
-            Some(id) => self
-                .0
-                .transport
-                .call(id, &Request::ReadIndex, READ_BARRIER_TIMEOUT)
-                .await
-                .map_err(to_unavailable),
+            Some(id) => {
+                // Taken before the call, so that a cancelled call counts as a failed one.
+                let is_connected = matches!(last.take(), Some((_, Ok(_))))
+                    && self.0.activity.lock().has_recent_append(id);
+                let request = Request::ReadIndex { is_connected };
+                (self
+                    .0
+                    .transport
+                    .call(id, &request, READ_BARRIER_TIMEOUT)
+                    .await)
+                    .map_err(to_unavailable)
+            }
         };
         let own_epoch = self.0.store.lock_state().positions.last.ballot.get_epoch();
         // The entries of an earlier epoch may be abandoned, whatever their indexes are.

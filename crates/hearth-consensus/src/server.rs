@@ -207,12 +207,15 @@ impl Consensus {
                 }
                 encode_vote_response(state.fence, response)
             }
-            Request::ReadIndex => encode(
-                &self
-                    .confirm_read_index()
-                    .await
-                    .map_err(HttpError::unavailable)?,
-            ),
+            Request::ReadIndex { is_connected } => {
+                self.0.activity.lock().record_read(sender_id, is_connected);
+                encode(
+                    &self
+                        .confirm_read_index()
+                        .await
+                        .map_err(HttpError::unavailable)?,
+                )
+            }
             Request::Probe {
                 incarnation,
                 absences,
@@ -241,6 +244,10 @@ impl Consensus {
             self.0.history_abandoned.notify_one();
             return Err(HttpError::unavailable(RestartReason::HistoryAbandoned));
         }
+        self.0
+            .activity
+            .lock()
+            .record_append(request.vote.ballot.replica_id);
         let request = request.try_into().map_err(HttpError::bad_request)?;
         let result = raft.append_entries(request).await;
         Ok(encode(&AppendResponse::from(

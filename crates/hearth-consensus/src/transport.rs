@@ -22,7 +22,6 @@ use crate::{Config, MAX_PEER_MESSAGE_BYTES};
 pub(crate) const PEER_PATH: &str = "/v1/peer";
 /// `GET`, without authentication: the `Vec<Member>` of the replica's last membership entry.
 pub(crate) const MEMBERS_PATH: &str = "/v1/members";
-const MEMBERS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The largest application message, with its enum tag, length and authentication tag.
 pub(crate) const MAX_BODY_BYTES: usize = MAX_PEER_MESSAGE_BYTES + 1024;
 /// The sender of a larger request asks for its progress before it gives up.
@@ -39,26 +38,6 @@ pub enum PeerError {
     Unauthenticated(u64),
     #[error(transparent)]
     Request(#[from] RequestError),
-}
-
-/// Asks the replicas at `urls`, which may be recovering, for the id of the member that holds `key`.
-/// The answer needs no trust: the group refuses a replica whose id and key do not match.
-pub async fn find_member_id(
-    http: &reqwest::Client,
-    urls: &[String],
-    key: PublicKey,
-) -> Option<u64> {
-    let fetch = |url: &String| {
-        let request = http
-            .get([url, MEMBERS_PATH].concat())
-            .timeout(MEMBERS_TIMEOUT);
-        hearth_io::wire::fetch_borsh::<Vec<Member>>(request, MAX_BODY_BYTES)
-    };
-    let responses = futures::future::join_all(urls.iter().map(fetch)).await;
-    let mut members = responses.into_iter().flatten().flatten();
-    members
-        .find(|member| member.key == key)
-        .map(|member| member.id)
 }
 
 /// The last request to a peer that got no authentic response.

@@ -637,6 +637,27 @@ async fn a_command_commits_although_its_transfer_outlasts_the_timeout() {
     group.commit(vec![0; 100_000]).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_whose_responses_are_lost_hands_over() {
+    let group = start_with_command(3).await;
+    let leader_id = group.wait_for_leader().await;
+    group.replicas[&leader_id]
+        .loses_responses
+        .store(true, Relaxed);
+    wait_for_other_leader(&group, leader_id).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_gets_no_appends_reports_it() {
+    let group = start_with_command(3).await;
+    let follower = &group.replicas[&((group.wait_for_leader().await + 1) % 3)];
+    follower.is_unreachable.store(true, Relaxed);
+    wait_until("the follower reports it", async || {
+        follower.consensus.get_status().waiting_for.is_some()
+    })
+    .await;
+}
+
 async fn wait_for_voter_count(group: &Group, id: u64, count: usize) {
     let consensus = &group.replicas[&id].consensus;
     wait_until("the voters change", async || {

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
+use axum::response::Response;
 use bytes::Bytes;
 use futures::StreamExt;
 use hearth_consensus::{Command, Config, Consensus, Member, Role, StateMachine};
@@ -69,6 +70,8 @@ pub(crate) struct Replica {
     pub is_slow: Arc<AtomicBool>,
     /// Makes every incoming request fail, while outgoing ones work.
     pub is_unreachable: Arc<AtomicBool>,
+    /// Makes it handle every incoming request, and never respond.
+    pub loses_responses: Arc<AtomicBool>,
     /// Limits each incoming request to 20 kB/s.
     pub has_slow_link: Arc<AtomicBool>,
     pub task: JoinHandle<anyhow::Result<()>>,
@@ -113,6 +116,16 @@ async fn inject_link_faults(
         std::io::Result::Ok(packet)
     });
     Ok(Request::from_parts(parts, Body::from_stream(packets)))
+}
+
+async fn drop_response(
+    State(loses_responses): State<Arc<AtomicBool>>,
+    response: Response,
+) -> Response {
+    if loses_responses.load(Relaxed) {
+        std::future::pending::<()>().await;
+    }
+    response
 }
 
 impl Group {
@@ -179,6 +192,11 @@ impl Group {
             faults,
             inject_link_faults,
         ));
+        let loses_responses = Arc::<AtomicBool>::default();
+        let router = router.layer(axum::middleware::map_response_with_state(
+            loses_responses.clone(),
+            drop_response,
+        ));
         let (commands, shutdown) = (
             Arc::<Mutex<Vec<Bytes>>>::default(),
             CancellationToken::new(),
@@ -214,6 +232,7 @@ impl Group {
                 max_batch_length,
                 is_slow,
                 is_unreachable,
+                loses_responses,
                 has_slow_link,
                 task,
                 shutdown,

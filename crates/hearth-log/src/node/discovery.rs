@@ -18,7 +18,7 @@ use futures::future::join_all;
 use hearth_api::UrlOverrides;
 use hearth_api::log::{KNOWN_AMENDMENTS_PATH, MAX_BODY_BYTES};
 use hearth_consensus::Member;
-use hearth_core::{Amendment, Charter, MultiSigned, PublicKey, Submission};
+use hearth_core::{Amendment, Charter, CharterChange, MultiSigned, PublicKey, Submission};
 use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
 use hearth_io::{ClientOptions, HttpError, build_client};
 use hearth_transfer::run_blocking;
@@ -159,26 +159,29 @@ impl Discovery {
         join_all(Vec::from_iter(urls.into_iter().map(fetch))).await;
     }
 
-    /// Returns the id of `key`, once an amendment or a peer's membership lists it.
-    pub(super) async fn wait_for_id(&self, key: PublicKey) -> u64 {
-        let ask_peers = async {
-            loop {
-                let urls = self.list_urls();
-                let ((), id) = tokio::join!(
-                    self.fetch_amendments(urls.clone()),
-                    hearth_consensus::find_member_id(&self.http, &urls, key)
-                );
-                if let Some(id) = self.find_id(key).or(id) {
-                    return id;
+    /// Returns the last id that an amendment gave to `key`. A removed replica may still be a voter.
+    fn find_amended_id(&self, key: PublicKey) -> Option<u64> {
+        (self.get_chain().amendments.iter().rev()).find_map(|amendment| {
+            match &amendment.body.change {
+                CharterChange::Replicas(replicas) => {
+                    Some(replicas.iter().find(|replica| replica.key == key)?.id)
                 }
+                _ => None,
+            }
+        })
+    }
+
+    /// Returns the id of `key`, once a signed amendment lists it.
+    pub(super) async fn wait_for_id(&self, key: PublicKey) -> u64 {
+        let mut ask_peers = std::pin::pin!(async {
+            loop {
+                self.fetch_amendments(self.list_urls()).await;
                 sleep(RETRY_DELAY).await;
             }
-        };
-        let mut ask_peers = std::pin::pin!(ask_peers);
+        });
         loop {
-            if let Some(id) =
-                (timeout(RETRY_DELAY, &mut ask_peers).await.ok()).or_else(|| self.find_id(key))
-            {
+            let _: Result<(), _> = timeout(RETRY_DELAY, &mut ask_peers).await;
+            if let Some(id) = self.find_amended_id(key) {
                 return id;
             }
         }
