@@ -4,7 +4,7 @@ Found by a model-run comparison with the C2SP specifications ([../specification-
 
 | Fault | Cause | Fix |
 |---|---|---|
-| A replica with a wrong index signed its root | The leader proposed only a size | It proposes the root too. A replica with another root returns it unsigned, which still tells a leader that it has diverged. The leader's own signature leaves it only with a majority's |
+| A replica with a wrong index signed its root | The leader proposed only a size | It proposes the root too. A replica with another root returns only that root, which still tells a leader that it has diverged. The leader's own signature leaves it only with a majority's |
 | A restarted replica cosigned an old size | It had forgotten its served checkpoint | It signs no size below that of its first read barrier. Saving each signed size would have cost a flush for each checkpoint |
 | A signature that Go rejects was accepted | Notes were verified under ZIP-215 | Notes use `ed25519-dalek`, whose `verify` is cofactorless and compares the bytes of `R`, as Go does |
 

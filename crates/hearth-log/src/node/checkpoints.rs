@@ -41,6 +41,9 @@ const FIRST_MAJORITY_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_MAJORITY_TIMEOUT: Duration = Duration::from_secs(16);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
+/// A replica's signed checkpoint, or its root if that differs from the proposal's.
+type ProposalAnswer = Result<SignedCheckpoint, hearth_tlog::Hash>;
+
 /// The signatures collected for one checkpoint.
 #[derive(Debug, Clone)]
 pub(super) struct Proposal {
@@ -226,7 +229,7 @@ async fn announce_checkpoints(node: &Node, replica: &Replica) {
                 proposed: None,
             };
             if node
-                .call_peer::<Option<SignedCheckpoint>>(replica.id, &request)
+                .call_peer::<Option<ProposalAnswer>>(replica.id, &request)
                 .await
                 .is_err()
             {
@@ -254,22 +257,32 @@ async fn request_signatures(
             published: None,
             proposed: Some((size, root)),
         };
+        let record_response = |signed: SignedCheckpoint| {
+            proposal.send_if_modified(|proposal| {
+                proposal.checkpoint.size == size
+                    && proposal.responses.insert(replica.id, signed).is_none()
+            });
+        };
         match node
-            .call_peer::<Option<SignedCheckpoint>>(replica.id, &request)
+            .call_peer::<Option<ProposalAnswer>>(replica.id, &request)
             .await
         {
-            Ok(Some(signed))
+            Ok(Some(Ok(signed)))
                 if signed.checkpoint.size == size
-                    && (signed.checkpoint.root != root
-                        || signed.signatures.len() == 2
-                            && is_signed_by(charter, replica, &signed)) =>
+                    && signed.signatures.len() == 2
+                    && is_signed_by(charter, replica, &signed) =>
             {
-                proposal.send_if_modified(|proposal| {
-                    proposal.checkpoint.size == size
-                        && proposal.responses.insert(replica.id, signed).is_none()
-                });
+                record_response(signed)
             }
-            Ok(Some(signed)) if signed.checkpoint.size > size => {
+            Ok(Some(Err(other_root))) if other_root != root => record_response(SignedCheckpoint {
+                checkpoint: Checkpoint {
+                    origin: charter.origin.clone(),
+                    size,
+                    root: other_root,
+                },
+                signatures: Vec::new(),
+            }),
+            Ok(Some(Ok(signed))) if signed.checkpoint.size > size => {
                 let _ = node.adopt_checkpoint(signed).await;
                 let is_replaced = |proposal: &Proposal| proposal.checkpoint.size > size;
                 let _ = timeout(RETRY_DELAY, updates.wait_for(is_replaced)).await;
@@ -348,10 +361,10 @@ impl Node {
         self: &Arc<Self>,
         size: u64,
         root: hearth_tlog::Hash,
-    ) -> Result<SignedCheckpoint, NodeError> {
+    ) -> Result<ProposalAnswer, NodeError> {
         let served = self.checkpoint.borrow().clone();
         if let Some(served) = served.filter(|served| served.checkpoint.size > size) {
-            return Ok(Arc::unwrap_or_clone(served));
+            return Ok(Ok(Arc::unwrap_or_clone(served)));
         }
         let min_size = self.find_min_signed_size().await?;
         if size < min_size {
@@ -359,11 +372,11 @@ impl Node {
                 "size {size} is below {min_size}, the size when this replica started"
             )));
         }
-        let mut signed = self.sign_checkpoint(size).await?;
-        if signed.checkpoint.root != root {
-            signed.signatures.clear();
-        }
-        Ok(signed)
+        let signed = self.sign_checkpoint(size).await?;
+        Ok(match signed.checkpoint.root == root {
+            true => Ok(signed),
+            false => Err(signed.checkpoint.root),
+        })
     }
 
     /// Serves the leader's checkpoint once its signatures and its root are confirmed here.

@@ -84,10 +84,12 @@ impl AddressLimits {
 
 /// One semaphore of `PERMIT_COUNT` permits for each active address.
 #[derive(Default)]
-struct SemaphoreTable<const PERMIT_COUNT: u32>(Mutex<(HashMap<IpAddr, Weak<Semaphore>>, usize)>);
+pub(super) struct SemaphoreTable<const PERMIT_COUNT: u32>(
+    Mutex<(HashMap<IpAddr, Weak<Semaphore>>, usize)>,
+);
 
 impl<const PERMIT_COUNT: u32> SemaphoreTable<PERMIT_COUNT> {
-    fn get_semaphore(&self, address: IpAddr) -> Arc<Semaphore> {
+    pub(super) fn get_semaphore(&self, address: IpAddr) -> Arc<Semaphore> {
         let address = match address.to_canonical() {
             // One host commonly owns a whole /64.
             IpAddr::V6(address) => IpAddr::V6((address.to_bits() >> 64 << 64).into()),

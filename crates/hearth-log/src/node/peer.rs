@@ -21,7 +21,7 @@ pub(super) enum PeerRequest {
     /// Schedule indexes to `Vec<VrfProof>`.
     ProveShares(Vec<u64>),
     /// Announces the leader's cosigned checkpoint, and proposes a size and a root. To
-    /// `Option<SignedCheckpoint>`, from [`Node::answer_proposal`].
+    /// `Option<ProposalAnswer>`, from [`Node::answer_proposal`].
     SyncCheckpoint {
         published: Option<SignedCheckpoint>,
         proposed: Option<(u64, Hash)>,

@@ -1,5 +1,6 @@
 //! Separates the public reads by what depends on them, so that each kind can only delay itself.
 
+use std::net::IpAddr;
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -14,11 +15,15 @@ use hearth_state::{State, Store};
 use parking_lot::RwLockReadGuard;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::fairness::SemaphoreTable;
+use super::ingress::MAX_QUEUE_DELAY;
 use super::{Node, NodeError};
 use crate::{LogMachine, StoreError};
 
 /// Each queue runs this many reads at once, or one for every four cores if that is more.
 const MIN_CONCURRENCY: usize = 2;
+/// The requests that one address has in one [`EntryQueue`].
+const MAX_ADDRESS_READ_COUNT: u32 = 64;
 const MAX_FULL_PAGE_COUNT: usize = 32;
 /// The large responses of one route that wait for their readers.
 const MAX_UNSENT_BYTES: u32 = 128 << 20;
@@ -68,9 +73,32 @@ async fn charge_response(budget: Arc<Semaphore>, response: Response) -> Response
     }
 }
 
+/// A queue of which one address gets only a share.
+pub(super) struct EntryQueue {
+    pub requests: RequestQueue,
+    addresses: SemaphoreTable<MAX_ADDRESS_READ_COUNT>,
+}
+
+impl EntryQueue {
+    pub(super) async fn admit_address(
+        &self,
+        address: IpAddr,
+    ) -> Result<OwnedSemaphorePermit, HttpError> {
+        let permit = self.addresses.get_semaphore(address).acquire_owned();
+        let permit = tokio::time::timeout(MAX_QUEUE_DELAY, permit).await;
+        (permit.ok().and_then(Result::ok)).ok_or_else(|| {
+            HttpError::overloaded(format!(
+                "{address} has {MAX_ADDRESS_READ_COUNT} reads of entries in progress"
+            ))
+        })
+    }
+}
+
 pub(super) struct ReadQueues {
     /// The newest entries, which the planner and the mirrors wait for.
-    pub new_entries: RequestQueue,
+    pub new_entries: EntryQueue,
+    /// Longer pages that end at the newest entry.
+    pub recent_entries: EntryQueue,
     /// Attestations of receipts and of new entries, which every build waits for.
     pub attestations: RequestQueue,
     /// Confirmations, which every refusal needs.
@@ -85,8 +113,13 @@ impl ReadQueues {
     pub(super) fn new() -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let create_queue = || RequestQueue::new(MIN_CONCURRENCY.max(core_count / 4));
+        let create_entry_queue = || EntryQueue {
+            requests: create_queue(),
+            addresses: SemaphoreTable::default(),
+        };
         Self {
-            new_entries: create_queue(),
+            new_entries: create_entry_queue(),
+            recent_entries: create_entry_queue(),
             attestations: create_queue(),
             confirmations: create_queue(),
             queries: create_queue(),
@@ -122,6 +155,18 @@ impl Node {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_crowd_at_one_address_delays_no_other_address_and_no_shorter_page() {
+        let queues = ReadQueues::new();
+        let try_admit = |queue: &EntryQueue, host| {
+            futures::FutureExt::now_or_never(queue.admit_address([192, 0, 2, host].into()))
+        };
+        let permits = [1; 100].map(|host| try_admit(&queues.recent_entries, host));
+        assert_eq!(permits.iter().flatten().count(), 64);
+        assert!(try_admit(&queues.recent_entries, 2).is_some());
+        assert!(try_admit(&queues.new_entries, 1).is_some());
+    }
 
     #[tokio::test]
     async fn a_large_response_holds_its_budget_until_it_is_sent() {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{DefaultBodyLimit, Path, Query, State};
+use axum::extract::{ConnectInfo, DefaultBodyLimit, Path, Query, State};
 use axum::http::{Extensions, HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -34,7 +34,9 @@ const MAX_QUERY_BYTES: usize = 256 << 10;
 const MAX_PAGE_LENGTH: u64 = 16_384;
 const MAX_PAGE_BYTES: u64 = 4 << 20;
 /// A reader that lags further waits with the queries.
-const MAX_NEW_ENTRY_COUNT: u64 = 1_024;
+const MAX_RECENT_ENTRY_COUNT: u64 = 1_024;
+/// A reader that keeps up asks for no more, and does not wait behind longer pages.
+const MAX_NEW_ENTRY_COUNT: u64 = 64;
 const SMALL_PAGE_BYTES: u64 = 128 << 10;
 /// How long a read waits for a checkpoint that is recent enough.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -95,6 +97,7 @@ async fn exchange_heartbeats(
 
 async fn get_entries(
     State(node): NodeState,
+    ConnectInfo(client): ConnectInfo<std::net::SocketAddr>,
     Query(query): Query<EntriesQuery>,
 ) -> Result<Response, NodeError> {
     node.check_recovered()?;
@@ -107,9 +110,16 @@ async fn get_entries(
     let log_size = *size.borrow();
     let range =
         query.start.min(log_size)..query.start.saturating_add(MAX_PAGE_LENGTH).min(log_size);
-    let queue = match range.end - range.start <= MAX_NEW_ENTRY_COUNT {
-        true => &node.reads.new_entries,
-        false => &node.reads.queries,
+    let entry_queue = match range.end - range.start {
+        ..=MAX_NEW_ENTRY_COUNT => Some(&node.reads.new_entries),
+        count => (count <= MAX_RECENT_ENTRY_COUNT).then_some(&node.reads.recent_entries),
+    };
+    let (queue, _address_permit) = match entry_queue {
+        Some(queue) => (
+            &queue.requests,
+            Some(queue.admit_address(client.ip()).await?),
+        ),
+        None => (&node.reads.queries, None),
     };
     let read_page = move |node: &Node| {
         let permit = node.reads.full_pages.clone().try_acquire_owned().ok();

@@ -168,17 +168,15 @@ async fn a_replica_signs_neither_a_disputed_root_nor_an_old_size_after_a_restart
         let response = peer
             .call_peer(2, request.into(), Duration::from_secs(5))
             .await;
-        borsh::from_slice::<Option<SignedCheckpoint>>(&response.ok()?).unwrap()
+        borsh::from_slice::<Option<Result<SignedCheckpoint, hearth_tlog::Hash>>>(&response.ok()?)
+            .unwrap()
     };
     let disputed = wait_until("an answer", async || propose(current.size, [0; 32]).await).await;
-    assert_eq!(
-        (&disputed.checkpoint, disputed.signatures.len()),
-        (&current, 0)
-    );
+    assert_eq!(disputed, Err(current.root));
     cluster.stop().await;
     (0..3).for_each(|index| cluster.start_replica(index));
     let answer = wait_until("an answer", async || propose(old.size, old.root).await).await;
-    assert_eq!(answer.checkpoint, current);
+    assert_eq!(answer.unwrap().checkpoint, current);
     cluster.stop().await;
 }
 

@@ -94,8 +94,9 @@ async fn a_replica_does_not_cosign_less_than_it_serves() {
     let response = peer
         .call_peer(0, request.into(), Duration::from_secs(60))
         .await;
-    let signed: Option<SignedCheckpoint> = borsh::from_slice(&response.unwrap()).unwrap();
-    assert_eq!(signed.unwrap().checkpoint.size, served_size);
+    let signed: Option<Result<SignedCheckpoint, [u8; 32]>> =
+        borsh::from_slice(&response.unwrap()).unwrap();
+    assert_eq!(signed.unwrap().unwrap().checkpoint.size, served_size);
     cluster.stop().await;
 }
 
