@@ -63,8 +63,10 @@ pub async fn resolve_url(url: &reqwest::Url) -> Vec<SocketAddr> {
     let Some((host, port)) = url.host_str().zip(url.port_or_known_default()) else {
         return Vec::new();
     };
-    let addresses = tokio::net::lookup_host(format!("{host}:{port}")).await;
-    addresses.into_iter().flatten().collect()
+    let addresses = crate::resolver::resolve_host(host).await;
+    (addresses.into_iter().flatten())
+        .map(|address| SocketAddr::new(address.ip(), port))
+        .collect()
 }
 
 #[cfg(test)]

@@ -63,6 +63,7 @@ pub fn build_client(options: &ClientOptions) -> anyhow::Result<reqwest::Client> 
             options.ca_file.as_deref(),
         )?)
         .user_agent(concat!("hearth/", env!("CARGO_PKG_VERSION")))
+        .dns_resolver(std::sync::Arc::new(crate::resolver::SharedResolver))
         .connect_timeout(options.connect_timeout)
         .read_timeout(options.read_timeout)
         .pool_idle_timeout(options.idle_timeout)

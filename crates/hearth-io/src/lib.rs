@@ -13,6 +13,7 @@ pub mod wire;
 mod address_scope;
 mod location;
 mod lru;
+mod resolver;
 mod timeouts;
 mod tls;
 
