@@ -73,6 +73,8 @@ pub const UNREACHABLE_HEADER: &str = "hearth-unreachable";
 pub const MAX_APPEND_LENGTH: usize = 4096;
 /// The maximum size of a request or response body.
 pub const MAX_BODY_BYTES: usize = 16 << 20;
+/// A page of leaves or records ends at about this size.
+pub const MAX_PAGE_BYTES: u64 = 4 << 20;
 /// The maximum `wait_ms` of a long poll.
 pub const MAX_WAIT_MS: u64 = 30_000;
 
@@ -107,6 +109,24 @@ pub enum Rejection {
     RateLimited,
     #[error("{0}")]
     Invalid(String),
+}
+
+impl Rejection {
+    /// Refuses a subscription with `sequence`, because the operator's last one has `last_sequence`.
+    pub fn from_subscription_sequences(sequence: u64, last_sequence: u64) -> Self {
+        Self::Conflict(format!(
+            "subscription sequence {sequence} does not exceed {last_sequence}"
+        ))
+    }
+
+    /// Returns the `last_sequence` of [`Self::from_subscription_sequences`].
+    pub fn get_last_subscription_sequence(&self) -> Option<u64> {
+        let message = self.to_string();
+        let (_, last_sequence) = message
+            .strip_prefix("subscription sequence ")?
+            .rsplit_once(' ')?;
+        last_sequence.parse().ok()
+    }
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -178,13 +198,15 @@ pub struct ReplicaStatus {
     pub replica_id: u64,
     /// The key of this replica's checkpoint signatures, as outside cosigners are configured with it.
     pub verifier_key: String,
+    /// The cosigner key and the VRF key of its key file. Earlier versions omit them.
+    pub derived_keys: Option<(hearth_core::PublicKey, hearth_core::VrfKey)>,
     /// `recovering`, `follower`, `candidate`, `leader` or `stopped`.
     pub role: String,
     pub leader_id: Option<u64>,
     pub term: u64,
     /// The replicas that vote. After an amendment it converges to the charter's.
     pub voter_ids: BTreeSet<u64>,
-    /// Why the replica answers no query yet.
+    /// Why the replica answers no query yet, or why its signatures do not count.
     pub waiting_for: Option<String>,
     pub log_size: u64,
     pub checkpoint_size: Option<u64>,

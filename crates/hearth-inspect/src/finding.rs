@@ -50,7 +50,7 @@ struct RecordSummary {
     is_revoked: bool,
 }
 
-/// What the log itself says, which a mirror cannot omit. It comes from one replica, unproved.
+/// What the log itself says, which a mirror cannot omit. A majority of the replicas agrees on it.
 #[derive(Debug, Default)]
 pub struct LogCheck {
     records: HashMap<ActionId, Vec<RecordSummary>>,

@@ -29,6 +29,12 @@ impl ReplicaKeys {
         self.key.public_key()
     }
 
+    /// Returns the public cosigner key and VRF key.
+    pub(crate) fn get_derived_keys(&self) -> (PublicKey, VrfKey) {
+        let vrf_key = VrfKey(vrf_r255::PublicKey::from(self.vrf_key).to_bytes());
+        (self.cosigner_key.public_key(), vrf_key)
+    }
+
     pub(crate) fn get_verifier_key(&self, origin: &str) -> NoteKey {
         NoteKey::for_log(origin, self.key.public_key().0)
     }
@@ -60,12 +66,12 @@ impl ReplicaKeys {
 
 /// Returns the charter's description of the replica that holds `key`.
 pub fn describe_replica(id: u64, url: impl Into<String>, key: &SecretKey) -> Replica {
-    let keys = ReplicaKeys::derive(key);
+    let (cosigner_key, vrf_key) = ReplicaKeys::derive(key).get_derived_keys();
     Replica {
         id,
         url: url.into(),
         key: key.public_key(),
-        cosigner_key: keys.cosigner_key.public_key(),
-        vrf_key: VrfKey(vrf_r255::PublicKey::from(keys.vrf_key).to_bytes()),
+        cosigner_key,
+        vrf_key,
     }
 }

@@ -8,6 +8,7 @@ pub mod fixture;
 
 mod action;
 mod action_cache;
+mod advisories;
 mod build_counts;
 mod derivation;
 mod edges;

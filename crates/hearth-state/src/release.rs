@@ -3,17 +3,14 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hearth_core::{
-    Advisory, ChannelName, DerivationId, Format, Release, Signed, TrieLink, TrustDomain,
-    hash_in_domain,
-};
+use hearth_core::{ChannelName, DerivationId, Format, Release, Signed, TrieLink, TrustDomain};
 use hearth_store::{Key, Store, StoreError};
 
 use crate::derivation::Evaluations;
 use crate::release_difference::{Difference, DifferenceError, Member};
 use crate::tables::{
-    AdvisoriesKey, ChannelIndex, ChannelKey, DependentsKey, DerivationKey, LocalBuildsKey,
-    MemberKey, ReleaseKey, RemovedKey,
+    ChannelIndex, ChannelKey, DependentsKey, DerivationKey, LocalBuildsKey, MemberKey, ReleaseKey,
+    RemovedKey,
 };
 use crate::{DerivationUse, Event, PackageStatus, Phase, State};
 
@@ -43,10 +40,6 @@ pub struct LoggedRelease {
     pub added_count: u32,
     /// Why the release is not built, such as a dependency cycle.
     pub error: Option<String>,
-}
-
-fn create_advisories_key(channel: &ChannelName) -> AdvisoriesKey {
-    AdvisoriesKey(hash_in_domain("channel", channel))
 }
 
 impl<S: Store> State<S> {
@@ -79,32 +72,6 @@ impl<S: Store> State<S> {
     pub fn is_superseded(&self, release: &Release) -> bool {
         (self.channels.get(&release.channel))
             .is_some_and(|channel| release.sequence < channel.first_live_sequence)
-    }
-
-    /// Returns the yanks of `channel` that are not withdrawn, with their leaf indexes, in log order.
-    pub fn list_advisories(
-        &self,
-        channel: &ChannelName,
-    ) -> Result<Vec<(u64, Signed<Advisory>)>, StoreError> {
-        Ok(create_advisories_key(channel)
-            .read_row(&self.store)?
-            .unwrap_or_default())
-    }
-
-    pub(crate) fn apply_advisory(&mut self, signed: &Signed<Advisory>) -> Result<(), StoreError> {
-        let Advisory {
-            channel,
-            package,
-            version,
-            is_yanked,
-            ..
-        } = &signed.body;
-        let mut advisories = self.list_advisories(channel)?;
-        advisories
-            .retain(|(_, other)| (&other.body.package, &other.body.version) != (package, version));
-        advisories.extend(is_yanked.then(|| (self.get_size(), signed.clone())));
-        create_advisories_key(channel).write_row(&mut self.store, &advisories);
-        Ok(())
     }
 
     pub(crate) fn apply_release(&mut self, signed: &Signed<Release>) -> Result<(), StoreError> {

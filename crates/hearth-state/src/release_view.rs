@@ -147,6 +147,40 @@ impl<S: Store> State<S> {
         Ok(view)
     }
 
+    /// Whether a release of the channel `name` in `domain` has a package that a later draw could decide.
+    pub fn has_undecided_release(
+        &self,
+        name: &hearth_core::ChannelName,
+        domain: hearth_core::TrustDomain,
+    ) -> Result<bool, StoreError> {
+        let Some(channel) = self.channels.get(name) else {
+            return Ok(false);
+        };
+        let is_undecided = |ReleaseView { progress, .. }: ReleaseView| {
+            progress.count_open() + progress.abandoned_count + progress.inconclusive_count > 0
+        };
+        let (mut evaluations, mut previous) = (Evaluations::new(), None::<LoggedRelease>);
+        for sequence in 1..=channel.release.body.sequence {
+            let logged = self.get_release(name, Some(sequence))?;
+            let Some(logged) = logged.filter(|logged| logged.error.is_none()) else {
+                continue;
+            };
+            if previous.is_some() {
+                let removed = RemovedKey(channel.index, sequence).read_row(&self.store)?;
+                let mut derivations = Vec::new();
+                for (id, _) in removed.unwrap_or_default() {
+                    let derivation = self.evaluate_graph(&id, &mut evaluations)?;
+                    derivations.push(self.view_derivation(id, derivation)?);
+                }
+                if is_undecided(ReleaseView::new(derivations)) {
+                    return Ok(true);
+                }
+            }
+            previous = Some(logged).filter(|logged| logged.release.domain == Some(domain));
+        }
+        previous.map_or(Ok(false), |last| self.view_release(&last).map(is_undecided))
+    }
+
     /// Gives the current row `derivation` the status of its unbound outputs, if it has any.
     fn view_derivation(
         &self,

@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{
-    ActionId, ActionSpec, Advisory, BlobId, ClosureId, ClosureNode, DerivationId, Entry, Level,
-    NetworkId, Object, ObjectId, Signed, TriePath, TrustDomain,
+    ActionId, ActionSpec, BlobId, ClosureId, ClosureNode, DerivationId, Entry, Level, NetworkId,
+    Object, ObjectId, TriePath, TrustDomain,
 };
 use hearth_store::Key;
 
+use crate::advisories::AdvisoryNode;
 use crate::{Action, BuildCounts, Channel, Derivation, DerivationUse, LoggedRelease};
 
 /// Raise it when a row's encoding or meaning changes. Every role then rebuilds its state from the log.
-pub(crate) const TABLES_VERSION: u32 = 3;
+pub(crate) const TABLES_VERSION: u32 = 4;
 
 macro_rules! define_tables {
     ($($(#[$attribute:meta])* $table:literal: $name:ident($($field:ty),*) => $row:ty;)*) => {$(
@@ -71,8 +72,8 @@ define_tables! {
     15: MemberKey(ChannelIndex, TriePath) => (ObjectId, DerivationId);
     /// The sorted paths that have ever depended on a path, in any release.
     16: DependentsKey(TriePath) => Vec<TriePath>;
-    /// The current advisories with their leaf indexes, by the hash of the channel's name.
-    17: AdvisoriesKey([u8; 32]) => Vec<(u64, Signed<Advisory>)>;
+    /// The nodes of each channel's list of current advisories.
+    17: AdvisoryKey([u8; 32]) => AdvisoryNode;
     /// By how much a release's number of final derivations that need a local build exceeds its
     /// parent's.
     18: LocalBuildsKey(ChannelIndex, u64) => i64;

@@ -2,7 +2,7 @@
 
 use hearth_api::LogClient;
 use hearth_api::log::Receipt;
-use hearth_core::{Charter, NetworkId, Roster, Submission, TrustDomains};
+use hearth_core::{ChannelName, Charter, Format, NetworkId, Roster, Submission, TrustDomains};
 
 use crate::context::Context;
 use crate::network::{Network, NetworkArguments, convert_log_error};
@@ -13,6 +13,8 @@ pub(crate) struct NetworkState {
     pub(crate) charter: Charter,
     pub(crate) domains: TrustDomains,
     pub(crate) roster: Roster,
+    /// The channels whose latest release has an older format.
+    pub(crate) old_format_channels: Vec<ChannelName>,
     pub(crate) log: LogClient,
 }
 
@@ -26,6 +28,10 @@ impl NetworkState {
         Ok(Self {
             id: genesis.compute_network_id(),
             domains: state.derive_domains(&genesis),
+            old_format_channels: (state.releases.into_iter())
+                .filter(|(_, (_, release))| release.body.format != Format::LATEST)
+                .map(|(channel, _)| channel)
+                .collect(),
             genesis,
             charter,
             roster,

@@ -2,6 +2,7 @@
 
 mod charter;
 mod forwarding;
+pub(crate) mod majority;
 mod quorum;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,8 +15,8 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use hearth_core::{
-    ActionId, Charter, CharterError, DecodeError, Entry, KeyIndex, LoggedRecord, Object, ObjectId,
-    Roster, RosterError, Submission, TrieLink,
+    ActionId, Charter, CharterError, DecodeError, Entry, Object, ObjectId, Roster, RosterError,
+    Submission, TrieLink,
 };
 use hearth_io::RequestError;
 use hearth_io::wire::{encode, fetch_bytes};
@@ -28,11 +29,9 @@ use tokio::time::Instant;
 
 use crate::attestation::Claim;
 use crate::log::{
-    ACTIONS_PATH, APPEND_PATH, ActionHistory, AppendResult, BUILD_COUNTS_PATH, CHECKPOINT_PATH,
-    ENTRIES_PATH, EntryPage, HAS_OBJECTS_PATH, LogState, MAX_BODY_BYTES,
-    MAX_BUILD_COUNT_QUERY_LENGTH, MAX_KEY_QUERY_LENGTH, MAX_RECORD_QUERY_LENGTH, NETWORK_HEADER,
-    RECORDS_PATH, REVOKED_KEYS_PATH, Receipt, Rejection, ReplicaStatus, SIZE_PATH, STATE_PATH,
-    STATUS_PATH, SUBTREES_PATH,
+    ACTIONS_PATH, APPEND_PATH, ActionHistory, AppendResult, CHECKPOINT_PATH, ENTRIES_PATH,
+    EntryPage, HAS_OBJECTS_PATH, LogState, MAX_BODY_BYTES, NETWORK_HEADER, Receipt, Rejection,
+    ReplicaStatus, SIZE_PATH, STATE_PATH, STATUS_PATH, SUBTREES_PATH,
 };
 use crate::replica_set::{CallOptions, ReplicaSet, Responder};
 use charter::CharterChain;
@@ -416,23 +415,6 @@ impl LogClient {
         Ok(self.fetch_heads().await?.2)
     }
 
-    /// Returns every record of each of `actions`, as of the call or later.
-    pub async fn fetch_records(
-        &self,
-        actions: &[ActionId],
-    ) -> Result<Vec<Vec<LoggedRecord>>, LogError> {
-        let mut records = Vec::with_capacity(actions.len());
-        while let Some(query) = actions[records.len()..]
-            .chunks(MAX_RECORD_QUERY_LENGTH)
-            .next()
-        {
-            let decode = |body| decode_list(body, 1..=query.len());
-            let page = self.post_decoded(RECORDS_PATH, &query, &decode).await?;
-            records.extend(page);
-        }
-        Ok(records)
-    }
-
     pub(crate) async fn post_query<T: BorshDeserialize>(
         &self,
         path: &str,
@@ -454,15 +436,6 @@ impl LogClient {
             self.create_read_options(Duration::ZERO),
         );
         Ok(self.send(index, options, &create_request, decode).await?.0)
-    }
-
-    /// Returns those of `keys` that are revoked, as of the call or later.
-    pub async fn fetch_revoked_keys(&self, keys: &[KeyIndex]) -> Result<Vec<KeyIndex>, LogError> {
-        let mut revoked_keys = Vec::new();
-        for chunk in keys.chunks(MAX_KEY_QUERY_LENGTH) {
-            revoked_keys.append(&mut self.post_query(REVOKED_KEYS_PATH, &chunk).await?);
-        }
-        Ok(revoked_keys)
     }
 
     /// Returns the current charter and roster with the state that they come from, which a majority
@@ -513,18 +486,6 @@ impl LogClient {
     pub async fn check_objects(&self, ids: &[ObjectId]) -> Result<Vec<bool>, LogError> {
         let decode = |body| decode_list(body, ids.len()..=ids.len());
         self.post_decoded(HAS_OBJECTS_PATH, &ids, &decode).await
-    }
-
-    /// Omits the packages that no release of the domain has held.
-    pub async fn fetch_build_counts(
-        &self,
-        packages: &[(hearth_core::TrustDomain, hearth_core::TriePath)],
-    ) -> Result<Vec<hearth_state::BuildCounts>, LogError> {
-        let mut counts = Vec::with_capacity(packages.len());
-        for chunk in packages.chunks(MAX_BUILD_COUNT_QUERY_LENGTH) {
-            counts.append(&mut self.post_query(BUILD_COUNTS_PATH, &chunk).await?);
-        }
-        Ok(counts)
     }
 
     pub async fn fetch_action(

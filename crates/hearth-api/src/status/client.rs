@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hearth_core::{ChannelName, Charter, NetworkId, Release, Signed};
+use hearth_core::{ChannelName, Charter, NetworkId, Release, Replica, Signed};
 use hearth_io::wire::fetch_bytes;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 
+use super::agreement::select_report;
 use super::{
     LoggedStatus, MAX_POLL_DELAY, MAX_STATUS_BYTES, NODE_STATUS_PATH, NodeStatus, ProgressResponse,
     RELEASES_PATH, ReleaseDisputes, ReleaseQuery, ReleaseStatus, StatusRequest, StatusResponse,
@@ -51,7 +52,7 @@ impl StatusClient {
         }
     }
 
-    /// Returns what the log held at some time during the call, or which name it lacks.
+    /// Returns what a majority held at some time during the call, or which name it lacks.
     pub async fn fetch_logged_status(
         &self,
         channel: &ChannelName,
@@ -114,24 +115,21 @@ impl StatusClient {
             channel: channel.clone(),
             query: query.clone(),
         };
-        let decode = |body: bytes::Bytes| {
-            let (signed, charter) = (
-                borsh::from_slice::<Signed<StatusResponse>>(&body)?,
-                self.log.get_charter(),
-            );
-            let is_authentic = (charter.replicas.iter())
-                .any(|replica| replica.key == signed.signer)
+        let decode = |replica: &Replica, body: bytes::Bytes| {
+            let signed = borsh::from_slice::<Signed<StatusResponse>>(&body)?;
+            let is_authentic = replica.key == signed.signer
                 && signed.body.request == request
                 && signed.verify(&self.network).is_ok();
             match is_authentic {
                 true => Ok(serde_json::from_str(&signed.body.json)?),
-                false => Err(std::io::Error::other(
-                    "no current replica signed the status for this request",
-                )),
+                false => Err(std::io::Error::other(format!(
+                    "replica {} did not sign the status for this request",
+                    replica.id
+                ))),
             }
         };
         self.log
-            .post_decoded(RELEASE_STATUS_PATH, &request, &decode)
+            .post_to_majority(RELEASE_STATUS_PATH, &request, &decode, &select_report)
             .await
     }
 

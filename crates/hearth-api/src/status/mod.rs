@@ -1,5 +1,6 @@
 //! Reports on the progress of a release. No install depends on them.
 
+mod agreement;
 mod client;
 mod conditions;
 mod disputes;

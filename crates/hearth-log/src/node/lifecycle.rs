@@ -239,6 +239,7 @@ async fn open_node(
         cosigners,
         consensus,
         http,
+        url_overrides: config.url_overrides.clone(),
         blobs: blobs::open_blob_directory(&config.data_directory)
             .context("cannot open the blob directory")?,
         files: machine.get_store().get_files().clone(),
@@ -307,7 +308,9 @@ fn create_router(node: &Arc<Node>) -> axum::Router {
         if let Some(cause) = health_node.consensus.find_service_failure() {
             return Err(cause.to_owned());
         }
-        match health_node.consensus.get_status().waiting_for {
+        match (health_node.consensus.get_status().waiting_for)
+            .or_else(|| health_node.find_key_mismatch())
+        {
             Some(cause) => Err(format!("waiting for {cause}")),
             None if health_node.checkpoint.borrow().is_none() => {
                 Err("waiting for a cosigned checkpoint".to_owned())

@@ -12,6 +12,7 @@ mod discovery;
 mod error;
 mod fairness;
 mod forks;
+mod identities;
 mod ingress;
 mod lifecycle;
 mod metrics;
@@ -60,6 +61,7 @@ struct Node {
     cosigners: Vec<cosigners::Cosigner>,
     consensus: Consensus,
     http: reqwest::Client,
+    url_overrides: hearth_api::UrlOverrides,
     blobs: BlobDirectory,
     /// Written only on `state_thread`, and never held across an await.
     machine: RwLock<LogMachine<DiskLogStore>>,

@@ -345,6 +345,23 @@ pub(super) async fn commit_round(
             Some(Err(Rejection::MissingBlob(blob.id)))
         });
     }
+    let mut rejections = HashMap::new();
+    for (index, operation) in round.operations.iter().enumerate() {
+        if let Operation::Submit(Submission::Amendment(amendment)) = operation
+            && let CharterChange::Replicas(replicas) = &amendment.body.change
+        {
+            *permit = None;
+            rejections.extend(
+                node.check_identities(replicas)
+                    .await
+                    .err()
+                    .map(|error| (index, error)),
+            );
+        }
+    }
+    if !rejections.is_empty() {
+        round.finish_operations(requests, |index, _| rejections.remove(&index).map(Err));
+    }
     if !round.operations.is_empty() {
         if round.has_old_rules {
             round

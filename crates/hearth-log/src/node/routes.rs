@@ -13,9 +13,9 @@ use hearth_api::heartbeat::{HEARTBEATS_PATH, Heartbeat};
 use hearth_api::log::{
     ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, BUILD_COUNTS_PATH, CHECKPOINT_PATH,
     CheckpointQuery, ENTRIES_PATH, EntriesQuery, EntryPage, HAS_OBJECTS_PATH,
-    MAX_BUILD_COUNT_QUERY_LENGTH, MAX_RECORD_QUERY_LENGTH, MAX_SUBTREE_QUERY_LENGTH, MAX_WAIT_MS,
-    RECORDS_PATH, REVOKED_KEYS_PATH, ReadQuery, ReplicaStatus, STATE_PATH, STATUS_PATH,
-    SUBTREE_DEPTH, SUBTREES_PATH,
+    MAX_BUILD_COUNT_QUERY_LENGTH, MAX_PAGE_BYTES, MAX_RECORD_QUERY_LENGTH,
+    MAX_SUBTREE_QUERY_LENGTH, MAX_WAIT_MS, RECORDS_PATH, REVOKED_KEYS_PATH, ReadQuery,
+    ReplicaStatus, STATE_PATH, STATUS_PATH, SUBTREE_DEPTH, SUBTREES_PATH,
 };
 use hearth_core::{ActionId, KeyIndex, Object, ObjectId, Signed, TrieLink};
 use hearth_io::wire::encode;
@@ -32,7 +32,6 @@ use crate::StoreError;
 /// The largest body of a request other than an append: 8,000 ids.
 const MAX_QUERY_BYTES: usize = 256 << 10;
 const MAX_PAGE_LENGTH: u64 = 16_384;
-const MAX_PAGE_BYTES: u64 = 4 << 20;
 /// A reader that lags further waits with the queries.
 const MAX_RECENT_ENTRY_COUNT: u64 = 1_024;
 /// A reader that keeps up asks for no more, and does not wait behind longer pages.
@@ -247,11 +246,12 @@ async fn get_status(State(node): NodeState) -> Json<ReplicaStatus> {
             .keys
             .get_verifier_key(&node.get_charter().origin)
             .to_string(),
+        derived_keys: Some(node.keys.get_derived_keys()),
         role: format!("{:?}", status.role).to_lowercase(),
         leader_id: status.leader_id,
         term: status.term,
         voter_ids: status.voter_ids,
-        waiting_for: status.waiting_for,
+        waiting_for: status.waiting_for.or_else(|| node.find_key_mismatch()),
         log_size: *node.size.borrow(),
         checkpoint_size: node
             .checkpoint

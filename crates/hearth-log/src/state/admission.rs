@@ -17,6 +17,8 @@ use crate::{Operation, SeedProposal};
 
 /// The maximum number of builder keys that one operator ever delegates.
 const MAX_KEYS_PER_OPERATOR: u32 = 65_536;
+/// A subscription's sequence above this may only be the next one, so that no key can exhaust the range.
+const MAX_ARBITRARY_SEQUENCE: u64 = 1 << 63;
 
 /// A record has no key: its action's row detects repetition. Nor has a delegation, which a later
 /// revocation makes invalid.
@@ -270,12 +272,27 @@ impl<S: LogStore> LogMachine<S> {
             self.get_registry().get_subscriptions().get(&operator)
         {
             require(sequence > last, || {
-                Rejection::Conflict(format!(
-                    "subscription sequence {sequence} does not exceed {last}"
-                ))
+                Rejection::from_subscription_sequences(sequence, last)
             })?;
         }
         Ok(Entry::Subscription(signed.clone()))
+    }
+
+    /// Only the leader checks this, so that an older log still replays.
+    pub(super) fn check_subscription(&self, entry: &Entry) -> Result<(), Rejection> {
+        let Entry::Subscription(Signed { body, .. }) = entry else {
+            return Ok(());
+        };
+        let last = self.get_registry().get_subscriptions().get(&body.operator);
+        let limit = last
+            .map_or(0, |last| last.sequence.saturating_add(1))
+            .max(MAX_ARBITRARY_SEQUENCE);
+        require(body.sequence <= limit, || {
+            Rejection::Invalid(format!(
+                "the subscription's sequence is {}, and the limit is {limit}",
+                body.sequence
+            ))
+        })
     }
 
     /// Checks that the target of `link` has the stated type and is in the log or in `batch`, which

@@ -7,15 +7,17 @@ use std::collections::BTreeSet;
 
 use hearth_api::log::Rejection;
 use hearth_core::{
-    Amendment, ChannelName, CharterChange, Entry, MAX_OPERATOR_COUNT, MultiSigned, Replica,
-    Services,
+    Amendment, ChannelName, CharterChange, Entry, MAX_OPERATOR_COUNT, MultiSigned, PublicKey,
+    Replica, Services, TrustDomains,
 };
 
 use super::admission::require;
-use super::{LogMachine, LogStore};
+use super::{LogMachine, LogStore, NoAppend};
 
 /// Every bundle holds every amendment. This bounds a publisher's to about 4 KiB.
 const MAX_PUBLISHER_KEY_COUNT: usize = 32;
+/// The amendments of one channel since the curators' last amendment.
+const MAX_CHANNEL_AMENDMENT_COUNT: usize = 128;
 
 /// Refuses `replicas` unless those among `voter_ids` are a majority of them. Any other replica may
 /// never start, and only a majority of `replicas` can sign a checkpoint or a correction. A single
@@ -58,21 +60,22 @@ fn check_services(services: &Services) -> Result<(), Rejection> {
 }
 
 impl<S: LogStore> LogMachine<S> {
-    pub(super) fn check_amendment(&self, entry: &Entry) -> Result<(), Rejection> {
+    pub(super) fn check_amendment(&self, entry: &Entry) -> Result<(), NoAppend> {
         let Entry::Amendment(amendment) = entry else {
             return Ok(());
         };
-        match &amendment.body.change {
+        Ok(match &amendment.body.change {
             CharterChange::Replicas(replicas) => {
                 self.check_replica_ids(replicas)?;
                 self.check_growth(replicas)
             }
             CharterChange::Services(services) => check_services(services),
             CharterChange::Publishers { channel, .. } | CharterChange::Domain { channel, .. } => {
-                self.check_channel_change(channel, amendment)
+                self.check_channel_change(channel, amendment)?;
+                self.check_amendment_count(channel, &amendment.body.change)
             }
             CharterChange::Curators(_) => Ok(()),
-        }
+        }?)
     }
 
     /// Refuses to give a used replica id to another node, which openraft forbids: a new key under a
@@ -126,11 +129,78 @@ impl<S: LogStore> LogMachine<S> {
         })
     }
 
+    /// Bounds what a channel's publishers alone add to every bundle. They can always remove a key.
+    fn check_amendment_count(
+        &self,
+        channel: &ChannelName,
+        change: &CharterChange,
+    ) -> Result<(), Rejection> {
+        let registry = self.get_registry();
+        if let CharterChange::Publishers { keys, .. } = change
+            && keys
+                .iter()
+                .all(|key| registry.get_charter().is_publisher(channel, key))
+        {
+            return Ok(());
+        }
+        let mut count = 0;
+        for amendment in registry.get_amendments().iter().rev() {
+            match &amendment.body.change {
+                CharterChange::Publishers { channel: other, .. }
+                | CharterChange::Domain { channel: other, .. } => {
+                    count += usize::from(other == channel)
+                }
+                CharterChange::Curators(_) | CharterChange::Services(_) => break,
+                CharterChange::Replicas(_) => {}
+            }
+        }
+        require(count < MAX_CHANNEL_AMENDMENT_COUNT, || {
+            Rejection::Invalid(format!(
+                "channel {channel} has reached the limit of {MAX_CHANNEL_AMENDMENT_COUNT} amendments; \
+                 it can only remove keys until the curators amend the services or their own keys"
+            ))
+        })
+    }
+
+    /// Refuses to admit a key to a trust domain in which it could cause a draw for a release of a
+    /// channel that has left, unless the key is or was a publisher of that channel.
+    fn check_former_channels(
+        &self,
+        channel: &ChannelName,
+        next_keys: Option<&BTreeSet<PublicKey>>,
+        next_domains: &TrustDomains,
+    ) -> Result<(), NoAppend> {
+        let Some((domain, next_keys)) = next_domains.get_domain(channel).zip(next_keys) else {
+            return Ok(());
+        };
+        let (registry, charter) = (self.get_registry(), self.get_registry().get_charter());
+        let keeps_domain = registry.get_domains().get_domain(channel) == Some(domain);
+        for other in charter.channels.keys() {
+            let is_foreign = |key: &&PublicKey| {
+                !(keeps_domain && charter.is_publisher(channel, key)
+                    || registry
+                        .list_charters()
+                        .any(|each| each.is_publisher(other, key)))
+            };
+            if next_domains.get_domain(other) != Some(domain)
+                && let Some(key) = next_keys.iter().find(is_foreign)
+                && self.state.has_undecided_release(other, domain)?
+            {
+                return Err(Rejection::Unauthorized(format!(
+                    "key {key} could cause draws for an unfinished release of channel {other} in trust domain {domain}; \
+                     first add it to {other}, or give {channel} a new domain with `hearth network propose-domain`"
+                ))
+                .into());
+            }
+        }
+        Ok(())
+    }
+
     fn check_channel_change(
         &self,
         channel: &ChannelName,
         amendment: &MultiSigned<Amendment>,
-    ) -> Result<(), Rejection> {
+    ) -> Result<(), NoAppend> {
         let (charter, domains) = (
             self.get_registry().get_charter(),
             self.get_registry().get_domains(),
@@ -155,6 +225,7 @@ impl<S: LogStore> LogMachine<S> {
                 ))
             },
         )?;
+        self.check_former_channels(channel, next_keys, &next_domains)?;
         // Equal keys resume a suspended domain, also for a channel whose publishers did not sign.
         charter.channels.iter().try_for_each(|(other, keys)| {
             let domain = domains.get_domain(other);
@@ -169,6 +240,7 @@ impl<S: LogStore> LogMachine<S> {
                      first give {channel} a new domain with `hearth network propose-domain`"
                 ))
             })
-        })
+        })?;
+        Ok(())
     }
 }

@@ -140,9 +140,9 @@ impl<S: LogStore> LogMachine<S> {
     ) -> Result<Option<AppendResult>, StoreError> {
         self.admit_operation(operation)
             .and_then(|entry| {
-                Ok(self
-                    .check_format(&entry)
-                    .and(self.check_amendment(&entry))?)
+                self.check_format(&entry)?;
+                self.check_subscription(&entry)?;
+                self.check_amendment(&entry)
             })
             .err()
             .map(NoAppend::into_result)

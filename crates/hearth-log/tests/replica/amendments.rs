@@ -227,3 +227,74 @@ async fn another_publisher_cannot_move_a_channel_that_has_published() {
         .unwrap();
     network.cluster.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wrong_urls_and_keys_of_running_replicas_are_refused() {
+    let mut network = Governance::start().await;
+    let other = describe_replica(9, &network.cluster.urls[3], &create_key("replica", 9));
+    let mut changes = [(); 4].map(|()| network.charter.replicas.clone());
+    changes[0][1].cosigner_key = other.cosigner_key;
+    changes[1][1].vrf_key = other.vrf_key;
+    for index in [1, 2] {
+        changes[2][index].url = format!("{}/absent-{index}", other.url);
+        changes[3][index].url = network.cluster.urls[3 - index].clone();
+    }
+    let one_moved = [&network.charter.replicas[..2], &changes[2][2..]].concat();
+    let causes = [
+        "new keys of replica 1",
+        "new keys of replica 1",
+        "only 1 of the 3 replicas answer",
+        "replica 2 answers there",
+    ];
+    for (replicas, cause) in changes.into_iter().zip(causes) {
+        let change = CharterChange::Replicas(replicas);
+        assert_refused(
+            network.amend_charter("replica", &[0, 1], change).await,
+            cause,
+        );
+    }
+    let change = CharterChange::Replicas(one_moved);
+    network
+        .amend_charter("replica", &[0, 1], change)
+        .await
+        .unwrap();
+    network.cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_with_a_mistyped_key_is_unhealthy_until_that_is_corrected() {
+    let mut network = Governance::start().await;
+    let url = network.cluster.urls[3].clone();
+    let (mut replicas, http) = (
+        network.charter.replicas.clone(),
+        network.cluster.http.clone(),
+    );
+    replicas[2] = describe_replica(3, &url, &create_key("replica", 3));
+    let correct_key = replicas[2].cosigner_key;
+    network.cluster.start_replica(3);
+    for key in [create_key("replica", 9).public_key(), correct_key] {
+        replicas[2].cosigner_key = key;
+        let change = CharterChange::Replicas(replicas.clone());
+        network
+            .amend_charter("replica", &[0, 1], change)
+            .await
+            .unwrap();
+        cluster::wait_until("the expected health", async || {
+            let response = http.get(format!("{url}/health")).send().await.ok()?;
+            let is_expected = match response.status().is_success() {
+                true => key == correct_key,
+                false => {
+                    key != correct_key
+                        && response
+                            .text()
+                            .await
+                            .ok()?
+                            .contains(&correct_key.to_string())
+                }
+            };
+            is_expected.then_some(())
+        })
+        .await;
+    }
+    network.cluster.stop().await;
+}

@@ -4,6 +4,8 @@ mod amendments;
 mod attestations;
 mod client;
 mod cluster;
+mod limits;
+mod majority;
 mod recovery;
 mod specifications;
 mod state_machine;

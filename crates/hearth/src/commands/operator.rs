@@ -2,6 +2,7 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anyhow::Context as _;
+use hearth_api::LogError;
 use hearth_core::{
     ChannelName, Delegation, OperatorId, PublicKey, Revocation, SecretKey, Signed, Submission,
     Subscription,
@@ -15,7 +16,7 @@ use crate::context::Context;
 use crate::exit::{ExitStatus, WithExitStatus};
 use crate::format::format_count;
 use crate::governance::NetworkState;
-use crate::network::NetworkArguments;
+use crate::network::{NetworkArguments, convert_log_error};
 
 /// Manage an operator's builder keys and subscriptions with its root key.
 #[derive(clap::Args)]
@@ -125,7 +126,17 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
                 )
             }
         };
-        let receipt = network.append(submission).await?;
+        let mut result = network.log.append(submission.clone()).await;
+        // The clock that numbered the last subscription was ahead of this one.
+        if let Submission::Subscription(Signed { mut body, .. }) = submission
+            && let Err(LogError::Rejected(rejection)) = &result
+            && let Some(last_sequence) = rejection.get_last_subscription_sequence()
+        {
+            body.sequence = last_sequence.saturating_add(1);
+            let signed = Signed::new(&network.id, &root_key, body);
+            result = network.log.append(Submission::Subscription(signed)).await;
+        }
+        let receipt = result.map_err(convert_log_error)?;
         context.print_report(&json!({"index": receipt.index, "builder_key": key}), |_| {
             text
         })

@@ -1,0 +1,157 @@
+//! What one publisher or operator can add to the state, without Raft.
+
+use std::time::{Duration, Instant};
+
+use hearth_api::log::AppendResult;
+use hearth_core::*;
+use hearth_log::{LogMachine, MemoryLogStore, Operation};
+
+use crate::support::*;
+
+/// A leader's state, with one release whose packages are not built.
+struct Leader {
+    network: Network,
+    machine: LogMachine<MemoryLogStore>,
+}
+
+impl Leader {
+    fn new() -> Self {
+        let network = Network::new(&[1, 2, 3].map(|port| format!("http://127.0.0.1:{port}")));
+        let machine = LogMachine::open(&network.genesis, MemoryLogStore::default()).unwrap();
+        let mut leader = Self { network, machine };
+        for submission in leader.network.create_setup_with_packages(4, 2) {
+            leader.submit(submission).unwrap();
+        }
+        leader
+    }
+
+    fn submit(&mut self, submission: Submission) -> AppendResult {
+        let operation = Operation::Submit(submission);
+        (self.machine.screen_operation(&operation).unwrap())
+            .unwrap_or_else(|| self.machine.apply_operation(&operation).unwrap())
+    }
+
+    /// Key 0 of `role` signs.
+    fn amend_charter(&mut self, role: &str, change: CharterChange) -> AppendResult {
+        let previous = self.machine.get_registry().get_charter().compute_hash();
+        let signed = MultiSigned::new(
+            &self.network.id,
+            &[create_key(role, 0)],
+            Amendment { previous, change },
+        );
+        self.submit(Submission::Amendment(signed))
+    }
+
+    fn set_publishers(
+        &mut self,
+        role: &str,
+        channel: &ChannelName,
+        indexes: &[u32],
+    ) -> AppendResult {
+        let keys = indexes
+            .iter()
+            .map(|index| create_key("publisher", *index).public_key())
+            .collect();
+        let channel = channel.clone();
+        self.amend_charter(role, CharterChange::Publishers { channel, keys })
+    }
+}
+
+#[test]
+fn no_new_key_enters_a_domain_with_an_unfinished_release_of_a_former_channel() {
+    for is_superseded in [false, true] {
+        let (mut leader, side) = (Leader::new(), "side".parse::<ChannelName>().unwrap());
+        if is_superseded {
+            leader
+                .submit(leader.network.create_release(2, TrieLink::Empty))
+                .unwrap();
+        }
+        leader.set_publishers("curator", &side, &[0]).unwrap();
+        for (channel, joins) in [(side.clone(), Some(get_channel())), (get_channel(), None)] {
+            leader
+                .amend_charter("publisher", CharterChange::Domain { channel, joins })
+                .unwrap();
+        }
+        let error = leader
+            .set_publishers("publisher", &side, &[0, 1])
+            .unwrap_err();
+        assert!(error.to_string().contains("unfinished release"), "{error}");
+        leader
+            .set_publishers("publisher", &get_channel(), &[0, 1])
+            .unwrap();
+        leader.set_publishers("publisher", &side, &[0, 1]).unwrap();
+    }
+}
+
+#[test]
+fn only_the_curators_renew_the_amendments_of_a_channel() {
+    let (mut leader, channel) = (Leader::new(), get_channel());
+    for index in 1..=128 {
+        leader
+            .set_publishers("publisher", &channel, &[0, index])
+            .unwrap();
+    }
+    let error = leader
+        .set_publishers("publisher", &channel, &[0, 1])
+        .unwrap_err();
+    assert!(error.to_string().contains("limit of 128"), "{error}");
+    leader.set_publishers("publisher", &channel, &[0]).unwrap();
+    let curators = leader.network.genesis.curators.clone();
+    leader
+        .amend_charter("curator", CharterChange::Curators(curators))
+        .unwrap();
+    leader
+        .set_publishers("publisher", &channel, &[0, 1])
+        .unwrap();
+}
+
+#[test]
+fn no_subscription_exhausts_the_sequences() {
+    let mut leader = Leader::new();
+    let mut subscribe = |sequence| {
+        let body = Subscription {
+            operator: OperatorId(0),
+            sequence,
+            channels: Default::default(),
+        };
+        leader.submit(Submission::Subscription(
+            leader.network.sign("operator", 0, body),
+        ))
+    };
+    subscribe(u64::MAX).unwrap_err();
+    subscribe(1 << 63).unwrap();
+    let last_sequence = subscribe(1).unwrap_err().get_last_subscription_sequence();
+    subscribe(last_sequence.unwrap() + 1).unwrap();
+}
+
+#[test]
+fn many_yanks_are_applied_promptly_and_listed_in_log_order() {
+    let (mut leader, mut expected) = (Leader::new(), std::collections::BTreeMap::new());
+    let started_at = Instant::now();
+    for step in 0..12_000u32 {
+        let (version, is_yanked) = (step * 7 % 9_001, step % 5 != 1);
+        let body = Advisory {
+            channel: get_channel(),
+            package: "tool".parse().unwrap(),
+            version: version.to_string(),
+            is_yanked,
+            issued_at_ms: step.into(),
+            message: "x".repeat(200),
+        };
+        let submission = Submission::Advisory(leader.network.sign("publisher", 0, body));
+        let index = leader.submit(submission).unwrap().index;
+        expected.insert(version, is_yanked.then_some(index));
+        assert!(
+            started_at.elapsed() < Duration::from_secs(30),
+            "at step {step}"
+        );
+    }
+    let mut expected = Vec::from_iter(expected.into_values().flatten());
+    expected.sort_unstable();
+    let yanks = leader
+        .machine
+        .get_state()
+        .list_advisories(&get_channel())
+        .unwrap();
+    assert!(yanks.iter().map(|(index, _)| *index).eq(expected));
+}

@@ -1,0 +1,96 @@
+//! Queries of real replicas, of which one lies and holds its own key.
+
+use axum::routing::post;
+use hearth_api::log::{RECORDS_PATH, RELEASE_STATUS_PATH, REVOKED_KEYS_PATH};
+use hearth_api::status::{ReleaseQuery, StatusClient, StatusRequest, StatusResponse};
+use hearth_api::{LogClient, UrlOverrides};
+use hearth_core::{KeyIndex, LoggedRecord, Signed};
+use hearth_io::{Borsh, CancellationToken, Listener};
+
+use crate::support::cluster::Cluster;
+use crate::support::{create_key, get_action, get_channel};
+
+/// A client prefers a random one of three replicas, so this many include the lying one.
+const CLIENT_COUNT: usize = 24;
+
+fn serve_router(router: axum::Router) -> String {
+    let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), None).unwrap();
+    let url = listener.get_url();
+    tokio::spawn(listener.serve(router, CancellationToken::new()));
+    url
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_replica_hides_no_record_or_revocation() {
+    let mut cluster = Cluster::start(3, Default::default()).await;
+    cluster.append_all(&cluster.network.create_setup(4)).await;
+    cluster.accept_actions(0..1).await;
+    cluster
+        .append_all(&[cluster.network.create_revocation(0, 0)])
+        .await;
+    let router = axum::Router::new()
+        .route(
+            RECORDS_PATH,
+            post(async || Borsh(vec![Vec::<LoggedRecord>::new()])),
+        )
+        .route(
+            REVOKED_KEYS_PATH,
+            post(async || Borsh(Vec::<KeyIndex>::new())),
+        );
+    let overrides = UrlOverrides([(cluster.urls[0].clone(), serve_router(router))].into());
+    for _ in 0..CLIENT_COUNT {
+        let log = LogClient::new(
+            cluster.http.clone(),
+            &cluster.network.genesis,
+            overrides.clone(),
+        );
+        assert!(!log.fetch_records(&[get_action(0)]).await.unwrap()[0].is_empty());
+        let revoked_keys = log.fetch_revoked_keys(&[KeyIndex(0), KeyIndex(1)]).await;
+        assert_eq!(revoked_keys.unwrap(), [KeyIndex(0)]);
+    }
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_replica_cannot_falsify_a_release_status() {
+    let mut cluster = Cluster::start(3, Default::default()).await;
+    cluster
+        .append_all(&cluster.network.create_setup_with_packages(4, 5))
+        .await;
+    let (genesis, network) = (cluster.network.genesis.clone(), cluster.network.id);
+    let fetch_status = async |charter: &hearth_core::Charter| {
+        let client = StatusClient::new(cluster.http.clone(), &genesis, charter);
+        let result = client
+            .fetch_logged_status(&get_channel(), &ReleaseQuery::default())
+            .await;
+        result.unwrap().unwrap()
+    };
+    let expected = fetch_status(&genesis).await;
+    let mut forgeries = [(); 4].map(|()| expected.clone());
+    forgeries[0].regressions.count = 1;
+    forgeries[1].status.progress.failed_count = 1;
+    forgeries[2].status.progress.building_count = 0;
+    forgeries[3].log_size = u64::MAX;
+    for forged in forgeries
+        .map(Ok)
+        .into_iter()
+        .chain([Err("no such release")])
+    {
+        let json = serde_json::to_string(&forged).unwrap();
+        let answer = async move |Borsh(request): Borsh<StatusRequest>| {
+            Borsh(Signed::new(
+                &network,
+                &create_key("replica", 0),
+                StatusResponse { request, json },
+            ))
+        };
+        let mut charter = genesis.clone();
+        charter.sequence += 1;
+        charter.replicas[0].url =
+            serve_router(axum::Router::new().route(RELEASE_STATUS_PATH, post(answer)));
+        for _ in 0..CLIENT_COUNT {
+            assert_eq!(fetch_status(&charter).await, expected);
+        }
+    }
+    cluster.stop().await;
+}

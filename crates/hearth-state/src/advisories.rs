@@ -1,0 +1,82 @@
+//! Each channel's current yanks, as a circular doubly linked list of rows in log order. An advisory
+//! changes a constant number of rows.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::{Advisory, ChannelName, Signed, hash_in_domain};
+use hearth_store::{Key, Store, StoreError};
+
+use crate::State;
+use crate::tables::AdvisoryKey;
+
+type NodeId = [u8; 32];
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct AdvisoryNode {
+    previous_id: NodeId,
+    next_id: NodeId,
+    /// The yank with its leaf index, or `None` in the list's sentinel.
+    yank: Option<(u64, Signed<Advisory>)>,
+}
+
+fn compute_sentinel_id(channel: &ChannelName) -> NodeId {
+    hash_in_domain("channel", channel)
+}
+
+impl<S: Store> State<S> {
+    /// Returns the yanks of `channel` that are not withdrawn, with their leaf indexes, in log order.
+    pub fn list_advisories(
+        &self,
+        channel: &ChannelName,
+    ) -> Result<Vec<(u64, Signed<Advisory>)>, StoreError> {
+        let sentinel = AdvisoryKey(compute_sentinel_id(channel)).read_row(&self.store)?;
+        let (mut next_id, mut yanks) = (sentinel.map(|node| node.next_id), Vec::new());
+        while let Some(id) = next_id {
+            let node = AdvisoryKey(id).require_row(&self.store)?;
+            next_id = node.yank.is_some().then_some(node.next_id);
+            yanks.extend(node.yank);
+        }
+        Ok(yanks)
+    }
+
+    pub(crate) fn apply_advisory(&mut self, signed: &Signed<Advisory>) -> Result<(), StoreError> {
+        let advisory = &signed.body;
+        let id = hash_in_domain(
+            "yank",
+            &(&advisory.channel, &advisory.package, &advisory.version),
+        );
+        if let Some(old) = AdvisoryKey(id).read_row(&self.store)? {
+            self.update_advisory_node(old.previous_id, |node| node.next_id = old.next_id)?;
+            self.update_advisory_node(old.next_id, |node| node.previous_id = old.previous_id)?;
+            AdvisoryKey(id).delete_row(&mut self.store);
+        }
+        if !advisory.is_yanked {
+            return Ok(());
+        }
+        let sentinel_id = compute_sentinel_id(&advisory.channel);
+        let mut sentinel =
+            (AdvisoryKey(sentinel_id).read_row(&self.store)?).unwrap_or(AdvisoryNode {
+                previous_id: sentinel_id,
+                next_id: sentinel_id,
+                yank: None,
+            });
+        let last = AdvisoryNode {
+            previous_id: std::mem::replace(&mut sentinel.previous_id, id),
+            next_id: sentinel_id,
+            yank: Some((self.get_size(), signed.clone())),
+        };
+        AdvisoryKey(sentinel_id).write_row(&mut self.store, &sentinel);
+        AdvisoryKey(id).write_row(&mut self.store, &last);
+        self.update_advisory_node(last.previous_id, |node| node.next_id = id)
+    }
+
+    fn update_advisory_node(
+        &mut self,
+        id: NodeId,
+        update: impl FnOnce(&mut AdvisoryNode),
+    ) -> Result<(), StoreError> {
+        let mut node = AdvisoryKey(id).require_row(&self.store)?;
+        update(&mut node);
+        AdvisoryKey(id).write_row(&mut self.store, &node);
+        Ok(())
+    }
+}
