@@ -1,14 +1,15 @@
 //! A client of one network: its configuration, and queries whose answers never go backward.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hearth_api::{LogClient, format_trust_file, read_trust_file};
-use hearth_core::Charter;
+use hearth_core::{Charter, KeyIndex};
 use hearth_evidence::{FetchError, GraphFetcher, Preview, Recency};
 use hearth_io::{ClientOptions, SourceLocation, build_client};
 use hearth_transfer::run_blocking;
-use hearth_verify::{Freshness, Policy, Query, VerifiedGraph, Verifier};
+use hearth_verify::{Detail, Freshness, Policy, Query, VerifiedGraph, Verifier};
 use rand::seq::SliceRandom;
 
 use crate::state::{
@@ -19,6 +20,8 @@ use crate::{ClientError, Directories, Settings, load_policy};
 
 /// How long a client whose query has failed looks for newer mirrors and replicas.
 const CHARTER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a log that has just answered is asked for revocations. It covers a leader election.
+const REVOCATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Clones share the connection pool.
 #[derive(Debug, Clone)]
@@ -175,6 +178,57 @@ impl Client {
     /// charter that was known before the query.
     pub(crate) async fn fetch_graph_with_preview(
         &self,
+        mut query: Query,
+        get_recency: impl Fn(&VerifiedGraph) -> Recency,
+        on_preview: impl Fn(Preview, &Charter) + Clone + Send + Sync + 'static,
+    ) -> Result<VerifiedGraph, ClientError> {
+        loop {
+            let graph =
+                (self.query_sources(query.clone(), &get_recency, on_preview.clone())).await?;
+            if query.revoked_keys.is_empty() {
+                query.revoked_keys = self.fetch_unseen_revocations(&graph, query.detail).await;
+                if !query.revoked_keys.is_empty() {
+                    continue;
+                }
+            }
+            return Ok(graph);
+        }
+    }
+
+    /// Returns the keys that the log reports as revoked and `graph` does not, among those that decide
+    /// a waiver or that `detail` shows. A confirmation lists no revocation.
+    async fn fetch_unseen_revocations(
+        &self,
+        graph: &VerifiedGraph,
+        detail: Detail,
+    ) -> BTreeSet<KeyIndex> {
+        let detailed_packages = graph.list_roots().filter(|_| detail != Detail::Minimal);
+        let keys: BTreeSet<_> = (graph.list_waived().chain(detailed_packages))
+            .flat_map(|package| &package.records)
+            .filter(|record| !record.is_revoked)
+            .map(|record| record.key_index)
+            .collect();
+        let has_log_answered =
+            matches!(graph.freshness, Freshness::Confirmed | Freshness::Outdated);
+        if keys.is_empty() || !has_log_answered {
+            return BTreeSet::new();
+        }
+        let log = self.create_log_client().with_timeout(REVOCATION_TIMEOUT);
+        log.update_replicas(&graph.charter);
+        match log.fetch_revoked_keys(&Vec::from_iter(keys)).await {
+            Ok(revoked_keys) => BTreeSet::from_iter(revoked_keys),
+            Err(error) => {
+                tracing::warn!(
+                    "it is not known whether a key was revoked after {}: {error}",
+                    graph.cosigned_at
+                );
+                BTreeSet::new()
+            }
+        }
+    }
+
+    async fn query_sources(
+        &self,
         query: Query,
         get_recency: impl Fn(&VerifiedGraph) -> Recency,
         on_preview: impl Fn(Preview, &Charter) + Clone + Send + Sync + 'static,
@@ -188,20 +242,18 @@ impl Client {
         .await?;
         let log = self.create_log_client();
         let charter = state.get_charter(&log);
-        let mut verified = state.verified.clone();
         // Retired replicas must not sign the evidence. A source may lag behind any other amendment
         // that a command has stored.
-        if charter.replicas != state.charter.as_ref().unwrap_or(&self.genesis).replicas {
-            verified.charter = verified
-                .charter
-                .max(Some((charter.sequence, charter.compute_hash())));
-        }
-        let verifier = Arc::new(Verifier::new(
+        let has_new_replicas =
+            charter.replicas != state.charter.as_ref().unwrap_or(&self.genesis).replicas;
+        let verifier = Verifier::new(
             self.genesis.clone(),
             self.policy.clone(),
-            verified,
+            state.verified.clone(),
             query,
-        ));
+        );
+        let verifier =
+            Arc::new(verifier.with_later_charter(has_new_replicas.then(|| charter.clone())));
         let log_charter = self.settings.use_mirrors.then(|| charter.clone());
         let mut fetcher = GraphFetcher::new(&self.http, verifier, log_charter);
         let bind_charter = |charter: Charter| {
@@ -235,10 +287,6 @@ impl Client {
             verified: fetcher.get_state().clone(),
             charter: state.charter.clone(),
         };
-        if next.verified.checkpoint == state.verified.checkpoint {
-            // The state file holds only a charter that its checkpoint covers.
-            next.verified.charter = state.verified.charter;
-        }
         run_blocking(move || {
             if let Ok(graph) = &result {
                 if graph.charter.sequence > log.get_charter().sequence {

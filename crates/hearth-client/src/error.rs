@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 
-use hearth_core::{NetworkId, OutputRef, PackageName};
+use hearth_core::{BlobRef, NetworkId, OutputRef, PackageName};
 use hearth_io::Diagnostic;
 use hearth_verify::Refusal;
 
@@ -50,6 +50,8 @@ pub enum ClientError {
     },
     #[error("other packages of the profile use another variant of {0}, which does not reproduce")]
     OtherVariant(PackageName),
+    #[error("{0} is pinned, and its release in the trusted network has another build of it")]
+    PinMismatch(PackageName),
     #[error("the locked release has another version or closure of {0} than hearth.lock")]
     LockMismatch(OutputRef),
     /// No source gave valid evidence.
@@ -60,6 +62,13 @@ pub enum ClientError {
     Download {
         package: PackageName,
         source: hearth_transfer::FetchError,
+    },
+    /// No source gave `blob`, which `package` needs, and the planner reports that no rebuild restores it.
+    #[error("cannot fetch package {package}: output {:.16} is lost: {reason}", .blob.id)]
+    LostOutput {
+        package: PackageName,
+        blob: BlobRef,
+        reason: String,
     },
     #[error("the log signed two inconsistent checkpoints; the proof is in {}", .0.display())]
     InconsistentLog(PathBuf),
@@ -111,10 +120,21 @@ impl ClientError {
             Self::Download { package, .. }
             | Self::LocalBuild { package, .. }
             | Self::UnseenYank(package)
+            | Self::PinMismatch(package)
+            | Self::LostOutput { package, .. }
             | Self::OtherVariant(package) => [package.clone()].into(),
             Self::Yanked(yank) | Self::UnconfirmedYank(yank) => [yank.package.clone()].into(),
             Self::NoConsent(plan) => plan.builds.iter().map(|build| build.name.clone()).collect(),
             _ => BTreeSet::new(),
+        }
+    }
+
+    /// Returns the blob whose download failed.
+    pub(crate) fn get_blob(&self) -> Option<BlobRef> {
+        match self {
+            Self::Download { source, .. } => Some(source.get_blob()),
+            Self::LostOutput { blob, .. } => Some(*blob),
+            _ => None,
         }
     }
 

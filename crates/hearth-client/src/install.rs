@@ -53,6 +53,10 @@ impl InstallOptions {
             ..Self::default()
         }
     }
+
+    fn keeps_pins(&self, operation: Operation) -> bool {
+        operation == Operation::Upgrade || self.channel.is_none() && self.release_sequence.is_none()
+    }
 }
 
 impl Client {
@@ -89,7 +93,10 @@ impl Client {
             .lock_profile(&options.profile, reporter.clone())
             .await?;
         let mut transaction = Transaction::new(self, &profile, operation, options, &*reporter);
-        for query in self.plan_queries(options, operation, &profile.current.manifest)? {
+        let queries = self.plan_queries(options, operation, &profile.current.manifest)?;
+        transaction.keeps_pins = options.keeps_pins(operation);
+        transaction.requested_roots = queries.iter().flat_map(|each| each.roots.clone()).collect();
+        for query in queries {
             transaction.add_query(query).await?;
         }
         let result = transaction.commit().await;
@@ -110,8 +117,7 @@ impl Client {
         manifest: &Manifest,
     ) -> Result<Vec<Query>, ClientError> {
         let is_upgrade = operation == Operation::Upgrade;
-        let keeps_pins =
-            is_upgrade || (options.channel.is_none() && options.release_sequence.is_none());
+        let keeps_pins = options.keeps_pins(operation);
         let packages = BTreeSet::from_iter(options.packages.iter().map(|name| &name.package));
         let mut names: BTreeSet<_> = (manifest.roots.keys())
             .filter(|name| packages.contains(&name.package) || is_upgrade && packages.is_empty())

@@ -59,6 +59,9 @@ pub struct LocalRun {
     pub inputs: BTreeSet<ActionId>,
     /// All that it produced, installed or not.
     pub outputs: Outputs,
+    /// The outputs that selected it among this machine's copies. Older manifests lack them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub required_outputs: Option<BTreeSet<OutputName>>,
 }
 
 fn get_default_output() -> OutputName {
@@ -123,6 +126,25 @@ impl Manifest {
         (self.shadowed_packages.get(root))
             .and_then(|packages| packages.get(id))
             .or_else(|| self.packages.get(id))
+    }
+
+    /// Returns each version of each output that the release of a root gives it, with its root if the
+    /// user asked for it.
+    pub fn list_packages(&self) -> Vec<(&InstalledPackage, Option<&InstalledRoot>)> {
+        let mut packages = BTreeMap::new();
+        for (name, root) in &self.roots {
+            for id in self.list_closure([root.closure_id]) {
+                let package =
+                    (self.find_package_of(name, &id)).expect("`packages` holds each closure");
+                let entry = packages
+                    .entry((id, &package.version))
+                    .or_insert((package, None));
+                if id == root.closure_id {
+                    *entry = (package, Some(root));
+                }
+            }
+        }
+        packages.into_values().collect()
     }
 
     /// Keeps `replaced`, the former entries of `packages`, for the roots that use them.

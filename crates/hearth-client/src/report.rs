@@ -40,6 +40,8 @@ pub struct ReleaseReport {
     pub action_count: usize,
     /// The risk per action, if the policy sets a threshold too low for its `max_forgery_risk`.
     pub excess_forgery_risk: Option<f64>,
+    /// False in format versions 1 and 2, whose forgery risk holds only per draw.
+    pub has_trust_domain: bool,
 }
 
 /// Packages that an upgrade left as they were.
@@ -91,6 +93,7 @@ impl ReleaseReport {
             is_stale: graph.is_stale(get_unix_seconds()),
             action_count: graph.packages.len(),
             excess_forgery_risk: Self::compute_excess_risk(graph, policy),
+            has_trust_domain: graph.release.domain.is_some(),
         }
     }
 

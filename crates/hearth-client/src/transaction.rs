@@ -11,7 +11,7 @@ use hearth_transfer::run_blocking;
 use hearth_verify::{ClosurePackage, OutputReport, Query, Status, VerifiedGraph};
 
 use crate::download::Downloader;
-use crate::local_build::LocalBuilder;
+use crate::local_build::{LocalBuilder, ProfileChange, is_variant};
 use crate::report::describe_change;
 use crate::store::StoreWriter;
 use crate::unchanged::select_recency;
@@ -38,6 +38,10 @@ pub(crate) struct Transaction<'a> {
     allows_yanked: bool,
     /// The release of the project's lock file, or 0. No older one is installed.
     pub(crate) locked_sequence: u64,
+    /// The roots of all queries.
+    pub(crate) requested_roots: BTreeSet<OutputRef>,
+    /// Whether a pinned root must keep its closure.
+    pub(crate) keeps_pins: bool,
     reporter: &'a dyn Reporter,
     profile: &'a LockedProfile,
     manifest: Cow<'a, Manifest>,
@@ -65,6 +69,25 @@ struct Prefetch {
 impl Client {
     pub(crate) fn read_yanks(&self) -> Result<Vec<Yank>, ClientError> {
         list_yanks(&self.directories, self.read_state()?.verified)
+    }
+
+    /// Returns the yanks of `manifest`. The evidence for `releases` had only the advisories of its own
+    /// packages, so the withdrawals are fetched first, unless the log was silent.
+    async fn fetch_installed_yanks(
+        &self,
+        manifest: &Manifest,
+        releases: &[ReleaseReport],
+    ) -> Result<Vec<Yank>, ClientError> {
+        let yanks = manifest.select_yanks(&self.read_yanks()?);
+        if yanks.is_empty() || !releases.iter().any(|each| each.freshness.is_conclusive()) {
+            return Ok(yanks);
+        }
+        for channel in BTreeSet::from_iter(yanks.into_iter().map(|yank| yank.channel)) {
+            if let Err(error) = self.fetch_graph(Query::new(channel, [])).await {
+                tracing::info!(%error, "cannot fetch the withdrawals of yanks");
+            }
+        }
+        Ok(manifest.select_yanks(&self.read_yanks()?))
     }
 
     pub(crate) async fn lock_profile(
@@ -102,6 +125,8 @@ impl<'a> Transaction<'a> {
             downloader: Downloader::new(client, profile.writer.clone(), &profile.current.manifest),
             allows_yanked: options.allows_yanked,
             locked_sequence: 0,
+            requested_roots: BTreeSet::new(),
+            keeps_pins: false,
             local_builder: LocalBuilder::new(client, profile.writer.clone(), reporter, has_consent),
             staged_blobs: BTreeSet::new(),
             roots: BTreeSet::new(),
@@ -125,6 +150,8 @@ impl<'a> Transaction<'a> {
 
     /// Moves the roots of `query` to its release.
     pub(crate) async fn add_query(&mut self, mut query: Query) -> Result<(), ClientError> {
+        query.installed_variants =
+            select_installed(self.operation, self.profile, &self.manifest).list_waived_variants();
         while !query.roots.is_empty() {
             let Err(error) = self.stage_query(&query).await else {
                 break;
@@ -180,7 +207,8 @@ impl<'a> Transaction<'a> {
         let mut roots = graph.roots.clone();
         for root in &graph.roots {
             if roots.contains(root)
-                && let Err(error) = self.check_root(&graph, root)
+                && let Err(error) =
+                    (self.check_pin(&graph, root)).and_then(|()| self.check_root(&graph, root))
             {
                 self.skip_roots(&mut roots, [root.package.clone()].into(), error)?;
             }
@@ -188,7 +216,7 @@ impl<'a> Transaction<'a> {
         loop {
             let mut closure = graph.to_closure_of(&roots)?;
             match self
-                .stage_closure(&graph, &roots, &mut closure, prefetch.take())
+                .stage_closure(query, &graph, &roots, &mut closure, prefetch.take())
                 .await
             {
                 Ok(blobs) => {
@@ -204,7 +232,7 @@ impl<'a> Transaction<'a> {
                     if let Some(query) = self.exclude_variant(remaining, &closure, &error).await {
                         return Box::pin(self.add_query(query)).await;
                     }
-                    let packages = add_dependents(&closure, error.list_failed_packages());
+                    let packages = list_failed_roots(&roots, &closure, &error);
                     self.skip_roots(&mut roots, packages, error)?;
                 }
             }
@@ -229,6 +257,25 @@ impl<'a> Transaction<'a> {
             .fetch_graph_with_preview(query.clone(), |_| Recency::Current, |_, _| {})
             .await;
         (graph.ok()?.to_closure().ok()?.iter().any(is_waived)).then_some(query)
+    }
+
+    /// Fails if `name` is pinned and `graph` has another build of it, as the release with the same
+    /// sequence in another network does.
+    fn check_pin(&self, graph: &VerifiedGraph, name: &OutputRef) -> Result<(), ClientError> {
+        let manifest = &self.profile.current.manifest;
+        let is_changed = || {
+            let root =
+                (manifest.roots.get(name)).filter(|root| root.is_pinned && self.keeps_pins)?;
+            let version = &graph.get_package(&name.package)?.recipe.version;
+            Some(
+                graph.get_output(name)?.closure_id? != root.closure_id
+                    || *version != manifest.find_root_package(name)?.version,
+            )
+        };
+        match is_changed() {
+            Some(true) => Err(ClientError::PinMismatch(name.package.clone())),
+            _ => Ok(()),
+        }
     }
 
     /// Fails if `root` is refused, or if its closure would gain a build of a yanked version.
@@ -287,6 +334,7 @@ impl<'a> Transaction<'a> {
     /// Builds the local outputs of `closure` and stages the others. Returns those that it staged.
     async fn stage_closure(
         &mut self,
+        query: &Query,
         graph: &VerifiedGraph,
         roots: &BTreeSet<OutputRef>,
         closure: &mut Vec<ClosurePackage>,
@@ -300,11 +348,32 @@ impl<'a> Transaction<'a> {
         let retained_ids = self
             .manifest
             .list_closure(other_roots.map(|(_, root)| root.closure_id));
-        self.manifest.prefer_local_builds(&retained_ids, closure);
-        self.local_builder.build_outputs(graph, closure).await?;
-        if let Some(name) = self
-            .manifest
-            .find_other_variant(roots, &retained_ids, closure)
+        let siblings = (self.manifest).list_waived_siblings(graph, &retained_ids, closure);
+        if !siblings.is_empty() {
+            *closure = graph.to_closure_of(roots.iter().chain(&siblings))?;
+        }
+        let change = ProfileChange {
+            graph,
+            roots,
+            installed: select_installed(self.operation, self.profile, &self.manifest),
+            retained_ids: &retained_ids,
+        };
+        self.local_builder.build_outputs(&change, closure).await?;
+        // The policy may still permit a variant that `query` excludes.
+        let requested_roots = match query.unavailable_variants.is_empty() {
+            true => &self.requested_roots,
+            false => &(self.requested_roots.iter())
+                .filter(|name| {
+                    self.manifest
+                        .roots
+                        .get(name)
+                        .is_none_or(|root| !root.is_pinned)
+                })
+                .cloned()
+                .collect(),
+        };
+        if let Some(name) =
+            (self.manifest).find_other_variant(graph, roots, requested_roots, closure)
         {
             return Err(ClientError::OtherVariant(name.clone()));
         }
@@ -415,7 +484,9 @@ impl<'a> Transaction<'a> {
     pub(crate) async fn commit(self) -> Result<InstallReport, ClientError> {
         let (mut report, current) = (self.report, self.profile.current.clone());
         let (profile, writer) = (self.profile.profile.clone(), self.profile.writer.clone());
-        report.yanks = self.manifest.select_yanks(&self.client.read_yanks()?);
+        report.yanks = (self.client)
+            .fetch_installed_yanks(&self.manifest, &report.releases)
+            .await?;
         if self.roots.is_empty() && report.skipped.len() == 1 && report.yanks.is_empty() {
             return Err(report.skipped.remove(0).error);
         }
@@ -425,8 +496,8 @@ impl<'a> Transaction<'a> {
         report.packages = (self.roots.iter())
             .filter_map(|name| describe_change(name, &current.manifest, &self.manifest))
             .collect();
-        if !self.local_builder.local_runs.is_empty() {
-            // A local build can replace a waived variant in the closure of another root.
+        if report.closure.iter().any(is_variant) {
+            // A change can replace a waived variant in the closure of another root.
             let other_changes = (self.manifest.roots.keys())
                 .filter(|name| !self.roots.contains(name))
                 .filter_map(|name| describe_change(name, &current.manifest, &self.manifest))
@@ -469,15 +540,48 @@ impl<'a> Transaction<'a> {
     }
 }
 
-/// Adds each package of `closure` that needs one of `names` at run time.
-fn add_dependents(
+/// Returns the manifest whose variants a change keeps. A sync starts from an empty `manifest`.
+fn select_installed<'a>(
+    operation: Operation,
+    profile: &'a LockedProfile,
+    manifest: &'a Manifest,
+) -> &'a Manifest {
+    match operation {
+        Operation::Sync => &profile.current.manifest,
+        Operation::Install | Operation::Upgrade => manifest,
+    }
+}
+
+/// Returns the packages of the `roots` that need an output of `closure` which `error` concerns.
+fn list_failed_roots(
+    roots: &BTreeSet<OutputRef>,
     closure: &[ClosurePackage],
-    mut names: BTreeSet<PackageName>,
+    error: &ClientError,
 ) -> BTreeSet<PackageName> {
+    let names = error.list_failed_packages();
+    let candidates = Vec::from_iter(closure.iter().filter(|each| names.contains(&each.name)));
+    let is_unavailable =
+        |package: &ClosurePackage| package.output.is_some() && package.output == error.get_blob();
+    let concerns_variant = candidates.iter().any(|each| is_variant(each))
+        && candidates
+            .iter()
+            .all(|each| is_variant(each) || !is_unavailable(each));
+    let concerns_blob = candidates.iter().any(|each| is_unavailable(each));
+    let mut failed_outputs = BTreeSet::new();
     for package in closure {
-        if (package.runtime_dependencies.iter()).any(|each| names.contains(&each.package)) {
-            names.insert(package.name.clone());
+        let has_failed = names.contains(&package.name)
+            && match concerns_variant {
+                true => is_variant(package),
+                false => !concerns_blob || is_unavailable(package),
+            };
+        let mut inputs = package.runtime_dependencies.iter();
+        if has_failed || inputs.any(|each| failed_outputs.contains(&(&each.package, &each.output)))
+        {
+            failed_outputs.insert((&package.name, &package.output_name));
         }
     }
-    names
+    (roots.iter())
+        .filter(|root| failed_outputs.contains(&(&root.package, &root.output)))
+        .map(|root| root.package.clone())
+        .collect()
 }

@@ -16,7 +16,7 @@ use hearth_verify::{
     Detail, EvidenceError, ForkProof, Freshness, MAX_CONFIRMED_PACKAGE_COUNT, PackageReport,
     Status, VerifiedGraph, Verifier,
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::confirm::fetch_confirmations;
 use crate::race::Race;
@@ -28,6 +28,10 @@ const OPTIONAL_LOG_TIMEOUT: Duration = Duration::from_secs(1);
 const REQUIRED_LOG_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a source is asked for its checkpoint alone.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long servers are asked again for a checkpoint with the signatures that the policy adds to a
+/// majority. The log publishes a checkpoint once a majority has signed it.
+const SIGNATURE_TIMEOUT: Duration = Duration::from_secs(10);
+const SIGNATURE_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The log is asked again only if a bundle has open actions that the last request did not name.
 const MAX_CONFIRMATION_COUNT: usize = 16;
 
@@ -73,6 +77,9 @@ struct Responses<'a> {
     has_new_claim: bool,
     failures: Vec<(SourceLocation, String)>,
     lagging_sources: Vec<&'a SourceLocation>,
+    /// The servers whose checkpoint lacked only signatures that the policy adds to a majority.
+    undersigned_sources: Vec<&'a SourceLocation>,
+    signature_deadline: Option<Instant>,
 }
 
 enum NextStep {
@@ -138,6 +145,10 @@ impl<'a> GraphFetcher<'a> {
                 .receive_graph(&mut remaining, &mut responses, &on_preview)
                 .await?;
             let Some((source, graph)) = received else {
+                remaining = responses.wait_for_signatures().await;
+                if !remaining.is_empty() {
+                    continue;
+                }
                 if !self.refute_claims(&mut responses).await? {
                     break;
                 }
@@ -252,10 +263,24 @@ impl<'a> GraphFetcher<'a> {
             {
                 Ok(graph) => return Ok(Some((source, graph))),
                 Err(EvidenceError::Fork(proof)) => return Err(FetchError::Fork(proof)),
-                Err(error) => responses.failures.push(describe_failure(source, &error)),
+                Err(error) => {
+                    if matches!(source, SourceLocation::Http(_))
+                        && self.lacks_policy_signatures(&error)
+                    {
+                        responses.undersigned_sources.push(source);
+                    }
+                    responses.failures.retain(|(other, _)| other != source);
+                    responses.failures.push(describe_failure(source, &error));
+                }
             }
         }
         Ok(None)
+    }
+
+    fn lacks_policy_signatures(&self, error: &EvidenceError) -> bool {
+        let rule = &self.verifier.get_policy().checkpoint;
+        matches!(error, EvidenceError::TooFewSignatures { required_count, .. }
+            if [rule.min_replicas, rule.min_cosigners].contains(required_count))
     }
 
     async fn check_recency(&mut self, graph: &VerifiedGraph, recency: Recency) -> NextStep {
@@ -450,6 +475,24 @@ impl<'a> GraphFetcher<'a> {
 }
 
 impl<'a> Responses<'a> {
+    /// Returns the `undersigned_sources` to ask again, or none after [`SIGNATURE_TIMEOUT`].
+    async fn wait_for_signatures(&mut self) -> Vec<&'a SourceLocation> {
+        let (sources, now) = (
+            std::mem::take(&mut self.undersigned_sources),
+            Instant::now(),
+        );
+        if sources.is_empty()
+            || now
+                >= *self
+                    .signature_deadline
+                    .get_or_insert(now + SIGNATURE_TIMEOUT)
+        {
+            return Vec::new();
+        }
+        sleep(SIGNATURE_RETRY_DELAY).await;
+        sources
+    }
+
     fn record_error(&mut self, source: &'a SourceLocation, error: ReadError) {
         let is_lagging = matches!(error, ReadError::Behind { .. }) || error.is_unavailable();
         if is_lagging && !self.lagging_sources.contains(&source) {

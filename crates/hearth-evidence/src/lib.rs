@@ -26,6 +26,7 @@ mod search;
 mod service;
 mod snapshot;
 mod source;
+mod verified_search;
 mod writer;
 
 pub use check::check_directory;
@@ -35,6 +36,7 @@ pub use fetch::{GraphFetcher, Preview, Recency, fetch_graph};
 pub use layout::EVIDENCE_DIRECTORY;
 pub use leaf_reader::LeafPage;
 pub use search::{PackageSummary, SearchRequest, search_packages};
-pub use service::{BUNDLE_PATH, EvidenceService, SEARCH_PATH, fetch_served_size};
+pub use service::{BUNDLE_PATH, EvidenceService, PACKAGES_PATH, SEARCH_PATH, fetch_served_size};
 pub use snapshot::Snapshot;
+pub use verified_search::search_release;
 pub use writer::EvidenceWriter;

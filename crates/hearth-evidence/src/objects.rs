@@ -2,12 +2,12 @@
 
 use std::cell::RefCell;
 use std::collections::hash_map::Entry as MapEntry;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use hearth_core::{
-    ChannelName, Entry, Object, ObjectId, ObjectSource, Package, PackageName, Release, TrieError,
-    TrieLink, TrieProof, find_package, list_packages,
+    ChannelName, Entry, Object, ObjectId, ObjectSource, Package, PackageName, Platform, Release,
+    TrieError, TrieLink, TrieProof, find_package, list_packages,
 };
 use hearth_verify::{BundleRequest, Leaf};
 
@@ -98,27 +98,28 @@ impl Snapshot {
         }
     }
 
-    /// Finds `packages` and all that they depend on. Each round trip advances every unresolved
-    /// name by one trie level.
+    /// Finds `names` and, if `is_graph` is set, all that they depend on. Otherwise it skips unknown
+    /// names. Each round trip advances every unresolved name by one trie level.
     fn collect_packages(
         &mut self,
         pinned: &mut PinnedObjects,
         release: &Release,
-        request: &BundleRequest,
+        (names, platform): (&BTreeSet<PackageName>, &Platform),
+        is_graph: bool,
     ) -> Result<Vec<IdentifiedPackage>, ReadError> {
-        let mut seen_names: HashSet<_> = request.packages.iter().cloned().collect();
-        let mut unresolved_names: Vec<_> = request.packages.iter().cloned().collect();
+        let mut seen_names: HashSet<_> = names.iter().cloned().collect();
+        let mut unresolved_names: Vec<_> = names.iter().cloned().collect();
         let mut packages = Vec::new();
         while !unresolved_names.is_empty() {
             let mut missing_ids = HashSet::new();
             let mut stack = std::mem::take(&mut unresolved_names);
             while let Some(name) = stack.pop() {
-                match find_package(pinned, release.get_trie(), &name, &request.platform) {
+                match find_package(pinned, release.get_trie(), &name, platform) {
                     Ok((id, package)) => {
                         let names = list_dependencies(&package);
                         stack.extend(
                             names
-                                .filter(|&name| seen_names.insert(name.clone()))
+                                .filter(|&name| is_graph && seen_names.insert(name.clone()))
                                 .cloned(),
                         );
                         packages.push((id, package));
@@ -129,6 +130,7 @@ impl Snapshot {
                         missing_ids.insert(id);
                         unresolved_names.push(name);
                     }
+                    Err(TrieError::UnknownPackage(_)) if !is_graph => {}
                     Err(TrieError::UnknownPackage(name)) => {
                         return Err(LookupError::UnknownPackage(name).into());
                     }
@@ -147,13 +149,25 @@ impl Snapshot {
         release: &Release,
         request: &BundleRequest,
     ) -> Result<(Vec<Vec<IdentifiedPackage>>, TrieProof), ReadError> {
+        let (packages, proof) =
+            self.prove_packages(release, (&request.packages, &request.platform), true)?;
+        Ok((sort_into_layers(&packages)?, proof))
+    }
+
+    /// Returns the result of [`Self::collect_packages`], and the proof that `release` holds it.
+    pub(crate) fn prove_packages(
+        &mut self,
+        release: &Release,
+        selection: (&BTreeSet<PackageName>, &Platform),
+        is_graph: bool,
+    ) -> Result<(Vec<IdentifiedPackage>, TrieProof), ReadError> {
         let mut pinned = PinnedObjects::new(self.cache.clone());
-        let packages = self.collect_packages(&mut pinned, release, request)?;
+        let packages = self.collect_packages(&mut pinned, release, selection, is_graph)?;
         let leaves = packages
             .iter()
             .map(|(id, package)| (package.recipe.compute_path(), *id));
         let proof = TrieProof::new(&pinned, release.root, leaves).map_err(ReadError::corrupt)?;
-        Ok((sort_into_layers(&packages)?, proof))
+        Ok((packages, proof))
     }
 
     /// Reads the trie under `root` level by level.

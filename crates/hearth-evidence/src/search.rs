@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hearth_core::{ChannelName, PackageName, Platform, TrieLink};
+use hearth_core::{ChannelName, Package, PackageName, Platform, TrieLink};
 use hearth_io::SourceLocation;
 
 use crate::fetch::describe_failure;
@@ -25,7 +25,7 @@ pub struct SearchRequest {
     pub text: String,
 }
 
-/// A source's unverified claim about a package. Escape its text before display.
+/// A package in a listing. Escape its text before display.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
 pub struct PackageSummary {
     pub name: PackageName,
@@ -67,7 +67,18 @@ pub async fn search_packages(
         .ok_or(FetchError::Unavailable(failures))
 }
 
-fn format_searched_text(name: &PackageName, description: &str) -> String {
+impl PackageSummary {
+    pub(crate) fn new(package: &Package) -> Self {
+        let truncate = |field: &str| field.chars().take(MAX_SUMMARY_LENGTH).collect();
+        Self {
+            name: package.recipe.name.clone(),
+            version: truncate(&package.recipe.version),
+            description: truncate(&package.metadata.description),
+        }
+    }
+}
+
+pub(crate) fn format_searched_text(name: &PackageName, description: &str) -> String {
     format!("{name}\n{description}").to_ascii_lowercase()
 }
 
@@ -106,16 +117,11 @@ impl Snapshot {
         if let Some(listing) = self.cache.find_listing(root) {
             return Ok(listing);
         }
-        let truncate = |field: &str| field.chars().take(MAX_SUMMARY_LENGTH).collect();
         let (mut packages, mut byte_count) = (Vec::new(), 0);
         for (_, package) in self.read_all_packages(root)? {
             let (recipe, description) = (&package.recipe, &package.metadata.description);
             let text = format_searched_text(&recipe.name, description);
-            let summary = PackageSummary {
-                name: recipe.name.clone(),
-                version: truncate(&recipe.version),
-                description: truncate(description),
-            };
+            let summary = PackageSummary::new(&package);
             byte_count += size_of::<(Platform, String, PackageSummary)>()
                 + 2 * text.len()
                 + summary.version.len();

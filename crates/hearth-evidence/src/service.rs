@@ -35,6 +35,8 @@ use crate::{EvidenceWriter, LookupError, ReadError, SearchRequest, Snapshot, Wri
 pub const BUNDLE_PATH: &str = "/v1/bundle";
 /// `POST`: a [`SearchRequest`] to a `Result<Vec<PackageSummary>, LookupError>`, encoded likewise.
 pub const SEARCH_PATH: &str = "/v1/search";
+/// `POST`: a release and package names to those packages with their trie proof, encoded likewise.
+pub const PACKAGES_PATH: &str = "/v1/packages";
 /// `GET`, optionally with `min_size` and `wait_ms`: the size of the served checkpoint in decimal,
 /// once it reaches `min_size` or the wait ends.
 const SIZE_PATH: &str = "/v1/evidence-size";
@@ -125,7 +127,7 @@ impl EvidenceService {
         ]
     }
 
-    /// [`BUNDLE_PATH`], [`SEARCH_PATH`], `SIZE_PATH` and the static files.
+    /// [`BUNDLE_PATH`], [`SEARCH_PATH`], [`PACKAGES_PATH`], `SIZE_PATH` and the static files.
     pub fn create_router(&self) -> Router {
         let files = Router::new()
             .fallback_service(ServeDir::new(self.get_directory()))
@@ -133,6 +135,7 @@ impl EvidenceService {
         Router::new()
             .route(BUNDLE_PATH, post(serve_bundle))
             .route(SEARCH_PATH, post(serve_search))
+            .route(PACKAGES_PATH, post(serve_packages))
             .route(SIZE_PATH, get(serve_size))
             .nest_service(&format!("/{EVIDENCE_DIRECTORY}"), files)
             .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
@@ -252,6 +255,16 @@ async fn serve_search(
     service.wait_for_size(1, CATCH_UP_TIMEOUT).await;
     service
         .read_snapshot(move |snapshot| Ok(encode_answer(&snapshot.search_packages(&request)?)?))
+        .await
+}
+
+async fn serve_packages(
+    State(service): State<EvidenceService>,
+    body: Bytes,
+) -> Result<Bytes, HttpError> {
+    let request = decode(&body).map_err(HttpError::bad_request)?;
+    service
+        .read_snapshot(move |snapshot| Ok(encode_answer(&snapshot.read_packages(&request)?)?))
         .await
 }
 

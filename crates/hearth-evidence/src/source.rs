@@ -13,9 +13,10 @@ use reqwest::StatusCode;
 
 use crate::files::{ByteCounter, DirectoryFiles, FileSource, HttpFiles};
 use crate::layout::FileName;
+use crate::verified_search::{PackagesRequest, ProvedPackages};
 use crate::{
-    BUNDLE_PATH, EVIDENCE_DIRECTORY, LookupError, PackageSummary, ReadError, SEARCH_PATH,
-    SearchRequest, Snapshot,
+    BUNDLE_PATH, EVIDENCE_DIRECTORY, LookupError, PACKAGES_PATH, PackageSummary, ReadError,
+    SEARCH_PATH, SearchRequest, Snapshot,
 };
 
 /// A source that is silent for this long is probed.
@@ -47,6 +48,16 @@ impl Request for SearchRequest {
 
     fn read_response(&self, snapshot: &mut Snapshot) -> Result<Self::Response, ReadError> {
         snapshot.search_packages(self)
+    }
+}
+
+impl Request for PackagesRequest {
+    type Response = ProvedPackages;
+    const PATH: &'static str = PACKAGES_PATH;
+    const MAX_RESPONSE_BYTES: usize = MAX_BUNDLE_BYTES;
+
+    fn read_response(&self, snapshot: &mut Snapshot) -> Result<Self::Response, ReadError> {
+        snapshot.read_packages(self)
     }
 }
 

@@ -65,6 +65,7 @@ impl<'a> Assessor<'a> {
         action: ActionId,
         recipe: &Recipe,
         entries: &ActionEntries,
+        needs_later_rules: bool,
     ) -> Result<Assessment, EvidenceError> {
         let records = self.resolve_records(entries, recipe.get_format())?;
         let Some((seed, roster_sequence)) = self.view.find_draw(entries) else {
@@ -99,7 +100,11 @@ impl<'a> Assessor<'a> {
             Format::V1 => vec![self.assess_v1_output(&resolved)?],
             Format::V2 | Format::V3 => self.assess_outputs(&resolved)?,
         };
-        if (records.iter()).any(|each| each.is_revoked || each.outcome != records[0].outcome) {
+        let has_finding =
+            (records.iter()).any(|each| each.is_revoked || each.outcome != records[0].outcome);
+        if needs_later_rules
+            || has_finding && resolved.votes.len() > resolved.draw.rule.colluder_count()
+        {
             resolved.draw.later_rules = self.list_later_rules(&resolved, target_policy)?;
         }
         Ok(Assessment {
@@ -161,6 +166,7 @@ impl<'a> Assessor<'a> {
             view.get_key(key_index).map(|builder| RecordReport {
                 operator: builder.operator,
                 key: builder.key,
+                key_index,
                 signature,
                 root_key: builder.root_key,
                 level: record.level,
@@ -383,22 +389,20 @@ impl<'a> Assessor<'a> {
         if passes(judge) {
             return Ok(true);
         }
+        if resolved.votes.len() <= rule.colluder_count() {
+            return Ok(false);
+        }
         let later_rules = self.list_later_rules(resolved, target_policy)?;
         Ok((later_rules.iter()).any(|later_rule| passes(judge.with_later_rule(later_rule))))
     }
 
-    /// Returns the rules of the rosters after the draw's, newest first, if the votes could pass one.
+    /// Returns the rules of the rosters after the draw's, newest first.
     fn list_later_rules(
         &mut self,
         resolved: &ResolvedAction<'_>,
         target_policy: DrawPolicy,
     ) -> Result<Vec<Arc<DrawRule>>, EvidenceError> {
-        let draw_sequence = resolved.draw.roster_sequence;
-        let rule = self.get_rule(draw_sequence, resolved.recipe, target_policy)?;
-        if resolved.votes.len() <= rule.colluder_count() {
-            return Ok(Vec::new());
-        }
-        (draw_sequence..self.view.roster.sequence)
+        (resolved.draw.roster_sequence..self.view.roster.sequence)
             .rev()
             .map(|sequence| self.get_rule(sequence + 1, resolved.recipe, target_policy))
             .collect()

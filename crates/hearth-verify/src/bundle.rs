@@ -110,39 +110,42 @@ impl BorshDeserialize for Bundle {
                 .then_some(leaf)
                 .ok_or_else(|| io::Error::other(format!("a leaf exceeds {MAX_ENTRY_BYTES} bytes")))
         };
-        let mut field_count = 0;
-        let read_package = |reader: &mut R| {
-            let package =
-                Package::deserialize_reader(&mut reader.by_ref().take(MAX_ENTRY_BYTES as u64))?;
-            let recipe = &package.recipe;
-            field_count += recipe.dependencies.len()
-                + recipe
-                    .outputs
-                    .values()
-                    .map(|paths| 1 + paths.len())
-                    .sum::<usize>();
-            field_count += match &recipe.job {
-                Job::Command(job) => {
-                    job.environment.len() + job.sources.len() + job.root_scripts.len()
-                }
-                Job::Synthetic(job) => job.embedded_dependencies.as_ref().map_or(0, BTreeSet::len),
-                Job::Import(_) => 0,
-            };
-            (field_count <= MAX_RECIPE_FIELD_COUNT)
-                .then(|| Arc::new(package))
-                .ok_or_else(|| {
-                    io::Error::other(format!(
-                        "the recipes exceed the limit of {MAX_RECIPE_FIELD_COUNT} fields"
-                    ))
-                })
-        };
         Ok(Self {
             checkpoint: BorshDeserialize::deserialize_reader(reader)?,
             consistency: BorshDeserialize::deserialize_reader(reader)?,
             leaves: read_bounded_sequence(reader, MAX_LEAF_COUNT, read_leaf)?,
             inclusion_proof: BorshDeserialize::deserialize_reader(reader)?,
-            packages: read_bounded_sequence(reader, MAX_PACKAGE_COUNT, read_package)?,
+            packages: read_packages(reader)?,
             trie_proof: BorshDeserialize::deserialize_reader(reader)?,
         })
     }
+}
+
+/// Decodes the packages of an untrusted source in bounded memory.
+pub fn read_packages<R: Read>(reader: &mut R) -> io::Result<Vec<Arc<Package>>> {
+    let mut field_count = 0;
+    let read_package = |reader: &mut R| {
+        let package =
+            Package::deserialize_reader(&mut reader.by_ref().take(MAX_ENTRY_BYTES as u64))?;
+        let recipe = &package.recipe;
+        field_count += recipe.dependencies.len()
+            + recipe
+                .outputs
+                .values()
+                .map(|paths| 1 + paths.len())
+                .sum::<usize>();
+        field_count += match &recipe.job {
+            Job::Command(job) => job.environment.len() + job.sources.len() + job.root_scripts.len(),
+            Job::Synthetic(job) => job.embedded_dependencies.as_ref().map_or(0, BTreeSet::len),
+            Job::Import(_) => 0,
+        };
+        (field_count <= MAX_RECIPE_FIELD_COUNT)
+            .then(|| Arc::new(package))
+            .ok_or_else(|| {
+                io::Error::other(format!(
+                    "the recipes exceed the limit of {MAX_RECIPE_FIELD_COUNT} fields"
+                ))
+            })
+    };
+    read_bounded_sequence(reader, MAX_PACKAGE_COUNT, read_package)
 }

@@ -30,6 +30,7 @@ pub mod weights;
 pub use advisories::KnownAdvisories;
 pub use bundle::{
     Bundle, BundleRequest, Consistency, Detail, Leaf, MAX_BUNDLE_BYTES, compute_fingerprint,
+    read_packages,
 };
 pub use checkpoint::{ForkProof, verify_checkpoint, verify_cosigned_time};
 pub use client_state::ClientState;

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hearth_core::{
-    ActionId, ActionSpec, ClosureId, Content, Level, ObjectId, OperatorId, Outcome, OutputName,
-    Outputs, Package, PublicKey, Recipe, Seed, Signature, VoteStatus,
+    ActionId, ActionSpec, ClosureId, Content, KeyIndex, Level, ObjectId, OperatorId, Outcome,
+    OutputName, Outputs, Package, PublicKey, Recipe, Seed, Signature, VoteStatus,
 };
 use serde::Serialize;
 
@@ -16,6 +16,8 @@ use crate::{ActionSummary, DrawRule, Status, Vote};
 pub struct RecordReport {
     pub operator: OperatorId,
     pub key: PublicKey,
+    #[serde(skip)]
+    pub key_index: KeyIndex,
     pub signature: Signature,
     /// The root key that delegated to `key`.
     pub root_key: PublicKey,
@@ -66,7 +68,7 @@ pub struct ActionDraw {
     /// From the client's policy, or from the network's target if the policy has no draw rule.
     pub rule: Arc<DrawRule>,
     /// Those of later rosters, whose count clauses apply too. Only findings need them, so it is
-    /// empty unless the records differ or a key is revoked.
+    /// empty unless the records differ, a key is revoked or the query requests them.
     pub later_rules: Vec<Arc<DrawRule>>,
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use hearth_core::{
-    ActionId, BlobId, Content, Format, OutputName, OutputRef, Package, PackageName, resolve_action,
+    ActionId, Content, Format, OutputName, OutputRef, Package, PackageName, resolve_action,
 };
 
 use crate::assess::Assessor;
@@ -16,7 +16,7 @@ use crate::{EvidenceError, OutputReport, PackageReport, Policy, Query, RecordRep
 pub(crate) struct Resolver<'a> {
     policy: &'a Policy,
     view: &'a LogView,
-    unavailable_variants: BTreeSet<BlobId>,
+    query: &'a Query,
     known_results: PolicyResults<'a>,
     assessor: Assessor<'a>,
     packages: Vec<PackageReport>,
@@ -29,13 +29,14 @@ impl<'a> Resolver<'a> {
     pub(crate) fn new(
         policy: &'a Policy,
         view: &'a LogView,
+        query: &'a Query,
         known_results: PolicyResults<'a>,
         signatures: &'a mut SignatureQueue,
     ) -> Self {
         Self {
             policy,
             view,
-            unavailable_variants: BTreeSet::new(),
+            query,
             known_results,
             assessor: Assessor::new(policy, view, signatures),
             packages: Vec::new(),
@@ -44,13 +45,12 @@ impl<'a> Resolver<'a> {
         }
     }
 
-    /// Returns a report on each of `packages`, the build graph of `query`, and their indexes by name.
+    /// Returns a report on each of `packages`, the build graph of the query, and their indexes by name.
     pub(crate) fn resolve_packages(
         mut self,
         packages: &[Arc<Package>],
-        query: &Query,
     ) -> Result<(Vec<PackageReport>, HashMap<PackageName, usize>), EvidenceError> {
-        self.unavailable_variants = query.unavailable_variants.clone();
+        let query = self.query;
         let mut needed_outputs = HashMap::<_, BTreeSet<_>>::with_capacity(packages.len());
         let inputs = packages
             .iter()
@@ -109,6 +109,7 @@ impl<'a> Resolver<'a> {
             lacks_waived_record: false,
         };
         if let Some((action, spec)) = resolved {
+            report.action = Some(action);
             self.assess_package(action, &mut report)?;
             for output in &mut report.outputs {
                 let node = output
@@ -116,7 +117,7 @@ impl<'a> Resolver<'a> {
                     .map(|content| spec.create_closure(recipe, &output.name, content));
                 output.closure_id = node.map(|node| node.compute_id());
             }
-            (report.action, report.spec) = (Some(action), Some(spec));
+            report.spec = Some(spec);
         }
         Ok(report)
     }
@@ -128,9 +129,10 @@ impl<'a> Resolver<'a> {
     ) -> Result<(), EvidenceError> {
         let no_entries = ActionEntries::default();
         let entries = self.view.actions.get(&action).unwrap_or(&no_entries);
-        let assessment = self
-            .assessor
-            .assess_action(action, &report.recipe, entries)?;
+        let needs_later_rules = self.query.needs_later_rules
+            && (self.query.list_package_names()).any(|name| *name == report.recipe.name);
+        let assessment =
+            (self.assessor).assess_action(action, &report.recipe, entries, needs_later_rules)?;
         (report.draw, report.records) = (assessment.draw, assessment.records);
         report.binding_count = entries.bindings.len() as u32;
         report.has_fixed_output = !entries.bindings.is_empty() || entries.provisional.is_some();
@@ -222,34 +224,39 @@ impl<'a> Resolver<'a> {
         }
     }
 
-    /// The run of the first waiver's operator that reproduces `bound_outputs` and is not known to be
-    /// unavailable, at the lowest level.
+    /// Returns a run that a waiver permits, that reproduces `bound_outputs` and that is not known to
+    /// be unavailable: the installed one, or else that of the first waiver at the lowest level.
     fn find_waived_record(
         &self,
         report: &PackageReport,
         bound_outputs: &BTreeMap<OutputName, Content>,
     ) -> Option<RecordReport> {
-        let mut waivers = self
-            .policy
-            .waivers
-            .iter()
-            .filter(|waiver| waiver.covers(&report.recipe.name));
-        waivers.find_map(|waiver| {
-            (report.records.iter())
-                .filter(|record| {
-                    record.root_key == waiver.root_key
-                        && record.vouches_for(record.level, bound_outputs)
-                })
-                .filter(|record| {
-                    let mut blobs = record
-                        .get_vouched_outputs()
-                        .into_iter()
-                        .flat_map(|run| run.values());
-                    blobs.all(|blob| !self.unavailable_variants.contains(&blob.id))
-                })
-                .min_by_key(|record| record.level)
-                .cloned()
-        })
+        let is_available = |record: &RecordReport| {
+            let runs = record.get_vouched_outputs().into_iter();
+            runs.flat_map(|run| run.values())
+                .all(|blob| !self.query.unavailable_variants.contains(&blob.id))
+        };
+        let installed =
+            (report.action).and_then(|action| self.query.installed_variants.get(&action));
+        let rank_record = |record: &RecordReport| {
+            let waiver_index = self.policy.waivers.iter().position(|waiver| {
+                waiver.root_key == record.root_key && waiver.covers(&report.recipe.name)
+            })?;
+            let is_installed =
+                installed.is_some_and(|outputs| record.vouches_for(record.level, outputs));
+            (is_installed || !record.is_revoked).then_some((
+                !is_installed,
+                waiver_index,
+                record.level,
+            ))
+        };
+        (report.records.iter())
+            .filter(|record| {
+                record.vouches_for(record.level, bound_outputs) && is_available(record)
+            })
+            .filter_map(|record| Some((rank_record(record)?, record)))
+            .min_by_key(|(rank, _)| *rank)
+            .map(|(_, record)| record.clone())
     }
 
     fn waive_output(&self, output: &mut OutputReport, record: &RecordReport) {

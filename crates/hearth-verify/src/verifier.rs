@@ -1,10 +1,10 @@
 //! Verifies a bundle: from the trust file to the status of each package.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use hearth_core::{
-    ActionId, BlobId, ChannelName, Charter, NetworkId, OutputRef, PackageName, Platform, Release,
-    TriePath,
+    ActionId, BlobId, ChannelName, Charter, CharterHash, Content, KeyIndex, NetworkId, OutputName,
+    OutputRef, PackageName, Platform, Release, TriePath,
 };
 use hearth_tlog::hash_leaf;
 
@@ -30,6 +30,13 @@ pub struct Query {
     pub detail: Detail,
     /// Variants that no source delivered. No waiver takes one.
     pub unavailable_variants: BTreeSet<BlobId>,
+    /// The waived outputs that a profile has of each action. Their run precedes all others, and is
+    /// the only one that a revoked key may have signed.
+    pub installed_variants: BTreeMap<ActionId, BTreeMap<OutputName, Content>>,
+    /// The builder keys that the log reports as revoked, whether or not a bundle shows it.
+    pub revoked_keys: BTreeSet<KeyIndex>,
+    /// Requests [`crate::ActionDraw::later_rules`] for the roots, to judge records that no bundle shows.
+    pub needs_later_rules: bool,
 }
 
 impl Query {
@@ -42,6 +49,9 @@ impl Query {
             roots: packages.into_iter().map(OutputRef::from).collect(),
             detail: Detail::Minimal,
             unavailable_variants: BTreeSet::new(),
+            installed_variants: BTreeMap::new(),
+            revoked_keys: BTreeSet::new(),
+            needs_later_rules: false,
         }
     }
 
@@ -58,6 +68,8 @@ pub struct Verifier {
     policy_hash: [u8; 32],
     state: ClientState,
     query: Query,
+    /// A verified charter that the checkpoint of `state` does not cover.
+    later_charter: Option<Charter>,
 }
 
 impl Verifier {
@@ -68,7 +80,21 @@ impl Verifier {
             policy,
             state,
             query,
+            later_charter: None,
         }
+    }
+
+    /// Refuses each new checkpoint that depends on the replicas which `later_charter` has retired.
+    #[must_use]
+    pub fn with_later_charter(self, later_charter: Option<Charter>) -> Self {
+        Self {
+            later_charter,
+            ..self
+        }
+    }
+
+    pub fn get_policy(&self) -> &Policy {
+        &self.policy
     }
 
     pub fn get_query(&self) -> &Query {
@@ -94,6 +120,7 @@ impl Verifier {
         state.charter = self.state.charter;
         let query = Query::new(self.query.channel.clone(), []);
         Self::new(self.genesis.clone(), self.policy.clone(), state, query)
+            .with_later_charter(self.later_charter.clone())
     }
 
     /// Asks about the first [`MAX_CONFIRMED_ACTION_COUNT`] of `actions`.
@@ -166,13 +193,22 @@ impl Verifier {
         on_preview: impl FnOnce(Vec<ClosurePackage>),
     ) -> Result<VerifiedGraph, EvidenceError> {
         let mut signatures = SignatureQueue::default();
-        let view = self.verify_leaves(bundle, &mut signatures)?;
+        let mut view = self.verify_leaves(bundle, &mut signatures)?;
+        for index in &self.query.revoked_keys {
+            view.revoked_keys
+                .extend(view.get_key(*index).map(|builder| builder.key));
+        }
         let release = self.check_release(view.release.as_ref())?.clone();
         self.verify_packages(bundle, &release)?;
         let known_results = self.state.get_results(&self.policy_hash);
-        let (packages, package_indexes) =
-            Resolver::new(&self.policy, &view, known_results, &mut signatures)
-                .resolve_packages(&bundle.packages, &self.query)?;
+        let (packages, package_indexes) = Resolver::new(
+            &self.policy,
+            &view,
+            &self.query,
+            known_results,
+            &mut signatures,
+        )
+        .resolve_packages(&bundle.packages)?;
         let mut graph = VerifiedGraph {
             checkpoint: bundle.checkpoint.clone(),
             cosigned_at: verify_cosigned_time(&bundle.checkpoint, &view.charter)?,
@@ -218,6 +254,7 @@ impl Verifier {
         {
             return Err(EvidenceError::OldCharter);
         }
+        self.check_later_charter(bundle, &charter_hashes)?;
         verify_checkpoint(&bundle.checkpoint, &charter, &self.policy.checkpoint)?;
         verify_extension(
             self.state.checkpoint.as_ref(),
@@ -233,6 +270,26 @@ impl Verifier {
             .inclusion_proof
             .verify(&leaf_hashes, size, &checkpoint.root)?;
         LogView::replay(&self.genesis, &bundle.leaves, signatures)
+    }
+
+    /// A bundle may precede `later_charter` if it has the known checkpoint, or if a majority of that
+    /// charter's replicas signed it.
+    fn check_later_charter(
+        &self,
+        bundle: &Bundle,
+        charter_hashes: &[CharterHash],
+    ) -> Result<(), EvidenceError> {
+        let is_consistent = |charter: &Charter| match charter_hashes.get(charter.sequence as usize)
+        {
+            Some(hash) => *hash == charter.compute_hash(),
+            None => {
+                bundle.checkpoint.checkpoint.size == self.state.get_known_size()
+                    || verify_checkpoint(&bundle.checkpoint, charter, &Default::default()).is_ok()
+            }
+        };
+        (self.later_charter.as_ref().is_none_or(is_consistent))
+            .then_some(())
+            .ok_or(EvidenceError::OldCharter)
     }
 
     fn check_release<'a>(

@@ -72,6 +72,18 @@ pub(crate) fn warn_of_yanks(
     Ok(yanks)
 }
 
+/// Warns that release `sequence` of `channel` has no trust domain.
+pub(crate) fn warn_of_old_format(
+    channel: &hearth_core::ChannelName,
+    sequence: u64,
+    context: &Context,
+) {
+    context.print_warning(format_args!(
+        "{channel} release {sequence} has an older format without a trust domain, so the policy \
+         bounds its forgery risk only per draw, and not per build"
+    ));
+}
+
 /// Opens the client. `policy` replaces the policy of the settings.
 pub(crate) fn open_client(context: &Context, policy: Option<&str>) -> anyhow::Result<Client> {
     let client = Client::open(&context.get_directories()?).map_err(convert_client_error)?;
@@ -138,6 +150,11 @@ pub(crate) fn convert_install_error(error: ClientError, options: &InstallOptions
         ClientError::OtherVariant(_) => (
             Refused,
             "unpin them and name them all in one `hearth install`, or use another --profile",
+        ),
+        ClientError::PinMismatch(_) => (Refused, "`hearth pin --remove` lets it move"),
+        ClientError::LostOutput { .. } => (
+            Unavailable,
+            "add a source that has it with --source, or report this to the channel's maintainers",
         ),
         ClientError::LockMismatch(_) => (
             Refused,

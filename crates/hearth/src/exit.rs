@@ -1,6 +1,8 @@
-//! Exit statuses, and the one function that prints a command's error.
+//! Exit statuses, and the functions that print a command's error.
 
+use std::ffi::OsString;
 use std::fmt;
+use std::io::Write;
 use std::process::ExitCode;
 
 use hearth_io::hint::add_hint;
@@ -121,9 +123,27 @@ pub(crate) fn report_error(error: &anyhow::Error, context: &Context) -> ExitCode
         print_labeled("hint", CYAN, hint);
     }
     if context.is_json() && !context.has_printed_report() {
-        let report =
-            serde_json::json!({"error": {"kind": status, "message": message, "hint": hint}});
+        let report = create_error_report(status, &message, hint);
         let _ = context.print_report(&report, |_| String::new());
     }
     ExitCode::from(status as u8)
+}
+
+/// Prints the parser's `error` for the command line `arguments`, or the help that they request.
+pub(crate) fn report_usage_error(error: &clap::Error, arguments: &[OsString]) -> ExitCode {
+    // A closed pipe leaves nowhere to report the failure.
+    let _ = error.print();
+    let mut options = arguments.iter().take_while(|argument| *argument != "--");
+    if error.use_stderr() && options.any(|argument| argument == "--json") {
+        let text = error.to_string();
+        let text = text.strip_prefix("error: ").unwrap_or(&text).trim_end();
+        let (message, hint) = text.split_once("\n\n").unzip();
+        let report = create_error_report(ExitStatus::InvalidInput, message.unwrap_or(text), hint);
+        let _ = writeln!(std::io::stdout(), "{report:#}");
+    }
+    ExitCode::from(error.exit_code() as u8)
+}
+
+fn create_error_report(status: ExitStatus, message: &str, hint: Option<&str>) -> serde_json::Value {
+    serde_json::json!({"error": {"kind": status, "message": message, "hint": hint}})
 }

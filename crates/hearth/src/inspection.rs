@@ -1,13 +1,13 @@
 //! What the commands that inspect one package share.
 
 use anyhow::anyhow;
-use hearth_client::{Client, get_unix_seconds};
+use hearth_client::{Client, Manifest};
 use hearth_core::{OutputRef, Platform};
 use hearth_inspect::{ArtifactError, ResultGroup};
 use hearth_transfer::Fetcher;
-use hearth_verify::{Detail, Freshness, OutputReport, PackageReport, Query, Status, VerifiedGraph};
+use hearth_verify::{Detail, OutputReport, PackageReport, Query, Status, VerifiedGraph};
 
-use crate::client::{convert_client_error, open_client};
+use crate::client::{convert_client_error, open_client, warn_of_old_format};
 use crate::context::Context;
 use crate::exit::ExitStatus;
 use crate::format::{format_operators, format_release_options};
@@ -41,14 +41,30 @@ pub(crate) struct Inspection {
 
 impl PackageArguments {
     pub(crate) async fn inspect_package(self, context: &Context) -> anyhow::Result<Inspection> {
+        self.inspect_installed(&Manifest::default(), context).await
+    }
+
+    /// [`Self::inspect_package`] with the waived variants of `manifest`, if the policy permits them.
+    pub(crate) async fn inspect_installed(
+        self,
+        manifest: &Manifest,
+        context: &Context,
+    ) -> anyhow::Result<Inspection> {
         let mut client = self.network.open_client(
             context,
             self.query.channel.clone(),
             self.query.policy.as_deref(),
         )?;
         self.sources.apply_to(client.get_settings_mut())?;
-        Inspection::fetch_with_client(client, self.package, self.platform, self.query, context)
-            .await
+        Inspection::fetch_with_client(
+            client,
+            self.package,
+            self.platform,
+            self.query,
+            manifest,
+            context,
+        )
+        .await
     }
 }
 
@@ -59,7 +75,15 @@ impl Inspection {
         context: &Context,
     ) -> anyhow::Result<Self> {
         let client = open_client(context, arguments.policy.as_deref())?;
-        Self::fetch_with_client(client, name.into(), None, arguments, context).await
+        Self::fetch_with_client(
+            client,
+            name.into(),
+            None,
+            arguments,
+            &Manifest::default(),
+            context,
+        )
+        .await
     }
 
     async fn fetch_with_client(
@@ -67,6 +91,7 @@ impl Inspection {
         name: OutputRef,
         platform: Option<Platform>,
         arguments: QueryArguments,
+        manifest: &Manifest,
         context: &Context,
     ) -> anyhow::Result<Self> {
         let QueryArguments {
@@ -87,6 +112,7 @@ impl Inspection {
             detail: Detail::Roots,
             platform: platform.unwrap_or_else(Platform::get_host),
             roots: [name.clone()].into(),
+            installed_variants: manifest.list_waived_variants(),
             ..Query::new(channel, [])
         };
         let graph = client
@@ -97,13 +123,8 @@ impl Inspection {
             return Err(convert_client_error(Box::new(refusal).into()));
         }
         print_graph_freshness(&graph, context);
-        if graph.freshness == Freshness::Confirmed
-            && !graph.cosigned_at.is_current(get_unix_seconds())
-        {
-            context.print_warning(format_args!(
-                "the newest evidence is of {}, and omits any later revocation of a key",
-                graph.cosigned_at
-            ));
+        if graph.release.domain.is_none() {
+            warn_of_old_format(&graph.release.channel, graph.release.sequence, context);
         }
         Ok(Self {
             client,

@@ -78,13 +78,9 @@ pub fn run(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> 
     if matches!(&arguments[..], [program] if Path::new(program).ends_with("methods/hearth")) {
         arguments.extend(["debian", "apt-method"].map(OsString::from));
     }
-    let Cli { global, command } = match Cli::try_parse_from(arguments) {
+    let Cli { global, command } = match Cli::try_parse_from(&arguments) {
         Ok(cli) => cli,
-        Err(error) => {
-            // A closed pipe leaves nowhere to report the failure.
-            let _ = error.print();
-            return ExitCode::from(error.exit_code() as u8);
-        }
+        Err(error) => return exit::report_usage_error(&error, &arguments),
     };
     let log_queue = logging::initialize_logging(command.is_server());
     // The user's program would inherit the limit, and `select` fails above 1,024 descriptors.

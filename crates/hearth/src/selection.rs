@@ -66,7 +66,7 @@ impl SourceArguments {
                 .iter()
                 .map(resolve_source)
                 .collect::<Result<_, _>>()?;
-            settings.use_mirrors = !self.no_mirrors;
+            settings.use_mirrors &= !self.no_mirrors;
         }
         let convert_method = |method: &PeerMethod| match method {
             PeerMethod::None => None,

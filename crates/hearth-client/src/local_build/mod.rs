@@ -6,6 +6,7 @@
 
 mod plan;
 mod run;
+mod siblings;
 mod variants;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -13,13 +14,16 @@ use std::sync::Arc;
 
 use anyhow::Context as _;
 use hearth_api::build_times::fetch_build_seconds;
-use hearth_core::{ActionId, BlobRef, PackageName};
-use hearth_executor::{LocalCopies, LocalStore};
+use hearth_core::{ActionId, BlobRef, OutputName, PackageName};
+use hearth_executor::{DerivedTrees, LocalCopies, LocalStore};
 use hearth_transfer::run_blocking;
-use hearth_verify::{ClosurePackage, VerifiedGraph};
+use hearth_verify::ClosurePackage;
 use serde::Serialize;
 
+pub(crate) use self::plan::ProfileChange;
 use self::plan::{PlannedBuild, estimate_total_seconds, plan_builds};
+use self::siblings::replace_diverging_siblings;
+pub(crate) use self::variants::is_variant;
 use crate::store::{StoreWriter, copy_verified_tree};
 use crate::{Client, ClientError, LocalRun, Reporter, Store, TreeId};
 
@@ -86,13 +90,13 @@ impl<'a> LocalBuilder<'a> {
     /// Puts each local output of `closure` into the store, and sets its `output`.
     pub(crate) async fn build_outputs(
         &mut self,
-        graph: &VerifiedGraph,
-        closure: &mut Vec<ClosurePackage>,
+        change: &ProfileChange<'_>,
+        closure: &mut [ClosurePackage],
     ) -> Result<(), ClientError> {
-        if !closure.iter().any(|package| package.is_built_locally) {
+        let (graph, builds) = (change.graph, plan_builds(change, closure));
+        if builds.is_empty() {
             return Ok(());
         }
-        let builds = plan_builds(graph, closure);
         let convert_failure = |failure| describe_failure(&builds, failure);
         let store = Store::new(&self.client.directories.data);
         let local_store = store.open_local_builds()?;
@@ -165,24 +169,54 @@ impl<'a> LocalBuilder<'a> {
         )
         .await
         .map_err(convert_failure)?;
-        let (writer, planned, mut packages) =
-            (self.writer.clone(), builds.clone(), closure.clone());
-        let install_builds = run_blocking(move || {
-            let mut runs = Vec::new();
-            for build in planned
-                .iter()
-                .filter(|build| !build.installed_outputs.is_empty())
-            {
-                let run =
-                    install_outputs(&local_store, &work.copies, &writer, build, &mut packages);
-                runs.push((build.action, run.map_err(|error| (build.clone(), error))?));
-            }
-            Ok((packages, runs))
-        });
-        let (packages, runs) = install_builds.await.map_err(convert_failure)?;
-        *closure = packages;
-        self.local_runs.extend(runs);
+        for build in builds
+            .iter()
+            .filter(|build| !build.installed_outputs.is_empty())
+        {
+            let result = self.install_build(change, &local_store, &work.copies, build, closure);
+            let run = (result.await).map_err(|error| convert_failure((build.clone(), error)))?;
+            self.local_runs.insert(build.action, run);
+        }
         Ok(())
+    }
+
+    /// Puts the outputs that `closure` takes from the finished `build` into the store.
+    async fn install_build(
+        &self,
+        change: &ProfileChange<'_>,
+        local_store: &Arc<LocalStore>,
+        copies: &Arc<LocalCopies>,
+        build: &PlannedBuild,
+        closure: &mut [ClosurePackage],
+    ) -> anyhow::Result<LocalRun> {
+        let (store, copies, action) = (local_store.clone(), copies.clone(), build.action);
+        let copy = (run_blocking(move || store.find_copy(action, &copies)).await?)
+            .context("its result was modified")?;
+        let run = LocalRun {
+            inputs: build.local_inputs.clone(),
+            outputs: copy.outputs.clone(),
+            required_outputs: Some(build.required_outputs.keys().cloned().collect()),
+        };
+        if let Err(error) = replace_diverging_siblings(change, build, &run.outputs, closure) {
+            // A retry builds again, unless a generation may use this copy.
+            let store = Store::new(&self.client.directories.data);
+            if !(run.outputs.values()).any(|blob| store.contains(TreeId::Local(blob.id))) {
+                let local_store = local_store.clone();
+                run_blocking(move || local_store.remove_copy(copy)).await?;
+            }
+            return Err(error);
+        }
+        let mut names = Vec::new();
+        for package in closure
+            .iter_mut()
+            .filter(|each| each.is_built_locally && each.action == action)
+        {
+            package.output = run.outputs.get(&package.output_name).copied();
+            names.push(package.output_name.clone());
+        }
+        let writer = self.writer.clone();
+        run_blocking(move || insert_outputs(&writer, &copy, &names)).await?;
+        Ok(run)
     }
 
     fn confirm_plan(&mut self, plan: LocalBuildPlan) -> Result<(), ClientError> {
@@ -216,7 +250,7 @@ fn find_missing_work(
     let mut listed_actions = HashSet::new();
     let mut copies = LocalCopies::for_install();
     for build in &builds {
-        (copies.add_task(&build.task, &build.installed_outputs))
+        (copies.add_task(&build.task, &build.required_outputs))
             .map_err(|error| (build.clone(), error))?;
     }
     let copies = Arc::new(copies);
@@ -251,33 +285,19 @@ fn copy_installed_inputs(store: &Store, local_store: LocalStore, blobs: &[BlobRe
     local_store
 }
 
-fn install_outputs(
-    local_store: &LocalStore,
-    copies: &LocalCopies,
+fn insert_outputs(
     writer: &StoreWriter,
-    build: &PlannedBuild,
-    closure: &mut [ClosurePackage],
-) -> anyhow::Result<LocalRun> {
-    let copy = (local_store.find_copy(build.action, copies)?).context("its result was modified")?;
-    if !copy.outputs.matches(&build.installed_outputs) {
-        local_store.remove_copy(copy)?;
-        anyhow::bail!("it did not reproduce the accepted outputs that are installed with it");
-    }
-    for package in closure
-        .iter_mut()
-        .filter(|each| each.is_built_locally && each.action == build.action)
-    {
-        package.output = copy.outputs.get(&package.output_name).copied();
-        if let Some((blob, source)) = package.output.zip(copy.get_path(&package.output_name)) {
+    copy: &DerivedTrees,
+    names: &[OutputName],
+) -> anyhow::Result<()> {
+    for name in names {
+        if let Some((blob, source)) = copy.outputs.get(name).zip(copy.get_path(name)) {
             writer.insert_tree(TreeId::Local(blob.id), |path| {
                 copy_verified_tree(&source, path, blob.id)
             })?;
         }
     }
-    Ok(LocalRun {
-        inputs: build.local_inputs.clone(),
-        outputs: copy.outputs,
-    })
+    Ok(())
 }
 
 /// Attributes a failure to an installed package that needs the build.

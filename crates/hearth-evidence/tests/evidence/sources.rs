@@ -406,3 +406,35 @@ async fn a_source_cannot_hide_all_matches_of_a_search() {
         assert_eq!(matches[0].name.as_str(), "lib");
     }
 }
+
+#[tokio::test]
+async fn a_source_cannot_add_alter_or_omit_a_match() {
+    let (log, _) = build_pair(4);
+    let directory = write_mirror(&log);
+    let release = crate::verify_package(&log, &Policy::default(), "app").release;
+    let (http, platform) = (create_client(), hearth_core::Platform::get_host());
+    let honest_source = SourceLocation::Directory(directory.path().into());
+    let search = async |sources: &[SourceLocation]| {
+        search_release(&http, sources, &release, &platform, "").await
+    };
+    let expected = search(std::slice::from_ref(&honest_source)).await.unwrap();
+    assert_eq!(expected.len(), 2);
+    for name in ["lib", "forged"] {
+        let body = hearth_core::encode(&Ok::<_, LookupError>(vec![PackageSummary {
+            name: name.parse().unwrap(),
+            version: "9.9".into(),
+            description: String::new(),
+        }]));
+        let served_directory = write_mirror(&log);
+        let service = EvidenceService::open(served_directory.path(), log.genesis.clone()).unwrap();
+        let router = Router::new()
+            .route(SEARCH_PATH, post(async move || body))
+            .fallback_service(service.create_router());
+        let sources = [serve_router(router).await, honest_source.clone()];
+        assert_eq!(search(&sources).await.unwrap(), expected);
+        assert_eq!(
+            search(&sources[..1]).await.ok(),
+            (name == "lib").then(|| expected[1..].to_vec())
+        );
+    }
+}

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hearth_api::LogClient;
-use hearth_evidence::{BUNDLE_PATH, EVIDENCE_DIRECTORY, SEARCH_PATH};
+use hearth_evidence::{BUNDLE_PATH, EVIDENCE_DIRECTORY, PACKAGES_PATH, SEARCH_PATH};
 use hearth_io::{HttpError, SourceLocation};
 use hearth_transfer::Source;
 use tokio::time::timeout;
@@ -69,6 +69,7 @@ impl Upstream {
         Router::new()
             .route(BUNDLE_PATH, post(forward_request))
             .route(SEARCH_PATH, post(forward_request))
+            .route(PACKAGES_PATH, post(forward_request))
             .route(
                 &format!("/{EVIDENCE_DIRECTORY}/{{*path}}"),
                 get(forward_request),

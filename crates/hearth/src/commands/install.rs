@@ -4,7 +4,7 @@ use hearth_client::{Client, ClientError, InstallOptions, InstallReport, PackageC
 use hearth_core::{OutputRef, PackageName};
 use indicatif::DecimalBytes;
 
-use crate::client::{ProfileArguments, convert_install_error, open_client};
+use crate::client::{ProfileArguments, convert_install_error, open_client, warn_of_old_format};
 use crate::context::Context;
 use crate::exit::{get_exit_status, replace_message};
 use crate::format::format_count;
@@ -172,6 +172,9 @@ fn print_install_report(report: &InstallReport, context: &Context) -> anyhow::Re
                 "{channel} release {sequence} is stale: it has expired, and the sources may be \
                  hiding a newer one"
             ));
+        }
+        if !release.has_trust_domain {
+            warn_of_old_format(channel, sequence, context);
         }
         if let Some(risk) = release.excess_forgery_risk {
             context.print_warning(format_args!(

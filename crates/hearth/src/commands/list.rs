@@ -78,13 +78,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
 
 fn list_packages<'a>(manifest: &'a Manifest, yanks: &[Yank], store: &Store) -> Vec<PackageRow<'a>> {
     let now = get_unix_seconds();
-    let create_row = |(id, package): (_, &'a InstalledPackage)| {
-        let root = manifest
-            .roots
-            .get(&package.to_output_ref())
-            .filter(|root| &root.closure_id == id);
-        let package = (root.and_then(|_| manifest.find_root_package(&package.to_output_ref())))
-            .unwrap_or(package);
+    let create_row = |(package, root): (&'a InstalledPackage, Option<&'a InstalledRoot>)| {
         let is_waived = package.waived_by.is_some()
             || root.is_some_and(|root| !root.waived_packages.is_empty());
         PackageRow {
@@ -104,7 +98,11 @@ fn list_packages<'a>(manifest: &'a Manifest, yanks: &[Yank], store: &Store) -> V
             root,
         }
     };
-    let mut rows: Vec<_> = manifest.packages.iter().map(create_row).collect();
+    let mut rows: Vec<_> = manifest
+        .list_packages()
+        .into_iter()
+        .map(create_row)
+        .collect();
     rows.sort_by_key(|row| {
         (
             row.name,

@@ -1,6 +1,6 @@
 use hearth_client::ClientError;
 use hearth_core::{ChannelName, Platform};
-use hearth_evidence::{SearchRequest, search_packages};
+use hearth_evidence::search_release;
 use hearth_verify::Query;
 
 use crate::client::{convert_client_error, open_client};
@@ -11,7 +11,7 @@ use crate::selection::SourceArguments;
 
 /// Find packages by a part of their name or description.
 ///
-/// The listing comes from a source and is not verified; `install` verifies what it installs.
+/// Each match is verified against the signed release, and every source is asked, so that none can omit one.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The text to look for, in any letter case [default: list every package].
@@ -34,14 +34,9 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     let (head, packages) = context.block_on(async {
         let search = async {
             let head = client.fetch_graph(Query::new(channel.clone(), [])).await?;
-            let request = SearchRequest {
-                channel: channel.clone(),
-                release_sequence: Some(head.release.sequence),
-                platform: Platform::get_host(),
-                text: text.to_owned(),
-            };
+            let (sources, platform) = (client.list_evidence_sources()?, Platform::get_host());
             let result =
-                search_packages(client.get_http(), &client.list_evidence_sources()?, request).await;
+                search_release(client.get_http(), &sources, &head.release, &platform, text).await;
             Ok((head, result.map_err(ClientError::Evidence)?))
         };
         search.await.map_err(convert_client_error)

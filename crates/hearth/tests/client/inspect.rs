@@ -464,3 +464,28 @@ fn audit_ignores_the_revoked_key_of_a_replaced_variant() {
     let report = network.run("audit");
     assert!(report.contains("no revoked key"), "{report}");
 }
+
+#[test]
+fn revocation_that_only_the_log_has_is_shown() {
+    let mut network = TestNetwork::start();
+    network.publish(&[format_recipe("data", "1", &[], "")]);
+    let mirror_index = network.devnet.list_indexes(Role::Mirror)[0];
+    network.devnet.nodes[mirror_index].kill();
+    let key = read_builder_key(&network, 0).public_key();
+    network.run(&format!(
+        "operator revoke {key} --root-key network/keys/operator-0.key"
+    ));
+    let arguments = format!(
+        "data --source {}",
+        network.get_data_directory(Role::Mirror).display()
+    );
+    assert_eq!(
+        network.run_json(&format!("why {arguments}"))["revoked_vouchers"][0],
+        "operator-0"
+    );
+    assert!(
+        network
+            .run(&format!("export {arguments}"))
+            .contains("\"isRevoked\": true")
+    );
+}

@@ -16,4 +16,5 @@ mod publish;
 mod status;
 mod store;
 mod upgrade;
+mod variants;
 mod yanks;

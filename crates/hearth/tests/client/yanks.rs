@@ -77,3 +77,20 @@ fn yank_of_a_patch_holds_after_an_update_but_not_for_its_correction() {
         assert_eq!(network.run("status").contains("is yanked"), expected == 3);
     }
 }
+
+#[test]
+fn install_of_another_package_learns_of_a_withdrawn_yank() {
+    let network = TestNetwork::start();
+    network.publish(&["data", "tool"].map(|name| format_recipe(name, "1", &[], "")));
+    network.run("yank data 1 --channel stable --message CVE");
+    network.wait_for_mirror();
+    network.run("install data --allow-yanked");
+    network.run(
+        "--home publisher yank data 1 --channel stable --undo --trust-file network/trust.toml",
+    );
+    network.wait_for_mirror();
+    let mirror_url = &network.devnet.genesis.services.mirror_urls[0];
+    let report = network.run_json(&format!("install tool --no-mirrors --source {mirror_url}"));
+    assert_eq!(report["yanks"], serde_json::json!([]));
+    assert_eq!(network.run_json("list")[0]["is_yanked"], false);
+}

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use hearth_client::{Client, Manifest};
-use hearth_core::{ActionId, BlobId, ClosureId, OutputRef, PackageName};
+use hearth_core::{ActionId, ClosureId, OutputRef, PackageName};
 use hearth_evidence::confirm_yanks;
 use hearth_inspect::{Finding, LogCheck, list_findings};
-use hearth_verify::{Detail, Freshness, OutputReport, Query, Status, VerifiedGraph};
+use hearth_verify::{Detail, Freshness, Query, Status, VerifiedGraph};
 use serde::Serialize;
 
-use crate::client::{ProfileArguments, convert_client_error, open_client};
+use crate::client::{ProfileArguments, convert_client_error, open_client, warn_of_old_format};
 use crate::context::Context;
 use crate::exit::ExitStatus;
 use crate::format::{format_count, format_operators, format_table};
@@ -75,7 +75,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         .open_profile(context)?
         .read_current()
         .map_err(convert_client_error)?;
-    let report = context.block_on(audit_manifest(&client, &generation.manifest))?;
+    let report = context.block_on(audit_manifest(&client, &generation.manifest, context))?;
     context.print_report(&report, format_report)?;
     let contested_count = report
         .findings
@@ -126,32 +126,15 @@ async fn fetch_graphs(
 }
 
 /// Fetches the graph of `query` with the variants of `manifest`, as far as the policy permits them.
-/// An install can take a later waiver, so each other variant is excluded in turn.
 async fn fetch_installed_graph(
     client: &Client,
     manifest: &Manifest,
     mut query: Query,
 ) -> anyhow::Result<VerifiedGraph> {
-    loop {
-        let mut graph = (client.fetch_graph(query.clone()).await).map_err(convert_client_error)?;
-        let excluded_count = query.unavailable_variants.len();
-        let outputs = graph.packages.iter().flat_map(|package| &package.outputs);
-        (query.unavailable_variants)
-            .extend(outputs.filter_map(|output| find_unused_variant(manifest, output)));
-        if query.unavailable_variants.len() == excluded_count {
-            manifest.cancel_unused_waivers(&mut graph);
-            return Ok(graph);
-        }
-    }
-}
-
-/// Returns the waived variant of `output` if `manifest` has another waived variant of it.
-fn find_unused_variant(manifest: &Manifest, output: &OutputReport) -> Option<BlobId> {
-    let Status::Waived { output: blob, .. } = output.status else {
-        return None;
-    };
-    let installed = manifest.packages.get(&output.closure_id?)?;
-    (installed.waived_by.is_some() && installed.output != blob).then_some(blob?.id)
+    query.installed_variants = manifest.list_waived_variants();
+    let mut graph = (client.fetch_graph(query).await).map_err(convert_client_error)?;
+    manifest.mark_local_builds(&mut graph);
+    Ok(graph)
 }
 
 /// Lists the findings on `graph`. Only actions whose verdict a finding could change are fetched
@@ -179,6 +162,7 @@ async fn collect_findings(
         let query = Query {
             release_sequence: Some(graph.release.sequence),
             detail: Detail::Roots,
+            needs_later_rules: true,
             roots,
             ..Query::new(graph.release.channel.clone(), [])
         };
@@ -231,8 +215,15 @@ fn find_refused_variant(
         })
 }
 
-async fn audit_manifest(client: &Client, manifest: &Manifest) -> anyhow::Result<Report> {
+async fn audit_manifest(
+    client: &Client,
+    manifest: &Manifest,
+    context: &Context,
+) -> anyhow::Result<Report> {
     let graphs = fetch_graphs(client, manifest, Detail::Minimal).await?;
+    for graph in graphs.iter().filter(|graph| graph.release.domain.is_none()) {
+        warn_of_old_format(&graph.release.channel, graph.release.sequence, context);
+    }
     let actions: BTreeSet<ActionId> = graphs
         .iter()
         .flat_map(|graph| &graph.packages)
