@@ -1,7 +1,7 @@
 //! The yanks of a file and of a patch.
 
 use crate::build::{ROOT_RECIPE, format_command, write_root};
-use crate::harness::TestNetwork;
+use crate::harness::{TestNetwork, format_recipe};
 
 /// Publishes `demo`, whose outputs do not depend on `version`, and a dependent of each output.
 fn publish_version(network: &TestNetwork, version: &str) {
