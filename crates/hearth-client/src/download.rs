@@ -4,13 +4,14 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_core::{BlobId, BlobRef, Charter};
-use hearth_io::SourceLocation;
+use hearth_core::{BlobId, BlobRef, ChannelName, Charter};
+use hearth_io::{CancellationToken, SourceLocation};
 use hearth_transfer::{
     DeltaBase, Destination, FetchOptions, Fetcher, Source, SourceReport, SourceRole, run_blocking,
 };
 use hearth_verify::ClosurePackage;
 
+use crate::lost_outputs::LossMonitor;
 use crate::store::StoreWriter;
 use crate::{Client, ClientError, Manifest, Reporter, Store};
 
@@ -38,6 +39,10 @@ pub(crate) struct Downloader<'a> {
     peers: Option<Vec<Source>>,
     /// The sources that were slow to send evidence. The next download asks them last.
     pub(crate) slow_sources: Vec<SourceLocation>,
+    /// The value of [`LossMonitor::release`].
+    pub(crate) release: Option<(ChannelName, Option<u64>)>,
+    /// Makes the running download and every later one fail.
+    pub(crate) cancellation: CancellationToken,
 }
 
 impl Client {
@@ -103,6 +108,8 @@ impl<'a> Downloader<'a> {
             is_staging_known: false,
             peers: None,
             slow_sources: Vec::new(),
+            release: None,
+            cancellation: CancellationToken::new(),
         }
     }
 
@@ -150,7 +157,19 @@ impl<'a> Downloader<'a> {
             self.fetcher.demote_source(&source);
         }
         let bases = self.find_bases(&store, closure);
-        let result = self.fetch_blobs(&blobs, bases, reporter).await;
+        let monitor = LossMonitor {
+            client: self.client,
+            charter,
+            release: self.release.clone(),
+            outputs: closure
+                .iter()
+                .filter_map(|each| Some((each.action, each.output?)))
+                .collect(),
+        };
+        let fetcher = self.fetcher.clone();
+        let (result, loss_reasons) = monitor
+            .watch_download(&fetcher, self.fetch_blobs(&blobs, bases, reporter))
+            .await;
         // A failed fetch may have completed trees that it did not report.
         self.is_staging_known = result.is_ok();
         // An upgrade continues with its other roots, and must not wait again for each of them.
@@ -161,10 +180,7 @@ impl<'a> Downloader<'a> {
             let package = closure
                 .iter()
                 .find(|package| package.output == Some(source.get_blob()));
-            ClientError::Download {
-                package: package.unwrap_or(&closure[0]).name.clone(),
-                source,
-            }
+            loss_reasons.create_error(package.unwrap_or(&closure[0]).name.clone(), source)
         })?;
         Ok(missing_blobs)
     }
@@ -216,8 +232,10 @@ impl<'a> Downloader<'a> {
         let record_blob = |index: usize| {
             self.staged_ids.insert(blobs[index].id);
         };
+        let fetch =
+            (self.fetcher).fetch_until_cancelled(&self.cancellation, jobs, bases, record_blob);
         tokio::select! {
-            result = self.fetcher.fetch_many_with_bases(jobs, bases, record_blob) => result,
+            result = fetch => result,
             never = report_progress => never,
         }
     }

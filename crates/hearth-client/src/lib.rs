@@ -15,6 +15,7 @@ mod install;
 mod launcher;
 mod links;
 mod local_build;
+mod lost_outputs;
 mod maintenance;
 mod manifest;
 mod processes;

@@ -1,20 +1,22 @@
 //! One change of a profile: plan from verified evidence, fetch into staging, and then link.
 
+mod prefetch;
+
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
-use hearth_core::{BlobRef, Charter, OutputRef, PackageName};
-use hearth_evidence::{Preview, Recency};
+use hearth_core::{BlobRef, OutputRef, PackageName};
+use hearth_evidence::Recency;
 use hearth_transfer::run_blocking;
 use hearth_verify::{ClosurePackage, OutputReport, Query, Status, VerifiedGraph};
 
+use self::prefetch::Prefetch;
 use crate::download::Downloader;
 use crate::local_build::{LocalBuilder, ProfileChange, is_variant};
 use crate::report::describe_change;
 use crate::store::StoreWriter;
-use crate::unchanged::select_recency;
 use crate::yanks::list_yanks;
 use crate::{
     Client, ClientError, Generation, InstallOptions, InstallReport, Manifest, Profile, ProfileName,
@@ -57,13 +59,6 @@ pub(crate) struct LockedProfile {
     pub(crate) profile: Profile,
     pub(crate) writer: Arc<StoreWriter>,
     pub(crate) current: Arc<Generation>,
-}
-
-/// The download of a closure that started before its signatures were checked.
-struct Prefetch {
-    closure: Vec<ClosurePackage>,
-    charter: Charter,
-    result: Result<Vec<BlobRef>, ClientError>,
 }
 
 impl Client {
@@ -378,7 +373,7 @@ impl<'a> Transaction<'a> {
             return Err(ClientError::OtherVariant(name.clone()));
         }
         match prefetch {
-            Some(each) if each.closure == *closure && each.charter == graph.charter => each.result,
+            Some(each) if each.closure == *closure => each.result,
             _ => {
                 self.downloader
                     .stage_closure(closure, &graph.charter, self.reporter)
@@ -392,44 +387,6 @@ impl<'a> Transaction<'a> {
             Operation::Install => Recency::PreferConfirmed,
             Operation::Upgrade | Operation::Sync => Recency::RequireConfirmed,
         }
-    }
-
-    /// Verifies `query` while it stages the closure that the first source claims.
-    async fn fetch_graph(
-        &mut self,
-        query: Query,
-    ) -> Result<(VerifiedGraph, Option<Prefetch>), ClientError> {
-        let (sender, mut previews) = tokio::sync::mpsc::channel::<(Preview, Charter)>(1);
-        let on_preview =
-            move |preview, charter: &Charter| drop(sender.try_send((preview, charter.clone())));
-        let (manifest, recency) = (&self.profile.current.manifest, self.get_unchanged_recency());
-        let get_recency = |graph: &VerifiedGraph| select_recency(graph, manifest, recency);
-        let verify = self
-            .client
-            .fetch_graph_with_preview(query, get_recency, on_preview);
-        let prefetch = async {
-            let Some((preview, charter)) = previews.recv().await else {
-                return Ok(None);
-            };
-            self.downloader.slow_sources = preview.slow_sources;
-            // The user decides about such a download together with the local builds.
-            if preview
-                .closure
-                .iter()
-                .any(|package| package.is_built_locally)
-            {
-                return Ok(None);
-            }
-            let download = self
-                .downloader
-                .stage_closure(&preview.closure, &charter, self.reporter);
-            Ok(Some(Prefetch {
-                result: download.await,
-                closure: preview.closure,
-                charter,
-            }))
-        };
-        tokio::try_join!(verify, prefetch)
     }
 
     fn add_roots(

@@ -17,10 +17,15 @@ fn schedule_action() -> (TestLog, ActionId, Vec<KeyIndex>) {
 }
 
 fn verify_graph(log: &TestLog) -> VerifiedGraph {
+    verify_with_rules(log, false)
+}
+
+fn verify_with_rules(log: &TestLog, needs_later_rules: bool) -> VerifiedGraph {
     let directory = tempfile::tempdir().unwrap();
     log.write_mirror(directory.path());
     let query = Query {
         detail: Detail::Graph,
+        needs_later_rules,
         ..Query::new(get_channel(), [parse_name("lib")])
     };
     let verifier = Verifier::new(
@@ -147,4 +152,16 @@ fn operators_of_a_later_roster_can_contest_an_output() {
         let findings = list_findings(&verify_graph(&log), &LogCheck::default());
         assert_eq!(findings[0].is_contested, expected, "key {index}");
     }
+}
+
+#[test]
+fn rules_of_later_rosters_are_available_before_a_bundle_shows_dissent() {
+    let mut log = TestLog::new(5, DrawPolicy::DEFAULT);
+    let recipe = create_recipe("lib", &[]);
+    log.publish_release(std::slice::from_ref(&recipe));
+    log.build_recipe(&recipe);
+    log.admit_operators(3);
+    let graph = verify_with_rules(&log, true);
+    let later_rules = &graph.packages[0].draw.as_ref().unwrap().later_rules;
+    assert_eq!(later_rules[0].table().operator_count(), 8);
 }

@@ -1,6 +1,6 @@
 //! The public fetch interface.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use hearth_blob::{
     BlobDirectory, BlobError, MAX_BLOB_BYTES, MAX_REPEATED_FRAME_COUNT, VerifiedFrame,
 };
 use hearth_core::BlobRef;
-use hearth_io::SourceLocation;
+use hearth_io::{CancellationToken, SourceLocation};
 use parking_lot::{Mutex, RwLock};
 use reqwest::header::HeaderMap;
 use tokio::sync::Semaphore;
@@ -80,6 +80,8 @@ pub(crate) struct Engine {
     pub(crate) repeat_buffers: Arc<Semaphore>,
     /// The counts when a frame was last verified or a fetch started.
     pub(crate) latest_delivery: Mutex<ByteCounts>,
+    /// The blobs to which [`FetchOptions::pending_window`] does not apply.
+    pub(crate) lost_blobs: Mutex<HashSet<BlobRef>>,
     verified_bytes: AtomicU64,
     sources: RwLock<Arc<SourceList>>,
     /// The speed over all sources.
@@ -98,6 +100,7 @@ impl Engine {
             segment_buffers: Arc::new(Semaphore::new(MAX_BUFFERED_SEGMENT_COUNT)),
             repeat_buffers: Arc::new(Semaphore::new(MAX_REPEATED_FRAME_COUNT)),
             latest_delivery: Mutex::default(),
+            lost_blobs: Mutex::default(),
             verified_bytes: AtomicU64::new(0),
             sources: RwLock::new(Arc::new(SourceList::new(sources, &empty_list))),
             typical_speed: Mutex::default(),
@@ -330,6 +333,24 @@ impl Fetcher {
     pub async fn fetch_many_with_bases(
         &self,
         jobs: Vec<(BlobRef, Destination)>,
+        bases: HashMap<BlobRef, DeltaBase>,
+        on_complete: impl FnMut(usize),
+    ) -> Result<(), FetchError> {
+        self.fetch_until_cancelled(&CancellationToken::new(), jobs, bases, on_complete)
+            .await
+    }
+
+    /// Stops waiting for a source to receive `blob`, also in running fetches.
+    pub fn mark_lost(&self, blob: BlobRef) {
+        self.engine.lost_blobs.lock().insert(blob);
+    }
+
+    /// As [`Self::fetch_many_with_bases`], but fails after `cancellation`. Unlike a dropped fetch, it
+    /// then no longer writes to a destination.
+    pub async fn fetch_until_cancelled(
+        &self,
+        cancellation: &CancellationToken,
+        jobs: Vec<(BlobRef, Destination)>,
         mut bases: HashMap<BlobRef, DeltaBase>,
         on_complete: impl FnMut(usize),
     ) -> Result<(), FetchError> {
@@ -341,7 +362,7 @@ impl Fetcher {
         };
         let jobs = jobs.into_iter().enumerate().map(create_job).collect();
         self.engine.restart_refusal_timeout();
-        fetch_jobs(self.engine.clone(), jobs, on_complete).await
+        fetch_jobs(self.engine.clone(), jobs, cancellation, on_complete).await
     }
 
     async fn fetch_to_sink<S: Sink>(

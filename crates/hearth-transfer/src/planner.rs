@@ -105,8 +105,12 @@ pub(crate) fn is_batchable(blob: BlobRef, has_base: bool) -> bool {
 pub(crate) async fn fetch_jobs(
     engine: Arc<Engine>,
     mut jobs: Vec<Job>,
+    cancellation: &hearth_io::CancellationToken,
     mut on_complete: impl FnMut(usize),
 ) -> Result<(), FetchError> {
+    let Some(first_blob) = jobs.first().map(|job| job.blob) else {
+        return Ok(());
+    };
     jobs.sort_by_key(|job| Reverse(job.blob.size));
     let small_jobs = jobs.extract_if(.., |job| {
         engine.options.uses_batches && is_batchable(job.blob, job.base.is_some())
@@ -138,6 +142,10 @@ pub(crate) async fn fetch_jobs(
         }
         let finished = tokio::select! {
             finished = planner.tasks.join_next() => finished,
+            () = cancellation.cancelled() => {
+                let error = FetchError::Unavailable { blob: first_blob, failures: Vec::new() };
+                Some(Ok((0, Err(error))))
+            }
             () = tokio::time::sleep(GROWTH_INTERVAL), if planner.has_waiting_jobs() => continue,
         };
         let Some(finished) = finished else {

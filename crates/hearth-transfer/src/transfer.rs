@@ -310,10 +310,12 @@ impl Transfer {
     /// Returns for how long after the previous frame `failure` justifies a new race.
     fn get_retry_window(&self, failure: &Failure) -> Duration {
         let options = self.context.engine.options;
+        let is_lost = || (self.context.engine.lost_blobs.lock()).contains(&self.blob_context.blob);
         let fill_time =
             Duration::from_secs(self.blob_context.blob.size / MIN_FILL_BYTES_PER_SECOND);
         match failure {
             _ if options.retry_window.is_zero() || !failure.is_transient() => Duration::ZERO,
+            Failure::Pending if is_lost() => options.retry_window + fill_time,
             Failure::Pending | Failure::Busy => {
                 options.retry_window + options.pending_window + fill_time
             }

@@ -24,6 +24,7 @@ pub(crate) use self::plan::ProfileChange;
 use self::plan::{PlannedBuild, estimate_total_seconds, plan_builds};
 use self::siblings::replace_diverging_siblings;
 pub(crate) use self::variants::is_variant;
+use crate::lost_outputs::LossMonitor;
 use crate::store::{StoreWriter, copy_verified_tree};
 use crate::{Client, ClientError, LocalRun, Reporter, Store, TreeId};
 
@@ -138,26 +139,39 @@ impl<'a> LocalBuilder<'a> {
             let fetcher = self
                 .client
                 .create_fetcher(self.client.list_blob_sources(&graph.charter));
-            local_store
-                .fetch_trees(&fetcher, &work.blobs)
-                .await
-                .map_err(|error| {
-                    let blob = error
-                        .downcast_ref::<hearth_transfer::FetchError>()
-                        .map(|error| error.get_blob());
-                    let needs_blob = |build: &&Arc<PlannedBuild>| {
-                        let sources = build.task.build.recipe.list_sources();
-                        build
-                            .task
-                            .list_input_blobs()
-                            .chain(sources)
-                            .any(|each| Some(each) == blob)
-                    };
-                    convert_failure((
-                        work.builds.iter().find(needs_blob).unwrap_or(first).clone(),
-                        error,
-                    ))
-                })?;
+            let monitor = LossMonitor {
+                client: self.client,
+                charter: &graph.charter,
+                release: Some((graph.release.channel.clone(), Some(graph.release.sequence))),
+                outputs: (graph.packages.iter())
+                    .flat_map(|package| {
+                        (package.outputs.iter())
+                            .filter_map(|each| package.action.zip(each.content?.get_blob()))
+                    })
+                    .collect(),
+            };
+            let download = local_store.fetch_trees(&fetcher, &work.blobs);
+            let (result, loss_reasons) = monitor.watch_download(&fetcher, download).await;
+            result.map_err(|error| {
+                let blob = error
+                    .downcast_ref::<hearth_transfer::FetchError>()
+                    .map(|error| error.get_blob());
+                let needs_blob = |build: &&Arc<PlannedBuild>| {
+                    let sources = build.task.build.recipe.list_sources();
+                    build
+                        .task
+                        .list_input_blobs()
+                        .chain(sources)
+                        .any(|each| Some(each) == blob)
+                };
+                let build = work.builds.iter().find(needs_blob).unwrap_or(first);
+                match convert_failure((build.clone(), error)) {
+                    ClientError::Download { package, source } => {
+                        loss_reasons.create_error(package, source)
+                    }
+                    error => error,
+                }
+            })?;
         }
         let local_store = Arc::new(local_store);
         run::run_builds(

@@ -438,3 +438,33 @@ async fn a_source_cannot_add_alter_or_omit_a_match() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_server_is_asked_again_for_a_signature_that_the_policy_requires() {
+    let (log, _) = build_pair(4);
+    let mut policy = Policy::default();
+    policy.checkpoint.min_replicas = 4;
+    let verifier = crate::create_verifier(
+        &log,
+        &policy,
+        &Default::default(),
+        crate::create_query("app"),
+    );
+    let early_bundle = assemble_bundle(&log, &verifier);
+    let mut late_bundle = early_bundle.clone();
+    let key = fixture::derive_key(&format!("replica-{}", log.charter.replicas[3].id));
+    let signer = hearth_tlog::NoteSigner::new(&log.charter.origin, *key.expose_seed());
+    (late_bundle.checkpoint.signatures)
+        .push(signer.sign(&early_bundle.checkpoint.checkpoint.to_string()));
+    let bodies = [late_bundle, early_bundle]
+        .map(|bundle| hearth_core::encode(&Ok::<_, LookupError>(bundle)));
+    let bodies = Arc::new(std::sync::Mutex::new(Vec::from(bodies)));
+    let router = Router::new().route(
+        BUNDLE_PATH,
+        post(async move || bodies.lock().unwrap().pop().unwrap()),
+    );
+    let sources = [serve_router(router).await];
+    fetch_graph(&create_client(), &sources, Arc::new(verifier), |_| {})
+        .await
+        .unwrap();
+}

@@ -202,3 +202,30 @@ fn install_never_ignores_a_yank_or_a_release_that_the_log_reports() {
         "{stderr}"
     );
 }
+
+#[test]
+fn install_abandons_the_download_of_a_superseded_closure() {
+    let mut network = TestNetwork::start();
+    network.publish(&[format_recipe("tool", "1", &[], "")]);
+    let statement = network
+        .run_json("--home other export tool --channel stable --trust-file network/trust.toml");
+    let id = statement["subject"][0]["digest"]["blake3"]
+        .as_str()
+        .unwrap();
+    network.copy_mirror("copy");
+    network.publish(&[format_recipe("tool", "2", &[], "")]);
+    for index in network.devnet.list_indexes(Role::Builder) {
+        network.devnet.nodes[index].kill();
+    }
+    for directory in [
+        network.get_path("copy"),
+        network.get_data_directory(Role::Mirror),
+    ] {
+        std::fs::remove_file(directory.join(format!("blobs/{}/{id}", &id[..2]))).unwrap();
+    }
+    network.run("--home new init --trust-file network/trust.toml --source copy");
+    let start_time = std::time::Instant::now();
+    assert_eq!(network.run("--home new install tool"), "Installed tool 2\n");
+    // The wait for a restoration takes 128 s.
+    assert!(start_time.elapsed().as_secs() < 100);
+}
