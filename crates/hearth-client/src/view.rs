@@ -256,6 +256,7 @@ mod tests {
         let outputs =
             [&local, &library].map(|each| (each.output_name.clone(), each.output.unwrap()));
         local.local_run = Some(LocalRun {
+            required_outputs: None,
             inputs: BTreeSet::new(),
             outputs: outputs.into_iter().collect(),
         });

@@ -375,3 +375,34 @@ impl Fetcher {
         self.engine.clone().fetch_to_sink(context, sink).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn fetch_does_not_wait_for_a_lost_blob() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let router = axum::Router::new().fallback(async || axum::http::StatusCode::ACCEPTED);
+        tokio::spawn(async { axum::serve(listener, router).await });
+        let options = FetchOptions {
+            retry_window: Duration::from_millis(100),
+            pending_window: Duration::from_secs(3600),
+            ..FetchOptions::default()
+        };
+        let http = hearth_io::build_client(&Default::default()).unwrap();
+        let fetcher = Fetcher::with_options(
+            http,
+            vec![Source::new(&url, crate::SourceRole::General)],
+            options,
+        );
+        let blob = BlobRef {
+            id: hearth_core::BlobId([1; 32]),
+            size: 1000,
+        };
+        fetcher.mark_lost(blob);
+        let result = tokio::time::timeout(Duration::from_secs(60), fetcher.fetch_nar(blob)).await;
+        assert!(result.unwrap().unwrap_err().is_pending());
+    }
+}

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promises: C14, and docs/evidence.md (with `--no-mirrors`, an answer is as of its checkpoint).
 Trigger: a client's only source is a copy of a mirror. One replica of three is replaced, and the client runs `status`.
 Expected: `install` from the copy still works, as with 4ae497b.

@@ -489,3 +489,18 @@ fn revocation_that_only_the_log_has_is_shown() {
             .contains("\"isRevoked\": true")
     );
 }
+
+#[test]
+fn release_without_a_trust_domain_causes_a_warning() {
+    use hearth_evidence::fixture::{TestLog, convert_to_v1, create_recipe};
+    let workspace = crate::harness::Workspace::new();
+    let mut log = TestLog::new(4, hearth_core::DrawPolicy::DEFAULT);
+    let recipe = convert_to_v1(create_recipe("lib", &[]));
+    log.publish_release(std::slice::from_ref(&recipe));
+    log.build_recipe(&recipe);
+    log.write_mirror(&workspace.get_path("mirror"));
+    workspace.write_file("trust.toml", hearth_api::format_trust_file(&log.genesis));
+    workspace.run("init --trust-file trust.toml --no-mirrors --source mirror");
+    let transcript = workspace.record(&["why lib"]);
+    assert!(transcript.contains("only per draw"), "{transcript}");
+}
