@@ -302,9 +302,10 @@ impl Mirror {
         }
         let (mut abandoned_ids, now) = (ids.clone(), Instant::now());
         abandoned_ids.retain(|&id| {
-            let is_receiving = receiving_ids.contains(&id) || self.is_receiving(id);
-            let failure = if is_receiving {
+            let failure = if self.is_receiving(id) {
                 Failure::Receiving
+            } else if receiving_ids.contains(&id) {
+                Failure::PeerReceiving
             } else {
                 default_failure
             };

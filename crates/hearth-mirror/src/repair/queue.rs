@@ -39,7 +39,11 @@ const MAX_REFILL_DURATION: Duration = Duration::from_secs(120);
 /// Lost blobs stop making the mirror unhealthy when none has been lost or restored for this long.
 /// No other mirror has them either, and a rebuild may never reproduce them.
 const RESTORATION_TIMEOUT: Duration = Duration::from_secs(60);
-/// A peer's claim to be receiving a blob is believed for this long, plus its size at the next rate.
+/// A peer's claim to be receiving a required blob keeps builders from being asked for this long, plus
+/// its size at the next rate. They join that upload first, so a true claim causes no second one.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(10);
+const CLAIM_BYTES_PER_SECOND: u64 = 1 << 20;
+/// A pending upload delays the report of a loss for this long, plus its size at the next rate.
 const RECEIVING_TIMEOUT: Duration = Duration::from_secs(3600);
 const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
 /// A peer that answers 429 delays the report of a loss, or the listing of an optional blob, for this long.
@@ -82,8 +86,10 @@ pub(super) enum Failure {
     Absent,
     /// No peer delivered it, and some gave no valid answer.
     Unavailable,
-    /// An upload to this mirror or to a peer is pending.
+    /// An upload to this mirror is pending.
     Receiving,
+    /// A peer claims that an upload to it is pending.
+    PeerReceiving,
     /// A peer answered 429, so it may hold the blob.
     Busy,
     /// This mirror could not write the file.
@@ -432,7 +438,7 @@ impl RepairQueue {
         entry.busy_at = (failure == Failure::Busy).then_some(now).or(entry.busy_at);
         let is_pending = match failure {
             Failure::Write => true,
-            Failure::Receiving => age < receiving_timeout,
+            Failure::Receiving | Failure::PeerReceiving => age < receiving_timeout,
             Failure::Busy => retention.get_operator().is_some() && age < BUSY_TIMEOUT,
             Failure::Absent | Failure::Unavailable => false,
         };
@@ -441,7 +447,18 @@ impl RepairQueue {
             if entry.awaits_refill {
                 self.refilled_at = Some(now);
             }
-            (entry.unavailable_since, entry.listing, entry.is_lost) = (now, None, false);
+            (entry.unavailable_since, entry.is_lost) = (now, false);
+            let mut listing = entry.listing.take();
+            if failure == Failure::PeerReceiving
+                && retention.is_required()
+                && age >= CLAIM_TIMEOUT + Duration::from_secs(blob.size / CLAIM_BYTES_PER_SECOND)
+            {
+                Self::renew_listing(now, &mut listing);
+                entry.listing = listing.map(|listing| Listing {
+                    first_at: now,
+                    ..listing
+                });
+            }
         } else if now >= entry.unavailable_since + LISTING_DELAY {
             let listed_at = Self::renew_listing(now, &mut entry.listing);
             let is_final = failure == Failure::Absent || retention == Retention::Unbound;

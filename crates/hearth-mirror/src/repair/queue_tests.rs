@@ -273,3 +273,29 @@ fn an_output_is_not_lost_for_as_long_as_its_upload_is_refused() {
     fail_queries(&mut queue, &mut now, BUSY_TIMEOUT, Failure::Absent);
     assert_eq!(list_lost_blobs(&queue), [output.blob]);
 }
+
+#[test]
+fn builders_are_asked_although_a_peer_claims_an_upload() {
+    let (mut queue, mut now, output) = (RepairQueue::new(0), Instant::now(), create_output(0));
+    queue.add_blob(now, output, Cause::Damage);
+    for (seconds, expected_count) in [(5, 0), (10, 1), (600, 1)] {
+        fail_queries(
+            &mut queue,
+            &mut now,
+            seconds * SECOND,
+            Failure::PeerReceiving,
+        );
+        let page = queue.list_missing_blobs(Some(get_key(0)), 0);
+        assert_eq!(
+            (page.blobs.len(), list_lost_blobs(&queue)),
+            (expected_count, vec![])
+        );
+    }
+    fail_queries(
+        &mut queue,
+        &mut now,
+        RECEIVING_TIMEOUT,
+        Failure::PeerReceiving,
+    );
+    assert_eq!(list_lost_blobs(&queue), [output.blob]);
+}

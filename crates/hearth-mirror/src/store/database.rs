@@ -229,6 +229,8 @@ pub(crate) struct Database {
     file: Mutex<Option<redb::Database>>,
     needs_flush: AtomicBool,
     is_damaged: AtomicBool,
+    /// Whether this process has verified the checksum of every page.
+    is_verified: AtomicBool,
 }
 
 impl Database {
@@ -240,6 +242,7 @@ impl Database {
             file: Mutex::default(),
             needs_flush: AtomicBool::new(false),
             is_damaged: AtomicBool::new(false),
+            is_verified: AtomicBool::new(false),
         };
         let reopen = || database.reopen(&mut database.file.lock());
         if let Err(error) = reopen().or_else(|_| reopen()) {
@@ -248,7 +251,7 @@ impl Database {
         database
     }
 
-    /// As [`Self::open`], but reads every page first, and fails if one is damaged.
+    /// As [`Self::open`], but fails if a page is damaged.
     pub(crate) fn open_verified(path: PathBuf) -> io::Result<Self> {
         catch_panic(|| {
             let file = (redb::Builder::new().set_cache_size(CACHE_BYTES)).open(&path);
@@ -321,7 +324,12 @@ impl Database {
             }
             self.path.parent().map_or(Ok(()), create_directory)?;
             let opened = (redb::Builder::new().set_cache_size(CACHE_BYTES)).create(&self.path);
-            let opened = opened.map_err(convert_error)?;
+            let mut opened = opened.map_err(convert_error)?;
+            // The rows of a misplaced or stale page match their own checksums.
+            if !self.is_verified.load(Relaxed) {
+                opened.check_integrity().map_err(convert_error)?;
+                self.is_verified.store(true, Relaxed);
+            }
             migrate_rows(&opened).map_err(convert_error)?;
             *rows = Some(Rows {
                 changes: Changes::new(),
@@ -481,5 +489,29 @@ mod tests {
             }
             (database.read(|reader| check_rows(reader, &model, 0))).unwrap();
         }
+    }
+
+    #[test]
+    fn swapped_pages_reset_the_table() {
+        const PAGE_BYTES: usize = 4096;
+        const LARGE_ROWS: Table<u8, [u8; 200]> = Table::new(b'b');
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("table");
+        let insert_rows = |writer: &mut Writer| {
+            (1..200).try_for_each(|key| writer.insert(LARGE_ROWS, &key, &[key; 200]))
+        };
+        Database::open(path.clone()).write(insert_rows).unwrap();
+        let mut bytes = std::fs::read(&path).unwrap();
+        let [first, second] = [60, 140].map(|key| {
+            bytes
+                .windows(200)
+                .position(|each| each == [key; 200])
+                .unwrap()
+                / PAGE_BYTES
+        });
+        bytes.as_chunks_mut::<PAGE_BYTES>().0.swap(first, second);
+        std::fs::write(&path, bytes).unwrap();
+        let intact_row = Database::open(path).read(|reader| reader.get(LARGE_ROWS, &1));
+        assert_eq!(intact_row.unwrap(), None);
     }
 }
