@@ -20,7 +20,9 @@ for machine in third second first; do
 done
 echo 'touch files/tool/secured' >sources/demo/build.sh
 upload_security_update
-upgrade_packages
+update_apt_lists
+is_control || grep -q 'replaces the patched tool' update.log || report_failure "the first update gave no warning: $(cat update.log)"
+apt-get upgrade -y >upgrade.log 2>&1
 [ -f "$apt_root/usr/share/tool/secured" ] || report_failure "tool $(get_installed_version tool) hides the update"
 update_apt_lists
 ! apt-get -s upgrade | grep ^Inst || report_failure "the update is offered again"

@@ -28,10 +28,16 @@ pub fn set_up_apt(home: &Path, channel: &ChannelName, program: &Path) -> anyhow:
     );
     fs_err::create_dir_all(home.join("methods"))?;
     replace_symlink(&home.join("methods/hearth"), program)?;
+    write_durable(
+        &home.join("refresh"),
+        include_bytes!("../scripts/refresh.sh"),
+    )?;
+    write_durable(&home.join("refresh.conf"), b"#clear APT::Update;\n")?;
     // apt must keep working after `program` is removed, or replaced by a version without the hook.
     let method = format!("{home_text}/methods/hearth");
     let configuration = format!(
         "Dir::Bin::Methods::hearth \"{method}\";\n\
+         APT::Update::Post-Invoke-Success {{ \"[ ! -f {home_text}/refresh ] || sh {home_text}/refresh || true\"; }};\n\
          DPkg::Pre-Install-Pkgs {{ \"if {method} debian apt-hook --help >/dev/null 2>&1; then {method} --home {home_text} debian apt-hook {channel}; fi\"; }};\n"
     );
     write_durable(
