@@ -641,9 +641,18 @@ async fn a_command_commits_although_its_transfer_outlasts_the_timeout() {
 async fn a_leader_whose_responses_are_lost_hands_over() {
     let group = start_with_command(3).await;
     let leader_id = group.wait_for_leader().await;
+    *group.replicas[&leader_id].unanswered_ids.lock() = vec![0, 1, 2];
+    wait_for_other_leader(&group, leader_id).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_can_send_but_not_receive_is_replaced() {
+    let group = start_with_command(3).await;
+    let leader_id = group.wait_for_leader().await;
     group.replicas[&leader_id]
-        .loses_responses
+        .is_unreachable
         .store(true, Relaxed);
+    (group.replicas.values()).for_each(|replica| replica.unanswered_ids.lock().push(leader_id));
     wait_for_other_leader(&group, leader_id).await;
 }
 

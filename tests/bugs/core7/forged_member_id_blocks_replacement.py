@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promises: O8, O1. docs/threat-model.md trusts the replicas only as a majority.
 Trigger: the follower that is being replaced answers GET /v1/members with its successor's public key under id 99. As
   docs/recovery.md describes, the successor starts before the amendment is submitted.

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 # CI: required
 # Promise: O1, O6; docs/recovery.md: "A replica crashed, or lost power: Start it."
-# Trigger: the 100 MiB disks of two followers have 20 MiB free, which is below the reserve (1 GiB, or a quarter of the disk).
+# Trigger: the 100 MiB disks of two followers have 10 MiB free, which is below half the reserve (1 GiB, or a quarter of the disk).
 #   A source of 1 kB is published. Those two restart, one at a time, and then a third replica restarts.
-# Expected: all recover, because the source fits 20,000 times.
+# Expected: all recover, because the source fits 10,000 times.
 # Got: recovery must copy every blob, and the reserve refuses each copy. The two never recover.
 # CONTROL=1 leaves 40 MiB free.
 import os
@@ -23,7 +23,7 @@ def check_promise(devnet):
             replica.start_process()
             devnet.wait_for_health()
             with open(replica.data_directory / "filler", "wb") as file:
-                os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(replica.data_directory).free - ((40 if IS_CONTROL else 20) << 20))
+                os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(replica.data_directory).free - ((40 if IS_CONTROL else 10) << 20))
         devnet.publish_package("small", source_bytes=1000)
         devnet.wait_for_health()
         for replica in followers[:3]:

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use bytes::Bytes;
 use futures::StreamExt;
@@ -70,8 +70,8 @@ pub(crate) struct Replica {
     pub is_slow: Arc<AtomicBool>,
     /// Makes every incoming request fail, while outgoing ones work.
     pub is_unreachable: Arc<AtomicBool>,
-    /// Makes it handle every incoming request, and never respond.
-    pub loses_responses: Arc<AtomicBool>,
+    /// It handles the requests of these replicas, and never responds.
+    pub unanswered_ids: Arc<Mutex<Vec<u64>>>,
     /// Limits each incoming request to 20 kB/s.
     pub has_slow_link: Arc<AtomicBool>,
     pub task: JoinHandle<anyhow::Result<()>>,
@@ -119,10 +119,18 @@ async fn inject_link_faults(
 }
 
 async fn drop_response(
-    State(loses_responses): State<Arc<AtomicBool>>,
+    State(unanswered_ids): State<Arc<Mutex<Vec<u64>>>>,
+    headers: HeaderMap,
     response: Response,
 ) -> Response {
-    if loses_responses.load(Relaxed) {
+    // The credential starts with the low byte of the sender's id.
+    let (_, credential) = headers["authorization"]
+        .to_str()
+        .unwrap()
+        .split_once(' ')
+        .unwrap();
+    let sender_id = u64::from_str_radix(&credential[..2], 16).unwrap();
+    if unanswered_ids.lock().contains(&sender_id) {
         std::future::pending::<()>().await;
     }
     response
@@ -192,9 +200,9 @@ impl Group {
             faults,
             inject_link_faults,
         ));
-        let loses_responses = Arc::<AtomicBool>::default();
+        let unanswered_ids = Arc::<Mutex<Vec<u64>>>::default();
         let router = router.layer(axum::middleware::map_response_with_state(
-            loses_responses.clone(),
+            unanswered_ids.clone(),
             drop_response,
         ));
         let (commands, shutdown) = (
@@ -232,7 +240,7 @@ impl Group {
                 max_batch_length,
                 is_slow,
                 is_unreachable,
-                loses_responses,
+                unanswered_ids,
                 has_slow_link,
                 task,
                 shutdown,

@@ -39,7 +39,12 @@ const MAX_RESERVED_BYTES: u64 = 1 << 30;
 /// The reserve is divided by this for the blobs that a replica needs to recover.
 const RECOVERY_RESERVE_DIVISOR: u64 = 16;
 
-fn compute_reserved_bytes(data_directory: &Path) -> std::io::Result<u64> {
+/// An upper bound, with the hash tree and the file system's blocks.
+pub(super) fn compute_max_disk_bytes(blob: BlobRef) -> u64 {
+    blob.size + blob.size / 16 + (16 << 10)
+}
+
+pub(super) fn compute_reserved_bytes(data_directory: &Path) -> std::io::Result<u64> {
     let status = rustix::fs::statvfs(data_directory)?;
     Ok(MAX_RESERVED_BYTES.min(status.f_blocks.saturating_mul(status.f_frsize) / 4))
 }
@@ -64,6 +69,8 @@ struct UploadState {
     node: Arc<Node>,
     server: Arc<BlobServer>,
     receiver: BlobReceiver,
+    /// For the blobs that are charged to a channel's allowance.
+    charged_receiver: BlobReceiver,
 }
 
 pub(super) fn create_router(node: Arc<Node>) -> Router {
@@ -74,6 +81,7 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
     );
     let writes = Router::new().route(BLOB_ROUTE, put(put_blob).patch(patch_blob));
     reads.merge(writes.with_state(UploadState {
+        charged_receiver: BlobReceiver::new(node.allowances.get_charged_directory()),
         node,
         server,
         receiver,
@@ -87,8 +95,12 @@ async fn put_blob(
     headers: HeaderMap,
     body: Body,
 ) -> Result<(), NodeError> {
-    let (_, blob) = authorize_upload(&state.node, id, &headers).await?;
-    Ok(receive_blob(&state.node.blobs, blob, body).await?)
+    let (signer, blob) = authorize_upload(&state.node, id, &headers).await?;
+    let directory = match charge_upload(&state.node, signer, blob).await? {
+        true => state.node.allowances.get_charged_directory(),
+        false => state.node.blobs.clone(),
+    };
+    Ok(receive_blob(&directory, blob, body).await?)
 }
 
 /// Receives one chunk of a blob.
@@ -104,18 +116,38 @@ async fn patch_blob(
         discard_body(body).await;
         return Ok(Borsh(ChunkResponse::Stored));
     }
-    if let Some(mut upload) = state.receiver.begin_upload(blob, request.encoding)? {
+    let receiver = match charge_upload(&state.node, signer, blob).await? {
+        true => &state.charged_receiver,
+        false => &state.receiver,
+    };
+    if let Some(mut upload) = receiver.begin_upload(blob, request.encoding)? {
         state
             .node
             .spawn(async move { drop(upload.wait_and_commit(std::future::pending::<()>()).await) });
     }
     let uploader_id = u64::from_le_bytes(std::array::from_fn(|index| signer.0[index]));
     Ok(Borsh(
-        state
-            .receiver
+        receiver
             .receive_chunk(blob, uploader_id, request, body)
             .await?,
     ))
+}
+
+/// A failure to record the charge leaves the upload subject to the whole reserve.
+async fn charge_upload(
+    node: &Arc<Node>,
+    signer: PublicKey,
+    blob: BlobRef,
+) -> Result<bool, NodeError> {
+    let charge = move |node: &Node| {
+        let result = node
+            .allowances
+            .charge_upload(&node.get_charter(), signer, blob);
+        Ok(result
+            .inspect_err(|error| tracing::warn!(%error, "cannot charge an upload"))
+            .unwrap_or(false))
+    };
+    node.run_blocking(charge).await
 }
 
 async fn authorize_upload(
@@ -260,10 +292,7 @@ impl Node {
     /// Returns where a recovery stores `blobs`. If they do not fit above the reserve, it removes those
     /// that no command of the Raft log needs, and the others may use most of the reserve.
     async fn plan_recovery_copy(&self, blobs: &mut Vec<BlobRef>) -> std::io::Result<BlobDirectory> {
-        // An upper bound, with the hash tree and the file system's blocks.
-        let sizes = blobs
-            .iter()
-            .map(|blob| blob.size + blob.size / 16 + (16 << 10));
+        let sizes = blobs.iter().copied().map(compute_max_disk_bytes);
         if self.blobs.check_free_space(sizes.sum()).is_ok() {
             return Ok(self.blobs.clone());
         }

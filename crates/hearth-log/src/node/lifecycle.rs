@@ -231,6 +231,8 @@ async fn open_node(
     *recovering = Some((id, consensus.clone()));
     let (size, metrics) = (machine.get_store().count_leaves(), metrics::Metrics::new());
     metrics.log_size.set(size as i64);
+    let blobs = blobs::open_blob_directory(&config.data_directory)
+        .context("cannot open the blob directory")?;
     Ok(Arc::new(Node {
         id,
         network: genesis.compute_network_id(),
@@ -240,8 +242,8 @@ async fn open_node(
         consensus,
         http,
         url_overrides: config.url_overrides.clone(),
-        blobs: blobs::open_blob_directory(&config.data_directory)
-            .context("cannot open the blob directory")?,
+        allowances: super::allowances::Allowances::new(blobs.clone())?,
+        blobs,
         files: machine.get_store().get_files().clone(),
         size: watch::Sender::new(size),
         charter: watch::Sender::new(charter),

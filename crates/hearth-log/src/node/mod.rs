@@ -1,5 +1,6 @@
 //! A running replica: the state that its tasks and request handlers share.
 
+mod allowances;
 mod appends;
 mod applier;
 mod attestations;
@@ -63,6 +64,7 @@ struct Node {
     http: reqwest::Client,
     url_overrides: hearth_api::UrlOverrides,
     blobs: BlobDirectory,
+    allowances: allowances::Allowances,
     /// Written only on `state_thread`, and never held across an await.
     machine: RwLock<LogMachine<DiskLogStore>>,
     state_thread: state_thread::StateThread,
