@@ -6,10 +6,9 @@
 
 **Cause.** Only the closures of the new release were fetched.
 
-**Fix.** An upgrade ends by restoring what the current generation lacks, by the ids in its manifest: from the sources,
-or from this machine's local builds. Earlier generations are not restored, because every upgrade could then wait for a
-mirror to rebuild an evicted output.
+**Fix.** An upgrade ends by restoring what the profile's generations lack, by the ids in their manifests: from the
+sources, or from this machine's local builds. Only the current generation waits for a mirror to rebuild an evicted output.
 
-**Cost.** One `lstat` for each tree.
+**Cost.** `upgrade` reads every generation of the profile, and calls `lstat` for each of its trees.
 
-**Test.** Its script, which CI requires.
+**Test.** Its script, and client/local_build_survives_repair_and_layers.sh. CI requires both.

@@ -8,6 +8,7 @@
 
 **Fix.** Such a directory durably gets mode 1700 and is deleted in place. A tree or generation with that mode counts as
 absent, so an interruption leaves no partial one in use.
+A local build is hashed before use, so `gc` always deletes it in place.
 
 **Cost.** Older versions do not know the mode; their `fsck` finds a partial tree.
 

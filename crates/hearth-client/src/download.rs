@@ -113,6 +113,15 @@ impl<'a> Downloader<'a> {
         }
     }
 
+    /// Makes later downloads fail instead of waiting for a mirror to restore an output.
+    pub(crate) fn disable_waiting(&mut self) {
+        let options = FetchOptions {
+            refusal_timeout: REFUSAL_TIMEOUT,
+            ..FetchOptions::default()
+        };
+        self.fetcher = Fetcher::with_options(self.client.http.clone(), Vec::new(), options);
+    }
+
     pub(crate) fn get_source_reports(&self) -> Vec<SourceReport> {
         self.fetcher.get_source_reports()
     }
@@ -174,7 +183,7 @@ impl<'a> Downloader<'a> {
         self.is_staging_known = result.is_ok();
         // An upgrade continues with its other roots, and must not wait again for each of them.
         if result.as_ref().is_err_and(|error| error.is_pending()) {
-            self.fetcher = Fetcher::new(self.client.http.clone(), Vec::new());
+            self.disable_waiting();
         }
         result.map_err(|source| {
             let package = closure

@@ -100,11 +100,16 @@ impl Client {
             transaction.add_query(query).await?;
         }
         let result = transaction.commit().await;
+        // Sources that gave no evidence would only add their timeouts again.
+        let allows_restore = |error: &ClientError| match error {
+            ClientError::Evidence(_) => error.get_unresolved_package().is_some(),
+            _ => error.is_skippable(),
+        };
         if operation == Operation::Upgrade
-            && result.as_ref().err().is_none_or(ClientError::is_skippable)
+            && result.as_ref().err().is_none_or(allows_restore)
             && let Err(error) = self.restore_trees(&profile, &*reporter).await
         {
-            tracing::warn!("cannot restore the files of the packages that did not move: {error}");
+            tracing::warn!("cannot restore the outputs that the profile lacks: {error}");
         }
         result
     }

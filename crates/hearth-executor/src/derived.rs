@@ -267,7 +267,9 @@ impl DerivedCache {
             }
             match has_needed_output(&path, &is_needed) {
                 Ok(true) => {}
-                Ok(false) => self.remove_entry(&path)?,
+                // A rename fails on a full disk and in a lower layer of overlayfs. No process uses
+                // the entry, and a partial one fails its verification.
+                Ok(false) => hearth_io::remove_tree(&path)?,
                 Err(error) => {
                     let message = format!(
                         "cannot read the local build {}: {error}; retry, or delete that directory",

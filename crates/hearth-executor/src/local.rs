@@ -19,7 +19,7 @@ use std::sync::Arc;
 use anyhow::Context as _;
 use hearth_api::scheduler::Task;
 use hearth_blob::{Tree, hash_path, unpack_nar};
-use hearth_core::{ActionId, BlobRef, Job, Level, Outputs, PackageName};
+use hearth_core::{ActionId, BlobRef, Job, Level, OutputName, Outputs, PackageName};
 use hearth_io::fs::ignore_not_found;
 use hearth_io::remove_tree;
 use hearth_sandbox::normalize_tree;
@@ -354,6 +354,14 @@ impl LocalStore {
             .expect("the inputs of a built copy are selected");
         fs_err::write(trees.get_inputs_path(), copy.hash_inputs())?;
         Ok(trees.sync_entry()?)
+    }
+
+    /// Returns where each copy in the store at `directory` would have the output `name`, unverified.
+    pub fn list_copy_paths(directory: &Path, name: &OutputName) -> io::Result<Vec<PathBuf>> {
+        let entries = ignore_not_found(fs_err::read_dir(directory.join("derived")))?;
+        (entries.into_iter().flatten())
+            .map(|entry| Ok(entry?.path().join("trees").join(name.as_str())))
+            .collect()
     }
 
     pub fn remove_copy(&self, trees: DerivedTrees) -> io::Result<()> {
