@@ -179,6 +179,36 @@ async fn confirm_outcome<F: Future<Output = anyhow::Result<JobOutcome>>>(
     }
 }
 
+/// Returns the outcome of the job's alternative rules if only that has the outputs that the log has bound.
+/// Both outcomes are this machine's own, so the log's answer needs no verification.
+async fn reproduce_bound_outputs(
+    run: &Run,
+    fetched: Arc<FetchedRun>,
+    outcome: JobOutcome,
+) -> anyhow::Result<JobOutcome> {
+    let history = (run.run_fetch_phase(run.builder.log.fetch_action(&run.action, None))).await?;
+    let bindings = Vec::from_iter(
+        history
+            .entries
+            .iter()
+            .filter_map(|(_, entry)| entry.to_binding()),
+    );
+    let matches_bindings = |outcome: &JobOutcome| {
+        bindings.iter().all(|binding| {
+            matches!(outcome, JobOutcome::Success { trees, .. }
+                if trees.get_outputs().matches(&binding.outputs))
+        })
+    };
+    if matches_bindings(&outcome) {
+        return Ok(outcome);
+    }
+    let alternative = fetched.run_step(|execution| execution.run_alternative_job());
+    Ok(alternative
+        .await?
+        .filter(matches_bindings)
+        .unwrap_or(outcome))
+}
+
 impl Executor for HostExecutor {
     async fn execute(&self, run: &Run) -> Result<BuildResult, RunError> {
         let prepare = async {
@@ -195,7 +225,10 @@ impl Executor for HostExecutor {
             let job = job.clone();
             (fetched.clone()).run_step(move |execution| execution.run_job(&job))
         };
-        let outcome = confirm_outcome(run, run_job).await?;
+        let mut outcome = confirm_outcome(run, run_job).await?;
+        if fetched.plan.has_alternative() {
+            outcome = reproduce_bound_outputs(run, fetched, outcome).await?;
+        }
         Ok(match outcome {
             JobOutcome::Success { trees, log } => {
                 let task = &run.assignment.task;

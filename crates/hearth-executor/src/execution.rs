@@ -132,6 +132,19 @@ impl Execution<'_> {
         )
     }
 
+    /// Runs the job under [the other rules](Plan::has_alternative). Returns `None` if it has none.
+    pub fn run_alternative_job(&self) -> anyhow::Result<Option<JobOutcome>> {
+        let _pins = self.build_missing_copies()?;
+        self.run_alternative(&self.plan.builds[&self.plan.action])
+    }
+
+    fn run_alternative(&self, build: &ResolvedBuild) -> anyhow::Result<Option<JobOutcome>> {
+        let console = self.get_background_console();
+        (build.to_alternative())
+            .map(|build| self.run_build(&build, &self.prepare_inputs(&build)?, console))
+            .transpose()
+    }
+
     /// Returns this machine's copy of the plan's own action. It may have failed to reproduce
     /// the outputs to be used with it.
     pub fn build_own_copy(&self) -> anyhow::Result<DerivedTrees> {
@@ -195,6 +208,11 @@ impl Execution<'_> {
                     JobOutcome::Failure { log } => result = result.or(Err(log)),
                     JobOutcome::Import(_) => break,
                 }
+            }
+            if let Some(JobOutcome::Success { trees, .. }) = self.run_alternative(build)?
+                && (result.is_err() || trees.get_outputs().matches(&copy.outputs))
+            {
+                result = Ok(trees);
             }
             Ok(result)
         };
@@ -314,7 +332,7 @@ impl Execution<'_> {
                     environment: &BTreeMap::new(),
                     root: job.root.as_str(),
                     profile: &layer.profile,
-                    format: build.recipe.get_format(),
+                    format: build.sandbox_format,
                     inputs: &mounted.inputs,
                     sources: &[],
                     scratch_directory: &TemporaryTree::new(&self.cache.scratch_directory),
@@ -452,7 +470,7 @@ impl Execution<'_> {
             environment: &job.environment,
             root: job.root.as_str(),
             profile: &job.profile.to_level(build.level),
-            format: recipe.get_format(),
+            format: build.sandbox_format,
             inputs,
             sources: &sources,
             scratch_directory: &TemporaryTree::new(scratch_directory),

@@ -81,6 +81,17 @@ impl Plan {
         self.blobs.iter().copied().collect()
     }
 
+    /// Returns whether released binaries have run the action under two sets of rules.
+    pub fn has_alternative(&self) -> bool {
+        self.builds[&self.action].to_alternative().is_some()
+    }
+
+    /// Changes the plan to the second of those sets. Returns false if none is left.
+    pub fn select_alternative(&mut self) -> bool {
+        let build = self.builds[&self.action].to_alternative();
+        build.is_some_and(|build| self.builds.insert(self.action, build).is_some())
+    }
+
     /// Returns the largest needs of the plan's builds, which run one at a time.
     pub fn get_needs(&self) -> Resources {
         self.needs
@@ -101,7 +112,8 @@ impl Plan {
         let build = resolve_build(build, closures)?;
         let mut packages: Vec<_> = build.mounts.values().collect();
         let root = ComposedRoot::find_cached(&build.root_layers, &self.copies, cache)?;
-        for layer in &build.root_layers[root.layers.len()..] {
+        let cached_count = build.to_alternative().map_or(root.layers.len(), |_| 0);
+        for layer in &build.root_layers[cached_count..] {
             packages.extend(layer.mounts.values());
         }
         self.pins.extend(root.layers);

@@ -18,7 +18,7 @@ pub(crate) type Closures = HashMap<ClosureId, Arc<HashedNode>>;
 pub(crate) type Mounts = BTreeMap<PackageName, MountedPackage>;
 
 /// The outputs of one package that a script sees, merged at `/pkg/<name>`.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct MountedPackage {
     /// See [`hearth_sandbox::Input::distance`].
     pub distance: u32,
@@ -36,16 +36,33 @@ impl MountedPackage {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct ResolvedBuild {
     pub recipe: Arc<Recipe>,
     pub level: Level,
     pub mounts: Mounts,
     /// One for each root script.
     pub root_layers: Vec<RootLayer>,
+    /// The format whose rules the sandbox follows.
+    pub sandbox_format: Format,
 }
 
-#[derive(Debug)]
+impl ResolvedBuild {
+    /// 4ae497b ran the root scripts of format 2 under the rules of format 3, so such an action has a
+    /// second honest result. Returns the build that gives it.
+    pub(crate) fn to_alternative(&self) -> Option<Self> {
+        (self.sandbox_format == Format::V2 && !self.root_layers.is_empty()).then(|| {
+            let mut build = self.clone();
+            build.sandbox_format = Format::V3;
+            for layer in &mut build.root_layers {
+                layer.key = DerivedKey(hash_in_domain("alternative-root-layer", &layer.key.0));
+            }
+            build
+        })
+    }
+}
+
+#[derive(Debug, Clone)]
 pub(crate) struct RootLayer {
     /// Covers all that the script can observe but the results of the scripts before it.
     pub key: DerivedKey,
@@ -123,6 +140,7 @@ pub(crate) fn resolve_build(
         level: build.level,
         mounts: resolve_mounts(inputs, closures)?,
         root_layers,
+        sandbox_format: recipe.get_format(),
     })
 }
 

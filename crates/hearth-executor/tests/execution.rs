@@ -84,15 +84,17 @@ impl Fixture {
     }
 
     fn run_task(&mut self, task: &Task) -> anyhow::Result<LocalOutcome> {
+        self.run_plan(&self.store.create_plan(task)?)
+    }
+
+    fn run_plan(&mut self, plan: &hearth_executor::Plan) -> anyhow::Result<LocalOutcome> {
         let log = Mutex::new(Vec::new());
         let options = Options {
             limits: &Limits::default(),
             cancel: &Default::default(),
             console: Console::Stream(&|bytes| log.lock().extend(bytes)),
         };
-        let outcome = self
-            .store
-            .run_plan(&self.store.create_plan(task)?, options, None);
+        let outcome = self.store.run_plan(plan, options, None);
         self.log = String::from_utf8(log.into_inner()).unwrap();
         outcome
     }

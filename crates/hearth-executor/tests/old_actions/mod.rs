@@ -15,7 +15,11 @@ fn is_package_supported(text: &str) -> bool {
 }
 
 /// Returns one line for each pinned package, with its name and the id of its output.
-async fn build_old_actions(format: RecipeFormat, profile_version: u32) -> Vec<String> {
+async fn build_old_actions(
+    format: RecipeFormat,
+    profile_version: u32,
+    is_alternative: bool,
+) -> Vec<String> {
     let mut fixture = Fixture::new();
     let directory = fixture.directory.path().join("collection");
     let status = Command::new("tests/old_actions/prepare.sh")
@@ -52,7 +56,11 @@ async fn build_old_actions(format: RecipeFormat, profile_version: u32) -> Vec<St
         if recipe.name.as_str().starts_with("serial-") {
             task.build.level = Level::Serial;
         }
-        let output = match fixture.run_task(&task).unwrap() {
+        let mut plan = fixture.store.create_plan(&task).unwrap();
+        if is_alternative && !plan.select_alternative() {
+            continue;
+        }
+        let output = match fixture.run_plan(&plan).unwrap() {
             LocalOutcome::Success(outputs) => outputs
                 .get(OutputName::get_default())
                 .unwrap()
@@ -87,7 +95,7 @@ async fn actions_of_version_3_keep_their_outputs() {
         domain: TrustDomain::default(),
     };
     compare_outputs(
-        &build_old_actions(format, 3).await,
+        &build_old_actions(format, 3, false).await,
         include_str!("version-3.txt"),
     );
 }
@@ -98,7 +106,7 @@ async fn actions_of_4ae497b_keep_their_outputs() {
         domain: TrustDomain::default(),
     };
     compare_outputs(
-        &build_old_actions(format, 2).await,
+        &build_old_actions(format, 2, false).await,
         include_str!("4ae497b.txt"),
     );
 }
@@ -106,7 +114,18 @@ async fn actions_of_4ae497b_keep_their_outputs() {
 #[tokio::test]
 async fn actions_of_f65d1ca_keep_their_outputs() {
     compare_outputs(
-        &build_old_actions(RecipeFormat::V2, 2).await,
+        &build_old_actions(RecipeFormat::V2, 2, false).await,
         include_str!("f65d1ca.txt"),
+    );
+}
+
+#[tokio::test]
+async fn alternative_of_format_2_has_the_root_layers_of_4ae497b() {
+    let expected = include_str!("4ae497b.txt")
+        .lines()
+        .filter(|line| line.starts_with("layer-") || line.starts_with("root-"));
+    assert_eq!(
+        build_old_actions(RecipeFormat::V2, 2, true).await,
+        Vec::from_iter(expected)
     );
 }

@@ -152,6 +152,7 @@ pub(super) fn compile_filter(profile: &SandboxProfile) -> Vec<sock_filter> {
         actions.extend(TIMESTAMP_REQUESTS.map(|(request, _)| (request, TRACE)));
     }
     if !profile.is_version_2() {
+        actions.extend(is_sealed.then_some((libc::FIONBIO as u32, TRACE)));
         actions.extend(UNSUPPORTED_REQUESTS.map(|request| (request, fail_with(EOPNOTSUPP))));
     }
     let mut body = vec![load_word(ARGUMENTS + 8)];
@@ -230,6 +231,30 @@ impl Filter {
                 libc::SYS_signalfd4,
             ];
             self.add_unconditional(&calls, TRACE);
+            self.add_unconditional(
+                &[libc::SYS_futimesat, libc::SYS_utime, libc::SYS_utimes],
+                TRACE,
+            );
+            // An ignored signal must not shorten a transfer that waits for all of its data.
+            let [no_wait, wait_all] =
+                [libc::MSG_DONTWAIT, libc::MSG_WAITALL].map(|flag| [flag as u32]);
+            self.add_conditional(libc::SYS_sendmsg, 2, BPF_JSET, &no_wait, ALLOW, TRACE);
+            self.add_conditional(libc::SYS_sendto, 3, BPF_JSET, &no_wait, ALLOW, TRACE);
+            self.add_conditional(libc::SYS_recvfrom, 3, BPF_JSET, &wait_all, TRACE, ALLOW);
+            // A random stream must stay blocking.
+            let mut body = vec![
+                load_word(ARGUMENTS + 8),
+                jump_if(BPF_JEQ, libc::F_SETFL as u32, 1, 0),
+                return_action(ALLOW),
+            ];
+            body.extend(test_argument(
+                2,
+                BPF_JSET,
+                &[libc::O_NONBLOCK as u32],
+                TRACE,
+                ALLOW,
+            ));
+            self.add_rule(&[libc::SYS_fcntl], body);
             if matches!(profile, SandboxProfile::Serial(_)) {
                 self.add_unconditional(&MASK_CALLS, TRACE);
             }

@@ -1,6 +1,7 @@
 //! What the sealed profile pins, and what it must leave working.
 
 mod clock;
+mod differential;
 mod fidelity;
 mod file_times;
 mod system;

@@ -4,10 +4,10 @@ use std::path::PathBuf;
 use anyhow::anyhow;
 use hearth_blob::{TreeDifference, diff_trees};
 use hearth_core::{
-    ActionId, BlobRef, Format, Job, Level, OperatorName, OutputName, OutputRef, PackageName,
-    Recipe, SANDBOX_VERSION,
+    ActionId, BlobRef, Format, Job, Level, OperatorName, OutputName, OutputRef, Outputs,
+    PackageName, Recipe, SANDBOX_VERSION,
 };
-use hearth_executor::{GraphTasks, LocalStore};
+use hearth_executor::{GraphTasks, LocalStore, Plan};
 use hearth_io::WithHint;
 use hearth_verify::{OutputReport, Status};
 use serde::Serialize;
@@ -143,24 +143,34 @@ async fn challenge_package(arguments: Arguments, context: &Context) -> anyhow::R
     let mut comparisons = BTreeMap::new();
     for level in BTreeSet::from_iter(package.outputs.iter().map(get_level)) {
         task.build.level = level;
-        let plan = store.create_plan(&task)?;
+        let mut plan = store.create_plan(&task)?;
         context.print_progress(format_args!("Fetching the inputs of {}", recipe.name));
         (store
             .fetch_trees(&inspection.create_fetcher(), &plan.list_blobs())
             .await)
             .with_exit_status(ExitStatus::Unavailable)?;
         context.print_progress(format_args!("Building {}", recipe.name));
-        let outputs = tokio::task::block_in_place(|| {
-            arguments
-                .sandbox
-                .run_plan(&store, &plan, &Default::default())
-        })?
-        .ok_or_else(|| anyhow!("the build of {} failed", recipe.name))
-        .with_hint(
-            format_old_sandbox_hint(recipe)
-                .unwrap_or_else(|| "add --verbose for the whole log".into()),
-        )
-        .with_exit_status(ExitStatus::Refused)?;
+        let run_plan = |plan: &Plan| {
+            tokio::task::block_in_place(|| {
+                (arguments.sandbox).run_plan(&store, plan, &Default::default())
+            })
+        };
+        let bound_outputs = (package.outputs.iter())
+            .filter(|output| get_level(output) == level)
+            .filter_map(|output| Some((output.name.clone(), output.content?)))
+            .collect();
+        let matches_bindings = |outputs: &Outputs| outputs.matches(&bound_outputs);
+        let mut outputs = run_plan(&plan)?;
+        if !outputs.as_ref().is_some_and(matches_bindings) && plan.select_alternative() {
+            outputs = run_plan(&plan)?.filter(matches_bindings).or(outputs);
+        }
+        let outputs = outputs
+            .ok_or_else(|| anyhow!("the build of {} failed", recipe.name))
+            .with_hint(
+                format_old_sandbox_hint(recipe)
+                    .unwrap_or_else(|| "add --verbose for the whole log".into()),
+            )
+            .with_exit_status(ExitStatus::Refused)?;
         for output in package
             .outputs
             .iter()

@@ -10,11 +10,12 @@ use std::ops::Range;
 use iced_x86::{Decoder, DecoderError, DecoderOptions};
 
 use super::Shared;
+use super::go_timers::install_breakpoints;
 use super::process::Process;
 use super::programs::Program;
 use super::stub::{
-    LOW_TRAMPOLINES_ADDRESS, PAGE_BYTES, WATCH_START_ADDRESS, classify_call, get_stub_image,
-    is_stub_call,
+    DEFAULT_REGIONS, LOW_TRAMPOLINES_OFFSET, PAGE_BYTES, StubVariant, WATCH_START_OFFSET,
+    classify_call, is_stub_call,
 };
 use super::tracee::{CodeWriter, Registers, Tracee};
 use crate::error::Context;
@@ -24,6 +25,8 @@ const SYSCALL_INSTRUCTION: [u8; 2] = [0x0f, 0x05];
 const CONTEXT_BYTES: usize = 32;
 /// The code before a return address that is decoded to find the boundaries of its instructions.
 const DECODED_BYTES: usize = 128;
+/// The red zone, and the four words that the stub of version 3 pushes at its entry.
+const STUB_FRAME_BYTES: u64 = 160;
 const MAX_INSTRUCTION_BYTES: usize = 15;
 const MAX_CACHED_SITES_PER_PROGRAM: usize = 32;
 const MAX_CACHED_PROGRAMS: usize = 4096;
@@ -78,6 +81,7 @@ pub(super) struct CallSiteCache(HashMap<Vec<u8>, Vec<CallSite>>);
 #[derive(Clone, Default)]
 pub(super) struct AddressSpace {
     stub_address: u64,
+    stub_variant: StubVariant,
     is_version_2: bool,
     /// Unused space for trampolines: near the libraries, and near a static executable.
     trampoline_ranges: [Range<u64>; 2],
@@ -98,23 +102,25 @@ impl AddressSpace {
         stub_address: u64,
         registers: &mut Registers,
     ) -> io::Result<Self> {
-        let (image, program) = (get_stub_image(shared.is_version_2), &process.program);
+        let (image, program) = (process.program.stub_variant.get_image(), &process.program);
+        let low_address = program.stub_variant.get_private_address() + LOW_TRAMPOLINES_OFFSET;
         let writer = tracee.open_code(&shared.mounts.procfs);
         (writer.write_code(stub_address, image.bytes)).context("write the stub")?;
         let cached_sites = shared.call_sites.0.get(&program.path);
         let mut address_space = Self {
             stub_address,
+            stub_variant: program.stub_variant,
             is_version_2: shared.is_version_2,
             trampoline_ranges: [
                 stub_address + image.bytes.len() as u64..stub_address + PAGE_BYTES,
-                LOW_TRAMPOLINES_ADDRESS..LOW_TRAMPOLINES_ADDRESS + PAGE_BYTES,
+                low_address..low_address + PAGE_BYTES,
             ],
             watch_start: process.get_watch_start(),
             ..Self::default()
         };
         // The page of the low trampolines does not exist until the bootstrap code has run.
         let (low_sites, high_sites) = (cached_sites.into_iter().flatten().cloned())
-            .partition(|site| site.return_address < LOW_TRAMPOLINES_ADDRESS);
+            .partition(|site| site.return_address < DEFAULT_REGIONS.start + LOW_TRAMPOLINES_OFFSET);
         address_space.pending_sites = high_sites;
         address_space.patch_mapped_sites(tracee, program, &writer);
         address_space.pending_sites.extend::<Vec<_>>(low_sites);
@@ -145,20 +151,46 @@ impl AddressSpace {
     }
 
     pub(super) fn get_substitute_path_address(&self) -> u64 {
-        self.stub_address + get_stub_image(self.is_version_2).substitute_path_offset
+        self.stub_address + self.stub_variant.get_image().substitute_path_offset
     }
 
     pub(super) fn set_watch_start(&mut self, tracee: Tracee, watch_start: u64) {
+        let address = self.stub_variant.get_private_address() + WATCH_START_OFFSET;
         if self.watch_start != watch_start
-            && tracee.write_memory(WATCH_START_ADDRESS, &watch_start.to_le_bytes())
+            && tracee.write_memory(address, &watch_start.to_le_bytes())
         {
             self.watch_start = watch_start;
         }
     }
 
+    /// Call it when the thread sees a signal. If the stub has just made a write, its result is then final.
+    pub(super) fn mark_interrupted_call(&self, tracee: Tracee) -> io::Result<()> {
+        const ERESTARTSYS: i64 = 512;
+        let mut registers = tracee.get_registers()?;
+        if self.is_version_2 || !self.is_in_stub(registers.rip) || registers.rcx != registers.rip {
+            return Ok(());
+        }
+        registers.rcx = 0;
+        // A C library cancels a thread only if its handler finds it at the library's own `syscall`.
+        if registers.rax as i64 == -ERESTARTSYS
+            && is_stub_call(registers.orig_rax as i64)
+            && let Some([_, r9, rip, eflags]) = tracee.read_words(registers.rsp)
+        {
+            let rsp = registers.rsp + STUB_FRAME_BYTES;
+            registers = Registers {
+                r9,
+                rip,
+                eflags,
+                rsp,
+                ..registers
+            };
+        }
+        tracee.set_registers(&registers)
+    }
+
     /// Changes the registers of a trapped call so that the stub makes it instead.
     pub(super) fn redirect_call(&self, registers: &mut Registers) {
-        let entry_address = self.stub_address + get_stub_image(self.is_version_2).entry_offset;
+        let entry_address = self.stub_address + self.stub_variant.get_image().entry_offset;
         registers.rax = std::mem::replace(&mut registers.orig_rax, u64::MAX);
         registers.rcx = std::mem::replace(&mut registers.rip, entry_address);
     }
@@ -228,6 +260,8 @@ impl AddressSpace {
         // A patch changes the context of a site that follows it closely.
         (self.pending_sites).sort_by_key(|site| std::cmp::Reverse(site.return_address));
         self.patch_pending_sites(shared, tracee, program);
+        let writer = tracee.open_code(&shared.mounts.procfs);
+        (program.go_breakpoints).get_or_init(|| install_breakpoints(tracee, program, &writer));
         self.is_multithreaded = true;
     }
 
@@ -273,7 +307,7 @@ impl AddressSpace {
         trampoline.extend([0x48, 0x8d, 0x0d]); // lea rcx, [rip + displacement]
         let next_address = range.start + trampoline.len() as u64 + 4;
         trampoline.extend(compute_displacement(next_address, site.return_address)?);
-        let entry_address = self.stub_address + get_stub_image(self.is_version_2).entry_offset;
+        let entry_address = self.stub_address + self.stub_variant.get_image().entry_offset;
         trampoline.extend(encode_jump(next_address, entry_address).unwrap_or_else(|| {
             // mov r11, ADDRESS; jmp r11
             [

@@ -33,6 +33,9 @@ pub(super) struct WaitStart {
 #[derive(Clone, Default)]
 pub(super) struct ProcessClock {
     pub is_version_2: bool,
+    /// The process dates files with its readings, in no fixed order. Rounding their times up again would
+    /// move the file clock by an amount that depends on that order.
+    pub has_exact_file_times: bool,
     /// The start of the program, or the time of the newest file that it has written or seen.
     base_time: u64,
     own_time: u64,
@@ -69,6 +72,7 @@ impl ProcessClock {
     pub(super) fn start_program(&mut self, file_time: u64) {
         *self = Self {
             base_time: to_wall_time(file_time),
+            has_exact_file_times: false,
             own_time: 0,
             has_read: false,
             has_slept: false,
@@ -128,7 +132,10 @@ impl ProcessClock {
     }
 
     pub(super) fn observe_file_time(&mut self, file_time: u64) {
-        self.base_time = self.base_time.max(to_wall_time(file_time));
+        self.base_time = self.base_time.max(match self.has_exact_file_times {
+            true => file_time,
+            false => to_wall_time(file_time),
+        });
     }
 
     pub(super) fn get_due_file_time(&self) -> u64 {

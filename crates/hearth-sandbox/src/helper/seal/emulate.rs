@@ -47,6 +47,8 @@ pub(in crate::helper) const EMULATED_CALLS: &[c_long] = &[
 ];
 /// The most that one `getrandom` returns, as on Linux before 5.18.
 const MAX_GETRANDOM_BYTES: u64 = (32 << 20) - 1;
+/// Any larger value has an unknown flag, or `GRND_INSECURE` together with `GRND_RANDOM`.
+const MAX_GETRANDOM_FLAGS: u32 = libc::GRND_INSECURE | libc::GRND_NONBLOCK;
 
 /// A thread that is stopped at the entry or the exit of a system call.
 pub(super) struct Call<'a, 'b> {
@@ -80,6 +82,13 @@ pub(super) enum Completion {
     },
     /// Another call ran in place of the program's, which runs next.
     RepeatCall,
+    /// The call continues if a signal has shortened it.
+    ContinueTransfer,
+    /// The same for the call `number`, whose `result` the stub reports with this one.
+    ContinueWrite {
+        number: c_long,
+        result: i64,
+    },
 }
 
 impl<'a, 'b> Call<'a, 'b> {
@@ -154,7 +163,7 @@ impl<'a, 'b> Call<'a, 'b> {
         self.tracee.resume_until_call_exit()
     }
 
-    /// Returns whether the call has failed with EINTR.
+    /// Returns whether a signal may have ended the call early.
     pub(super) fn handle_exit(mut self) -> io::Result<bool> {
         let Some((entry_registers, completion)) = self.task.running_call.take() else {
             return Ok(false);
@@ -164,7 +173,14 @@ impl<'a, 'b> Call<'a, 'b> {
             rax: result,
             ..*entry_registers
         };
+        let is_transfer = matches!(
+            completion,
+            Completion::ContinueTransfer | Completion::ContinueWrite { .. }
+        );
         match completion {
+            Completion::ContinueWrite { number, result } => {
+                (self.registers.orig_rax, self.registers.rax) = (number as u64, result as u64);
+            }
             Completion::Wait(wait) => self.finish_wait(wait, result as i64),
             Completion::ConnectRandomStream { is_drained } if result as i64 >= 0 => {
                 self.connect_random_stream(result as i32, is_drained)?
@@ -174,7 +190,7 @@ impl<'a, 'b> Call<'a, 'b> {
             _ => {}
         }
         self.tracee.set_registers(&self.registers)?;
-        Ok(result == INTERRUPTED_RESULT)
+        Ok(result == INTERRUPTED_RESULT || is_transfer)
     }
 
     /// Handles the exit of a call that [`super::restarts`] has repeated.
@@ -252,11 +268,7 @@ impl<'a, 'b> Call<'a, 'b> {
         };
         let encode_unlimited = || encode_words(&[libc::RLIM_INFINITY; 2]);
         Ok(match self.number {
-            NOTIFICATION_CALL => {
-                self.handle_notification()?;
-                // The kernel does not implement the call.
-                Disposition::Run
-            }
+            NOTIFICATION_CALL => self.handle_notification()?,
             libc::SYS_clock_gettime => {
                 let time = self.read_wall_clock();
                 write_result(second, &encode_words(&[time / SECOND, time % SECOND]), 0)
@@ -277,7 +289,15 @@ impl<'a, 'b> Call<'a, 'b> {
             | libc::SYS_setitimer
             | libc::SYS_timer_settime
             | libc::SYS_timerfd_settime => self.set_timer().unwrap_or(Disposition::Run),
+            libc::SYS_futimesat | libc::SYS_utime | libc::SYS_utimes => {
+                self.convert_to_utimensat()?
+            }
             libc::SYS_utimensat => self.set_file_times()?,
+            libc::SYS_getrandom
+                if third as u32 > MAX_GETRANDOM_FLAGS && !self.shared.is_version_2 =>
+            {
+                fail_with(libc::EINVAL)
+            }
             libc::SYS_getrandom => {
                 let length = second.min(MAX_GETRANDOM_BYTES) as usize;
                 write_result(first, &self.task.random.read_bytes(length), length)
@@ -364,7 +384,12 @@ impl<'a, 'b> Call<'a, 'b> {
                 Disposition::Run
             }
             libc::SYS_recvmsg | libc::SYS_recvmmsg if !self.shared.has_socket_timestamps => {
-                self.start_wait().unwrap_or(Disposition::Run)
+                self.start_transfer()
+            }
+            libc::SYS_recvfrom | libc::SYS_sendmsg | libc::SYS_sendto => self.start_transfer(),
+            libc::SYS_fcntl => self.keep_random_stream_blocking(),
+            libc::SYS_ioctl if second as u32 == libc::FIONBIO as u32 => {
+                self.keep_random_stream_blocking()
             }
             // The build must not make the supervisor's segment writable.
             libc::SYS_shmctl
@@ -393,8 +418,15 @@ impl<'a, 'b> Call<'a, 'b> {
         })
     }
 
-    fn handle_notification(&mut self) -> io::Result<()> {
-        let (event, detail) = (self.registers.r9 >> 16, self.registers.r9 & 0xffff);
+    fn start_transfer(&mut self) -> Disposition {
+        self.start_wait().unwrap_or(match self.shared.is_version_2 {
+            true => Disposition::Run,
+            false => Disposition::RunUntilExit(Completion::ContinueTransfer),
+        })
+    }
+
+    fn handle_notification(&mut self) -> io::Result<Disposition> {
+        let (event, detail) = (self.registers.r9 >> 16 & 0xffff, self.registers.r9 & 0xffff);
         self.number = detail as c_long;
         match event {
             stub::EVENT_WRITE => self.prepare_write()?,
@@ -406,11 +438,19 @@ impl<'a, 'b> Call<'a, 'b> {
                     self.shared.file_clock.end_step()?;
                 }
             }
+            stub::EVENT_SHORT_WRITE => {
+                let (number, result) = (self.number, self.registers.r9 as i64 >> 32);
+                return Ok(Disposition::RunUntilExit(Completion::ContinueWrite {
+                    number,
+                    result,
+                }));
+            }
             stub::EVENT_ADDRESS_CONFLICT => {
                 let message = format!(
-                    "{} occupies the supervisor's 32 MiB at address {:#x}; link it with -pie, or use the isolated profile",
+                    "{} occupies both addresses that the supervisor can use, {:#x} and {:#x}; link it with -pie, or use the isolated profile",
                     self.task.process.borrow().program.path.escape_ascii(),
-                    stub::PRIVATE_ADDRESS
+                    stub::StubVariant::Relocated.get_private_address(),
+                    stub::DEFAULT_REGIONS.start
                 );
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
@@ -421,7 +461,8 @@ impl<'a, 'b> Call<'a, 'b> {
             }
             _ => {}
         }
-        Ok(())
+        // The kernel does not implement the call.
+        Ok(Disposition::Run)
     }
 }
 

@@ -9,6 +9,7 @@ use super::Shared;
 use super::address_space::AddressSpace;
 use super::process::Task;
 use super::programs::Program;
+use super::stub::{DEFAULT_REGIONS, StubVariant};
 use super::tracee::{Tracee, decode_words};
 use super::waits::ThreadWaits;
 
@@ -16,6 +17,8 @@ use super::waits::ThreadWaits;
 const USUAL_STACK_BYTES: usize = 16 << 10;
 /// The kernel's limit on arguments and environment is 6 MiB.
 const MAX_STACK_BYTES: usize = 8 << 20;
+/// A static C library fails at its start unless `brk` can extend the program's data.
+const MIN_HEAP_BYTES: u64 = 1 << 20;
 /// The code segment selector of a 64-bit process.
 const CODE_SEGMENT_64: u64 = 0x33;
 
@@ -50,7 +53,12 @@ pub(super) fn handle_exec(
             .derive_from_command(&arguments, &read_link("cwd")),
     };
     let entry_address = (stack.find_auxiliary_entry(libc::AT_ENTRY)).unwrap_or_default();
-    let program = Program::new(read_link("exe"), entry_address, &environment);
+    let stub_variant = match shared.is_version_2 {
+        true => StubVariant::Version2,
+        false if occupies_default_regions(tracee, entry_address) => StubVariant::Relocated,
+        false => StubVariant::Version3,
+    };
+    let program = Program::new(read_link("exe"), entry_address, &environment, stub_variant);
     process.start_program(program, shared.file_clock.get_time());
 
     let random_address = stack
@@ -67,6 +75,14 @@ pub(super) fn handle_exec(
         AddressSpace::install_stub(shared, tracee, &process, vdso_address, &mut registers)?;
     process.address_space = Rc::new(RefCell::new(address_space));
     tracee.set_registers(&registers)
+}
+
+fn occupies_default_regions(tracee: Tracee, entry_address: u64) -> bool {
+    entry_address < DEFAULT_REGIONS.end
+        && (tracee.list_mappings().iter()).any(|mapping| {
+            mapping.start < DEFAULT_REGIONS.end
+                && DEFAULT_REGIONS.start < mapping.end + MIN_HEAP_BYTES
+        })
 }
 
 /// The System V layout: `argc`, `argv`, null, `envp`, null, the auxiliary vector, then the strings.

@@ -9,10 +9,11 @@
 use std::collections::HashMap;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
+use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use rustix::fs::{MemfdFlags, Stat, Timespec, Timestamps, UTIME_NOW};
+use rustix::fs::{AtFlags, CWD, MemfdFlags, Stat, Timespec, Timestamps, UTIME_NOW};
 use rustix::time::ClockId;
 
 use super::stub::{MAX_STEP_COUNT, SharedData, Step, classify_call};
@@ -27,7 +28,7 @@ const WALL_CLOCK_ROUNDING: u64 = 10 * MILLISECOND;
 /// Version 2 takes any time from this long before the first step for one of the kernel's stamps.
 const MAX_SETUP_TIME: u64 = 3600 * SECOND;
 /// The stub takes no later time for one of the kernel's stamps.
-pub(super) const MAX_KERNEL_TIME: u64 = SECOND << 33;
+const MAX_KERNEL_TIME: u64 = SECOND << 33;
 const KERNEL_TICK_POLL_INTERVAL: Duration = Duration::from_micros(100);
 
 pub(super) const CURRENT_TIMESTAMPS: Timestamps = {
@@ -41,6 +42,14 @@ pub(super) const CURRENT_TIMESTAMPS: Timestamps = {
     }
 };
 
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct FileTimes {
+    pub access_time: u64,
+    pub modification_time: u64,
+    /// The modification time is that of a change or of `UTIME_NOW`, and no program has chosen it.
+    pub is_implicit: bool,
+}
+
 /// All times are nanoseconds since 1970.
 pub(super) struct FileClock {
     segment_id: i32,
@@ -49,7 +58,7 @@ pub(super) struct FileClock {
     stamp_file: OwnedFd,
     is_version_2: bool,
     /// The index in `data.steps` of each access and modification time that have a token.
-    token_indexes: HashMap<(u64, u64), usize>,
+    token_indexes: HashMap<FileTimes, usize>,
 }
 
 impl FileClock {
@@ -188,6 +197,9 @@ impl FileClock {
     /// Returns the modification time that the build sees for a file that it has changed.
     pub(super) fn get_modification_time(&self, status: &Stat) -> u64 {
         let time = get_real_modification_time(status);
+        if status.st_mtime < 0 && !self.is_version_2 {
+            return decode_file_time(status.st_mtime, status.st_mtime_nsec).unwrap_or(time);
+        }
         if !self.has_kernel_stamp(status) {
             return (self.find_token_entry(status)).map_or(time, |entry| entry.logical_time);
         }
@@ -213,23 +225,27 @@ impl FileClock {
     pub(super) fn encode_explicit_time(&mut self, logical_time: u64) -> io::Result<u64> {
         match self.is_version_2 {
             true => Ok(self.get_stored_time(logical_time)),
-            false => self.encode_file_times(logical_time, logical_time),
+            false => self.encode_file_times(FileTimes {
+                access_time: logical_time,
+                modification_time: logical_time,
+                is_implicit: false,
+            }),
         }
     }
 
     /// Returns the modification time to store so that a file shows both explicit times.
-    pub(super) fn encode_file_times(
-        &mut self,
-        access_time: u64,
-        modification_time: u64,
-    ) -> io::Result<u64> {
+    pub(super) fn encode_file_times(&mut self, times: FileTimes) -> io::Result<u64> {
+        let FileTimes {
+            access_time,
+            modification_time,
+            ..
+        } = times;
         let resembles_stamp = (self.data.first_time_token..MAX_KERNEL_TIME)
             .contains(&modification_time)
             && !modification_time.is_multiple_of(SECOND);
         if !resembles_stamp && access_time == modification_time {
             return Ok(modification_time);
         }
-        let times = (access_time, modification_time);
         if !self.token_indexes.contains_key(&times) {
             self.check_free_entry()?;
             let index = MAX_STEP_COUNT - 1 - self.token_indexes.len();
@@ -252,7 +268,35 @@ impl FileClock {
         steps[count.saturating_sub(1)].real_time
     }
 
-    /// Returns false if the file's modification time was set explicitly.
+    /// Returns false if a program has chosen the file's modification time.
+    pub(super) fn has_implicit_time(&self, status: &Stat) -> bool {
+        let times = FileTimes {
+            access_time: self.get_access_time(status),
+            modification_time: self.get_modification_time(status),
+            is_implicit: true,
+        };
+        let token = (self.token_indexes.get(&times))
+            .map(|index| self.data.first_time_token + *index as u64);
+        self.has_kernel_stamp(status) || token == Some(get_real_modification_time(status))
+    }
+
+    /// Sets the modification time of `path` to the current time, and keeps an explicit access time.
+    pub(super) fn touch_file(&mut self, path: &Path, status: &Stat) -> io::Result<()> {
+        let (mut timestamps, access_time) = (CURRENT_TIMESTAMPS, self.get_access_time(status));
+        if access_time != self.get_modification_time(status) {
+            let time = self.encode_file_times(FileTimes {
+                access_time,
+                modification_time: self.get_time(),
+                is_implicit: true,
+            })?;
+            timestamps.last_modification = encode_file_time(time);
+        }
+        // This fails only if the build has removed the file meanwhile.
+        let _ = rustix::fs::utimensat(CWD, path, &timestamps, AtFlags::empty());
+        Ok(())
+    }
+
+    /// Returns false if the file's modification time is an explicit time or a token.
     pub(super) fn has_kernel_stamp(&self, status: &Stat) -> bool {
         let time = get_real_modification_time(status);
         self.is_kernel_time(time) && time <= get_change_time(status)
@@ -271,6 +315,19 @@ pub(super) fn to_wall_time(file_time: u64) -> u64 {
 /// Saturates in the year 2262, so the sum of two results cannot overflow.
 pub(super) fn to_nanoseconds(seconds: u64, nanoseconds: u64) -> u64 {
     (seconds.saturating_mul(SECOND).saturating_add(nanoseconds)).min(i64::MAX as u64)
+}
+
+/// Returns nanoseconds in two's complement, or `None` for an invalid time or one outside 1678 to 2261.
+pub(super) fn decode_file_time(seconds: i64, nanoseconds: u64) -> Option<u64> {
+    let time = (seconds.checked_mul(SECOND as i64)?).checked_add_unsigned(nanoseconds)?;
+    (nanoseconds < SECOND).then_some(time as u64)
+}
+
+pub(super) fn encode_file_time(time: u64) -> Timespec {
+    Timespec {
+        tv_sec: (time as i64).div_euclid(SECOND as i64),
+        tv_nsec: (time as i64).rem_euclid(SECOND as i64),
+    }
 }
 
 pub(super) fn read_clock(clock: ClockId) -> u64 {

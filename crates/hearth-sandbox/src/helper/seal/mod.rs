@@ -15,6 +15,8 @@ mod emulate;
 mod exec;
 mod fault_mask;
 mod file_clock;
+mod go_symbols;
+mod go_timers;
 mod paths;
 mod placement;
 mod process;
@@ -264,6 +266,7 @@ impl<'a> Supervisor<'a> {
             }
             libc::PTRACE_EVENT_STOP if signal != libc::SIGTRAP => {
                 task.count_interrupted_wait();
+                (task.process.borrow().address_space.borrow()).mark_interrupted_call(tracee)?;
                 return tracee.stay_in_group_stop();
             }
             libc::PTRACE_EVENT_STOP => {}
@@ -279,7 +282,14 @@ impl<'a> Supervisor<'a> {
             _ if signal == libc::SIGSEGV
                 && self.shared.is_serial
                 && processor::emulate_instruction(tracee, task)? => {}
+            _ if signal == libc::SIGTRAP
+                && go_timers::handle_breakpoint(
+                    tracee,
+                    &mut task.process.borrow_mut(),
+                    self.shared.file_clock.get_time(),
+                )? => {}
             _ => {
+                (task.process.borrow().address_space.borrow()).mark_interrupted_call(tracee)?;
                 if task.waits.has_uncounted_wait() && !is_signal_ignored(tracee, signal) {
                     task.count_interrupted_wait();
                 }

@@ -9,9 +9,10 @@ use super::address_space::AddressSpace;
 use super::clock::{ProcessClock, READ_DURATION, WaitStart};
 use super::emulate::Completion;
 use super::fault_mask::FaultMask;
+use super::go_timers::GoTimers;
 use super::programs::Program;
 use super::random::RandomStream;
-use super::stub::{NEXT_READING_ADDRESS, READING_LIMIT_ADDRESS};
+use super::stub::{NEXT_READING_OFFSET, READING_LIMIT_OFFSET};
 use super::tracee::{Registers, Tracee};
 use super::waits::{ThreadWaits, Timers};
 use super::writes::WriterState;
@@ -41,6 +42,7 @@ pub(super) struct Process {
     pub address_space: Rc<RefCell<AddressSpace>>,
     pub clock: ProcessClock,
     pub timers: Timers,
+    pub go_timers: GoTimers,
     pub writer: WriterState,
     pub is_non_dumpable: bool,
     /// Its calls that can wait on a socket are trapped.
@@ -60,7 +62,7 @@ pub(super) struct Process {
     /// The parent's clocks at the fork.
     fork_time: WaitStart,
     has_executed: bool,
-    has_forked: bool,
+    pub has_forked: bool,
     /// The ancestor that reads this process's standard output.
     output_reader: Weak<RefCell<Process>>,
 }
@@ -92,7 +94,10 @@ impl Task {
         } else {
             if parent.reading_limit.is_some() {
                 parent.revoke_readings();
-                child.write_memory(READING_LIMIT_ADDRESS, &[0; 8]);
+                child.write_memory(
+                    parent.program.get_variable_address(READING_LIMIT_OFFSET),
+                    &[0; 8],
+                );
             }
             self.waits.apply_to_clock(&mut parent.clock);
             parent.has_forked = true;
@@ -144,6 +149,7 @@ impl Process {
         self.program = Rc::new(program);
         self.clock.start_program(file_time);
         self.writer = WriterState::default();
+        self.go_timers.clear();
         (self.has_executed, self.has_forked, self.is_non_dumpable) = (true, false, false);
     }
 
@@ -159,10 +165,11 @@ impl Process {
         let has_sleeping_child = self.has_forked && self.watch_start != 0;
         if self.clock.is_read_often() && self.timeout_end_time <= time && !has_sleeping_child {
             let limit = time + GRANTED_READING_COUNT * READ_DURATION;
-            for (address, value) in [
-                (NEXT_READING_ADDRESS, time + READ_DURATION),
-                (READING_LIMIT_ADDRESS, limit),
+            for (offset, value) in [
+                (NEXT_READING_OFFSET, time + READ_DURATION),
+                (READING_LIMIT_OFFSET, limit),
             ] {
+                let address = self.program.get_variable_address(offset);
                 Tracee(self.id).write_memory(address, &value.to_le_bytes());
             }
             self.reading_limit = Some(limit);
@@ -173,8 +180,12 @@ impl Process {
     pub(super) fn revoke_readings(&mut self) {
         let tracee = Tracee(self.id);
         if let Some(limit) = self.reading_limit.take()
-            && tracee.write_memory(READING_LIMIT_ADDRESS, &[0; 8])
-            && let Some([next_reading]) = tracee.read_words(NEXT_READING_ADDRESS)
+            && tracee.write_memory(
+                self.program.get_variable_address(READING_LIMIT_OFFSET),
+                &[0; 8],
+            )
+            && let Some([next_reading]) =
+                tracee.read_words(self.program.get_variable_address(NEXT_READING_OFFSET))
         {
             self.clock
                 .add_readings(next_reading.min(limit).saturating_sub(READ_DURATION));

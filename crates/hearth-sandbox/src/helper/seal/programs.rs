@@ -6,6 +6,11 @@ use std::io::Read;
 
 use rustix::fs::{Mode, OFlags};
 
+use super::go_symbols::GoSymbolSection;
+use super::go_timers::Breakpoint;
+use super::stub::{MONOTONIC_READINGS_OFFSET, StubVariant};
+use super::tracee::Tracee;
+
 const GO_NOTE_TYPE_AND_NAME: &[u8] = b"\x04\0\0\0Go\0\0";
 const GO_NOTE_SEARCH_BYTES: u64 = 32 << 10;
 const SHELLS: [&str; 5] = ["ash", "bash", "dash", "sh", "zsh"];
@@ -19,32 +24,73 @@ pub(super) struct Program {
     pub is_shell: bool,
     /// The environment announces a job server, as those of `make -j` and Cargo do.
     pub is_parallel_job: bool,
+    pub stub_variant: StubVariant,
     is_go: OnceCell<bool>,
+    go_symbols: OnceCell<Option<GoSymbolSection>>,
+    /// Set before the second thread starts.
+    pub go_breakpoints: OnceCell<Option<Vec<Breakpoint>>>,
 }
 
 impl Program {
-    pub(super) fn new(path: Vec<u8>, entry_address: u64, environment: &[&[u8]]) -> Self {
+    pub(super) fn new(
+        path: Vec<u8>,
+        entry_address: u64,
+        environment: &[&[u8]],
+        stub_variant: StubVariant,
+    ) -> Self {
         let name = path.rsplit(|byte| *byte == b'/').next().unwrap_or_default();
         Self {
             entry_address,
             is_shell: SHELLS.iter().any(|shell| shell.as_bytes() == name),
             is_parallel_job: environment.iter().copied().any(announces_parallel_jobs),
-            is_go: OnceCell::new(),
+            stub_variant,
             path,
+            ..Self::default()
         }
     }
 
-    /// Looks for the note with Go's build id, which linkers put at the start of the executable.
+    /// Returns the address of the stub's variable at `offset`.
+    pub(super) fn get_variable_address(&self, offset: u64) -> u64 {
+        self.stub_variant.get_private_address() + offset
+    }
+
+    /// Returns the latest time that the thread has read from the monotonic clock.
+    pub(super) fn read_monotonic_reading(&self, tracee: Tracee) -> Option<u64> {
+        let offset = MONOTONIC_READINGS_OFFSET + u64::from(tracee.0 as u8) * 8;
+        let [reading] = tracee.read_words(self.get_variable_address(offset))?;
+        Some(reading)
+    }
+
+    fn open_executable(&self) -> Option<File> {
+        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        Some(
+            rustix::fs::open(&self.path[..], flags, Mode::empty())
+                .ok()?
+                .into(),
+        )
+    }
+
+    pub(super) fn get_go_symbols(&self) -> Option<&GoSymbolSection> {
+        let find_symbols = || match self.stub_variant {
+            StubVariant::Version2 => None,
+            _ => GoSymbolSection::find_in_file(&self.open_executable()?),
+        };
+        self.go_symbols.get_or_init(find_symbols).as_ref()
+    }
+
+    pub(super) fn get_go_breakpoints(&self) -> Option<&[Breakpoint]> {
+        self.go_breakpoints.get()?.as_deref()
+    }
+
+    /// Looks for Go's sections, or the note with its build id at the start of the executable.
     pub(super) fn is_go(&self) -> bool {
         *self.is_go.get_or_init(|| {
             let mut start = Vec::new();
-            let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
-            if let Ok(file) = rustix::fs::open(&self.path[..], flags, Mode::empty()) {
-                let _ = File::from(file)
-                    .take(GO_NOTE_SEARCH_BYTES)
-                    .read_to_end(&mut start);
+            if let Some(file) = self.open_executable() {
+                let _ = file.take(GO_NOTE_SEARCH_BYTES).read_to_end(&mut start);
             }
             memchr::memmem::find(&start, GO_NOTE_TYPE_AND_NAME).is_some()
+                || self.get_go_symbols().is_some()
         })
     }
 }

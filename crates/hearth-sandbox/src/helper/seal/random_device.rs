@@ -31,6 +31,19 @@ impl Call<'_, '_> {
         Disposition::RunUntilExit(Completion::ConnectRandomStream { is_drained })
     }
 
+    /// Handles a call that sets `O_NONBLOCK`. The flag has no effect on the device, and would let a read
+    /// of the socket return only what the supervisor has written so far.
+    pub(super) fn keep_random_stream_blocking(&self) -> Disposition {
+        let (process_id, descriptor) = (self.task.process.borrow().id, self.get_arguments()[0]);
+        match self
+            .tracee
+            .duplicate_descriptor(process_id, descriptor as i32)
+        {
+            Ok(file) if is_connected_to_supervisor(&file) => Disposition::Return(0),
+            _ => Disposition::Run,
+        }
+    }
+
     pub(super) fn connect_random_stream(
         &mut self,
         descriptor: i32,
@@ -60,6 +73,22 @@ impl Call<'_, '_> {
         })?;
         Ok(())
     }
+}
+
+pub(super) fn is_connected_to_supervisor(file: &OwnedFd) -> bool {
+    // `rustix` cannot represent the process id 0 of an unconnected socket.
+    let (mut process_id, mut length) = (0u32, size_of::<u32>() as u32);
+    // SAFETY: the kernel writes at most `length` bytes, which are the first field of `ucred`.
+    unsafe {
+        libc::getsockopt(
+            std::os::fd::AsRawFd::as_raw_fd(file),
+            libc::SOL_SOCKET,
+            libc::SO_PEERCRED,
+            (&raw mut process_id).cast(),
+            &raw mut length,
+        );
+    }
+    process_id == std::process::id()
 }
 
 fn connect_socket(socket: &OwnedFd) -> io::Result<UnixStream> {

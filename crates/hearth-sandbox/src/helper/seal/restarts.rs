@@ -16,10 +16,12 @@ use rustix::time::Timespec;
 
 use super::call_results::add_signal_buffer;
 use super::signal_target::SignalTargets;
-use super::socket_timeouts::read_socket_timeout;
+use super::socket_timeouts::{get_message_flags, read_socket_timeout};
 use super::tracee::{Registers, SYSCALL_STOP_SIGNAL, Tracee, rewind_call};
-use super::transfers::{has_transferred_data, is_blocking_stream, skip_transferred_bytes};
-use super::waits::decode_time;
+use super::transfers::{
+    has_transferred_data, is_blocking_stream, is_file_copy, skip_transferred_bytes,
+};
+use super::waits::{RESTART_RESULTS, decode_time};
 
 const DEFAULT_IGNORED_SIGNALS: [i32; 4] =
     [libc::SIGCHLD, libc::SIGCONT, libc::SIGURG, libc::SIGWINCH];
@@ -138,6 +140,14 @@ impl Restarts {
             INTERRUPTED_RESULT => result,
             written_bytes => written_bytes + (result as i64).max(0) as u64,
         };
+        // Another thread may dequeue the signal that has ended this part.
+        if call.deadline.is_none()
+            && (result as i64 > 0 || RESTART_RESULTS.contains(&(result as i64)))
+            && has_transferred_data(tracee, &call.registers)
+            && is_transfer_interrupted(tracee, &call.registers)
+        {
+            call.buffer_end = Some(call.registers.rax);
+        }
         call.phase = Phase::Returned;
         tracee.set_registers(&call.registers)?;
         Ok(Some(call.deadline.is_some()))
@@ -219,12 +229,8 @@ impl Restarts {
         tracee: Tracee,
         measure_wait: impl FnOnce(c_long) -> Duration,
     ) -> io::Result<bool> {
-        // Only a signal ends such a transfer early.
         let is_interrupted = |registers: &Registers| {
-            registers.rax == INTERRUPTED_RESULT
-                || skip_transferred_bytes(tracee, &mut { *registers })
-                    && is_blocking_stream(tracee, registers.rdi)
-                    && read_timeout(tracee, registers).is_none()
+            registers.rax == INTERRUPTED_RESULT || is_transfer_interrupted(tracee, registers)
         };
         Ok(self.is_enabled && self.rewind_call_if(tracee, is_interrupted, measure_wait)?)
     }
@@ -291,6 +297,14 @@ impl Restarts {
         self.calls.insert(tracee, call);
         Ok(true)
     }
+}
+
+/// Returns whether the transfer in `registers` is incomplete, and only a signal can have ended it.
+fn is_transfer_interrupted(tracee: Tracee, registers: &Registers) -> bool {
+    get_message_flags(registers) & libc::MSG_DONTWAIT == 0
+        && skip_transferred_bytes(tracee, &mut { *registers })
+        && (is_blocking_stream(tracee, registers.rdi) || is_file_copy(tracee, registers))
+        && read_timeout(tracee, registers).is_none()
 }
 
 pub(super) fn is_signal_ignored(tracee: Tracee, signal: i32) -> bool {

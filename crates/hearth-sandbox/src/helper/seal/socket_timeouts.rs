@@ -28,6 +28,14 @@ const TRAPPED_CALLS: [(c_long, Timeout); 10] = [
     (libc::SYS_sendto, Timeout::Send),
 ];
 
+pub(super) fn get_message_flags(registers: &Registers) -> i32 {
+    match registers.orig_rax as c_long {
+        libc::SYS_recvfrom | libc::SYS_recvmmsg | libc::SYS_sendto => registers.r10 as i32,
+        libc::SYS_recvmsg | libc::SYS_sendmsg => registers.rdx as i32,
+        _ => 0,
+    }
+}
+
 /// Returns `None` unless the call in `registers` can block on a socket that has a timeout.
 pub(super) fn read_socket_timeout(
     tracee: Tracee,
@@ -39,11 +47,7 @@ pub(super) fn read_socket_timeout(
         libc::SYS_write | libc::SYS_writev | libc::SYS_sendfile => Timeout::Send,
         _ => TRAPPED_CALLS.iter().find(|(call, _)| *call == number)?.1,
     };
-    let flags = match number {
-        libc::SYS_recvfrom | libc::SYS_recvmmsg | libc::SYS_sendto => registers.r10 as i32,
-        libc::SYS_recvmsg | libc::SYS_sendmsg => registers.rdx as i32,
-        _ => 0,
-    };
+    let flags = get_message_flags(registers);
     let socket = (tracee.duplicate_descriptor(process_id, registers.rdi as i32)).ok()?;
     let duration = socket_timeout(&socket, direction).ok()??;
     let is_unix_socket = socket_domain(&socket).ok()? == AddressFamily::UNIX;

@@ -5,10 +5,11 @@
 //! stub also maps three regions at fixed addresses, which this module lays out:
 //!
 //! ```text
-//! PRIVATE_ADDRESS: PrivateData    LOW_TRAMPOLINES_ADDRESS: code    SHARED_ADDRESS: SharedData
+//! PRIVATE_ADDRESS: PrivateData    + LOW_TRAMPOLINES_OFFSET: code    + SHARED_OFFSET: SharedData
 //! ```
 
 use std::mem::offset_of;
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 
 use libc::c_long;
@@ -18,20 +19,21 @@ use super::clock::READ_DURATION;
 pub(super) const PAGE_BYTES: u64 = 4096;
 /// Within a 32-bit jump of a static executable, above its heap, and below the address sanitizer's
 /// shadow memory.
-pub(super) const PRIVATE_ADDRESS: u64 = 0x7800_0000;
-pub(super) const LOW_TRAMPOLINES_ADDRESS: u64 = PRIVATE_ADDRESS + PAGE_BYTES;
-const SHARED_ADDRESS: u64 = PRIVATE_ADDRESS + 2 * PAGE_BYTES;
+const PRIVATE_ADDRESS: u64 = 0x7800_0000;
+/// Below the address at which linkers put an executable. Only the first page of `SharedData` follows
+/// here, and the kernel chooses the address of the whole.
+const RELOCATED_PRIVATE_ADDRESS: u64 = 0x10_0000;
+pub(super) const LOW_TRAMPOLINES_OFFSET: u64 = PAGE_BYTES;
+const SHARED_OFFSET: u64 = 2 * PAGE_BYTES;
+pub(super) const DEFAULT_REGIONS: Range<u64> =
+    PRIVATE_ADDRESS..PRIVATE_ADDRESS + get_shared_offset(size_of::<SharedData>());
 
-pub(super) const WATCH_START_ADDRESS: u64 =
-    PRIVATE_ADDRESS + offset_of!(PrivateData, watch_start) as u64;
-pub(super) const LATEST_FILE_TIME_ADDRESS: u64 =
-    PRIVATE_ADDRESS + offset_of!(PrivateData, latest_file_time) as u64;
-pub(super) const NEXT_READING_ADDRESS: u64 =
-    PRIVATE_ADDRESS + offset_of!(PrivateData, next_reading) as u64;
-pub(super) const READING_LIMIT_ADDRESS: u64 =
-    PRIVATE_ADDRESS + offset_of!(PrivateData, reading_limit) as u64;
-pub(super) const MONOTONIC_READINGS_ADDRESS: u64 =
-    PRIVATE_ADDRESS + offset_of!(PrivateData, monotonic_readings) as u64;
+pub(super) const WATCH_START_OFFSET: u64 = offset_of!(PrivateData, watch_start) as u64;
+pub(super) const LATEST_FILE_TIME_OFFSET: u64 = offset_of!(PrivateData, latest_file_time) as u64;
+pub(super) const NEXT_READING_OFFSET: u64 = offset_of!(PrivateData, next_reading) as u64;
+pub(super) const READING_LIMIT_OFFSET: u64 = offset_of!(PrivateData, reading_limit) as u64;
+pub(super) const MONOTONIC_READINGS_OFFSET: u64 =
+    offset_of!(PrivateData, monotonic_readings) as u64;
 
 pub(super) const MAX_STEP_COUNT: usize = 2 << 20;
 const CALL_COUNT: usize = 448;
@@ -49,6 +51,8 @@ pub(super) const CHANGED_DURING_SLEEP: u64 = 2;
 pub(super) const EVENT_NO_SPACE: u64 = 3;
 /// The program occupies the addresses of the stub's regions.
 pub(super) const EVENT_ADDRESS_CONFLICT: u64 = 4;
+/// The call in the low 16 bits of r9 has returned EINTR or a short count, which is in the high half.
+pub(super) const EVENT_SHORT_WRITE: u64 = 5;
 
 /// The stub's variables in one address space. All times are nanoseconds.
 #[repr(C)]
@@ -63,6 +67,8 @@ struct PrivateData {
     reading_limit: u64,
     /// The last monotonic reading of each thread, by the low byte of its id.
     monotonic_readings: [u64; 256],
+    /// In a relocated stub, the address of the whole `SharedData` minus that of its first page's alias.
+    segment_displacement: u64,
 }
 
 /// Written by the supervisor, and mapped read-only in every process.
@@ -75,12 +81,12 @@ pub(super) struct SharedData {
     pub procfs_device: u64,
     pub procfs_device_pair: [u32; 2],
     pub call_classes: [u8; CALL_COUNT],
+    /// A modification time of `first_time_token + index` stands for `steps[index]`.
+    pub first_time_token: u64,
     pub step_count: AtomicU64,
     /// The last entries are no steps: each holds an explicit access time as its `real_time`, and a
     /// modification time as its `logical_time`.
     pub steps: [Step; MAX_STEP_COUNT],
-    /// A modification time of `first_time_token + index` stands for `steps[index]`.
-    pub first_time_token: u64,
 }
 
 /// Files that change from `real_time` until the next step's have `logical_time`.
@@ -154,8 +160,8 @@ pub(in crate::helper) fn is_stub_call(call: c_long) -> bool {
     classify_call(call).is_some_and(|class| class != CallClass::RuntimeWait)
 }
 
-const fn get_shared_address(offset: usize) -> u64 {
-    SHARED_ADDRESS + offset as u64
+const fn get_shared_offset(offset: usize) -> u64 {
+    SHARED_OFFSET + offset as u64
 }
 
 /// The assembled page, and the offsets of its public labels.
@@ -167,18 +173,28 @@ pub(super) struct StubImage {
     pub substitute_path_offset: u64,
 }
 
-/// Assembles the stub of one sandbox version, and defines the function that returns it.
+/// Assembles the stub of one sandbox version, and defines the function that returns it. `$image` is
+/// a number that makes its labels unique.
 macro_rules! assemble_stub {
-    ($version:literal, $get_image:ident) => {
+    ($image:literal, $version:literal, $address:expr, $get_image:ident) => {
         std::arch::global_asm!(
             include_str!("stub.s"),
+            image = const $image,
             version = const $version,
+            is_relocated = const ($address == RELOCATED_PRIVATE_ADDRESS) as u8,
+            segment_displacement = const $address + offset_of!(PrivateData, segment_displacement) as u64,
+            mremap = const libc::SYS_mremap,
+            write = const libc::SYS_write,
+            writev = const libc::SYS_writev,
+            sendfile = const libc::SYS_sendfile,
+            eintr = const libc::EINTR,
+            event_short_write = const EVENT_SHORT_WRITE,
             eexist = const libc::EEXIST,
             einval = const libc::EINVAL,
             event_address_conflict = const EVENT_ADDRESS_CONFLICT,
             max_step_count = const MAX_STEP_COUNT,
             stored_file_time = const hearth_core::STORED_FILE_TIME,
-            first_time_token = const get_shared_address(offset_of!(SharedData, first_time_token)),
+            first_time_token = const $address + get_shared_offset(offset_of!(SharedData, first_time_token)),
             arch_prctl = const libc::SYS_arch_prctl,
             clock_gettime = const libc::SYS_clock_gettime,
             getcpu = const libc::SYS_getcpu,
@@ -204,34 +220,34 @@ macro_rules! assemble_stub {
             class_write = const CallClass::Write as u8,
             class_replace = const CallClass::Replace as u8,
             class_runtime_wait = const CallClass::RuntimeWait as u8,
-            private_address = const PRIVATE_ADDRESS,
-            watch_start = const WATCH_START_ADDRESS,
-            latest_file_time = const LATEST_FILE_TIME_ADDRESS,
+            private_address = const $address,
+            watch_start = const $address + WATCH_START_OFFSET,
+            latest_file_time = const $address + LATEST_FILE_TIME_OFFSET,
             read_duration = const READ_DURATION,
-            next_reading = const NEXT_READING_ADDRESS,
-            reading_limit = const READING_LIMIT_ADDRESS,
-            monotonic_readings = const MONOTONIC_READINGS_ADDRESS,
-            shared_address = const SHARED_ADDRESS,
-            epoch = const get_shared_address(offset_of!(SharedData, epoch)),
-            earliest_kernel_time = const get_shared_address(offset_of!(SharedData, earliest_kernel_time)),
-            procfs_device = const get_shared_address(offset_of!(SharedData, procfs_device)),
-            procfs_device_pair = const get_shared_address(offset_of!(SharedData, procfs_device_pair)),
-            call_classes = const get_shared_address(offset_of!(SharedData, call_classes)),
-            step_count = const get_shared_address(offset_of!(SharedData, step_count)),
-            steps = const get_shared_address(offset_of!(SharedData, steps)),
+            next_reading = const $address + NEXT_READING_OFFSET,
+            reading_limit = const $address + READING_LIMIT_OFFSET,
+            monotonic_readings = const $address + MONOTONIC_READINGS_OFFSET,
+            shared_address = const $address + SHARED_OFFSET,
+            epoch = const $address + get_shared_offset(offset_of!(SharedData, epoch)),
+            earliest_kernel_time = const $address + get_shared_offset(offset_of!(SharedData, earliest_kernel_time)),
+            procfs_device = const $address + get_shared_offset(offset_of!(SharedData, procfs_device)),
+            procfs_device_pair = const $address + get_shared_offset(offset_of!(SharedData, procfs_device_pair)),
+            call_classes = const $address + get_shared_offset(offset_of!(SharedData, call_classes)),
+            step_count = const $address + get_shared_offset(offset_of!(SharedData, step_count)),
+            steps = const $address + get_shared_offset(offset_of!(SharedData, steps)),
         );
 
         fn $get_image() -> StubImage {
             unsafe extern "C" {
-                #[link_name = concat!("hearth_stub_", $version, "_start")]
+                #[link_name = concat!("hearth_stub_", $image, "_start")]
                 static hearth_stub_start: u8;
-                #[link_name = concat!("hearth_stub_", $version, "_bootstrap")]
+                #[link_name = concat!("hearth_stub_", $image, "_bootstrap")]
                 static hearth_stub_bootstrap: u8;
-                #[link_name = concat!("hearth_stub_", $version, "_entry")]
+                #[link_name = concat!("hearth_stub_", $image, "_entry")]
                 static hearth_stub_entry: u8;
-                #[link_name = concat!("hearth_stub_", $version, "_path")]
+                #[link_name = concat!("hearth_stub_", $image, "_path")]
                 static hearth_stub_path: u8;
-                #[link_name = concat!("hearth_stub_", $version, "_end")]
+                #[link_name = concat!("hearth_stub_", $image, "_end")]
                 static hearth_stub_end: u8;
             }
             let start = &raw const hearth_stub_start;
@@ -248,12 +264,32 @@ macro_rules! assemble_stub {
     };
 }
 
-assemble_stub!(2, get_version_2_image);
-assemble_stub!(3, get_version_3_image);
+assemble_stub!(2, 2, PRIVATE_ADDRESS, get_version_2_image);
+assemble_stub!(3, 3, PRIVATE_ADDRESS, get_version_3_image);
+assemble_stub!(0, 3, RELOCATED_PRIVATE_ADDRESS, get_relocated_image);
 
-pub(super) fn get_stub_image(is_version_2: bool) -> StubImage {
-    match is_version_2 {
-        true => get_version_2_image(),
-        false => get_version_3_image(),
+#[derive(Clone, Copy, Default)]
+pub(super) enum StubVariant {
+    Version2,
+    #[default]
+    Version3,
+    /// Version 3 for a program that is loaded over [`DEFAULT_REGIONS`].
+    Relocated,
+}
+
+impl StubVariant {
+    pub(super) fn get_image(self) -> StubImage {
+        match self {
+            Self::Version2 => get_version_2_image(),
+            Self::Version3 => get_version_3_image(),
+            Self::Relocated => get_relocated_image(),
+        }
+    }
+
+    pub(super) fn get_private_address(self) -> u64 {
+        match self {
+            Self::Version2 | Self::Version3 => PRIVATE_ADDRESS,
+            Self::Relocated => RELOCATED_PRIVATE_ADDRESS,
+        }
     }
 }

@@ -3,7 +3,7 @@
 // It is a complete ELF shared object, so every reader of the auxiliary vector finds valid symbols,
 // and an unwinder finds the frame of a thread that is cancelled in a blocking call.
 //
-// It is assembled once for each sandbox version, so every label has the version in its name.
+// It is assembled once for each `StubVariant`, so every label has the number of the image in its name.
 
 // Makes the call with the marker that the seccomp filter allows: the low half of the instruction
 // pointer in the high half of r9. No call that the stub handles has a wider sixth argument.
@@ -36,10 +36,17 @@
     add rax, rdx
 .endm
 
+// Adjusts `register`, an offset in `steps`, to the address at which the whole segment is attached.
+.macro hearth_relocate register
+.if {is_relocated}
+    add \register, [{segment_displacement}]
+.endif
+.endm
+
 // Corrects the structure at rcx, whose layout the arguments give, and returns 0 to the caller.
 .macro hearth_fix_status mode, size, blocks, block_size, device, procfs_device, access, modification, change, birth
     test rax, rax
-    jnz .L{version}_hearth_return
+    jnz .L{image}_hearth_return
     // Bit 0 of r11d: the file has content whose next change needs a new time. Bit 1: it is a regular
     // file, for which a polling loop may have waited. Neither holds in procfs.
     xor r11d, r11d
@@ -70,29 +77,29 @@
     cmp r9, [\procfs_device]
     cmove r11d, eax
     mov eax, \access | \modification << 8 | \change << 16 | \birth << 24
-    call .L{version}_hearth_fix_times
+    call .L{image}_hearth_fix_times
     xor eax, eax
-    jmp .L{version}_hearth_return
+    jmp .L{image}_hearth_return
 .endm
 
 .macro hearth_segment type, start, end, alignment
     .long \type, 5
-    .quad \start - hearth_stub_{version}_start, \start - hearth_stub_{version}_start, \start - hearth_stub_{version}_start
+    .quad \start - hearth_stub_{image}_start, \start - hearth_stub_{image}_start, \start - hearth_stub_{image}_start
     .quad \end - \start, \end - \start, \alignment
 .endm
 
 .macro hearth_symbol name, code
-    .long \name - .L{version}_hearth_strings
+    .long \name - .L{image}_hearth_strings
     .byte 0x12, 0                       // a global function
     .short 1
-    .quad \code - hearth_stub_{version}_start, 0
+    .quad \code - hearth_stub_{image}_start, 0
 .endm
 
 .pushsection .rodata.hearth_stub, "a"
-.globl hearth_stub_{version}_start, hearth_stub_{version}_bootstrap, hearth_stub_{version}_entry, hearth_stub_{version}_path, hearth_stub_{version}_end
-.hidden hearth_stub_{version}_start, hearth_stub_{version}_bootstrap, hearth_stub_{version}_entry, hearth_stub_{version}_path, hearth_stub_{version}_end
+.globl hearth_stub_{image}_start, hearth_stub_{image}_bootstrap, hearth_stub_{image}_entry, hearth_stub_{image}_path, hearth_stub_{image}_end
+.hidden hearth_stub_{image}_start, hearth_stub_{image}_bootstrap, hearth_stub_{image}_entry, hearth_stub_{image}_path, hearth_stub_{image}_end
 .balign 16
-hearth_stub_{version}_start:
+hearth_stub_{image}_start:
     .byte 0x7f, 0x45, 0x4c, 0x46, 2, 1, 1, 0
     .quad 0
     .short 3, 62                        // ET_DYN, EM_X86_64
@@ -100,36 +107,36 @@ hearth_stub_{version}_start:
     .quad 0, 64, 0
     .long 0
     .short 64, 56, 3, 64, 0, 0
-    hearth_segment 1, hearth_stub_{version}_start, hearth_stub_{version}_end, 4096                 // PT_LOAD
-    hearth_segment 2, .L{version}_hearth_dynamic, .L{version}_hearth_symbols, 8                    // PT_DYNAMIC
-    hearth_segment 0x6474e550, .L{version}_hearth_frame_header, .L{version}_hearth_common_frame, 4 // PT_GNU_EH_FRAME
-.L{version}_hearth_dynamic:
-    .quad 4, .L{version}_hearth_hash - hearth_stub_{version}_start                                 // DT_HASH
-    .quad 5, .L{version}_hearth_strings - hearth_stub_{version}_start                              // DT_STRTAB
-    .quad 6, .L{version}_hearth_symbols - hearth_stub_{version}_start                              // DT_SYMTAB
-    .quad 10, hearth_stub_{version}_path - .L{version}_hearth_strings                              // DT_STRSZ
+    hearth_segment 1, hearth_stub_{image}_start, hearth_stub_{image}_end, 4096                 // PT_LOAD
+    hearth_segment 2, .L{image}_hearth_dynamic, .L{image}_hearth_symbols, 8                    // PT_DYNAMIC
+    hearth_segment 0x6474e550, .L{image}_hearth_frame_header, .L{image}_hearth_common_frame, 4 // PT_GNU_EH_FRAME
+.L{image}_hearth_dynamic:
+    .quad 4, .L{image}_hearth_hash - hearth_stub_{image}_start                                 // DT_HASH
+    .quad 5, .L{image}_hearth_strings - hearth_stub_{image}_start                              // DT_STRTAB
+    .quad 6, .L{image}_hearth_symbols - hearth_stub_{image}_start                              // DT_SYMTAB
+    .quad 10, hearth_stub_{image}_path - .L{image}_hearth_strings                              // DT_STRSZ
     .quad 11, 24                                                               // DT_SYMENT
-    .quad 14, .L{version}_hearth_library_name - .L{version}_hearth_strings                         // DT_SONAME
-    .quad 0x6ffffffc, .L{version}_hearth_versions - hearth_stub_{version}_start                    // DT_VERDEF
-    .quad 0x6ffffff0, .L{version}_hearth_symbol_versions - hearth_stub_{version}_start             // DT_VERSYM
+    .quad 14, .L{image}_hearth_library_name - .L{image}_hearth_strings                         // DT_SONAME
+    .quad 0x6ffffffc, .L{image}_hearth_versions - hearth_stub_{image}_start                    // DT_VERDEF
+    .quad 0x6ffffff0, .L{image}_hearth_symbol_versions - hearth_stub_{image}_start             // DT_VERSYM
     .quad 0, 0
-.L{version}_hearth_symbols:
+.L{image}_hearth_symbols:
     .quad 0, 0, 0
-    hearth_symbol .L{version}_hearth_clock_gettime_name, .L{version}_hearth_clock_gettime
-    hearth_symbol .L{version}_hearth_getcpu_name, .L{version}_hearth_getcpu
-    hearth_symbol .L{version}_hearth_gettimeofday_name, .L{version}_hearth_gettimeofday
-    hearth_symbol .L{version}_hearth_time_name, .L{version}_hearth_time
-.L{version}_hearth_hash:
+    hearth_symbol .L{image}_hearth_clock_gettime_name, .L{image}_hearth_clock_gettime
+    hearth_symbol .L{image}_hearth_getcpu_name, .L{image}_hearth_getcpu
+    hearth_symbol .L{image}_hearth_gettimeofday_name, .L{image}_hearth_gettimeofday
+    hearth_symbol .L{image}_hearth_time_name, .L{image}_hearth_time
+.L{image}_hearth_hash:
     .long 1, 5, 1, 0, 2, 3, 4, 0        // one bucket, whose chain has all symbols
-.L{version}_hearth_versions:                      // Go requires one
+.L{image}_hearth_versions:                      // Go requires one
     .short 1, 0, 2, 1
-    .long 0x03ae75f6, 20, 0, .L{version}_hearth_version_name - .L{version}_hearth_strings, 0
-.L{version}_hearth_symbol_versions:
+    .long 0x03ae75f6, 20, 0, .L{image}_hearth_version_name - .L{image}_hearth_strings, 0
+.L{image}_hearth_symbol_versions:
     .short 0, 2, 2, 2, 2, 0
-.L{version}_hearth_frame_header:
+.L{image}_hearth_frame_header:
     .byte 1, 0x1b, 0xff, 0xff           // a relative pointer to the frames, and no search table
     .long 4
-.L{version}_hearth_common_frame:
+.L{image}_hearth_common_frame:
     .long 20, 0
     .byte 1, 0x7a, 0x52, 0, 1, 0x78, 16, 1, 0x1b
 .if {version} >= 3
@@ -140,17 +147,17 @@ hearth_stub_{version}_start:
     .byte 0x90, 17, 0                   // its instruction pointer is stored 136 bytes below that
 .endif
     .long 16, 28
-    .long .L{version}_hearth_dispatch - ., .L{version}_hearth_return + 1 - .L{version}_hearth_dispatch, 0
+    .long .L{image}_hearth_dispatch - ., .L{image}_hearth_return + 1 - .L{image}_hearth_dispatch, 0
     .long 0
-.L{version}_hearth_strings:
+.L{image}_hearth_strings:
     .byte 0
-.L{version}_hearth_library_name: .asciz "linux-vdso.so.1"
-.L{version}_hearth_version_name: .asciz "LINUX_2.6"
-.L{version}_hearth_clock_gettime_name: .asciz "__vdso_clock_gettime"
-.L{version}_hearth_getcpu_name: .asciz "__vdso_getcpu"
-.L{version}_hearth_gettimeofday_name: .asciz "__vdso_gettimeofday"
-.L{version}_hearth_time_name: .asciz "__vdso_time"
-hearth_stub_{version}_path: .asciz "/dev/.hearth/substitute"
+.L{image}_hearth_library_name: .asciz "linux-vdso.so.1"
+.L{image}_hearth_version_name: .asciz "LINUX_2.6"
+.L{image}_hearth_clock_gettime_name: .asciz "__vdso_clock_gettime"
+.L{image}_hearth_getcpu_name: .asciz "__vdso_getcpu"
+.L{image}_hearth_gettimeofday_name: .asciz "__vdso_gettimeofday"
+.L{image}_hearth_time_name: .asciz "__vdso_time"
+hearth_stub_{image}_path: .asciz "/dev/.hearth/substitute"
 
 // Reports that the program's own mappings are in the way, if the call failed with `error`.
 .macro hearth_check_mapping error
@@ -164,9 +171,9 @@ hearth_stub_{version}_path: .asciz "/dev/.hearth/substitute"
 
 // Runs before the program's entry point, which is in r12. r13 holds the id of the shared segment,
 // and r14 the value of `watch_start`. If r15 is not 0, `cpuid` is made to fault.
-hearth_stub_{version}_bootstrap:
+hearth_stub_{image}_bootstrap:
     mov edi, {private_address}
-    mov esi, 8192
+    mov esi, 8192 + 4096 * {is_relocated}
     mov edx, 7                          // PROT_READ | PROT_WRITE | PROT_EXEC
     mov r10d, 0x100022                  // MAP_FIXED_NOREPLACE | MAP_ANONYMOUS | MAP_PRIVATE
     xor r9d, r9d
@@ -174,9 +181,20 @@ hearth_stub_{version}_bootstrap:
     syscall
     hearth_check_mapping {eexist}
     mov edi, r13d
-    mov esi, {shared_address}
-    mov edx, 0x1000                     // SHM_RDONLY
+    mov edx, 0x1000                     // SHM_RDONLY, and the size of a page
     mov eax, {shmat}
+.if {is_relocated}
+    xor esi, esi
+    syscall
+    mov rdi, rax
+    mov r8d, {shared_address}
+    sub rax, r8
+    mov [{segment_displacement}], rax
+    mov r10d, 3                         // MREMAP_MAYMOVE | MREMAP_FIXED; an old size of 0 makes an alias
+    mov eax, {mremap}
+.else
+    mov esi, {shared_address}
+.endif
     syscall
     hearth_check_mapping {einval}
     test r14, r14
@@ -194,9 +212,9 @@ hearth_stub_{version}_bootstrap:
     xor edx, edx                        // no finalizer
     jmp r12
 
-.L{version}_hearth_getcpu:
+.L{image}_hearth_getcpu:
     mov ecx, {getcpu}
-.L{version}_hearth_call_from_vdso:
+.L{image}_hearth_call_from_vdso:
     mov eax, ecx
     syscall
     ret
@@ -218,22 +236,22 @@ hearth_stub_{version}_bootstrap:
     div r8
 .endm
 
-.L{version}_hearth_time:
+.L{image}_hearth_time:
     mov ecx, {time}
-    hearth_take_reading .L{version}_hearth_call_from_vdso
+    hearth_take_reading .L{image}_hearth_call_from_vdso
     test rdi, rdi
     jz 2f
     mov [rdi], rax
 2:
     ret
 
-.L{version}_hearth_gettimeofday:
+.L{image}_hearth_gettimeofday:
     mov ecx, {gettimeofday}
     test rdi, rdi
-    jz .L{version}_hearth_call_from_vdso
+    jz .L{image}_hearth_call_from_vdso
     test rsi, rsi
-    jnz .L{version}_hearth_call_from_vdso
-    hearth_take_reading .L{version}_hearth_call_from_vdso
+    jnz .L{image}_hearth_call_from_vdso
+    hearth_take_reading .L{image}_hearth_call_from_vdso
     mov [rdi], rax
     mov eax, edx
     xor edx, edx
@@ -245,7 +263,7 @@ hearth_stub_{version}_bootstrap:
 
 // A monotonic reading is recorded, so that the supervisor can tell the exact duration of a wait whose
 // deadline was computed from it.
-.L{version}_hearth_clock_gettime:
+.L{image}_hearth_clock_gettime:
     test edi, edi                       // CLOCK_REALTIME
     jnz 2f
     hearth_take_reading 2f
@@ -271,7 +289,7 @@ hearth_stub_{version}_bootstrap:
 
 // Runs in place of a `syscall` instruction. rax holds the call's number, and rcx the address at
 // which to continue. As with a real system call, only rax, rcx and r11 change.
-hearth_stub_{version}_entry:
+hearth_stub_{image}_entry:
     lea rsp, [rsp - 128]                // skip the caller's red zone
 .if {version} >= 3
     pushfq
@@ -279,42 +297,42 @@ hearth_stub_{version}_entry:
     push rcx
     push r9
     push rax
-.L{version}_hearth_dispatch:
+.L{image}_hearth_dispatch:
     cmp rax, {call_count}
-    jae .L{version}_hearth_unmarked_call
+    jae .L{image}_hearth_unmarked_call
     movzx ecx, byte ptr [{call_classes} + rax]
     cmp ecx, {class_stat_at}
-    je .L{version}_hearth_stat_at
+    je .L{image}_hearth_stat_at
     cmp ecx, {class_open_at}
-    je .L{version}_hearth_open_at
+    je .L{image}_hearth_open_at
     cmp ecx, {class_write}
-    je .L{version}_hearth_write
+    je .L{image}_hearth_write
     cmp ecx, {class_stat}
-    je .L{version}_hearth_stat
+    je .L{image}_hearth_stat
     cmp ecx, {class_statx}
-    je .L{version}_hearth_statx
+    je .L{image}_hearth_statx
     cmp ecx, {class_open}
-    je .L{version}_hearth_open
+    je .L{image}_hearth_open
     cmp ecx, {class_replace}
-    je .L{version}_hearth_announce_write
+    je .L{image}_hearth_announce_write
     cmp ecx, {class_runtime_wait}
-    je .L{version}_hearth_run_write
-.L{version}_hearth_unmarked_call:                 // the filter decides, as for any other code
+    je .L{image}_hearth_run_write
+.L{image}_hearth_unmarked_call:                 // the filter decides, as for any other code
     mov rax, [rsp]
     mov r9, [rsp + 8]
     syscall
-    jmp .L{version}_hearth_return
+    jmp .L{image}_hearth_return
 
-.L{version}_hearth_stat:
+.L{image}_hearth_stat:
     hearth_marked_syscall
     mov rcx, rsi
-    jmp .L{version}_hearth_fix_stat
-.L{version}_hearth_stat_at:
+    jmp .L{image}_hearth_fix_stat
+.L{image}_hearth_stat_at:
     hearth_marked_syscall
     mov rcx, rdx
-.L{version}_hearth_fix_stat:
+.L{image}_hearth_fix_stat:
     hearth_fix_status 24, 48, 64, 56, 0, {procfs_device}, 72, 88, 104, 0
-.L{version}_hearth_statx:
+.L{image}_hearth_statx:
 .if {version} >= 3
     mov [rsp - 8], r10
     or r10d, 0xc0                       // STATX_MTIME | STATX_CTIME, from which the other times follow
@@ -328,56 +346,88 @@ hearth_stub_{version}_entry:
 
 // The supervisor answers an open only if the path starts with "/pr" or the kernel returns EACCES,
 // as it does for the random devices. It is told of every open for writing, except of "/dev/null".
-.L{version}_hearth_open:
+.L{image}_hearth_open:
     mov rcx, rdi
     mov r11d, esi
-    jmp .L{version}_hearth_check_path
-.L{version}_hearth_open_at:
+    jmp .L{image}_hearth_check_path
+.L{image}_hearth_open_at:
     mov rcx, rsi
     mov r11d, edx
-.L{version}_hearth_check_path:
+.L{image}_hearth_check_path:
     cmp rcx, 4096
-    jl .L{version}_hearth_run_open
+    jl .L{image}_hearth_run_open
     xor eax, eax                        // collects up to 7 bytes of the path, the first one highest
 2:
     shl rax, 8
     or al, [rcx]
     jz 3f
     cmp rax, 0x2f7072
-    je .L{version}_hearth_unmarked_call
+    je .L{image}_hearth_unmarked_call
     inc rcx
     mov r9, rax
     shr r9, 48
     jz 2b
     movabs r9, 0x2f6465762f6e75
     cmp rax, r9
-    je .L{version}_hearth_run_open
+    je .L{image}_hearth_run_open
 3:
     test r11d, {write_flags}
-    jz .L{version}_hearth_run_open
+    jz .L{image}_hearth_run_open
     hearth_notify_about_call {event_write}
-.L{version}_hearth_run_open:
+.L{image}_hearth_run_open:
     hearth_marked_syscall
     cmp rax, -{eacces}
-    je .L{version}_hearth_unmarked_call
-    jmp .L{version}_hearth_check_space
+    je .L{image}_hearth_unmarked_call
+    jmp .L{image}_hearth_check_space
 
-.L{version}_hearth_write:
+.L{image}_hearth_write:
     cmp qword ptr [{watch_start}], 0
-    je .L{version}_hearth_run_write
-.L{version}_hearth_announce_write:
+    je .L{image}_hearth_run_write
+.L{image}_hearth_announce_write:
     hearth_notify_about_call {event_write}
-.L{version}_hearth_run_write:
+.L{image}_hearth_run_write:
     hearth_marked_syscall
-.L{version}_hearth_check_space:
+.if {version} >= 3
+    // A signal that another thread has dequeued ends the call without a stop, so the stub reports that.
+    jrcxz .L{image}_hearth_check_space  // the supervisor clears rcx if this thread has seen a signal
+    cmp eax, -{eintr}
+    je 4f
+    test eax, eax
+    jle .L{image}_hearth_check_space
+    mov ecx, [rsp]
+    mov r11, rdx                        // the requested length
+    cmp ecx, {write}
+    je 3f
+    mov r11, r10
+    cmp ecx, {sendfile}
+    je 3f
+    cmp ecx, {writev}
+    jne .L{image}_hearth_check_space
+    xor r11d, r11d
+    imul ecx, edx, 16
+2:
+    add r11, [rsi + rcx - 8]
+    sub ecx, 16
+    jnz 2b
+3:
+    cmp rax, r11
+    je .L{image}_hearth_check_space
+4:
+    shl rax, 32
+    mov r9d, [rsp]
+    lea r9, [r9 + rax + ({event_short_write} << 16)]
+    mov eax, {notification_call}
+    syscall                             // returns the result of the whole call
+.endif
+.L{image}_hearth_check_space:
     cmp rax, -{enospc}
     je 2f
     cmp rax, -{edquot}
-    jne .L{version}_hearth_return
+    jne .L{image}_hearth_return
 2:
     hearth_notify_about_call {event_no_space}
     mov rax, -{enospc}                  // the supervisor returns only for "/dev/full"
-.L{version}_hearth_return:
+.L{image}_hearth_return:
     mov r9, [rsp + 8]
     mov rcx, [rsp + 16]
 .if {version} >= 3
@@ -391,7 +441,7 @@ hearth_stub_{version}_entry:
 
 // Replaces the timestamps in the structure at rcx. The bytes of eax are their offsets, and r11d has
 // the bits above. `FileClock::get_modification_time` applies the same rules in the supervisor.
-.L{version}_hearth_fix_times:
+.L{image}_hearth_fix_times:
     push rbx
     push rdx
     push rsi
@@ -409,8 +459,9 @@ hearth_stub_{version}_entry:
     cmovz r8, rax
     hearth_load_time rsi
     cmp rax, [{steps}]
-    jb .L{version}_hearth_clamp_times
+    jb .L{image}_hearth_clamp_times
     imul rdx, [{step_count}], 16
+    hearth_relocate rdx
     cmp rax, [{steps} - 16 + rdx]
     jae 2f
     and r11d, 2                         // it changed before the current step
@@ -428,18 +479,18 @@ hearth_stub_{version}_entry:
 2:
     hearth_load_time rsi
     push rax
-    call .L{version}_hearth_map_time
+    call .L{image}_hearth_map_time
     cmp r11, [{latest_file_time}]
     jbe 2f
     mov [{latest_file_time}], r11
     mov qword ptr [{reading_limit}], 0
 2:
     mov rsi, rdi
-    call .L{version}_hearth_load_kernel_time
+    call .L{image}_hearth_load_kernel_time
     pop rdx
     cmp rax, rdx                        // a time after the change time was set explicitly
     ja 2f
-    call .L{version}_hearth_map_time
+    call .L{image}_hearth_map_time
 .if {version} >= 3
     jmp 3f
 2:
@@ -452,18 +503,19 @@ hearth_stub_{version}_entry:
     jae 3f
     mov ecx, eax
     push rcx
-    call .L{version}_hearth_store_step_time
+    call .L{image}_hearth_store_step_time
     pop rcx
     shl ecx, 4
+    hearth_relocate rcx
     mov r11, [{steps} + rcx]            // the token's access time
     mov rsi, rbx
-    call .L{version}_hearth_store_time
+    call .L{image}_hearth_store_time
     jmp 2f
 3:                                      // whether reads update the access time depends on the host
 .else
 2:
     mov rsi, rbx
-    call .L{version}_hearth_load_kernel_time
+    call .L{image}_hearth_load_kernel_time
     inc rax
     jz 2f
 .endif
@@ -474,10 +526,10 @@ hearth_stub_{version}_entry:
 2:
     mov rsi, r8
     test r8, r8
-    jz .L{version}_hearth_times_fixed
-    call .L{version}_hearth_map_time
-    jmp .L{version}_hearth_times_fixed
-.L{version}_hearth_clamp_times:                   // the build has not changed this file
+    jz .L{image}_hearth_times_fixed
+    call .L{image}_hearth_map_time
+    jmp .L{image}_hearth_times_fixed
+.L{image}_hearth_clamp_times:                   // the build has not changed this file
 .if {version} >= 3
     mov rax, [rdi]                      // any time but that of an input is the host's
     cmp rax, {stored_file_time}
@@ -487,18 +539,18 @@ hearth_stub_{version}_entry:
     mov [rsi], rax
     mov dword ptr [rsi + 8], 0
 .else
-    call .L{version}_hearth_clamp_time
+    call .L{image}_hearth_clamp_time
     mov rsi, rdi
-    call .L{version}_hearth_clamp_time
+    call .L{image}_hearth_clamp_time
     mov rax, [rdi]
 .endif
     mov [rbx], rax
     mov dword ptr [rbx + 8], 0
     test r8, r8
-    jz .L{version}_hearth_times_fixed
+    jz .L{image}_hearth_times_fixed
     mov [r8], rax
     mov dword ptr [r8 + 8], 0
-.L{version}_hearth_times_fixed:
+.L{image}_hearth_times_fixed:
     pop r8
     pop rdi
     pop rsi
@@ -508,7 +560,7 @@ hearth_stub_{version}_entry:
 
 .if {version} < 3
 // Clamps the timestamp at rsi to the epoch.
-.L{version}_hearth_clamp_time:
+.L{image}_hearth_clamp_time:
     mov rax, [{epoch}]
     cmp [rsi], rax
     jl 2f
@@ -519,7 +571,7 @@ hearth_stub_{version}_entry:
 .endif
 
 // Sets rax to the timestamp at rsi if the kernel can have assigned it, and otherwise to -1.
-.L{version}_hearth_load_kernel_time:
+.L{image}_hearth_load_kernel_time:
     mov rax, [rsi]
     shr rax, 33
     jnz 2f
@@ -534,7 +586,7 @@ hearth_stub_{version}_entry:
     ret
 
 // Replaces the real timestamp at rsi with the logical time of its step, which r11 also receives.
-.L{version}_hearth_map_time:
+.L{image}_hearth_map_time:
     hearth_load_time rsi
     xor ecx, ecx
     mov r9, [{step_count}]
@@ -544,30 +596,44 @@ hearth_stub_{version}_entry:
     cmp rdx, rcx
     je 3f
     imul r11, rdx, 16
+    hearth_relocate r11
     cmp rax, [{steps} + r11]
     cmovae rcx, rdx
     cmovb r9, rdx
     jmp 2b
 3:
-.L{version}_hearth_store_step_time:              // of the step with index rcx
+.L{image}_hearth_store_step_time:              // of the step with index rcx
     shl rcx, 4
+    hearth_relocate rcx
     mov r11, [{steps} + 8 + rcx]
-.L{version}_hearth_store_time:                   // the one in r11
+.L{image}_hearth_store_time:                   // the one in r11
     mov rax, r11
+.if {version} >= 3
+    cqo
+    mov ecx, 1000000000
+    idiv rcx
+    test edx, edx                       // a token's time can be before 1970
+    jns 2f
+    dec rax
+    add edx, ecx
+2:
+.else
     xor edx, edx
     mov ecx, 1000000000
     div rcx
+.endif
     mov [rsi], rax
     mov [rsi + 8], edx
     ret
 .balign 8
-hearth_stub_{version}_end:
+hearth_stub_{image}_end:
 .popsection
 
 .purgem hearth_marked_syscall
 .purgem hearth_notify
 .purgem hearth_notify_about_call
 .purgem hearth_load_time
+.purgem hearth_relocate
 .purgem hearth_fix_status
 .purgem hearth_segment
 .purgem hearth_symbol

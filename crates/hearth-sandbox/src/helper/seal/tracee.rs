@@ -348,6 +348,9 @@ impl Tracee {
         process_id: i32,
         descriptor: i32,
     ) -> Result<OwnedFd, Errno> {
+        if descriptor < 0 {
+            return Err(Errno::BADF);
+        }
         let open = |id: i32, flags| pidfd_open(Pid::from_raw(id).ok_or(Errno::SRCH)?, flags);
         // PIDFD_THREAD, from Linux 6.9, also works after the main thread has exited.
         let thread_flag = PidfdFlags::from_bits_retain(libc::O_EXCL as u32);

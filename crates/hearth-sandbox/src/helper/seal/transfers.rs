@@ -6,6 +6,7 @@ use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat};
 use rustix::net::SocketType;
 use rustix::net::sockopt::socket_type;
 
+use super::random_device::is_connected_to_supervisor;
 use super::tracee::{Registers, Tracee, decode_words};
 
 /// Returns whether the call in `registers` has transferred data, and is one that waits for all of it.
@@ -21,7 +22,9 @@ pub(super) fn has_transferred_data(tracee: Tracee, registers: &Registers) -> boo
     registers.rax as i64 > 0
         && match registers.orig_rax as c_long {
             libc::SYS_write | libc::SYS_writev | libc::SYS_sendto | libc::SYS_sendmsg => true,
-            libc::SYS_sendfile => is_stream_socket(),
+            libc::SYS_read => (tracee.open_descriptor(registers.rdi))
+                .is_some_and(|file| is_connected_to_supervisor(&file)),
+            libc::SYS_sendfile => is_stream_socket() || is_file_copy(tracee, registers),
             libc::SYS_recvfrom => waits_for_all(registers.r10),
             // A control message ends the call. The fifth word is `msg_control`.
             libc::SYS_recvmsg => {
@@ -30,6 +33,17 @@ pub(super) fn has_transferred_data(tracee: Tracee, registers: &Registers) -> boo
             }
             _ => false,
         }
+}
+
+/// Returns whether the call in `registers` is a `sendfile` from one regular file to another.
+pub(super) fn is_file_copy(tracee: Tracee, registers: &Registers) -> bool {
+    let identify_file = |descriptor| {
+        let status = fstat(tracee.open_descriptor(descriptor)?).ok()?;
+        (FileType::from_raw_mode(status.st_mode).is_file())
+            .then_some((status.st_dev, status.st_ino))
+    };
+    registers.orig_rax as c_long == libc::SYS_sendfile
+        && matches!([registers.rdi, registers.rsi].map(identify_file), [Some(output), Some(input)] if output != input)
 }
 
 /// Returns whether `descriptor` is a blocking pipe or socket whose other end is open.

@@ -13,7 +13,7 @@ use super::clock::{ProcessClock, WaitStart};
 use super::emulate::{Call, Completion, Disposition};
 use super::file_clock::{MICROSECOND, MILLISECOND, SECOND, read_clock, to_nanoseconds};
 use super::process::{Process, Task};
-use super::stub::{LATEST_FILE_TIME_ADDRESS, MONOTONIC_READINGS_ADDRESS};
+use super::stub::LATEST_FILE_TIME_OFFSET;
 
 /// The results with which the kernel reports an interrupted call to a tracer.
 pub(super) const RESTART_RESULTS: std::ops::RangeInclusive<i64> = -516..=-512;
@@ -174,7 +174,10 @@ impl Call<'_, '_> {
     pub(super) fn read_wall_clock(&mut self) -> u64 {
         let process = &mut *self.task.process.borrow_mut();
         let monotonic_time = read_clock(ClockId::Monotonic);
-        if let Some([file_time]) = self.tracee.read_words(LATEST_FILE_TIME_ADDRESS) {
+        let address = process
+            .program
+            .get_variable_address(LATEST_FILE_TIME_OFFSET);
+        if let Some([file_time]) = self.tracee.read_words(address) {
             (process.clock).observe_file_time(file_time.min(self.shared.file_clock.get_time()));
         }
         self.task.waits.apply_to_clock(&mut process.clock);
@@ -195,9 +198,23 @@ impl Call<'_, '_> {
         time
     }
 
+    /// Returns whether Go's scheduler makes the call, while [`super::go_timers`] sees the program's waits.
+    fn is_go_runtime_wait(&self) -> bool {
+        let is_runtime_call = match self.number {
+            libc::SYS_futex => {
+                self.get_arguments()[1] as i32 & libc::FUTEX_CMD_MASK == libc::FUTEX_WAIT
+            }
+            number => matches!(number, libc::SYS_epoll_pwait | libc::SYS_nanosleep),
+        };
+        is_runtime_call && (self.task.process.borrow().program.get_go_breakpoints()).is_some()
+    }
+
     /// Returns `None` if the call has no valid timeout, so that the kernel alone handles it.
     pub(super) fn start_wait(&mut self) -> Option<Disposition> {
         let [first, second, ..] = self.get_arguments();
+        if self.is_go_runtime_wait() {
+            return None;
+        }
         // The kernel is restarting the call after an ignored signal.
         let restarted_wait = (self.task.waits.interruption_time.take())
             .and_then(|_| self.task.waits.find_interrupted_wait(self.number));
@@ -372,8 +389,8 @@ impl Call<'_, '_> {
         let deadline = decode_time(*seconds, *nanoseconds, 1)?;
         if deadline < MIN_WALL_TIME {
             let now = read_clock(ClockId::Monotonic);
-            let address = MONOTONIC_READINGS_ADDRESS + u64::from(self.tracee.0 as u8) * 8;
-            let [reading] = self.tracee.read_words(address)?;
+            let reading =
+                (self.task.process.borrow().program).read_monotonic_reading(self.tracee)?;
             let is_current = (self.task.waits.monotonic_end_time + 1..now).contains(&reading);
             let duration = deadline.saturating_sub(if is_current { reading } else { now });
             return Some(TranslatedDeadline {
@@ -389,7 +406,7 @@ impl Call<'_, '_> {
         let waits = &mut self.task.waits;
         let is_repeated = waits.translated_deadline.0 == deadline;
         if !is_repeated {
-            waits.deadline_wait_duration = 0;
+            (waits.translated_deadline, waits.deadline_wait_duration) = ((deadline, 0), 0);
         }
         // A program that rounds its readings computes an equal deadline from a later one.
         let is_renewed = is_repeated
@@ -397,8 +414,9 @@ impl Call<'_, '_> {
             && waits.translation_time != start_time
             && deadline.is_multiple_of(MILLISECOND);
         if !is_repeated || is_renewed {
-            (waits.translated_deadline, waits.translation_time) =
-                ((deadline, now + duration), start_time);
+            // The clock can move to the deadline just after the program has computed it again.
+            waits.translated_deadline.1 = waits.translated_deadline.1.max(now + duration);
+            waits.translation_time = start_time;
         }
         let real_deadline = waits.translated_deadline.1;
         (*seconds, *nanoseconds) = (real_deadline / SECOND, real_deadline % SECOND);

@@ -9,16 +9,16 @@
 //! One job's step changes the times of all files that parallel jobs write afterwards, and archives
 //! store seconds. So under `make -j` an edit takes a second only if it keeps the file's size.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::path::{Path, PathBuf};
 
 use libc::{AT_FDCWD, O_CREAT, O_EXCL, O_TRUNC};
-use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Stat};
+use rustix::fs::{FileType, Mode, OFlags, Stat};
 
 use super::emulate::{Call, Completion, Disposition};
-use super::file_clock::{CURRENT_TIMESTAMPS, FileClock, MICROSECOND, SECOND};
+use super::file_clock::{FileClock, MICROSECOND, SECOND};
 use super::stub::get_output_descriptor_index;
 use super::waits::decode_time;
 
@@ -26,6 +26,8 @@ use super::waits::decode_time;
 const MAX_IGNORED_WRITE_COUNT: u32 = 64;
 /// Further new files of one batch share a time, because a step takes a kernel tick before Linux 6.13.
 const MAX_ORDERED_FILE_COUNT: u64 = 256;
+/// A concurrent process that opens one file more often uses it as a database or a log.
+const MAX_SEPARATE_EDIT_COUNT: u64 = 4;
 /// A program that dates a file at most this far ahead means it to be in the future.
 const MAX_DELIBERATE_LEAD: u64 = 2 * 86_400 * SECOND;
 
@@ -35,6 +37,10 @@ pub(super) struct WriterState {
     has_written: bool,
     batch_file_count: u64,
     has_batch_edit: bool,
+    /// How often a concurrent process has opened each existing file without truncation, by path hash.
+    open_counts: HashMap<u64, u64>,
+    /// The real change time of the parent directory when a concurrent process began to create each file.
+    directory_stamps: HashMap<u64, Option<(i64, u64)>>,
     is_last_file_new: bool,
     /// The process restores the times of the files that it writes, as `tar` does.
     is_extracting: bool,
@@ -71,8 +77,7 @@ struct Rewrite {
 impl WriteHistory {
     /// Returns whether `path` had been written before.
     fn add_path(&mut self, path: &Path) -> bool {
-        let hasher = BuildHasherDefault::<DefaultHasher>::default();
-        !self.path_hashes.insert(hasher.hash_one(path))
+        !self.path_hashes.insert(hash_path(path))
     }
 
     /// Moves each overwritten file that has other content but the same signature to a new second.
@@ -87,12 +92,12 @@ impl WriteHistory {
                 && !rustix::fs::stat(&rewrite.path).is_ok_and(|status| status.st_size == 0)
         };
         for rewrite in self.rewrites.extract_if(.., is_complete) {
-            if rustix::fs::stat(&rewrite.path)
-                .is_ok_and(|status| get_signature(clock, &status) == rewrite.signature)
+            if let Ok(status) = rustix::fs::stat(&rewrite.path)
+                && get_signature(clock, &status) == rewrite.signature
                 && hash_file(&rewrite.path) != rewrite.content_hash
             {
                 clock.advance_to(clock.get_rounded_time() + SECOND)?;
-                touch_file(&rewrite.path);
+                clock.touch_file(&rewrite.path, &status)?;
             }
         }
         Ok(())
@@ -145,6 +150,46 @@ impl Call<'_, '_> {
         self.task.process.borrow().program.is_parallel_job
     }
 
+    /// Returns whether goroutines make the process's writes, in no fixed order.
+    fn is_concurrent_process(&self) -> bool {
+        self.task
+            .process
+            .borrow()
+            .program
+            .get_go_breakpoints()
+            .is_some()
+    }
+
+    /// Counts an open of `path` without truncation. Returns whether it is an edit even if the batch has
+    /// one, because the exits of a concurrent process's children divide its batches at random.
+    fn count_separate_edit(&self, path: &Path) -> bool {
+        if !self.is_concurrent_process() {
+            return false;
+        }
+        let process = &mut *self.task.process.borrow_mut();
+        let open_count = process
+            .writer
+            .open_counts
+            .entry(hash_path(path))
+            .or_default();
+        *open_count += 1;
+        process.has_forked && *open_count <= MAX_SEPARATE_EDIT_COUNT
+    }
+
+    /// Returns whether `path` was absent because another thread's open had yet to run, and not removed.
+    fn record_creation(&self, path: &Path) -> bool {
+        if !self.is_concurrent_process() {
+            return false;
+        }
+        let status = path
+            .parent()
+            .and_then(|parent| rustix::fs::stat(parent).ok());
+        let stamp = status.map(|status| (status.st_ctime, status.st_ctime_nsec));
+        let stamps = &mut self.task.process.borrow_mut().writer.directory_stamps;
+        (stamps.insert(hash_path(path), stamp))
+            .is_some_and(|previous| previous == stamp || path.exists())
+    }
+
     fn get_edit_step(&self) -> u64 {
         if self.is_parallel_job() {
             MICROSECOND
@@ -155,10 +200,14 @@ impl Call<'_, '_> {
 
     /// Advances the file clock by `step`, or to the end of the process's sleeps if that is later.
     fn advance_file_clock(&mut self, step: u64) -> io::Result<()> {
+        let mut time = self.shared.file_clock.get_rounded_time() + step;
+        if step == SECOND && self.is_concurrent_process() {
+            // The fraction depends on the order of the goroutines, and must not add up to a second.
+            time -= time % SECOND;
+        }
         let (clock, mut process) = (&mut self.shared.file_clock, self.task.process.borrow_mut());
         self.task.waits.apply_to_clock(&mut process.clock);
-        clock
-            .advance_to((clock.get_rounded_time() + step).max(process.clock.get_due_file_time()))?;
+        clock.advance_to(time.max(process.clock.get_due_file_time()))?;
         process.clock.observe_file_time(clock.get_time());
         process.writer.has_written = true;
         process.writer.has_batch_edit |= step == SECOND;
@@ -188,6 +237,7 @@ impl Call<'_, '_> {
         let Ok(status) = status else {
             return match flags & O_CREAT {
                 0 => Ok(()),
+                _ if self.record_creation(&path) => self.advance_file_clock(MICROSECOND),
                 _ if self.shared.writes.add_path(&path) => self.advance_file_clock(SECOND),
                 _ if batch_file_count > MAX_ORDERED_FILE_COUNT && !is_time_read => {
                     self.advance_file_clock(0)
@@ -198,10 +248,18 @@ impl Call<'_, '_> {
         if !get_type(&status).is_file() || flags & O_EXCL != 0 {
             return Ok(());
         }
-        if self.is_parallel_job() && status.st_size > 0 && flags & libc::O_APPEND == 0 {
+        // A parallel job's append changes the size, and needs no second.
+        let is_append = flags & libc::O_APPEND != 0;
+        let is_separate_edit = flags & O_TRUNC == 0
+            && !(is_append && self.is_parallel_job())
+            && self.count_separate_edit(&path);
+        if self.is_parallel_job() && status.st_size > 0 && !is_append && !is_separate_edit {
             self.add_rewrite(path, &status);
         }
         match (flags & O_TRUNC, status.st_size) {
+            // Two goroutines create one entry of a cache.
+            (0, 0) if self.is_concurrent_process() => self.advance_file_clock(MICROSECOND),
+            (0, _) if is_separate_edit => self.advance_file_clock(SECOND),
             // A database or a log is opened many times.
             (0, _) if has_batch_edit => self.advance_file_clock(MICROSECOND),
             // A compiler driver creates its temporary files empty.
@@ -249,7 +307,7 @@ impl Call<'_, '_> {
         let clock = &self.shared.file_clock;
         let signature = get_signature(clock, &new_status);
         let is_recent = signature.1 == clock.get_time() / SECOND;
-        let needs_new_second = clock.has_kernel_stamp(&new_status)
+        let needs_new_second = clock.has_implicit_time(&new_status)
             && match rustix::fs::lstat(&target).ok().filter(is_file) {
                 Some(status) if get_signature(clock, &status) == signature => {
                     hash_file(&source) != hash_file(&target)
@@ -261,8 +319,7 @@ impl Call<'_, '_> {
             return self.advance_file_clock(0);
         }
         self.advance_file_clock(SECOND)?;
-        touch_file(&source);
-        Ok(())
+        self.shared.file_clock.touch_file(&source, &new_status)
     }
 
     /// Handles the modification time in `utimensat`.
@@ -296,8 +353,11 @@ impl Call<'_, '_> {
             _ => (self.read_path(directory, path_address))
                 .and_then(|path| rustix::fs::stat(path).ok()),
         };
+        let is_concurrent = self.is_concurrent_process();
         let mut process = self.task.process.borrow_mut();
         let wall_time = process.clock.get_time();
+        process.clock.has_exact_file_times |=
+            is_concurrent && (self.shared.file_clock.get_time()..=wall_time).contains(&time);
         // An archive may be younger than the epoch. Its files are in the past on any real machine,
         // so the clock moves beyond them.
         process.writer.is_extracting |= process.writer.is_last_file_new
@@ -320,6 +380,10 @@ impl Call<'_, '_> {
     }
 }
 
+fn hash_path(path: &Path) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(path)
+}
+
 fn get_type(status: &Stat) -> FileType {
     FileType::from_raw_mode(status.st_mode)
 }
@@ -340,9 +404,4 @@ fn hash_file(path: &Path) -> Option<blake3::Hash> {
             .ok()?
             .finalize(),
     )
-}
-
-fn touch_file(path: &Path) {
-    // This fails only if the build has removed the file meanwhile.
-    let _ = rustix::fs::utimensat(CWD, path, &CURRENT_TIMESTAMPS, AtFlags::empty());
 }

@@ -247,6 +247,22 @@ static void check_fixed_deadline(void) {
   }
 }
 
+// The waits of the first two messages add up to the deadline, and the last wait follows no reading.
+static void check_predicate_loop(void) {
+  int *futex = mmap(0, sizeof *futex, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  int operation = FUTEX_WAIT_BITSET | FUTEX_CLOCK_REALTIME;
+  if (!fork()) {
+    usleep(1700000), syscall(SYS_futex, futex, FUTEX_WAKE, 1, 0);
+    usleep(500000), syscall(SYS_futex, futex, FUTEX_WAKE, 1, 0);
+    _exit(0);
+  }
+  syscall(SYS_futex, futex, operation, 0, &(struct timespec){time(0) + 2}, 0, -1);
+  long start = read_milliseconds(CLOCK_MONOTONIC);
+  struct timespec deadline = {time(0) + 2};
+  while (!syscall(SYS_futex, futex, operation, 0, &deadline, 0, -1)) {}
+  assert(read_milliseconds(CLOCK_MONOTONIC) - start >= 900);
+}
+
 // Prints the number of entries of a directory that grows, and is listed again, while it is being read.
 static void count_listed_entries(void) {
   char name[] = "directory/a", buffer[24];
@@ -308,6 +324,8 @@ int main(int argument_count, char **arguments) {
     check_socket_deadline();
   } else if (!strcmp(mode, "fixed-deadline")) {
     check_fixed_deadline();
+  } else if (!strcmp(mode, "predicate-loop")) {
+    check_predicate_loop();
   } else if (!strcmp(mode, "second-reader")) {
     count_listed_entries();
   } else {

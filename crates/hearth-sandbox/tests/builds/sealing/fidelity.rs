@@ -56,6 +56,16 @@ fn ignored_signal_shortens_no_transfer() {
 }
 
 #[test]
+fn only_a_handled_signal_shortens_a_write_in_a_threaded_process() {
+    check_signal_behavior("threaded-write", &list_profiles());
+}
+
+#[test]
+fn handler_finds_a_blocked_thread_at_its_own_call_site() {
+    check_signal_behavior("handler-context", &list_profiles());
+}
+
+#[test]
 fn emulated_instruction_keeps_a_blocked_fault_handler() {
     let profile = SandboxProfile::default().to_level(hearth_core::Level::Serial);
     if std::fs::read_to_string("/proc/cpuinfo")
@@ -111,6 +121,11 @@ fn socket_timeout_advances_the_clock() {
 #[test]
 fn recomputed_deadline_lasts_its_duration() {
     check_behavior("repeated-deadline");
+}
+
+#[test]
+fn recomputed_deadline_lasts_its_duration_in_a_predicate_loop() {
+    check_behavior("predicate-loop");
 }
 
 #[test]
@@ -185,10 +200,33 @@ fn own_file_is_not_substituted_behind_a_link_in_procfs() {
 }
 
 #[test]
+fn program_with_a_large_array_is_sealed() {
+    for option in ["-no-pie", "-static"] {
+        let mut fixture = Fixture::new(SandboxProfile::default());
+        let code = "#include <stdio.h>
+            #include <sys/stat.h>
+            #include <time.h>
+            #include <unistd.h>
+            volatile char array[2096000000];
+            int main(void) {
+              struct stat status; struct timespec now; int sum = 0;
+              clock_gettime(CLOCK_MONOTONIC, &now);
+              for (int index = 0; index < 1000; index++) time(0);
+              sleep(1);
+              for (int index = 0; index < 3; index++) fstat(fileno(fopen(\"file\", \"w\")), &status);
+              for (volatile char *byte = (char *)0x78000000; byte < (char *)0x78010000; byte++) sum |= *byte;
+              printf(\"%d %ld %ld\", sum, status.st_mtime, time(0));
+            }";
+        fixture.add_c_program("large", code, &[option]);
+        assert_eq!(fixture.read_log("/src/large"), "0 1704067201 1704067201");
+    }
+}
+
+#[test]
 fn program_that_occupies_the_supervisors_addresses_fails_the_build() {
     let mut fixture = Fixture::new(SandboxProfile::default());
     let code = "volatile char array[2096000000]; int main(void) { return array[0]; }";
-    fixture.add_c_program("large", code, &["-no-pie"]);
+    fixture.add_c_program("large", code, &["-no-pie", "-Wl,-Ttext-segment=0x20000"]);
     let outcome = fixture.run_script("/src/large || true").unwrap();
     let Outcome::Failure { log, .. } = outcome else {
         panic!("{outcome:?}");

@@ -223,3 +223,13 @@ fn recent_epoch_shows_no_time_of_the_host() {
         format!("{MIN_EPOCH} {MIN_EPOCH}.000000000\n{epoch} {epoch}.000000000\n")
     );
 }
+
+#[test]
+fn replacement_with_an_explicit_access_time_takes_a_second() {
+    let log = run_sealed(
+        "export MAKEFLAGS=-j2; echo 2 > new; touch -d @1600000000 new; touch -m new
+        echo 1 > file; before=$(stat -c %Y file); mv new file
+        echo $(($(stat -c %Y file) - before)) $(stat -c %X file)",
+    );
+    assert_eq!(log, "1 1600000000\n");
+}

@@ -100,6 +100,41 @@ static void check_transfers(void) {
   assert(length > 0 && length < sizeof data);
 }
 
+static void check_threaded_write(void) {
+  static char data[1 << 20];
+  int pipe_ends[2];
+  pipe(pipe_ends);
+  if (!fork()) {
+    for (close(pipe_ends[1]); read(pipe_ends[0], data, sizeof data) > 0;) usleep(20000);
+    _exit(0);
+  }
+  assert(write(pipe_ends[1], data, sizeof data) == sizeof data);
+  assert(writev(pipe_ends[1], (struct iovec[]){{data, 1}, {data, sizeof data}}, 2) == 1 + sizeof data);
+  sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = record_signal, .sa_flags = SA_SIGINFO | SA_RESTART}, 0);
+  pipe(pipe_ends), ualarm(100000, 100000);
+  long length = write(pipe_ends[1], data, sizeof data);
+  assert(length > 0 && length < sizeof data && handler_thread);
+}
+
+extern char write_instruction[];
+long write_byte(int descriptor);
+__asm__("write_byte: mov %rsp, %rsi; mov $1, %edx; mov $1, %eax; write_instruction: syscall; ret");
+
+// musl, and glibc from 2.41, cancel a thread under this condition.
+static void exit_at_call_site(int number, siginfo_t *signal, void *context) {
+  static int signal_count;
+  if (((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP] == (long)write_instruction) _exit(0);
+  assert(++signal_count < 1000);
+}
+
+static void check_handler_context(void) {
+  static char data[1 << 20];
+  int pipe_ends[2];
+  pipe(pipe_ends), write(pipe_ends[1], data, fcntl(pipe_ends[1], F_GETPIPE_SZ) - 1), write_byte(pipe_ends[1]);
+  sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = exit_at_call_site, .sa_flags = SA_SIGINFO | SA_RESTART}, 0);
+  for (ualarm(10000, 10000);;) write_byte(pipe_ends[1]);
+}
+
 static volatile char *page;
 
 static int is_fault_blocked(void) {
@@ -149,6 +184,12 @@ int main(int argument_count, char **arguments) {
   } else if (!strcmp(mode, "transfers")) {
     start_signal_sender();
     check_transfers();
+  } else if (!strcmp(mode, "threaded-write")) {
+    start_signal_sender();
+    pthread_create(&thread, 0, create_files, 0);
+    check_threaded_write();
+  } else if (!strcmp(mode, "handler-context")) {
+    check_handler_context();
   } else if (!strcmp(mode, "fault-handler")) {
     check_fault_handler();
   } else {
