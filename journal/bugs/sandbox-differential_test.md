@@ -12,6 +12,8 @@ thread, and compares every result. It found these, all fixed in version 3:
 | an access time was lost if either time was before 1970 or after 2242 | tokens were unsigned and bounded | signed nanoseconds, 1678 to 2261 |
 | a debug build's supervisor panicked on descriptor -1 | an assertion of rustix | EBADF |
 
+After these fixes, 300 seeds agreed, half of them with static linking. CI runs 8.
+
 The test avoids three differences that remain. A modification time that equals the latest result of `time` means the current time, by design. A `sendfile`
 from a file to itself is not continued. And a read of a random device beyond its buffer can be short if another thread dequeues an ignored signal; the
 only fix that was considered, and not built, stops at every `read` of every descendant of a process that opens the device.
