@@ -8,6 +8,7 @@ mod definitions;
 mod difference;
 mod load;
 mod logged_sources;
+mod lost_outputs;
 mod objects;
 mod publish;
 mod recipe_file;

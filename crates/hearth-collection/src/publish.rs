@@ -20,6 +20,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::Collection;
+use crate::lost_outputs::list_lost_regressions;
 use crate::objects::{list_missing_objects, split_batches};
 
 /// How long a release stays fresh by default.
@@ -300,10 +301,14 @@ impl Publisher {
             if let Some(cause) = logged.status.error {
                 return Err(PublishError::InvalidRelease(cause));
             }
-            if logged.regressions.count > 0 {
+            let regressions = match logged.regressions.count {
+                0 => list_lost_regressions(&client, &logged, &options.channel).await?,
+                _ => logged.regressions,
+            };
+            if regressions.count > 0 {
                 return Err(PublishError::Regressed {
                     channel: options.channel.clone(),
-                    regressions: logged.regressions,
+                    regressions,
                 });
             }
         }

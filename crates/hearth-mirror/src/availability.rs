@@ -12,7 +12,7 @@ use hearth_api::mirror::{
 };
 use hearth_core::{BlobId, ChannelName, DependencyKind, DerivationId};
 use hearth_io::{Borsh, HttpError};
-use hearth_state::{Conditions, Derivation, LoggedRelease, Progress, YankFinder};
+use hearth_state::{Conditions, Derivation, LoggedRelease, PackageStatus, Progress, YankFinder};
 use rayon::prelude::*;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
@@ -248,7 +248,13 @@ impl Mirror {
         names.sort_by_key(|name| Some(name) != query.package.as_ref());
         names.truncate(MAX_UNAVAILABLE_NAME_COUNT);
         let progress = Progress::count_statuses(derivations.iter().map(|(id, derivation)| {
-            derivation.status.refine(Conditions {
+            let has_local_output = query.package.is_none()
+                && (derivation.outputs.values()).any(|output| output.needs_local_build);
+            let status = match derivation.status {
+                PackageStatus::Installable if has_local_output => PackageStatus::NeedsLocalBuild,
+                status => status,
+            };
+            status.refine(Conditions {
                 is_yanked: yanked_ids.contains(id),
                 is_unserved: unserved_ids.contains(id),
                 ..Conditions::default()

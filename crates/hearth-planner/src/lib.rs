@@ -12,7 +12,9 @@ pub mod election;
 pub mod protocol;
 
 pub use dispatcher::Dispatcher;
-pub use planner::{Effects, Estimates, Planner, PlannerCounts, Replication, WaitKind, WaitReason};
+pub use planner::{
+    BUDGET_PERIOD_MS, Effects, Estimates, Planner, PlannerCounts, Replication, WaitKind, WaitReason,
+};
 
 /// Milliseconds on a monotonic clock that is local to one node.
 pub type Millis = u64;

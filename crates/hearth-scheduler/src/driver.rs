@@ -12,16 +12,20 @@ use hearth_core::{BlobRef, Charter, KeyIndex, OperatorId, PublicKey, Schedule, S
 use hearth_io::HttpError;
 use hearth_planner::protocol::{NodeIndex, Report};
 use hearth_planner::{Dispatcher, Estimates, Limits, Millis, Planner, Replication};
-use hearth_state::{State, StoreError};
+use hearth_state::{Event, State, StoreError};
 use hearth_store::DiskStore;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::link::Sessions;
+use crate::log_sizes::{LogSizes, get_unix_ms};
 use crate::metrics::Metrics;
+use crate::poll_limiter::PollLimiter;
 
 /// How long a computed [`NodeStatus`] is reused while the log does not grow.
 const STATUS_LIFETIME_MS: Millis = 50;
 const GAUGE_INTERVAL_MS: Millis = 1_000;
+/// The state counts as outdated this long after it last reached the end of the log.
+const STATE_LIFETIME_MS: Millis = 4_000;
 /// The clock starts here, so that the start of an adopted run is never before zero.
 const CLOCK_ORIGIN_MS: Millis = 1 << 32;
 
@@ -45,6 +49,9 @@ pub(crate) struct Driver {
     pub state: State<DiskStore>,
     /// When a replica last answered. `None` until the log is replayed.
     log_contact_at: Option<Millis>,
+    /// When the state last reached the end of the log.
+    caught_up_at: Millis,
+    pub poll_limiter: Arc<PollLimiter>,
     /// The charter's schedulers, and this node's index among them.
     pub schedulers: Vec<Scheduler>,
     pub node: Option<NodeIndex>,
@@ -56,6 +63,7 @@ pub(crate) struct Driver {
     pub planner: Option<Planner>,
     /// What the next planner on this node starts from.
     pub estimates: Estimates,
+    pub log_sizes: LogSizes,
     /// The other nodes' sessions with this node's planner.
     pub sessions: Sessions,
     /// Carries reports to another node's planner.
@@ -72,6 +80,10 @@ impl Driver {
         limits: Limits,
         effect_senders: EffectSenders,
     ) -> Self {
+        let poll_limiter = Arc::new(PollLimiter::default());
+        for builder in state.get_registry().get_keys() {
+            poll_limiter.set_delegated(builder.key, !builder.is_revoked());
+        }
         Self {
             now: CLOCK_ORIGIN_MS,
             started_at: Instant::now(),
@@ -80,6 +92,8 @@ impl Driver {
             metrics: Arc::default(),
             state,
             log_contact_at: None,
+            caught_up_at: 0,
+            poll_limiter,
             schedulers: Vec::new(),
             node: None,
             dispatcher: Dispatcher::new(0, 0),
@@ -87,6 +101,7 @@ impl Driver {
             poll_times: HashMap::new(),
             planner: None,
             estimates: Estimates::default(),
+            log_sizes: LogSizes::default(),
             sessions: Sessions::default(),
             report_sender: None,
             effect_senders,
@@ -101,6 +116,12 @@ impl Driver {
     pub(crate) fn apply_page(&mut self, page: &LogPage) -> Result<(), StoreError> {
         for entry in &page.entries {
             let events = self.state.apply_entry(entry)?;
+            for event in &events {
+                if let Event::Key(index) = event {
+                    let builder = &self.state.get_registry().get_keys()[index.0 as usize];
+                    (self.poll_limiter).set_delegated(builder.key, !builder.is_revoked());
+                }
+            }
             if let Some(planner) = &mut self.planner {
                 for event in events {
                     planner.handle_event(self.now, &self.state, &event)?;
@@ -113,6 +134,9 @@ impl Driver {
             return Ok(());
         }
         self.log_contact_at = Some(self.now);
+        if page.is_last() {
+            self.caught_up_at = self.now;
+        }
         let schedulers = &self.state.get_registry().get_charter().services.schedulers;
         if *schedulers != self.schedulers {
             // Node indexes change, so every session ends. Builders report their runs again.
@@ -143,6 +167,8 @@ impl Driver {
         tracing::info!("this node is now the planner");
         self.metrics.takeovers.inc();
         let mut planner = Planner::new(self.now, &self.state, self.limits, self.estimates.clone())?;
+        let min_leaf_index = self.log_sizes.get_expired_size(get_unix_ms());
+        planner.restore_budget(self.now, &self.state, min_leaf_index)?;
         self.read_clock();
         planner.attach_node(self.now, node);
         self.dispatcher.report_snapshot(self.now);
@@ -290,6 +316,7 @@ impl Driver {
                 }
                 return Ok(has_more_work);
             };
+            planner.set_state_outdated(self.now > self.caught_up_at + STATE_LIFETIME_MS);
             let reports = reports.into_iter().map(|report| (own_node, report));
             for (node, report) in self.sessions.take_reports().chain(reports) {
                 planner.handle_report(self.now, &self.state, node, report)?;

@@ -8,6 +8,7 @@ mod driver;
 mod election;
 mod estimates_file;
 mod link;
+mod log_sizes;
 mod log_tasks;
 mod metrics;
 mod mirror_tasks;

@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use crate::builder_closures::BuilderClosures;
 use crate::driver::{Driver, EffectSenders};
 use crate::metrics::Metrics;
-use crate::{Config, election, estimates_file, log_tasks, mirror_tasks, routes};
+use crate::{Config, election, estimates_file, log_sizes, log_tasks, mirror_tasks, routes};
 
 const STATE_FILE_NAME: &str = "state.redb";
 /// The most commands that run between two flushes.
@@ -72,7 +72,8 @@ impl Node {
             effect_senders,
         );
         driver.estimates = estimates_file::load_estimates(&config.data_directory);
-        let metrics = driver.metrics.clone();
+        driver.log_sizes = log_sizes::LogSizes::load_file(&config.data_directory);
+        let (metrics, poll_limiter) = (driver.metrics.clone(), driver.poll_limiter.clone());
         let (commands, command_receiver) = std::sync::mpsc::channel();
         let (error_sender, error_receiver) = oneshot::channel();
         std::thread::Builder::new()
@@ -94,7 +95,7 @@ impl Node {
             http,
             closures: BuilderClosures::new().into(),
             metrics,
-            poll_limiter: Arc::default(),
+            poll_limiter,
             election: election::SharedElection::new(),
             caches: Default::default(),
             charter: watch::Sender::default(),
@@ -167,6 +168,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         never = log_tasks::follow_log_forever(&node) => match never {},
         never = log_tasks::append_schedules_forever(&node, schedule_receiver) => match never {},
         never = election::hold_elections_forever(&node) => match never {},
+        never = log_sizes::sample_log_sizes_forever(&node) => match never {},
         never = estimates_file::save_estimates_forever(&node) => match never {},
         never = mirror_tasks::confirm_blobs_forever(&node, input_receiver, Replication::Available) => match never {},
         never = mirror_tasks::confirm_blobs_forever(&node, output_receiver, Replication::Complete) => match never {},

@@ -3,7 +3,7 @@
 //! A poll over a limit waits before it is refused. A prompt refusal would only bring the next poll of
 //! its connection sooner.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -34,6 +34,8 @@ const OPERATOR_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 const OPERATOR_BURST: Duration = Duration::from_secs(1);
 /// A key's sequence is compared for this long, so a builder whose clock was set back is served again.
 const SEQUENCE_LIFETIME: Duration = Duration::from_millis(POLL_WAIT_MS);
+/// The polls of one address whose keys are not delegated. A new builder may poll before its delegation.
+const UNDELEGATED_POLLS_PER_SECOND: u32 = 500;
 
 /// The newest verified poll of a delegated key.
 struct LastPoll {
@@ -63,6 +65,9 @@ pub(crate) enum Admission {
 #[derive(Default)]
 pub(crate) struct PollLimiter {
     addresses: Mutex<HashMap<IpAddr, Arc<Semaphore>>>,
+    delegated_keys: Mutex<HashSet<PublicKey>>,
+    /// The start of the current second, and each address's polls by other keys since then.
+    undelegated_counts: Mutex<Option<(Instant, HashMap<IpAddr, u32>)>>,
     last_polls: Mutex<HashMap<PublicKey, LastPoll>>,
     /// When each operator's polls so far are paid for at [`OPERATOR_BYTES_PER_SECOND`].
     paid_times: Mutex<HashMap<OperatorId, Instant>>,
@@ -125,6 +130,28 @@ impl PollLimiter {
             .clone()
     }
 
+    pub(crate) fn set_delegated(&self, key: PublicKey, is_delegated: bool) {
+        match is_delegated {
+            true => self.delegated_keys.lock().insert(key),
+            false => self.delegated_keys.lock().remove(&key),
+        };
+    }
+
+    /// Returns a refusal if `signer` is not delegated, and `address` is over its rate of such polls.
+    pub(crate) fn check_sender(&self, address: IpAddr, signer: &PublicKey) -> Option<Admission> {
+        if self.delegated_keys.lock().contains(signer) {
+            return None;
+        }
+        let mut window = self.undelegated_counts.lock();
+        window.take_if(|(started_at, _)| started_at.elapsed() >= Duration::from_secs(1));
+        let (_, counts) = window.get_or_insert_with(|| (Instant::now(), HashMap::new()));
+        let count = counts.entry(address).or_default();
+        *count += 1;
+        (*count > UNDELEGATED_POLLS_PER_SECOND).then_some(Admission::Refused(
+            "this address exceeds 500 polls per second by keys that no operator has delegated",
+        ))
+    }
+
     /// Judges a poll whose signature is not verified yet, and so charges no operator.
     pub(crate) fn check_poll(&self, signer: &PublicKey, sequence: u64) -> Admission {
         let mut last_polls = self.last_polls.lock();
@@ -177,6 +204,22 @@ mod tests {
     use super::*;
 
     const IMMEDIATE: Admission = Admission::Delayed(Duration::ZERO);
+
+    #[tokio::test(start_paused = true)]
+    async fn undelegated_keys_share_a_rate_that_affects_no_builder_and_no_other_address() {
+        let limiter = PollLimiter::default();
+        let [first, second] = [1, 2].map(|index| IpAddr::from([127, 0, 0, index]));
+        let [key, other_key] = [(); 2].map(|()| SecretKey::generate().public_key());
+        limiter.set_delegated(key, true);
+        let refusals = (0..600).filter_map(|_| limiter.check_sender(first, &other_key));
+        assert_eq!(refusals.count(), 100);
+        assert_eq!(limiter.check_sender(first, &key), None);
+        assert_eq!(limiter.check_sender(second, &other_key), None);
+        limiter.set_delegated(key, false);
+        assert!(limiter.check_sender(first, &key).is_some());
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(limiter.check_sender(first, &other_key), None);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn replays_are_refused_and_cost_their_operator_nothing() {

@@ -29,16 +29,18 @@ impl ReleaseAvailability {
         let total_count = progress.count_accepted();
         progress.yanked_count = self.yanked_count.min(total_count);
         let mut remaining_count = total_count - progress.yanked_count;
-        for (count, served_count) in [
-            (&mut progress.installable_count, self.installable_count),
-            (
-                &mut progress.needs_local_build_count,
-                self.needs_local_build_count,
-            ),
-        ] {
-            *count = served_count.min(*count).min(remaining_count);
-            remaining_count -= *count;
-        }
+        // The log counts by `out` alone, so any of its installable packages may need a local build.
+        let bound_count = progress
+            .installable_count
+            .saturating_add(progress.needs_local_build_count);
+        progress.installable_count =
+            (self.installable_count.min(progress.installable_count)).min(remaining_count);
+        remaining_count -= progress.installable_count;
+        progress.needs_local_build_count = (self
+            .needs_local_build_count
+            .min(bound_count - progress.installable_count))
+        .min(remaining_count);
+        remaining_count -= progress.needs_local_build_count;
         progress.accepted_count = remaining_count;
     }
 }
@@ -110,5 +112,23 @@ impl PackageReport {
                 ..Conditions::default()
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_local_named_output_counts_as_a_local_build() {
+        let mut progress = Progress::count_statuses([PackageStatus::Installable; 2]);
+        let availability = ReleaseAvailability {
+            installable_count: 1,
+            needs_local_build_count: 1,
+            ..ReleaseAvailability::default()
+        };
+        availability.refine_progress(&mut progress);
+        let statuses = [PackageStatus::Installable, PackageStatus::NeedsLocalBuild];
+        assert_eq!(progress, Progress::count_statuses(statuses));
     }
 }

@@ -22,11 +22,24 @@ use crate::protocol::{Class, JobId};
 #[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Flow {
     Channel(ChannelName),
+    /// The channel's small releases, which wait behind none of its large ones.
+    Express(ChannelName),
     /// Rebuilds of outputs that no mirror holds.
     Repair,
     /// Actions that no release needs. It gets the idle slots and its reservations.
     #[default]
     Background,
+}
+
+impl Flow {
+    /// Returns the other flow of the same channel.
+    fn get_sibling(&self) -> Option<Self> {
+        match self {
+            Self::Channel(name) => Some(Self::Express(name.clone())),
+            Self::Express(name) => Some(Self::Channel(name.clone())),
+            Self::Repair | Self::Background => None,
+        }
+    }
 }
 
 /// The runs of one job that count toward its flow.
@@ -73,6 +86,8 @@ struct FlowQueue {
     run_count: i32,
     /// Those of them that went ahead of [`Class::Bulk`].
     overtaking_count: i32,
+    /// The `run_count` of [`Flow::get_sibling`]. Admission compares whole channels first.
+    sibling_run_count: i32,
     by_latest_start: BinaryHeap<Reverse<(Millis, JobId)>>,
     /// The bits of non-negative floats are ordered like their values.
     by_demand: BinaryHeap<(u32, JobId)>,
@@ -139,7 +154,8 @@ impl FairQueue {
                 // Runs that overtake hold slots without lengthening the queues.
                 let has_overtaken = queue.overtaking_count as f32 >= share;
                 let is_background = *flow == Flow::Background;
-                let rank = (is_over_share, is_background, has_overtaken, queue.run_count);
+                let run_counts = (queue.run_count + queue.sibling_run_count, queue.run_count);
+                let rank = (is_over_share, is_background, has_overtaken, run_counts);
                 (queue.has_jobs() && (has_room || !is_over_share)).then_some((rank, flow, queue))
             });
             let ((is_over_share, ..), flow, queue) = admissible.min_by_key(|each| each.0)?;
@@ -171,7 +187,8 @@ impl Admission {
     pub(super) fn clear_jobs(&mut self) {
         for flows in self.0.values_mut() {
             flows.0.retain(|_, queue| {
-                let was_active = queue.run_count != 0 || queue.has_jobs();
+                let was_active =
+                    queue.run_count != 0 || queue.sibling_run_count != 0 || queue.has_jobs();
                 queue.by_latest_start.clear();
                 queue.by_demand.clear();
                 was_active
@@ -195,6 +212,10 @@ impl Admission {
                 let queue = self.get_queue(job.platform, &charge.flow);
                 queue.run_count += sign * charge.run_count;
                 queue.overtaking_count += sign * charge.overtaking_count;
+                if let Some(sibling) = charge.flow.get_sibling() {
+                    self.get_queue(job.platform, &sibling).sibling_run_count +=
+                        sign * charge.run_count;
+                }
             }
         }
     }

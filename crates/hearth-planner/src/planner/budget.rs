@@ -113,6 +113,28 @@ impl PropagationBudget {
         }
     }
 
+    /// Starts the period of a release in which `propagated_count` actions have become local already.
+    pub(super) fn restore_account(
+        &mut self,
+        now: Millis,
+        index: ReleaseIndex,
+        propagated_count: usize,
+    ) {
+        let account = Account {
+            started_at: now,
+            propagated_count,
+            ..Account::default()
+        };
+        self.accounts.insert(index, account);
+    }
+
+    /// Charges `vertex`, whose action an earlier planner scheduled, or else suspends it.
+    pub(super) fn restore_admission(&mut self, now: Millis, graph: &Graph, vertex: &Vertex) {
+        if !self.request_admission(now, graph, vertex) {
+            self.suspended_ids.insert(vertex.id);
+        }
+    }
+
     /// Withdraws the request or the admission of `id`. Returns the releases that it counted toward.
     pub(super) fn withdraw_request(&mut self, id: &DerivationId) -> Vec<ReleaseIndex> {
         self.deferred_ids.remove(id);

@@ -17,6 +17,11 @@ pub(super) const MIN_SHARE_SLOT_COUNT: f32 = 0.5;
 /// A small release preempts a run only up to this multiple of the mean build time, which bounds
 /// the lost work and lets every longer build finish.
 pub(super) const MAX_VICTIM_AGE_FACTOR: f32 = 8.0;
+/// Such a preemption counts against its operator for this multiple of the lost time.
+pub(super) const PREEMPTION_CHARGE_FACTOR: Millis = 16;
+/// A small release preempts no young run while this many preemptions by other releases count for each
+/// slot. A stream of small releases then wastes about an eighth of the slots' time.
+pub(super) const PREEMPTIONS_PER_SLOT: usize = 2;
 /// One report lets at most this many of a machine's runs preempt for resources, which bounds its CPU time.
 pub(super) const MAX_SCANNED_WAITER_COUNT: usize = 32;
 /// An operator counts with at most this multiple of the median operator's slots. It votes once for
@@ -109,7 +114,7 @@ pub(super) const RECOVERY_MARGIN_MS: Millis = 10_000;
 /// five times as many as it reaches if 5% of the packages always differ and 5% of the edges embed.
 pub(super) const PACKAGES_PER_PROPAGATION: usize = 10;
 /// Maintainers have this long to fix the cause before the fleet spends the budget again.
-pub(super) const BUDGET_PERIOD_MS: Millis = 24 * 3_600_000;
+pub const BUDGET_PERIOD_MS: Millis = 24 * 3_600_000;
 /// An open action counts with this multiple of the share of the finished ones that became local.
 pub(super) const PROPAGATION_MARGIN: f32 = 2.0;
 
@@ -141,3 +146,6 @@ pub(super) const MAX_BATCH_NODE_COUNT: usize = 50_000;
 /// The most closure nodes, and stored blobs, that are remembered while jobs wait for admission. It
 /// is above the size of the largest rebuild that the design allows.
 pub(super) const MAX_CACHED_INPUT_COUNT: usize = 1 << 20;
+/// Whole releases are read for subscribers and reference operators at this rate, so that many live
+/// releases do not occupy the planner after a failover.
+pub(super) const READ_PACKAGES_PER_MS: u32 = 20;

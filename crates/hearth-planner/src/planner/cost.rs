@@ -135,6 +135,7 @@ impl Selector<'_> {
             _ => {}
         }
         let local = job.estimate_local_work(now, self.fleet, operator);
+        let pool = self.fleet.get_pool(job.platform, operator)?;
         let request = Request {
             now,
             class,
@@ -142,8 +143,9 @@ impl Selector<'_> {
             requirements: &*job.get_requirements(self.fleet, operator)?,
             max_queue_ms,
             mean_work_ms: self.estimates.get_mean_work(),
+            can_preempt_young_runs: class == Class::Express
+                && (self.fleet.preemption_charges).is_below_limit(now, job, operator, pool),
         };
-        let pool = self.fleet.get_pool(job.platform, operator)?;
         let mut timing = pool.estimate_timing(&self.fleet.machines, &request)?;
         let preemptor = job.create_preemptor(class, queued_at, self.estimates);
         if let Some(victim) =

@@ -79,6 +79,7 @@ impl Planner {
             .entry(logged.leaf_index)
             .or_insert_with(|| OpenRelease {
                 channel: channel.clone(),
+                sequence,
                 reference_operator: logged.release.reference_operator,
                 opened_at: now,
                 package_count: 0,

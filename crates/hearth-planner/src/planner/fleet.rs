@@ -11,6 +11,7 @@ use super::constants::{
 };
 use super::estimates::select_median;
 use super::pool::{Backlog, Machine, Occupant, Pool};
+use super::preemption::PreemptionCharges;
 use crate::Millis;
 use crate::local_copies::LocalCopies;
 use crate::protocol::{Class, JobId, NodeIndex, Offer, Order};
@@ -87,6 +88,7 @@ pub(super) struct Fleet {
     pub created_at: Millis,
     /// The latest time at which a machine of each operator left together with others.
     pub outage_times: BTreeMap<OperatorId, Millis>,
+    pub preemption_charges: PreemptionCharges,
     pub orders: Vec<(NodeIndex, Order)>,
 }
 

@@ -19,6 +19,7 @@ pub(super) type ReleaseIndex = u64;
 #[derive(Debug)]
 pub(super) struct OpenRelease {
     pub channel: ChannelName,
+    pub sequence: u64,
     pub reference_operator: Option<OperatorId>,
     pub opened_at: Millis,
     /// The number of derivations that it opened, including those that have finished since.

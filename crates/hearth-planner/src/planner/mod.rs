@@ -7,6 +7,7 @@
 
 mod admission;
 mod budget;
+mod budget_recovery;
 mod constants;
 mod cost;
 mod derivations;
@@ -41,6 +42,7 @@ use hearth_state::{ActionStatus, Event, Registry, State, Store, StoreError};
 
 use self::admission::Admission;
 use self::budget::PropagationBudget;
+pub use self::constants::BUDGET_PERIOD_MS;
 use self::constants::{
     GRACE_MS, MAX_BACKOFF_MS, MAX_BATCH_LENGTH, MAX_BATCH_NODE_COUNT, MAX_CACHED_INPUT_COUNT,
     REVIEW_INTERVAL_MS,
@@ -84,6 +86,7 @@ pub struct Effects {
 pub struct Planner {
     limits: Limits,
     is_speculation_disabled: bool,
+    is_state_outdated: bool,
     /// A new planner waits for the builders to report, or it would skip operators that are online
     /// and repeat runs that are in progress. The dispatchers work through their queues meanwhile.
     warm_up_deadline: Option<Millis>,
@@ -142,6 +145,12 @@ impl Planner {
     /// For measurements: dependents then wait for their inputs' bindings.
     pub fn disable_speculation(&mut self) {
         self.is_speculation_disabled = true;
+    }
+
+    /// Says whether the state may lack entries of the log. While it may, a run without a job may be
+    /// one of a later entry, and is not cancelled.
+    pub fn set_state_outdated(&mut self, is_outdated: bool) {
+        self.is_state_outdated = is_outdated;
     }
 
     /// Returns what the planner has learned, for its successor.
@@ -203,7 +212,9 @@ impl Planner {
                 ref added,
                 ref removed,
                 ..
-            } => self.subscriptions.apply_release(channel, added, removed),
+            } => self
+                .subscriptions
+                .apply_release(state, channel, added, removed),
             Event::DerivationOpened(id) => self.open_derivation(now, state, id)?,
             Event::DerivationChanged(id) => drop(self.dirty_derivations.insert(id)),
             Event::DerivationClosed(id) => self.close_derivation(state, &id)?,
@@ -266,6 +277,7 @@ impl Planner {
 
     fn get_reconciler(&mut self) -> Reconciler<'_> {
         Reconciler {
+            is_state_outdated: self.is_state_outdated,
             reports: &mut self.reports,
             jobs: &mut self.jobs,
             fleet: &mut self.fleet,
@@ -367,11 +379,13 @@ impl Planner {
             self.next_sweep_at = now + MAX_BACKOFF_MS;
             self.sweep_state();
         }
-        for (id, operator) in self
-            .subscriptions
-            .list_requests(state, &self.fleet, &self.jobs)?
+        for (id, operator) in
+            self.subscriptions
+                .list_requests(now, state, &self.fleet, &self.jobs)?
         {
-            if let Some(job) = self.open_job(state, id)? {
+            if let Some(job) = self.open_job(state, id)?
+                && !job.extra_operators.contains(&operator)
+            {
                 job.extra_operators.push(operator);
             }
         }

@@ -131,6 +131,8 @@ pub(super) struct Request<'a> {
     /// The most queued work that is ahead of it. It is finite for a run that is queued already.
     pub max_queue_ms: f32,
     pub mean_work_ms: f32,
+    /// Whether it is of [`Class::Express`], and the pool is within its rate of preemptions.
+    pub can_preempt_young_runs: bool,
 }
 
 /// Times from now.

@@ -6,16 +6,18 @@
 //! Any other work is protected only by a [`super::reservation`], which its flow pays for.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use hearth_api::scheduler::RunPhase;
 use hearth_core::{KeyIndex, OperatorId, Resources};
 
 use super::constants::{
     GRACE_MS, MAX_BACKOFF_MS, MAX_SCANNED_MACHINE_COUNT, MAX_SCANNED_WAITER_COUNT,
-    MAX_VICTIM_AGE_FACTOR,
+    MAX_VICTIM_AGE_FACTOR, OVERDUE_FACTOR, PREEMPTION_CHARGE_FACTOR, PREEMPTIONS_PER_SLOT,
+    RETRY_INTERVAL_MS,
 };
 use super::estimates::Estimates;
-use super::fleet::Fleet;
+use super::fleet::{Fleet, PlatformIndex};
 use super::graph::ReleaseIndex;
 use super::job::Job;
 use super::job_table::JobTable;
@@ -36,6 +38,37 @@ pub(super) struct Tenure {
     pub release: Option<ReleaseIndex>,
 }
 
+/// The release for which a young run was preempted, and until when that counts.
+type PreemptionCharge = (Option<ReleaseIndex>, Millis);
+
+/// Bounds the work that small releases waste in each pool.
+#[derive(Debug, Default)]
+pub(super) struct PreemptionCharges(BTreeMap<(PlatformIndex, OperatorId), Vec<PreemptionCharge>>);
+
+impl PreemptionCharges {
+    /// Notes that a run of `job` takes the slot of `victim`.
+    pub(super) fn add_charge(&mut self, now: Millis, job: &Job, victim: &Run) {
+        let lost_ms = now - victim.times.leased_at;
+        let charge = (job.release, now + PREEMPTION_CHARGE_FACTOR * lost_ms);
+        let charges = self.0.entry((job.platform, victim.operator)).or_default();
+        charges.retain(|(_, expires_at)| now < *expires_at);
+        charges.extend((victim.class != Class::Idle).then_some(charge));
+    }
+
+    /// Whether `job` may preempt a young run in `pool`, which is that of `operator`.
+    pub(super) fn is_below_limit(
+        &self,
+        now: Millis,
+        job: &Job,
+        operator: OperatorId,
+        pool: &Pool,
+    ) -> bool {
+        let charges = (self.0.get(&(job.platform, operator)).into_iter().flatten())
+            .filter(|(release, expires_at)| *release != job.release && now < *expires_at);
+        charges.count() < PREEMPTIONS_PER_SLOT * pool.slot_count as usize
+    }
+}
+
 impl Request<'_> {
     /// Whether a new run takes the slot of `occupant` at once.
     pub(super) fn can_preempt(&self, occupant: &Occupant, has_free_slot: bool) -> bool {
@@ -46,7 +79,9 @@ impl Request<'_> {
             _ if self.now < occupant.tenure.protected_until => false,
             (Class::Express | Class::Urgent, Class::Idle) => true,
             (Class::Reserved | Class::Bulk, Class::Idle) => !has_free_slot,
-            (Class::Express, Class::Urgent | Class::Bulk) => !has_free_slot && is_young,
+            (Class::Express, Class::Urgent | Class::Bulk) => {
+                !has_free_slot && is_young && self.can_preempt_young_runs
+            }
             _ => false,
         }
     }
@@ -198,10 +233,21 @@ impl JobTable {
                     let (job, needs) = (self.get_job(&waiter.job)?, get_needs(waiter.job)?);
                     let run = job.find_run(operator)?;
                     let waiting_since = run.times.leased_at.max(run.last_preemption_at);
-                    let preemptor = job.create_preemptor(run.class, waiting_since, estimates);
+                    let mut preemptor = job.create_preemptor(run.class, waiting_since, estimates);
                     let rivals = holders.iter().copied().filter(|holder| {
                         get_needs(holder.job).is_some_and(|other| has_common_resource(needs, other))
                     });
+                    let has_timed_out = |holder: &Occupant| {
+                        let other = self.get_job(&holder.job)?;
+                        let started_at = holder.times.build_started_at?;
+                        // The holder loses at most twice the time that this run has waited for it.
+                        let timeout_ms = (job.get_resource_timeout_ms(other, estimates))
+                            .max(waiting_since.saturating_sub(started_at));
+                        Some(now >= waiting_since.max(started_at).saturating_add(timeout_ms))
+                    };
+                    if rivals.clone().all(|each| has_timed_out(each) == Some(true)) {
+                        preemptor.release = None;
+                    }
                     let suspended_runs =
                         (rivals.clone()).filter_map(|each| preemptor.check_suspended_run(each));
                     let victim = suspended_runs
@@ -255,6 +301,14 @@ impl Job {
     /// Whether the job does not seem to hang, and its build is known to end.
     pub(super) fn is_expected_to_finish(&self, estimates: &Estimates) -> bool {
         !self.is_demoted() && (self.hedging.answer_count > 0 || self.has_known_duration(estimates))
+    }
+
+    /// Returns the least time that a run waits for the resources of an overdue run of its own release.
+    /// It is long without a known duration, because every long first build is overdue.
+    fn get_resource_timeout_ms(&self, holder: &Job, estimates: &Estimates) -> Millis {
+        let [own_ms, holder_ms] = [self, holder]
+            .map(|job| Some((OVERDUE_FACTOR * estimates.get_known_work(job.prior)?) as Millis));
+        (own_ms.unwrap_or(RETRY_INTERVAL_MS).max(MAX_BACKOFF_MS)).max(holder_ms.unwrap_or(0))
     }
 
     pub(super) fn create_preemptor(

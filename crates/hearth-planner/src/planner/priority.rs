@@ -230,9 +230,10 @@ impl Priority {
             .max(now)
             .saturating_sub((URGENCY_FACTOR * height_ms) as Millis);
         let release_ms = (now - release.opened_at + GRACE_MS) as f32 + due_ms;
-        let channels = releases
-            .clone()
-            .map(|each| Flow::Channel(each.channel.clone()));
+        let channels = releases.clone().map(|each| match each.is_small() {
+            true => Flow::Express(each.channel.clone()),
+            false => Flow::Channel(each.channel.clone()),
+        });
         Priority {
             flows: match job.is_over_budget {
                 true => vec![Flow::Background],

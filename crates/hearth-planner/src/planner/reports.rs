@@ -112,6 +112,7 @@ impl JobTable {
 
 /// What a report can change.
 pub(super) struct Reconciler<'a> {
+    pub is_state_outdated: bool,
     pub reports: &'a mut Reports,
     pub jobs: &'a mut JobTable,
     pub fleet: &'a mut Fleet,
@@ -202,6 +203,9 @@ impl Reconciler<'_> {
                 (job.find_run(operator))
                     .map_or(Listing::Changed, |run| run.classify_listing(key, listed))
             });
+            if listing.is_none() && self.is_state_outdated {
+                continue;
+            }
             match listing.unwrap_or(Listing::Obsolete) {
                 Listing::Changed => drop(self.advance_run(now, key, listed)),
                 Listing::Obsolete if listed.result.is_none() => {

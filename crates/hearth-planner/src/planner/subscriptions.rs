@@ -1,111 +1,195 @@
-//! Runs for operators that build every action of a channel. They come after the verdict and use only
-//! idle slots, so a subscriber of any size delays nothing.
+//! Runs for subscribers, which build every action of a channel's live releases, and for reference
+//! operators, which build the disputed ones. They come after the verdict and use only idle slots, so
+//! such an operator delays nothing. Only a logged vote, or the end of its releases, ends a duty.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-use hearth_core::{ChannelName, DerivationId, OperatorId};
+use hearth_core::{ChannelName, DerivationId, Level, OperatorId, TrieLink};
 use hearth_state::{State, Store};
 
-use super::constants::{MAX_BATCH_LENGTH, QUEUED_RUNS_PER_SLOT};
+use super::constants::{
+    MAX_BATCH_LENGTH, QUEUED_RUNS_PER_SLOT, READ_PACKAGES_PER_MS, RETRY_INTERVAL_MS,
+};
 use super::fleet::Fleet;
 use super::job_table::JobTable;
-use super::tally::list_votes;
+use super::tally::{has_local_output, list_votes};
 use super::{LEVELS, Result};
+use crate::Millis;
 use crate::protocol::JobId;
 
-/// What one operator has yet to build of one channel's latest release.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Scope {
+    AllActions,
+    Disputes,
+}
+
+/// What one operator has yet to build of one channel's live releases.
 #[derive(Debug, Default)]
 struct Subscription {
+    /// The releases that preceded the subscription and are not read yet. The last is read first.
+    unread_sequences: Range<u64>,
+    /// The trie of the release that was read last.
+    last_read_root: Option<TrieLink>,
     derivations: BTreeSet<DerivationId>,
+    /// The derivations that lacked a vote when they were scanned. They are scanned again at
+    /// [`RETRY_INTERVAL_MS`] after `retried_at`, or once a machine of the operator has joined.
+    attempted_ids: BTreeSet<DerivationId>,
+    retried_at: Millis,
+    /// The derivations that are dropped when a release supersedes its predecessors.
+    kept_ids: BTreeSet<DerivationId>,
     /// Where the next scan starts.
     cursor: Option<DerivationId>,
     requested_jobs: Vec<JobId>,
 }
 
-/// It has only the subscribers that are online.
+/// The reference operators of one channel's live releases.
 #[derive(Debug, Default)]
-pub(super) struct Subscriptions(BTreeMap<(OperatorId, ChannelName), Subscription>);
+struct ReferenceOperators {
+    next_sequence: u64,
+    /// The last release that names each.
+    last_sequences: BTreeMap<OperatorId, u64>,
+}
+
+type SubscriptionKey = (OperatorId, ChannelName, Scope);
+
+#[derive(Debug, Default)]
+pub(super) struct Subscriptions {
+    /// It has only the operators that are online.
+    entries: BTreeMap<SubscriptionKey, Subscription>,
+    references: BTreeMap<ChannelName, ReferenceOperators>,
+    /// No release is read before this time.
+    next_read_at: Millis,
+}
 
 impl Subscriptions {
     pub(super) fn remove_operator(&mut self, operator: OperatorId) {
-        self.0.retain(|key, _| key.0 != operator);
+        self.entries.retain(|key, _| key.0 != operator);
     }
 
+    /// Applies the latest release of `channel`.
     pub(super) fn apply_release(
         &mut self,
+        state: &State<impl Store>,
         channel: &ChannelName,
         added: &[DerivationId],
         removed: &[DerivationId],
     ) {
-        for (_, subscription) in self.0.iter_mut().filter(|(key, _)| key.1 == *channel) {
-            for id in removed {
-                subscription.derivations.remove(id);
+        let supersedes_previous = (state.get_channels().get(channel))
+            .is_some_and(|each| each.release.body.supersedes_previous);
+        // A difference applies only to a release that was read.
+        (self.entries).retain(|key, each| key.1 != *channel || each.last_read_root.is_some());
+        for (_, subscription) in self.entries.iter_mut().filter(|(key, _)| key.1 == *channel) {
+            subscription.kept_ids.extend(removed);
+            for id in added {
+                subscription.kept_ids.remove(id);
+                subscription.derivations.insert(*id);
             }
-            subscription.derivations.extend(added);
+            if supersedes_previous {
+                subscription.unread_sequences = 0..0;
+                for id in std::mem::take(&mut subscription.kept_ids) {
+                    subscription.derivations.remove(&id);
+                    subscription.attempted_ids.remove(&id);
+                }
+            }
         }
     }
 
-    /// Counts the subscriptions that have a finished derivation left.
+    /// Counts the subscribers' channels that have a finished derivation left.
     pub(super) fn count_busy(&self, state: &State<impl Store>) -> usize {
-        let is_busy = |each: &&Subscription| {
-            each.derivations
-                .iter()
-                .any(|id| state.get_uses(id).is_empty())
+        let is_busy = |(key, each): &(&SubscriptionKey, &Subscription)| {
+            key.2 == Scope::AllActions
+                && (each.derivations.iter()).any(|id| state.get_uses(id).is_empty())
         };
-        self.0.values().filter(is_busy).count()
+        self.entries.iter().filter(is_busy).count()
     }
 
-    /// Returns the jobs that each subscriber should build next.
+    /// Returns the duties that the log states.
+    fn list_keys(&mut self, state: &State<impl Store>) -> Result<BTreeSet<SubscriptionKey>> {
+        let mut keys = BTreeSet::new();
+        for (&operator, subscription) in state.get_registry().get_subscriptions() {
+            let names = subscription.channels.iter();
+            keys.extend(names.map(|name| (operator, name.clone(), Scope::AllActions)));
+        }
+        for (name, channel) in state.get_channels() {
+            let references = self.references.entry(name.clone()).or_default();
+            let start = references.next_sequence.max(channel.first_live_sequence);
+            references.next_sequence = channel.release.body.sequence + 1;
+            for sequence in start..references.next_sequence {
+                let logged = state.get_release(name, Some(sequence))?;
+                let operator = logged.and_then(|each| each.release.reference_operator);
+                (references.last_sequences).extend(operator.map(|id| (id, sequence)));
+            }
+            (references.last_sequences).retain(|_, last| *last >= channel.first_live_sequence);
+            let operators = references.last_sequences.keys();
+            keys.extend(operators.map(|id| (*id, name.clone(), Scope::Disputes)));
+        }
+        Ok(keys)
+    }
+
+    /// Returns the jobs that each operator should build next. It reads at most one release.
     pub(super) fn list_requests(
         &mut self,
+        now: Millis,
         state: &State<impl Store>,
         fleet: &Fleet,
         jobs: &JobTable,
     ) -> Result<Vec<(JobId, OperatorId)>> {
-        self.0.retain(|key, _| fleet.is_online(key.0));
+        let mut keys = self.list_keys(state)?;
+        keys.retain(|key| fleet.is_online(key.0));
+        self.entries.retain(|key, _| keys.contains(key));
         let mut requests = Vec::new();
-        let mut has_loaded_release = false;
-        for (&operator, subscription) in state.get_registry().get_subscriptions() {
-            for name in &subscription.channels {
-                match (
-                    self.0.entry((operator, name.clone())),
-                    state.get_channels().get(name),
-                ) {
-                    (Entry::Occupied(entry), _) => {
-                        let ids = entry
-                            .into_mut()
-                            .request_jobs(state, operator, fleet, jobs)?;
-                        requests.extend(ids.iter().map(|id| (*id, operator)));
-                    }
-                    (Entry::Vacant(entry), Some(channel))
-                        if fleet.is_online(operator) && !has_loaded_release =>
-                    {
-                        let graph = state.load_graph(&channel.release.body)?;
-                        let derivations = graph
-                            .iter()
-                            .flat_map(|graph| graph.compute_derivation_ids())
-                            .collect();
-                        entry.insert(Subscription {
-                            derivations,
-                            ..Subscription::default()
-                        });
-                        has_loaded_release = true;
-                    }
-                    _ => {}
-                }
+        for key in keys {
+            let Some(channel) = state.get_channels().get(&key.1) else {
+                continue;
+            };
+            let subscription = self.entries.entry(key.clone()).or_insert(Subscription {
+                unread_sequences: channel.first_live_sequence..channel.release.body.sequence + 1,
+                ..Subscription::default()
+            });
+            if now >= self.next_read_at
+                && let Some(sequence) = subscription.unread_sequences.next_back()
+            {
+                let package_count = subscription.read_release(state, &key.1, sequence)?;
+                self.next_read_at = now + 1 + Millis::from(package_count / READ_PACKAGES_PER_MS);
             }
+            let ids = subscription.request_jobs(now, state, (key.0, key.2), fleet, jobs)?;
+            requests.extend(ids.iter().map(|id| (*id, key.0)));
         }
         Ok(requests)
     }
 }
 
 impl Subscription {
+    /// Returns the number of packages that it read.
+    fn read_release(
+        &mut self,
+        state: &State<impl Store>,
+        channel: &ChannelName,
+        sequence: u64,
+    ) -> Result<u32> {
+        if let Some(logged) = state.get_release(channel, Some(sequence))?
+            && logged.error.is_none()
+            && self.last_read_root != Some(logged.release.root)
+            && let Ok(graph) = state.load_graph(&logged.release)?
+        {
+            let is_kept = self.last_read_root.replace(logged.release.root).is_some();
+            for id in graph.compute_derivation_ids() {
+                if !self.attempted_ids.contains(&id) && self.derivations.insert(id) && is_kept {
+                    self.kept_ids.insert(id);
+                }
+            }
+            return Ok(logged.package_count);
+        }
+        Ok(0)
+    }
+
     /// Returns the jobs that it adds to `requested_jobs`.
     fn request_jobs(
         &mut self,
+        now: Millis,
         state: &State<impl Store>,
-        operator: OperatorId,
+        (operator, scope): (OperatorId, Scope),
         fleet: &Fleet,
         jobs: &JobTable,
     ) -> Result<&[JobId]> {
@@ -113,6 +197,9 @@ impl Subscription {
             derivations,
             cursor,
             requested_jobs,
+            attempted_ids,
+            retried_at,
+            ..
         } = self;
         requested_jobs.retain(|id| {
             jobs.get_job(id)
@@ -121,6 +208,12 @@ impl Subscription {
         let previous_count = requested_jobs.len();
         let pools =
             (0..fleet.platforms.len()).filter_map(|platform| fleet.get_pool(platform, operator));
+        if now >= *retried_at + RETRY_INTERVAL_MS
+            || pools.clone().any(|pool| pool.joined_at >= *retried_at)
+        {
+            *retried_at = now;
+            derivations.append(attempted_ids);
+        }
         let max_job_count =
             (1.0 + QUEUED_RUNS_PER_SLOT) * pools.map(|pool| pool.slot_count as f32).sum::<f32>();
         let start = cursor.take().unwrap_or(DerivationId([0; 32]));
@@ -143,7 +236,14 @@ impl Subscription {
             derivations.remove(&id);
             for (row, level) in state.get_action(&action)?.iter().cycle().zip(LEVELS) {
                 let mut votes = list_votes(row, level).peekable();
-                if votes.peek().is_some() && votes.all(|vote| vote.operator != operator) {
+                let is_in_scope = scope == Scope::AllActions
+                    || has_local_output(row)
+                    || row.get_bound_level() == Some(Level::Serial);
+                if is_in_scope
+                    && votes.peek().is_some()
+                    && votes.all(|vote| vote.operator != operator)
+                {
+                    attempted_ids.insert(id);
                     requested_jobs.push(JobId { action, level });
                 }
             }

@@ -207,6 +207,9 @@ impl TicketIssuer<'_> {
         {
             let key = other.find_run(operator).and_then(Run::get_machine);
             node = (key.and_then(|key| self.fleet.get_machine(key))).map_or(node, |each| each.node);
+            if let Some(run) = other.find_run(operator).filter(|_| victim.is_none()) {
+                self.fleet.preemption_charges.add_charge(now, job, run);
+            }
             other.preempt_run(now, operator, self.fleet);
         }
         if previous.is_some_and(|entry| entry.node != node) {

@@ -1,6 +1,8 @@
 //! Runs that hold a slot or a resource without making progress.
 
-use hearth_core::Package;
+use std::sync::Arc;
+
+use hearth_core::{Job, Package, SyntheticJob};
 use hearth_state::PackageStatus::{Installable, NeedsLocalBuild};
 
 use crate::network::{Ending, Network, Script, create_package, get_name};
@@ -72,4 +74,94 @@ fn runs_that_wait_for_a_lost_input_yield_their_slots_to_its_rebuild() {
     network.advance(8_000);
     assert!(network.lost_blobs.is_empty());
     network.wait_until_idle(60_000);
+}
+
+#[test]
+fn a_hung_build_yields_its_resources_to_its_own_release() {
+    let mut network = create_network(false, 0);
+    let create_large_package = |name, dependencies| {
+        let mut package = create_package(name, dependencies);
+        package.metadata.resources.cpu_count = 4;
+        package
+    };
+    network.publish("stable", [create_package("program", &[])]);
+    network.wait_until_idle(10_000);
+    (network.builders[3..].iter_mut()).for_each(|builder| builder.is_online = false);
+    network.advance(10_000);
+    let packages = [
+        create_large_package("hung", &[]),
+        create_package("library", &[]),
+        create_large_package("program", &["library"]),
+    ];
+    network.publish("stable", packages);
+    network.wait_for_status("stable", "program", Installable, 60_000);
+}
+
+/// Starts a rebuild of 200 packages of `build_ms` each, whose build times are known.
+fn start_rebuild(build_ms: u64) -> Network {
+    let mut network = Network::new(5, move |_, task| match get_name(task).starts_with("bulk") {
+        true => Script::with_build_ms(build_ms),
+        false => Script::with_build_ms(0),
+    });
+    let packages = (0..210).map(|index| create_package(&format!("bulk-{index}"), &[]));
+    network.publish("staging", packages.clone().take(10));
+    network.wait_until_idle(100 * build_ms);
+    network.publish("staging", packages);
+    network.advance(4_000);
+    network
+}
+
+#[test]
+fn a_small_release_preempts_a_rebuild_of_its_own_channel() {
+    let mut network = start_rebuild(60_000);
+    let packages = (0..210).map(|index| create_package(&format!("bulk-{index}"), &[]));
+    network.publish("staging", packages.chain([create_package("fix", &[])]));
+    network.wait_for_status("staging", "fix", Installable, 3_000);
+}
+
+#[test]
+fn frequent_small_releases_leave_a_rebuild_most_of_the_fleet() {
+    let mut network = start_rebuild(6_000);
+    for index in 0..180 {
+        network.publish("stable", [create_package(&format!("fix-{index}"), &[])]);
+        network.advance(1_000);
+    }
+    // The fleet could build 50.
+    let built_count = (10..210)
+        .filter(|index| network.get_status("staging", &format!("bulk-{index}")) == Installable)
+        .count();
+    assert!(built_count >= 35, "{built_count} packages were built");
+}
+
+#[test]
+fn a_planner_cancels_unknown_runs_only_with_a_current_state() {
+    let mut network = create_network(false, 0);
+    network.publish("stable", [create_package("hung", &[])]);
+    network.advance(2_000);
+    network.log = create_network(false, 0).log;
+    network.restart_scheduler();
+    for (is_outdated, expected_count) in [(true, 3), (false, 0)] {
+        network.planner.set_state_outdated(is_outdated);
+        network.advance(10_000);
+        assert_eq!(network.count_running("hung"), expected_count);
+    }
+}
+
+#[test]
+fn a_long_build_continues_while_its_input_is_rebuilt_to_the_same_bytes() {
+    let mut network = Network::new(5, |_, task| match get_name(task) {
+        "long" => Script::with_build_ms(100_000),
+        _ => Script::with_ending(Ending::SharedOutput),
+    });
+    (network.builders.iter_mut()).for_each(|builder| builder.poll.slot_count = 2);
+    for cpu_ms in [1, 2] {
+        let mut library = create_package("library", &[]);
+        Arc::make_mut(&mut library.recipe).job = Job::Synthetic(SyntheticJob {
+            cpu_ms,
+            ..SyntheticJob::default()
+        });
+        network.publish("stable", [library, create_package("long", &["library"])]);
+        network.advance(25_000);
+    }
+    network.wait_for_status("stable", "long", Installable, 55_000);
 }

@@ -626,3 +626,19 @@ fn a_failing_local_input_fails_its_dependent_only_on_a_whole_quorum() {
         network.wait_until_idle(1_000);
     }
 }
+
+#[test]
+fn a_configured_budget_holds_whenever_the_scheduler_restarts() {
+    for restart_ms in (1_000..12_000).step_by(700) {
+        let mut network = create_network_with_budget();
+        network.publish("stable", create_dependents("static", 12));
+        network.advance(restart_ms);
+        network.restart_scheduler();
+        for expected_count in [8, 4] {
+            network.advance(40_000);
+            let open_count = network.log.state.list_open_derivations().len();
+            assert_eq!(open_count, expected_count, "restart_ms = {restart_ms}");
+            network.now += 24 * 3_600_000;
+        }
+    }
+}

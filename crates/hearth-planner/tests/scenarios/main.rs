@@ -4,6 +4,7 @@
 mod channels;
 mod contention;
 mod disputes;
+mod duties;
 mod false_reports;
 mod hedging;
 mod history;

@@ -1,0 +1,73 @@
+//! Runs that an operator owes after the verdict. Subscribers and reference operators share the mechanism.
+
+use hearth_core::{Level, OperatorId};
+use hearth_state::PackageStatus::NeedsLocalBuild;
+
+use crate::network::{Ending, GIB, Network, Script, create_package};
+
+/// Returns a network in which `library` became local while builder 0 was offline. Operator 0 also has
+/// builder 1, which is too small.
+fn create_network(reference_operator: Option<OperatorId>, has_small_builder: bool) -> Network {
+    let mut network = Network::with_builders(&[0, 0, 1, 2, 3, 4, 5, 6], |index, _| {
+        Script::with_ending(match index {
+            1 => Ending::OverLimit,
+            _ => Ending::Output(index as u64),
+        })
+    });
+    network.builders[0].is_online = false;
+    network.builders[1].is_online = has_small_builder;
+    network.builders[1].poll.capacity.memory_bytes = GIB;
+    network.advance(10_000);
+    network.log.reference_operator = reference_operator;
+    let mut package = create_package("library", &[]);
+    package.metadata.resources.memory_bytes = 2 * GIB;
+    network.publish("stable", [package]);
+    network.wait_for_status("stable", "library", NeedsLocalBuild, 30_000);
+    network.wait_until_idle(5_000);
+    network
+}
+
+fn list_levels_after_return(network: &mut Network) -> Vec<Level> {
+    network.builders[0].is_online = true;
+    network.advance(10_000);
+    network.wait_until_idle(1_000);
+    let runs = network.started_runs.iter().filter(|run| run.0 == 0);
+    let mut levels = Vec::from_iter(runs.map(|run| run.1.build.level));
+    levels.sort();
+    // The reservation of one level can preempt the other's run.
+    levels.dedup();
+    levels
+}
+
+#[test]
+fn a_duty_outlasts_the_absence_of_the_capable_builder() {
+    for has_small_builder in [false, true] {
+        let mut network = create_network(Some(OperatorId(0)), has_small_builder);
+        assert_eq!(
+            list_levels_after_return(&mut network),
+            [Level::Base, Level::Serial]
+        );
+    }
+}
+
+#[test]
+fn a_duty_lasts_as_long_as_its_release() {
+    for (supersedes_previous, expected_count) in [(false, 2), (true, 0)] {
+        for has_small_builder in [false, true] {
+            let mut network = create_network(Some(OperatorId(0)), has_small_builder);
+            let channel = "stable".parse().unwrap();
+            let events = (network.log).append_release(&channel, &[], supersedes_previous);
+            network.deliver_events(events.unwrap());
+            assert_eq!(list_levels_after_return(&mut network).len(), expected_count);
+        }
+    }
+}
+
+#[test]
+fn a_reference_operator_builds_the_disputes_that_preceded_its_release() {
+    let mut network = create_network(None, false);
+    assert_eq!(list_levels_after_return(&mut network), []);
+    network.log.reference_operator = Some(OperatorId(0));
+    network.publish("stable", [create_package("library", &[])]);
+    assert_eq!(list_levels_after_return(&mut network).len(), 2);
+}
