@@ -130,7 +130,7 @@ fn format_report(report: &Report, options: &str) -> String {
         let packages = format_count(report.needs_local_build_count as usize, "package");
         let _ = writeln!(
             text,
-            "A local build is needed to install {packages} of {release}."
+            "A local build is needed to install all outputs of {packages} of {release}."
         );
         let is_wasted =
             |each: &&Dispute| each.cost.as_ref().is_some_and(|cost| cost.is_serial_wasted);
