@@ -178,7 +178,8 @@ expect_status 100 run_apt -o Acquire::Retries=1 install sl >stdout.txt
 expect_stderr 'corrupt.*corrupt'
 expect_equal "the number of retries" "$(grep -c '^Ign:' stdout.txt)" 1
 [ ! -e root/usr/games/sl ] || report_failure "apt installed from a corrupt source"
-set_up_apt --source corrupt
+# Without --force, the stored --no-mirrors would remain.
+set_up_apt --source corrupt --force
 run_apt install sl constant app-data
 [[ -x root/usr/games/sl && -e root/constant.txt ]] || report_failure "apt did not install the files"
 archive_version=$(sed -n 's/^version = "\(.*\)"/\1/p' collection/debian/packages/sl.toml)

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X5. Trigger: a Go program writes a file, sleeps for 2 s and writes another, while a ticker fires every 100 ms.
 # Expected: "any change after a sleep" is later by the sleep's whole seconds, so the files' seconds differ.
 # Seen: both have the same second, although time.Now() has advanced by 2 s. CONTROL=1 has no ticker.

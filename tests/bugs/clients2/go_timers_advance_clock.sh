@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X4, X5. Trigger: a Go program waits for 200 ms with each kind of timer, while other goroutines allocate memory and use a pipe.
 # Expected: each wait advances the wall clock by its duration, and a stopped timer by nothing, however the program is linked.
 # Seen: the clock advances by an amount that depends on the machine. CONTROL=1 starts no other goroutine.

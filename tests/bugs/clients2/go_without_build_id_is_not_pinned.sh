@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X4. Trigger: a Go program that was linked with `-ldflags=-buildid=`, as is usual for reproducible builds, reads crypto/rand
 # from one goroutine. Expected: the same bytes in every build. Seen: other bytes each time. CONTROL=1 keeps the build id.
 # shellcheck source=/dev/null
