@@ -4,6 +4,7 @@
 # Expected: it returns at once. Got: it blocks until an alarm. CONTROL=1 requests only the length of that message.
 # Cause: `Restarts::rewind_interrupted_call` in crates/hearth-sandbox/src/helper/seal/restarts.rs repeats each short blocking transfer,
 # although no signal has ended it.
+# CI: required
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../sandbox3/lib.sh"
 has_trigger=1; is_control && has_trigger=0

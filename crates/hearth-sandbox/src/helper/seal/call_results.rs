@@ -1,6 +1,6 @@
 //! Finds the results of system calls that the host or another build has caused.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 
@@ -8,6 +8,7 @@ use libc::c_long;
 use rustix::fs::{FileType, StatVfsMountFlags, fstat, fstatvfs};
 use rustix::process::{self, getrlimit};
 
+use super::signal_target::restore_signal_code;
 use super::signals::is_outside_sender;
 use super::stub::{get_output_descriptor_index, is_stub_call};
 use super::tracee::{RED_ZONE_BYTES, Registers, SYSCALL_STOP_SIGNAL, Tracee, list_tasks};
@@ -23,17 +24,20 @@ type FileId = (u64, u64);
 pub(super) struct CallResults {
     /// The inputs on which the build has called `flock`. Concurrent builds share their locks.
     locked_inputs: HashSet<FileId>,
-    /// The threads whose `flock` began while the build itself held a lock on that input.
+    /// The threads whose `flock` ran while the build itself held a lock on that input.
     contending_threads: HashSet<Tracee>,
+    /// The input of each `flock` whose exit has not been handled.
+    pending_locks: HashMap<Tracee, FileId>,
 }
 
 impl CallResults {
     /// Call it at the entry of `flock`.
     pub(super) fn record_lock_call(&mut self, tracee: Tracee, descriptor: u64) {
-        if let Some(file) = identify_input(tracee, descriptor)
-            && !self.locked_inputs.insert(file)
-            && is_locked_by_build(file)
-        {
+        let Some(file) = identify_input(tracee, descriptor) else {
+            return;
+        };
+        self.pending_locks.insert(tracee, file);
+        if !self.locked_inputs.insert(file) && is_locked_by_build(file) {
             self.contending_threads.insert(tracee);
         }
     }
@@ -54,12 +58,20 @@ impl CallResults {
         let has_error = |error: i32| result == -i64::from(error);
         match number {
             libc::SYS_rt_sigtimedwait if result > 0 => {
+                restore_signal_code(tracee, registers.rsi);
                 let [_, code, sender] = tracee.read_words(registers.rsi)?;
                 is_outside_sender(code as i32, sender as i32)
                     .then_some(Report::Signalled(result as i32))
             }
             libc::SYS_read if result > 0 => find_outside_record(tracee, &registers),
             libc::SYS_flock => {
+                if let Some(file) = self.pending_locks.remove(&tracee)
+                    && result == 0
+                    && registers.rsi as i32 & libc::LOCK_UN == 0
+                {
+                    let calls = self.pending_locks.iter().filter(|call| *call.1 == file);
+                    (self.contending_threads).extend(calls.map(|(thread, _)| *thread));
+                }
                 let is_refused = has_error(libc::EWOULDBLOCK) || RESTART_RESULTS.contains(&result);
                 (!self.contending_threads.remove(&tracee)
                     && is_refused
@@ -135,6 +147,7 @@ fn find_outside_record(tracee: Tracee, registers: &Registers) -> Option<Report> 
         return None;
     }
     (0..registers.rax).step_by(RECORD_BYTES).find_map(|offset| {
+        restore_signal_code(tracee, registers.rsi + offset);
         let [signal, code_and_sender] = tracee.read_words(registers.rsi + offset)?;
         is_outside_sender(code_and_sender as i32, (code_and_sender >> 32) as i32)
             .then_some(Report::Signalled(signal as i32))

@@ -171,7 +171,11 @@ impl<'a> Supervisor<'a> {
         loop {
             let (tracee, status) = match self.shared.deferred_statuses.pop_front() {
                 Some(event) => event,
-                None => self.wait_for_task(child_signals)?,
+                None => {
+                    let event = self.wait_for_task(child_signals)?;
+                    self.collect_statuses();
+                    event
+                }
             };
             let is_process =
                 (self.tasks.get(&tracee)).is_some_and(|task| task.process.borrow().id == tracee.0);
@@ -204,6 +208,16 @@ impl<'a> Supervisor<'a> {
             }
             if self.tasks.len() as u64 > self.limits.process_count {
                 return Ok(Report::LimitExceeded(Resource::Processes));
+            }
+        }
+    }
+
+    /// Queues every available status. `waitid` prefers newer tasks, which on one CPU starve the others.
+    fn collect_statuses(&mut self) {
+        if self.shared.is_serial && !self.shared.is_version_2 {
+            // The error is ECHILD, after the last task has exited.
+            while let Ok(Some(event)) = self.shared.own_kills.poll_task() {
+                self.shared.deferred_statuses.push_back(event);
             }
         }
     }

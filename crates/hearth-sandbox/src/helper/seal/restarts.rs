@@ -90,6 +90,7 @@ impl Restarts {
 
     pub(super) fn remove_thread(&mut self, tracee: Tracee) {
         self.calls.remove(&tracee);
+        self.signal_targets.requeue_signal(tracee);
     }
 
     /// Interrupts each repeated call that has expired. Returns the time until the next deadline.
@@ -189,7 +190,7 @@ impl Restarts {
                     }
                 }
                 Phase::Resumed => {
-                    self.remove_thread(tracee);
+                    self.calls.remove(&tracee);
                     return Ok(false);
                 }
             }
@@ -305,6 +306,13 @@ fn is_transfer_interrupted(tracee: Tracee, registers: &Registers) -> bool {
         && skip_transferred_bytes(tracee, &mut { *registers })
         && (is_blocking_stream(tracee, registers.rdi) || is_file_copy(tracee, registers))
         && read_timeout(tracee, registers).is_none()
+        && !is_single_threaded_receive(tracee, registers)
+}
+
+/// A control message ends a receive too. Without other threads, a signal always causes its own stop.
+fn is_single_threaded_receive(tracee: Tracee, registers: &Registers) -> bool {
+    [libc::SYS_recvfrom, libc::SYS_recvmsg].contains(&(registers.orig_rax as c_long))
+        && tracee.read_status_fields(["Threads:\t"], 10) == [Some(1)]
 }
 
 pub(super) fn is_signal_ignored(tracee: Tracee, signal: i32) -> bool {

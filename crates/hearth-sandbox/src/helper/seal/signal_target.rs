@@ -19,6 +19,8 @@ const FORWARDED_CODE: i32 = -0x4800;
 pub(super) struct SignalTargets {
     /// The thread that forked each process, unless that was a main thread.
     parent_threads: HashMap<i32, Tracee>,
+    /// The undelivered signal that was forwarded to each thread but a main thread, with its process id.
+    pending_signals: HashMap<Tracee, (i32, siginfo_t)>,
 }
 
 impl SignalTargets {
@@ -32,9 +34,21 @@ impl SignalTargets {
         Ok(())
     }
 
+    /// Returns the undelivered signal of an exited thread to its process.
+    pub(super) fn requeue_signal(&mut self, thread: Tracee) {
+        if let Some((process_id, signal)) = self.pending_signals.remove(&thread) {
+            let (number, details) = (signal.si_signo, &raw const signal);
+            // SAFETY: `details` is a valid `siginfo_t`. The call fails only if the process has exited.
+            unsafe { libc::syscall(libc::SYS_rt_sigqueueinfo, process_id, number, details) };
+        }
+    }
+
     /// Call it at the stop for a signal. Returns whether another thread receives the signal instead.
-    pub(super) fn forward_signal(&self, tracee: Tracee) -> io::Result<bool> {
+    pub(super) fn forward_signal(&mut self, tracee: Tracee) -> io::Result<bool> {
         let mut signal = tracee.get_signal()?;
+        if signal.si_signo == libc::SIGCHLD {
+            self.pending_signals.remove(&tracee);
+        }
         if signal.si_code == FORWARDED_CODE {
             signal.si_code = std::mem::take(&mut signal.si_errno);
             return tracee.set_signal(&signal).map(|()| false);
@@ -43,7 +57,11 @@ impl SignalTargets {
             return Ok(false);
         };
         signal.si_errno = std::mem::replace(&mut signal.si_code, FORWARDED_CODE);
-        Ok(target.queue_signal(process_id, &signal).is_ok())
+        let is_forwarded = target.queue_signal(process_id, &signal).is_ok();
+        if is_forwarded && target.0 != process_id {
+            self.pending_signals.insert(target, (process_id, signal));
+        }
+        Ok(is_forwarded)
     }
 
     /// Returns the process and the thread that must handle `signal`, unless `tracee` may.
@@ -60,6 +78,8 @@ impl SignalTargets {
                 .unwrap_or(Tracee(process_id)),
             // A failed write raises these in its own thread.
             (libc::SIGPIPE | libc::SIGXFSZ, _) => return None,
+            // Generating SIGCONT discards pending stop signals, and the reverse.
+            (libc::SIGCONT | libc::SIGTSTP | libc::SIGTTIN | libc::SIGTTOU, _) => return None,
             // `pthread_sigqueue` names a thread.
             (_, libc::SI_QUEUE) if source_id == process_id => return None,
             (_, libc::SI_TIMER) if !is_process_timer(process_id, source_id) => return None,
@@ -80,6 +100,17 @@ impl SignalTargets {
             && target.test_signal_sets(["SigCgt:\t", "SigBlk:\t"], signal.si_signo)
                 == [Some(true), Some(false)];
         is_eligible.then_some((process_id, target))
+    }
+}
+
+/// Restores the code of a forwarded signal in the `siginfo_t` or `signalfd_siginfo` at `address`.
+pub(super) fn restore_signal_code(tracee: Tracee, address: u64) {
+    // Both begin with the 32-bit fields `signo`, `errno` and `code`.
+    if let Some([number_and_error, code]) = tracee.read_words(address)
+        && code as i32 == FORWARDED_CODE
+    {
+        // The kernel has just written to `address`.
+        let _ = tracee.write_memory(address + 4, &(number_and_error >> 32 << 32).to_ne_bytes());
     }
 }
 

@@ -8,7 +8,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use libc::c_long;
-use rustix::process::{Pid, test_kill_process_group};
+use rustix::process::{Pid, test_kill_process, test_kill_process_group};
 
 use super::tracee::{SYSCALL_STOP_SIGNAL, Tracee, list_tasks, wait_with_flags};
 use crate::host::{read_text, sum_fields};
@@ -101,7 +101,10 @@ impl OwnKills {
     }
 
     fn record_group_kill(&mut self, group: Option<Pid>) {
-        if let Some(group) = group.filter(|group| test_kill_process_group(*group).is_ok()) {
+        // The process with that id can create the group before the call runs.
+        if let Some(group) = group
+            && (test_kill_process(group).is_ok() || test_kill_process_group(group).is_ok())
+        {
             self.group_kill_times.insert(group, Instant::now());
         }
     }
