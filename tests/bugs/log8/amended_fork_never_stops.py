@@ -7,6 +7,7 @@
 # Cause: check_summary in crates/hearth-log/src/node/forks.rs. Within one epoch it acts only if the peer's amendments extend the
 #   replica's own. Two committed chains that contradict each other are ignored.
 # CONTROL=1 omits the amendment.
+# CI: required
 import re
 import shutil
 

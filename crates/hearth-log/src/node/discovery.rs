@@ -171,6 +171,12 @@ impl Discovery {
         })
     }
 
+    /// Returns whether `key` is a replica's in the genesis or in any known amendment.
+    pub(super) fn has_ever_listed(&self, key: PublicKey) -> bool {
+        self.genesis.replicas.iter().any(|each| each.key == key)
+            || self.find_amended_id(key).is_some()
+    }
+
     /// Returns the id of `key`, once a signed amendment lists it.
     pub(super) async fn wait_for_id(&self, key: PublicKey) -> u64 {
         let mut ask_peers = std::pin::pin!(async {

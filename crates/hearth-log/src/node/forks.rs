@@ -69,9 +69,13 @@ async fn check_summary(
     let Signed { body, signer, .. } =
         (node.run_blocking(verify).await?).map_err(hearth_io::HttpError::bad_request)?;
     let is_ahead_of = |own: &HistorySummary| {
-        body.epoch >= own.epoch
-            && body.amendments.len() > own.amendments.len()
-            && body.amendments.starts_with(&own.amendments)
+        if body.amendments.starts_with(&own.amendments) {
+            return body.epoch >= own.epoch && body.amendments.len() > own.amendments.len();
+        }
+        // Of two conflicting chains, the fork is the one that never added the signer.
+        body.epoch == own.epoch
+            && !own.amendments.starts_with(&body.amendments)
+            && !discovery.has_ever_listed(signer)
     };
     let own = node.read_own_history().await?;
     let is_abandoned = body.epoch > own.epoch
@@ -84,13 +88,18 @@ async fn check_summary(
     if chain.amendments.len() < body.amendments.len() || !has_replica(&chain.charter, signer) {
         return Ok(());
     }
+    let is_member = has_replica(&chain.charter, node.keys.get_public_key());
     let cause = if is_abandoned {
         // The leader of the later epoch makes its own members recover.
-        if has_replica(&chain.charter, node.keys.get_public_key()) {
+        if is_member {
             return Ok(());
         }
         format!("replica {signer} has accepted the loss of the amendment that added this replica")
     } else {
+        // If neither chain lists the other replica, the conflict does not identify the fork.
+        if !is_member && !body.amendments.starts_with(&own.amendments) {
+            return Ok(());
+        }
         node.wait_for_barrier().await?;
         if !is_ahead_of(&node.read_own_history().await?) {
             return Ok(());
