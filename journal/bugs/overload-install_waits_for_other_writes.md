@@ -1,14 +1,13 @@
-# An install with a symlink waited for other programs' writes
+# An install with a symlink waits for other programs' writes
 
 **Found by.** An independent model-run test of the client.
 
-**Symptom.** A package of 7 bytes took 32.5 s beside 120 MB of dirty data on a slow disk. It now takes 0.2 s.
+**Symptom.** A package of 7 bytes took 32.5 s beside 120 MB of dirty data on a slow disk. This bug is open.
 
-**Cause.** Any symlink selected `syncfs`, because it cannot be opened for `fsync`.
+**Cause.** Any symlink selects `syncfs`, because it cannot be opened for `fsync`.
 
-**Fix.** A symlink is flushed with its directory, as the `current` link of a profile already was.
+**Failed attempt.** Flushing only the symlink's directory took 0.2 s, and was reverted. After a power loss, ext4 without
+a journal lost the symlinks of new trees (4 of 4 runs), and btrfs under Linux 7.3 could not replay its log (5 of 6 runs,
+against 0 of 11 with `syncfs`). The scripts are tests/bugs/client8/power_loss_*.sh.
 
-**Cost.** That relies on a file system that commits a new inode with its directory entry, as journaling ones do. On
-others, `fsck` finds a lost symlink. No power loss was tested for this change.
-
-**Test.** `symlink_does_not_select_syncfs` in crates/hearth-client/src/flush.rs.
+**Test.** `symlink_selects_syncfs` in crates/hearth-client/src/flush.rs.

@@ -24,18 +24,14 @@ pub(crate) fn sync_trees(
     let mut entry_paths = Vec::new();
     for entry in paths.flat_map(|path| walkdir::WalkDir::new(path).follow_root_links(false)) {
         let entry = entry?;
-        if entry_paths.len() == max_count {
+        // A symlink cannot be opened for fsync.
+        if entry_paths.len() == max_count || entry.path_is_symlink() {
             return rustix::fs::syncfs(directory).map_err(|errno| {
                 let message = format!("cannot flush {}: {errno}", directory.path().display());
                 io::Error::new(errno.kind(), message)
             });
         }
-        // A symlink cannot be opened. It is flushed with its directory.
-        if !entry.path_is_symlink() {
-            entry_paths.push(entry.into_path());
-        } else if entry.depth() == 0 {
-            entry_paths.push(directory.path().to_owned());
-        }
+        entry_paths.push(entry.into_path());
     }
     sync_entries(&entry_paths)
 }
@@ -94,15 +90,16 @@ mod tests {
     }
 
     #[test]
-    fn symlink_does_not_select_syncfs() {
+    fn symlink_selects_syncfs() {
         use rustix::fs::{Mode, OFlags, open};
         let tree = tempfile::tempdir().unwrap();
-        std::os::unix::fs::symlink("absent", tree.path().join("link")).unwrap();
         // `syncfs` fails on this descriptor with EBADF.
         let descriptor = open(tree.path(), OFlags::PATH, Mode::empty()).unwrap();
         let directory = fs_err::File::from_parts(descriptor.into(), tree.path());
-        assert!(rustix::fs::syncfs(&directory).is_err());
-        sync_trees([tree.path().to_owned()].into_iter(), 0, &directory).unwrap();
+        let sync_tree = || sync_trees([tree.path().to_owned()].into_iter(), 0, &directory);
+        sync_tree().unwrap();
+        std::os::unix::fs::symlink("absent", tree.path().join("link")).unwrap();
+        sync_tree().unwrap_err();
     }
 
     #[test]

@@ -197,7 +197,11 @@ impl Client {
                             .get(name)
                             .is_some_and(|each| each.closure == root.closure_id)
                 });
-                if manifest.roots.len() == locked.len() {
+                // A diverging sibling has the closure id of the accepted output, but other bytes.
+                if manifest.roots.len() == locked.len()
+                    && (profile.get_name() == own_profile.profile.get_name()
+                        || !may_have_diverging_sibling(&manifest))
+                {
                     manifest.remove_unreachable();
                     let has_version = |(name, package): (_, &LockedPackage)| {
                         manifest
@@ -215,4 +219,15 @@ impl Client {
         }
         Ok(None)
     }
+}
+
+/// Returns whether the roots of `manifest` use a local run with several outputs. Only the evidence
+/// says whether one of those is accepted.
+fn may_have_diverging_sibling(manifest: &Manifest) -> bool {
+    (manifest.list_root_closure().iter())
+        .filter_map(|id| manifest.packages.get(id)?.local_run.as_ref())
+        .any(|run| {
+            run.outputs.values().count() > 1
+                || (run.required_outputs.as_ref()).is_some_and(|names| names.len() > 1)
+        })
 }

@@ -340,13 +340,22 @@ impl<'a> Transaction<'a> {
             .roots
             .iter()
             .filter(|(name, _)| !roots.contains(name));
-        let retained_ids = self
+        let mut retained_ids = self
             .manifest
             .list_closure(other_roots.map(|(_, root)| root.closure_id));
         let siblings = (self.manifest).list_waived_siblings(graph, &retained_ids, closure);
         if !siblings.is_empty() {
             *closure = graph.to_closure_of(roots.iter().chain(&siblings))?;
         }
+        // A pinned root keeps its accepted outputs, even if it is one of `roots`.
+        let pinned_ids = (self.manifest.roots.values())
+            .filter(|root| root.is_pinned && self.keeps_pins)
+            .map(|root| root.closure_id);
+        let pinned_closure = self.manifest.list_closure(pinned_ids);
+        retained_ids.extend(pinned_closure.into_iter().filter(|id| {
+            (self.manifest.packages.get(id))
+                .is_some_and(|each| each.local_run.is_none() && each.waived_by.is_none())
+        }));
         let change = ProfileChange {
             graph,
             roots,

@@ -24,7 +24,7 @@ pub(crate) struct ProfileChange<'a> {
     pub(crate) roots: &'a BTreeSet<OutputRef>,
     /// The variants that the profile has before the change.
     pub(crate) installed: &'a Manifest,
-    /// The closure of the profile's other roots.
+    /// The closure of the profile's other roots, and the accepted outputs that pinned roots use.
     pub(crate) retained_ids: &'a BTreeSet<ClosureId>,
 }
 
