@@ -493,6 +493,12 @@ impl RepairQueue {
             self.restoration_changed_at = Some(now);
         }
         let max_delay = match retention.get_operator() {
+            // A peer has yet to answer. The query rate stays below that of a full queue.
+            Some(_) if failure == Failure::Unavailable => {
+                let fill = (self.record_entry_count + 1) as f64 / MAX_RECORD_ENTRY_COUNT as f64;
+                (MAX_RECORD_QUERY_DELAY.mul_f64(fill))
+                    .clamp(MAX_QUERY_DELAY, MAX_RECORD_QUERY_DELAY)
+            }
             Some(_) => MAX_RECORD_QUERY_DELAY,
             None => {
                 let entry_count = self.entries.len() - self.record_entry_count;

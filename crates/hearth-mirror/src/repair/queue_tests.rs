@@ -148,12 +148,7 @@ fn a_withheld_variant_is_no_damage_and_is_given_up_once_every_peer_has_answered(
         (0, 0)
     );
     assert_eq!(
-        fail_queries(
-            &mut queue,
-            &mut now,
-            MAX_RECORD_QUERY_DELAY,
-            Failure::Absent
-        ),
+        fail_queries(&mut queue, &mut now, SECOND, Failure::Absent),
         [variant.blob]
     );
 }
