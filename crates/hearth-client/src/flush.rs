@@ -103,6 +103,19 @@ mod tests {
     }
 
     #[test]
+    fn a_failed_syncfs_is_reported() {
+        use rustix::fs::{Mode, OFlags, open};
+        let tree = tempfile::tempdir().unwrap();
+        // `syncfs` fails on this descriptor with EBADF.
+        let descriptor = open(tree.path(), OFlags::PATH, Mode::empty()).unwrap();
+        let directory = fs_err::File::from_parts(descriptor.into(), tree.path());
+        // The path count exceeds any result of `compute_max_fsync_count`.
+        let paths = std::iter::repeat(tree.path().to_owned());
+        let error = sync_trees(paths, u64::MAX, &directory).unwrap_err();
+        assert!(error.to_string().starts_with("cannot flush"), "{error}");
+    }
+
+    #[test]
     fn a_failure_in_any_thread_is_reported() {
         let directory = tempfile::tempdir().unwrap();
         let mut paths = vec![directory.path().to_owned(); 200];
