@@ -35,7 +35,9 @@ def is_answer_true(answer: Answer, log: FinalLog, sequence: int, min_size: int, 
         return answer.status != "error" and (answer.status == "variants") == (variant_count > 1)
     if answer.status in ACCEPTANCES:
         return log.is_package_bound(*release, answer.package, max_size)
-    if answer.origin == "status --wait" and (answer.exit_status == 0 or log.is_latest(*release, max_size)):
+    is_published = release in log.releases and log.releases[release].index < max_size
+    is_retired = is_published and not log.is_latest(*release, max_size)
+    if answer.origin == "status --wait" and (answer.exit_status == 0 or not is_retired):
         return False
     # A later release can bring the package back, so each release between the two sizes counts.
     sizes = [min_size, *(each.index + 1 for each in log.releases.values() if min_size <= each.index < max_size)]

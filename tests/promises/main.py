@@ -26,7 +26,7 @@ from history import History
 from installs import Client
 from network import Network, Node, send_request, wait_until
 from partitions import Links
-from repairs import check_mirror_repair, check_scheduler_failover
+from repairs import check_connection_cuts, check_mirror_repair, check_scheduler_failover
 from sources import MODES, BadSource
 from workload import CHANNELS, LogWorkload, Publisher
 
@@ -119,6 +119,8 @@ class Run:
         if self.links:
             operation = partial(self.links.inject_partitions, self.history, stop_faults)
             fault_threads.append(self.start_thread("partitions", operation, 0, stop_faults))
+            operation = partial(self.links.inject_connection_cuts, self.history, stop_faults)
+            fault_threads.append(self.start_thread("connection cuts", operation, 0, stop_faults))
         time.sleep(duration)
         stop_faults.set()
         stopped_at = time.monotonic()
@@ -212,6 +214,8 @@ class Run:
         if self.links:
             failover_violations = check_scheduler_failover(self.links, self.publishers[0], self.generator)
             repair_violations["scheduler failover"] = list(failover_violations)
+            cut_violations = check_connection_cuts(self.links, self.publishers[0], self.generator)
+            repair_violations["connection cuts"] = list(cut_violations)
         exit_status, output = self.network.run_command("audit", "--log", "--trust-file", self.network.trust_file)
         if exit_status != 0:
             history.errors.append(f"audit --log exited with status {exit_status}: {output}")

@@ -8,7 +8,7 @@ import random
 import socket
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from functools import partial
 from urllib.parse import urlsplit
 
@@ -21,18 +21,23 @@ MAX_REORDER_DELAY_SECONDS = 0.3
 # Longer than the 6 s after which a scheduler counts as cut off from the log.
 MAX_PARTITION_SECONDS = 9
 PARTITION_KINDS = ("minority", "leader_requests", "leader_responses", "planner", "reorder", "reset")
+# A node, and whether the connections that it accepts or those that it opens are cut. The others still work.
+CONNECTION_CUTS = [(node, direction) for node in ("leader", "planner", "mirror") for direction in ("inbound", "outbound")]
+# The states of a route's requests, of its responses and of its connections.
+RouteStates = tuple[ctypes.c_int, ctypes.c_int, ctypes.c_int]
 
 
 async def forward_bytes(
-    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, state: ctypes.c_int, generator: random.Random
-) -> None:
+    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, state: ctypes.c_int, connection_state: ctypes.c_int,
+    generator: random.Random,
+) -> None:  # fmt: skip
     """Delays each read independently, so that pipelined requests on separate connections overtake each other.
 
     Bytes that were read in state `BLOCKED` arrive after healing, even if the sender has closed its connection.
     """
     with contextlib.closing(writer), contextlib.suppress(OSError):
         while data := await reader.read(1 << 20):
-            while state.value == BLOCKED:
+            while BLOCKED in (state.value, connection_state.value):
                 await asyncio.sleep(0.05)
             if state.value == RESET and generator.random() < 0.3:
                 return
@@ -43,18 +48,18 @@ async def forward_bytes(
 
 
 async def forward_connection(
-    port: int, states: tuple[ctypes.c_int, ctypes.c_int], generator: random.Random,
+    port: int, states: RouteStates, generator: random.Random,
     reader: asyncio.StreamReader, writer: asyncio.StreamWriter,
 ) -> None:  # fmt: skip
     with contextlib.closing(writer), contextlib.suppress(OSError):
         upstream_reader, upstream_writer = await asyncio.open_connection("127.0.0.1", port)
         await asyncio.gather(
-            forward_bytes(reader, upstream_writer, states[0], generator),
-            forward_bytes(upstream_reader, writer, states[1], generator),
+            forward_bytes(reader, upstream_writer, states[0], states[2], generator),
+            forward_bytes(upstream_reader, writer, states[1], states[2], generator),
         )
 
 
-def serve_proxies(routes: list[tuple[socket.socket, int, tuple[ctypes.c_int, ctypes.c_int]]], seed: str) -> None:
+def serve_proxies(routes: list[tuple[socket.socket, int, RouteStates]], seed: str) -> None:
     async def serve_forever() -> None:
         generator = random.Random(seed)
         servers = [
@@ -78,14 +83,15 @@ class Links:
             for sender in network.nodes
             for receiver in network.nodes
         }
+        # The state of the connections that the first node opens to the second.
+        self.connection_states = {pair: context.RawValue(ctypes.c_int, CONNECTED) for pair in self.states}
         for node in network.nodes:
             routes, overrides = [], "\n[url_overrides]\n"
             for peer in network.nodes:
                 if peer.url and peer is not node:
                     listener = socket.create_server(("127.0.0.1", 0), backlog=1024)
-                    routes.append(
-                        (listener, urlsplit(peer.url).port, (self.states[node, peer], self.states[peer, node]))
-                    )
+                    states = (self.states[node, peer], self.states[peer, node], self.connection_states[node, peer])
+                    routes.append((listener, urlsplit(peer.url).port, states))
                     overrides += f'"{peer.url}" = "http://127.0.0.1:{listener.getsockname()[1]}"\n'
             context.Process(target=serve_proxies, args=(routes, f"{seed}/{node.name}"), daemon=True).start()
             with node.config_file.open("a") as file:
@@ -129,4 +135,32 @@ class Links:
             self.start_partition(kind, generator)
             time.sleep(generator.uniform(2, MAX_PARTITION_SECONDS))
             self.heal_partition()
+            history.healed_at = time.monotonic()
+
+    @contextlib.contextmanager
+    def cut_connections(self, target: str, direction: str, generator: random.Random) -> Iterator[None]:
+        """Applies the element `(target, direction)` of `CONNECTION_CUTS`, independently of any partition."""
+        network = self.network
+        if target == "leader":
+            node = network.find_leader() or generator.choice(network.get_nodes("log"))
+        elif target == "planner":
+            node = (network.list_planners() or network.get_nodes("scheduler"))[0]
+        else:
+            node = generator.choice(network.get_nodes(target))
+        pairs = [(peer, node) if direction == "inbound" else (node, peer) for peer in network.nodes]
+        for pair in pairs:
+            self.connection_states[pair].value = BLOCKED
+        try:
+            yield
+        finally:
+            for pair in pairs:
+                self.connection_states[pair].value = CONNECTED
+
+    def inject_connection_cuts(self, history: History, stop: threading.Event, generator: random.Random) -> None:
+        for target, direction in generator.sample(CONNECTION_CUTS, len(CONNECTION_CUTS)):
+            if stop.wait(generator.uniform(4, 8)):
+                return
+            history.faults.append((time.monotonic(), f"cut {direction} connections of {target}"))
+            with self.cut_connections(target, direction, generator):
+                time.sleep(generator.uniform(2, MAX_PARTITION_SECONDS))
             history.healed_at = time.monotonic()

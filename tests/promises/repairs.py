@@ -11,7 +11,7 @@ from checks import CATCH_UP_LIMIT_SECONDS, COMPLETION_TIMEOUT_SECONDS
 from faults import flip_bit
 from formats import RECORD, rewrite_checksums
 from network import Network, Node, send_request, wait_until
-from partitions import Links
+from partitions import CONNECTION_CUTS, Links
 from workload import Publisher
 
 DAMAGED_BLOB_COUNT = 10
@@ -80,11 +80,38 @@ def check_mirror_repair(
         get_blob_path(generator.choice(mirrors), blob).unlink()
         damaged_blobs.append(blob)
     yield from wait_for_copies(mirrors, damaged_blobs, "damage to running mirrors")
+    lost_blobs = set(unused_blobs) - set(held_blobs)
     for mirror in mirrors:
         for problem in list_fsck_problems(network, mirror, leaves):
-            if (match := re.match("blob ([0-9a-f]+) is missing", problem)) and match[1] not in blobs + held_blobs:
+            if (match := re.match("blob ([0-9a-f]+) is missing", problem)) and match[1] in lost_blobs:
                 continue
             yield f"fsck of {mirror.name}: {problem}"
+
+
+def check_new_release(network: Network, publisher: Publisher, generator: random.Random, fault: str) -> Iterator[str]:
+    """Demands that a new release becomes installable. `fault` names the only active fault."""
+    start = time.monotonic()
+    if not publisher.publish_change(generator):
+        yield f"publish failed during the fault {fault}"
+    # `status` may ask the isolated node, so an install observes the release.
+    network.require_success("init", "--trust-file", network.trust_file, home=fault)
+    release = publisher.history.publications[-1]
+    arguments = ["install", "--build-locally", *(package.name for package in release.packages)]
+    arguments += ["--channel", release.channel, "--release", str(release.sequence)]
+    if not wait_until(lambda: network.run_command(*arguments, home=fault)[0] == 0, COMPLETION_TIMEOUT_SECONDS):
+        yield f"release {release.sequence} is not installable after {COMPLETION_TIMEOUT_SECONDS} s of the fault {fault}"
+    print(f"waited {time.monotonic() - start:.1f} s for a release during the fault {fault}")
+
+
+def check_connection_cuts(links: Links, publisher: Publisher, generator: random.Random) -> Iterator[str]:
+    """Demands a complete release during each of `CONNECTION_CUTS`."""
+    network = links.network
+    for target, direction in CONNECTION_CUTS:
+        if not wait_until(lambda: bool(network.find_leader() and network.list_planners()), CATCH_UP_LIMIT_SECONDS):
+            yield f"no leader or no planner exists {CATCH_UP_LIMIT_SECONDS} s after healing"
+            return
+        with links.cut_connections(target, direction, generator):
+            yield from check_new_release(network, publisher, generator, f"{target}_{direction}_cut")
 
 
 def check_scheduler_failover(links: Links, publisher: Publisher, generator: random.Random) -> Iterator[str]:
@@ -93,18 +120,8 @@ def check_scheduler_failover(links: Links, publisher: Publisher, generator: rand
     if not wait_until(lambda: len(network.list_planners()) == 1, CATCH_UP_LIMIT_SECONDS):
         yield f"{len(network.list_planners())} nodes plan after the faults"
         return
-    start = time.monotonic()
     links.isolate_nodes(network.list_planners())
-    if not publisher.publish_change(generator):
-        yield "publish failed while only the planner was isolated"
-    # `status` may ask the isolated node, so an install observes the release.
-    network.require_success("init", "--trust-file", network.trust_file, home="failover")
-    release = publisher.history.publications[-1]
-    arguments = ["install", "--build-locally", *(package.name for package in release.packages)]
-    arguments += ["--channel", release.channel, "--release", str(release.sequence)]
-    if not wait_until(lambda: network.run_command(*arguments, home="failover")[0] == 0, COMPLETION_TIMEOUT_SECONDS):
-        yield f"release {release.sequence} is not installable {COMPLETION_TIMEOUT_SECONDS} s after the planner's isolation"
-    print(f"waited {time.monotonic() - start:.1f} s for a release without the planner")
+    yield from check_new_release(network, publisher, generator, "isolated_planner")
     links.heal_partition()
     if not wait_until(lambda: len(network.list_planners()) == 1, CATCH_UP_LIMIT_SECONDS):
         yield f"{len(network.list_planners())} nodes plan {CATCH_UP_LIMIT_SECONDS} s after healing"
