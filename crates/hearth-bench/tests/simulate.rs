@@ -18,8 +18,15 @@ fn simulate_with(workload: &Workload, options: &SimulateOptions) -> SimulationRe
     report
 }
 
-fn simulate(workload: &Workload) -> SimulationReport {
-    simulate_with(workload, &SimulateOptions::default())
+fn create_simulate_options(exact_durations: bool) -> SimulateOptions {
+    SimulateOptions {
+        exact_durations,
+        ..SimulateOptions::default()
+    }
+}
+
+fn simulate(workload: &Workload, exact_durations: bool) -> SimulationReport {
+    simulate_with(workload, &create_simulate_options(exact_durations))
 }
 
 fn get_duration_ms(report: &SimulationReport) -> f64 {
@@ -94,32 +101,36 @@ fn create_background_jobs(interval_ms: f64, count: u32) -> impl Iterator<Item = 
 
 #[test]
 fn a_rebuild_completes_despite_every_scripted_builder_and_node_fault() {
-    for seed in 1..=4 {
-        let options = GenerateOptions {
-            seed,
-            faulty_operators: true,
-            supersede: true,
-            uniform_nondeterminism: seed == 4,
-            node_fault: vec![
-                NodeFault::SchedulerCrash,
-                NodeFault::SchedulerPartition,
-                NodeFault::StorageCrash,
-            ],
-            ..create_options(100)
-        };
-        let report = simulate(&generate_workload(&options).unwrap());
-        assert_eq!(report.rollout.forged_accepted_count, 0);
+    for exact_durations in [true, false] {
+        for seed in 1..=4 {
+            let options = GenerateOptions {
+                seed,
+                faulty_operators: true,
+                supersede: true,
+                uniform_nondeterminism: seed == 4,
+                node_fault: vec![
+                    NodeFault::SchedulerCrash,
+                    NodeFault::SchedulerPartition,
+                    NodeFault::StorageCrash,
+                ],
+                ..create_options(100)
+            };
+            let report = simulate(&generate_workload(&options).unwrap(), exact_durations);
+            assert_eq!(report.rollout.forged_accepted_count, 0);
+        }
     }
 }
 
 #[test]
 fn the_same_seed_gives_the_same_figures() {
-    let workload = generate_workload(&create_options(12)).unwrap();
-    let [first, second] = [(); 2].map(|()| simulate(&workload).rollout);
-    assert_eq!(
-        (first.p100_ms, first.run_count),
-        (second.p100_ms, second.run_count)
-    );
+    for exact_durations in [true, false] {
+        let workload = generate_workload(&create_options(12)).unwrap();
+        let [first, second] = [(); 2].map(|()| simulate(&workload, exact_durations).rollout);
+        assert_eq!(
+            (first.p100_ms, first.run_count),
+            (second.p100_ms, second.run_count)
+        );
+    }
 }
 
 #[test]
@@ -150,80 +161,115 @@ fn dependents_of_a_nondeterministic_core_library_are_built_on_local_copies() {
     }
 }
 
+/// An expected failure: with noise, a large fleet skips slow machines at the cost of further runs.
+#[test]
+#[should_panic(expected = "max_action_run_count exceeds 20")]
+fn a_hopeless_action_takes_at_most_20_runs_on_a_large_fleet_with_noise() {
+    let run_counts = [100, 400].map(|operator_count| {
+        let mut workload = create_plain_workload(Shape::Deep, operator_count, 4);
+        let core = &mut workload.packages[0];
+        (core.nondeterminism_kind, core.nondeterminism_probability) =
+            (NondeterminismKind::Unique, 1.0);
+        let options = SimulateOptions {
+            subscriber_count: 1,
+            ..SimulateOptions::default()
+        };
+        simulate_with(&workload, &options)
+            .details
+            .max_action_run_count
+    });
+    assert!(
+        run_counts.iter().all(|count| *count <= 20),
+        "max_action_run_count exceeds 20: {run_counts:?}"
+    );
+}
+
 #[test]
 fn a_difference_that_every_dependent_embeds_propagates_only_within_the_budget() {
-    let mut workload = create_plain_workload(Shape::Deep, 8, 4);
-    for package in &mut workload.packages {
-        package.embedded_deps = None;
+    for exact_durations in [true, false] {
+        let mut workload = create_plain_workload(Shape::Deep, 8, 4);
+        for package in &mut workload.packages {
+            package.embedded_deps = None;
+        }
+        let core = &mut workload.packages[0];
+        (core.nondeterminism_kind, core.nondeterminism_probability) =
+            (NondeterminismKind::Unique, 1.0);
+        // Setup spends its budget too, and every package that it defers is invalidated.
+        let options = SimulateOptions {
+            settings: vec!["min_propagation_budget=40".to_owned()],
+            ..create_simulate_options(exact_durations)
+        };
+        let report = simulate_with(&workload, &options).rollout;
+        assert_eq!(report.propagated_count, 40);
+        assert_eq!(report.deferred_count, report.invalidated_count - 41);
     }
-    let core = &mut workload.packages[0];
-    (core.nondeterminism_kind, core.nondeterminism_probability) = (NondeterminismKind::Unique, 1.0);
-    // Setup spends its budget too, and every package that it defers is invalidated.
-    let options = SimulateOptions {
-        settings: vec!["min_propagation_budget=40".to_owned()],
-        ..SimulateOptions::default()
-    };
-    let report = simulate_with(&workload, &options).rollout;
-    assert_eq!(report.propagated_count, 40);
-    assert_eq!(report.deferred_count, report.invalidated_count - 41);
 }
 
 #[test]
 fn a_two_valued_core_library_is_accepted_once_enough_operators_agree() {
-    for operator_count in [8, 100, 400] {
-        let mut workload = create_plain_workload(Shape::Deep, operator_count, 4);
-        let core = &mut workload.packages[0];
-        (core.nondeterminism_kind, core.nondeterminism_probability) =
-            (NondeterminismKind::TwoValued, 0.5);
-        assert_eq!(simulate(&workload).rollout.disputed_count, 0);
+    for exact_durations in [true, false] {
+        for operator_count in [8, 100, 400] {
+            let mut workload = create_plain_workload(Shape::Deep, operator_count, 4);
+            let core = &mut workload.packages[0];
+            (core.nondeterminism_kind, core.nondeterminism_probability) =
+                (NondeterminismKind::TwoValued, 0.5);
+            assert_eq!(
+                simulate(&workload, exact_durations).rollout.disputed_count,
+                0
+            );
+        }
     }
 }
 
 #[test]
 fn nondeterminism_of_either_kind_settles_and_disputes_no_other_package() {
-    for operator_count in [3, 4, 8, 400] {
-        let plain_workload = create_plain_workload(Shape::Deep, operator_count, 4);
-        let leaf_index = plain_workload.packages.len() - 1;
-        for index in [0, leaf_index] {
-            for (kind, probability) in [
-                (NondeterminismKind::TwoValued, 0.5),
-                (NondeterminismKind::Unique, 1.0),
-            ] {
-                let mut workload = plain_workload.clone();
-                let package = &mut workload.packages[index];
-                (
-                    package.nondeterminism_kind,
-                    package.nondeterminism_probability,
-                ) = (kind, probability);
-                let report = simulate_workload(&workload, &SimulateOptions::default()).unwrap();
-                let case = format!("{operator_count} operators, package {index}, {kind:?}");
-                // Three or four operators can split so that neither value passes. The workload
-                // still scores the dependents, and exactly those that install it need a local build.
-                let is_local = report.rollout.disputed_count == 1;
-                let is_two_valued = kind == NondeterminismKind::TwoValued;
-                assert!(
-                    is_local != is_two_valued || (is_two_valued && operator_count <= 4),
-                    "{case}"
-                );
-                let ground_truth = GroundTruth::new(&workload).unwrap();
-                let dependents = (ground_truth.list_scored()).filter(|scored| {
-                    workload
-                        .compute_runtime_closure(&[*scored])
-                        .contains(&index)
-                });
-                let local_count = if is_local { dependents.count() } else { 0 };
-                let violations = &report.rollout.violations;
-                assert_eq!(violations.violation_count, local_count, "{case}");
-                assert_eq!(report.rollout.unfinished_scored_count, 0, "{case}");
-                assert!(
-                    violations
-                        .violations
-                        .iter()
-                        .all(|text| text.ends_with("is NeedsLocalBuild")),
-                    "{case}"
-                );
-                assert!(report.details.settled_ms.is_some(), "{case}");
-                assert!(report.rollout.disputed_count <= 1, "{case}");
+    for exact_durations in [true, false] {
+        for operator_count in [3, 4, 8, 400] {
+            let plain_workload = create_plain_workload(Shape::Deep, operator_count, 4);
+            let leaf_index = plain_workload.packages.len() - 1;
+            for index in [0, leaf_index] {
+                for (kind, probability) in [
+                    (NondeterminismKind::TwoValued, 0.5),
+                    (NondeterminismKind::Unique, 1.0),
+                ] {
+                    let mut workload = plain_workload.clone();
+                    let package = &mut workload.packages[index];
+                    (
+                        package.nondeterminism_kind,
+                        package.nondeterminism_probability,
+                    ) = (kind, probability);
+                    let report =
+                        simulate_workload(&workload, &create_simulate_options(exact_durations))
+                            .unwrap();
+                    let case = format!("{operator_count} operators, package {index}, {kind:?}");
+                    // Three or four operators can split so that neither value passes. The workload
+                    // still scores the dependents, and exactly those that install it need a local build.
+                    let is_local = report.rollout.disputed_count == 1;
+                    let is_two_valued = kind == NondeterminismKind::TwoValued;
+                    assert!(
+                        is_local != is_two_valued || (is_two_valued && operator_count <= 4),
+                        "{case}"
+                    );
+                    let ground_truth = GroundTruth::new(&workload).unwrap();
+                    let dependents = (ground_truth.list_scored()).filter(|scored| {
+                        workload
+                            .compute_runtime_closure(&[*scored])
+                            .contains(&index)
+                    });
+                    let local_count = if is_local { dependents.count() } else { 0 };
+                    let violations = &report.rollout.violations;
+                    assert_eq!(violations.violation_count, local_count, "{case}");
+                    assert_eq!(report.rollout.unfinished_scored_count, 0, "{case}");
+                    assert!(
+                        violations
+                            .violations
+                            .iter()
+                            .all(|text| text.ends_with("is NeedsLocalBuild")),
+                        "{case}"
+                    );
+                    assert!(report.details.settled_ms.is_some(), "{case}");
+                    assert!(report.rollout.disputed_count <= 1, "{case}");
+                }
             }
         }
     }
@@ -231,30 +277,44 @@ fn nondeterminism_of_either_kind_settles_and_disputes_no_other_package() {
 
 #[test]
 fn an_indispensable_operator_that_hangs_with_heartbeats_gets_its_run_again() {
-    let mut workload = create_plain_workload(Shape::Flat, 3, 8);
-    workload.fleet.operators[0].behaviour = Behaviour::Stall { probability: 0.2 };
-    assert!(simulate(&workload).details.repeated_run_count > 0);
+    for exact_durations in [true, false] {
+        let mut workload = create_plain_workload(Shape::Flat, 3, 8);
+        workload.fleet.operators[0].behaviour = Behaviour::Stall { probability: 0.2 };
+        assert!(
+            simulate(&workload, exact_durations)
+                .details
+                .repeated_run_count
+                > 0
+        );
+    }
 }
 
 #[test]
 fn a_hoarder_gets_a_shrinking_share_and_delays_little() {
-    let mut workload = create_plain_workload(Shape::Flat, 8, 4);
-    let undisturbed_ms = get_duration_ms(&simulate(&workload));
-    workload.fleet.operators[0].behaviour = Behaviour::Hoard {
-        slot_multiplier: 200,
-    };
-    let report = simulate(&workload);
-    let run_counts = &report.details.operator_run_counts;
-    assert!(run_counts[0] < run_counts[1] / 2, "{run_counts:?}");
-    assert!(get_duration_ms(&report) < 1.6 * undisturbed_ms);
+    for exact_durations in [true, false] {
+        let mut workload = create_plain_workload(Shape::Flat, 8, 4);
+        let undisturbed_ms = get_duration_ms(&simulate(&workload, exact_durations));
+        workload.fleet.operators[0].behaviour = Behaviour::Hoard {
+            slot_multiplier: 200,
+        };
+        let report = simulate(&workload, exact_durations);
+        let run_counts = &report.details.operator_run_counts;
+        assert!(run_counts[0] < run_counts[1] / 2, "{run_counts:?}");
+        assert!(get_duration_ms(&report) < 1.6 * undisturbed_ms);
+    }
 }
 
 #[test]
 fn withheld_outputs_and_false_failures_only_delay() {
-    let mut workload = create_plain_workload(Shape::Deep, 8, 4);
-    workload.fleet.operators[0].behaviour = Behaviour::WithholdOutput { probability: 1.0 };
-    workload.fleet.operators[1].behaviour = Behaviour::ReportFailure { probability: 1.0 };
-    assert_eq!(simulate(&workload).rollout.disputed_count, 0);
+    for exact_durations in [true, false] {
+        let mut workload = create_plain_workload(Shape::Deep, 8, 4);
+        workload.fleet.operators[0].behaviour = Behaviour::WithholdOutput { probability: 1.0 };
+        workload.fleet.operators[1].behaviour = Behaviour::ReportFailure { probability: 1.0 };
+        assert_eq!(
+            simulate(&workload, exact_durations).rollout.disputed_count,
+            0
+        );
+    }
 }
 
 #[test]
@@ -340,8 +400,10 @@ fn colluders_who_start_honest_waste_few_speculative_runs() {
         };
     }
     // Forgers that answer at once are too fast to be speculated on.
-    let report = simulate(&workload);
-    assert!(report.details.abandoned_run_count < report.rollout.run_count / 5);
+    for exact_durations in [true, false] {
+        let report = simulate(&workload, exact_durations);
+        assert!(report.details.abandoned_run_count < report.rollout.run_count / 5);
+    }
     let check_seed = |seed, exact_durations| {
         let options = SimulateOptions {
             seed,
@@ -361,128 +423,138 @@ fn colluders_who_start_honest_waste_few_speculative_runs() {
 
 #[test]
 fn work_waits_out_the_loss_of_every_builder() {
-    let mut workload = create_plain_workload(Shape::Flat, 8, 4);
-    let undisturbed_ms = get_duration_ms(&simulate(&workload));
-    for operator in workload
-        .fleet
-        .operators
-        .clone()
-        .into_iter()
-        .map(|operator| operator.name)
-    {
-        let offline = EventKind::OperatorOffline {
-            operator: operator.clone(),
-        };
-        add_events(
-            &mut workload,
-            [
-                (5_000.0, offline),
-                (125_000.0, EventKind::OperatorOnline { operator }),
-            ],
-        );
+    for exact_durations in [true, false] {
+        let mut workload = create_plain_workload(Shape::Flat, 8, 4);
+        let undisturbed_ms = get_duration_ms(&simulate(&workload, exact_durations));
+        for operator in workload
+            .fleet
+            .operators
+            .clone()
+            .into_iter()
+            .map(|operator| operator.name)
+        {
+            let offline = EventKind::OperatorOffline {
+                operator: operator.clone(),
+            };
+            add_events(
+                &mut workload,
+                [
+                    (5_000.0, offline),
+                    (125_000.0, EventKind::OperatorOnline { operator }),
+                ],
+            );
+        }
+        let delay_ms = get_duration_ms(&simulate(&workload, exact_durations)) - undisturbed_ms;
+        assert!((118_000.0..125_000.0).contains(&delay_ms), "{delay_ms}");
     }
-    let delay_ms = get_duration_ms(&simulate(&workload)) - undisturbed_ms;
-    assert!((118_000.0..125_000.0).contains(&delay_ms), "{delay_ms}");
 }
 
 #[test]
 fn a_planner_failover_costs_under_five_seconds_and_restarts_no_run() {
-    let mut undisturbed = create_plain_workload(Shape::Flat, 30, 2);
-    undisturbed
-        .packages
-        .iter_mut()
-        .for_each(|package| package.cpu_ms = 8_000.0);
-    let undisturbed_ms = get_duration_ms(&simulate(&undisturbed));
-    for kind in [FaultKind::Crash, FaultKind::Partition] {
-        let mut workload = undisturbed.clone();
-        add_events(
-            &mut workload,
-            [(
-                28_000.0,
-                EventKind::NodeFault {
-                    role: FaultRole::Scheduler,
-                    kind,
-                    duration_ms: 20_000.0,
-                },
-            )],
-        );
-        let report = simulate(&workload);
-        assert_eq!(report.details.repeated_run_count, 0);
-        assert!(
-            get_duration_ms(&report) < undisturbed_ms + 5_000.0,
-            "{kind:?}: {} against {undisturbed_ms}",
-            get_duration_ms(&report)
-        );
+    for exact_durations in [true, false] {
+        let mut undisturbed = create_plain_workload(Shape::Flat, 30, 2);
+        undisturbed
+            .packages
+            .iter_mut()
+            .for_each(|package| package.cpu_ms = 8_000.0);
+        let undisturbed_ms = get_duration_ms(&simulate(&undisturbed, exact_durations));
+        for kind in [FaultKind::Crash, FaultKind::Partition] {
+            let mut workload = undisturbed.clone();
+            add_events(
+                &mut workload,
+                [(
+                    28_000.0,
+                    EventKind::NodeFault {
+                        role: FaultRole::Scheduler,
+                        kind,
+                        duration_ms: 20_000.0,
+                    },
+                )],
+            );
+            let report = simulate(&workload, exact_durations);
+            assert_eq!(report.details.repeated_run_count, 0);
+            assert!(
+                get_duration_ms(&report) < undisturbed_ms + 5_000.0,
+                "{kind:?}: {} against {undisturbed_ms}",
+                get_duration_ms(&report)
+            );
+        }
     }
 }
 
 #[test]
 fn a_small_job_overtakes_a_rebuild_and_a_flood_of_small_jobs_leaves_it_half_of_the_fleet() {
-    let undisturbed = create_plain_workload(Shape::Flat, 6, 2);
-    let undisturbed_ms = get_duration_ms(&simulate(&undisturbed));
-    let mut workload = undisturbed.clone();
-    add_events(&mut workload, create_background_jobs(5_000.0, 8));
-    assert!(
-        simulate(&workload)
-            .rollout
-            .background_accept_p99_ms
-            .unwrap()
-            < 3_000.0
-    );
-    // These jobs alone need twice the fleet.
-    let mut workload = undisturbed;
-    add_events(&mut workload, create_background_jobs(125.0, 2_000));
-    let flooded_ms = get_duration_ms(&simulate(&workload));
-    assert!(
-        (1.5 * undisturbed_ms..2.4 * undisturbed_ms).contains(&flooded_ms),
-        "{flooded_ms} against {undisturbed_ms}"
-    );
+    for exact_durations in [true, false] {
+        let undisturbed = create_plain_workload(Shape::Flat, 6, 2);
+        let undisturbed_ms = get_duration_ms(&simulate(&undisturbed, exact_durations));
+        let mut workload = undisturbed.clone();
+        add_events(&mut workload, create_background_jobs(5_000.0, 8));
+        assert!(
+            simulate(&workload, exact_durations)
+                .rollout
+                .background_accept_p99_ms
+                .unwrap()
+                < 3_000.0
+        );
+        // These jobs alone need twice the fleet.
+        let mut workload = undisturbed;
+        add_events(&mut workload, create_background_jobs(125.0, 2_000));
+        let flooded_ms = get_duration_ms(&simulate(&workload, exact_durations));
+        assert!(
+            (1.5 * undisturbed_ms..2.4 * undisturbed_ms).contains(&flooded_ms),
+            "{flooded_ms} against {undisturbed_ms}"
+        );
+    }
 }
 
 #[test]
 fn a_resubmitted_revision_and_a_copy_on_another_channel_share_one_set_of_runs() {
-    let mut workload = create_plain_workload(Shape::Deep, 3, 4);
-    let single_run_count = simulate(&workload).rollout.run_count;
-    let revision = workload.metadata.final_revision.clone().unwrap();
-    let submitter = "other".to_owned();
-    let copy = EventKind::Submit {
-        revision: "copy".to_owned(),
-        submitter: submitter.clone(),
-        parent: Some(revision.clone()),
-        changed: Vec::new(),
-        supersedes: None,
-    };
-    add_events(
-        &mut workload,
-        [
-            (3_000.0, copy),
-            (
-                6_000.0,
-                EventKind::Resubmit {
-                    revision,
-                    submitter,
-                },
-            ),
-        ],
-    );
-    let report = simulate(&workload);
-    assert_eq!(
-        (report.rollout.run_count, report.details.repeated_run_count),
-        (single_run_count, 0)
-    );
+    for exact_durations in [true, false] {
+        let mut workload = create_plain_workload(Shape::Deep, 3, 4);
+        let single_run_count = simulate(&workload, exact_durations).rollout.run_count;
+        let revision = workload.metadata.final_revision.clone().unwrap();
+        let submitter = "other".to_owned();
+        let copy = EventKind::Submit {
+            revision: "copy".to_owned(),
+            submitter: submitter.clone(),
+            parent: Some(revision.clone()),
+            changed: Vec::new(),
+            supersedes: None,
+        };
+        add_events(
+            &mut workload,
+            [
+                (3_000.0, copy),
+                (
+                    6_000.0,
+                    EventKind::Resubmit {
+                        revision,
+                        submitter,
+                    },
+                ),
+            ],
+        );
+        let report = simulate(&workload, exact_durations);
+        assert_eq!(
+            (report.rollout.run_count, report.details.repeated_run_count),
+            (single_run_count, 0)
+        );
+    }
 }
 
 #[test]
 fn outputs_that_every_mirror_lost_are_rebuilt() {
-    let workload = create_plain_workload(Shape::Deep, 4, 4);
-    let report = simulate_with(
-        &workload,
-        &SimulateOptions {
-            lost_output_share: 1.0,
-            ..SimulateOptions::default()
-        },
-    );
-    assert!(report.details.settled_ms.unwrap() as f64 > get_duration_ms(&report) + 10_000.0);
+    for exact_durations in [true, false] {
+        let workload = create_plain_workload(Shape::Deep, 4, 4);
+        let report = simulate_with(
+            &workload,
+            &SimulateOptions {
+                lost_output_share: 1.0,
+                ..create_simulate_options(exact_durations)
+            },
+        );
+        assert!(report.details.settled_ms.unwrap() as f64 > get_duration_ms(&report) + 10_000.0);
+    }
 }
 
 #[test]
@@ -594,34 +666,36 @@ fn a_machine_downloads_each_blob_of_a_closure_once() {
 
 #[test]
 fn each_kind_of_link_limits_a_rebuild() {
-    let mut unlimited = create_plain_workload(Shape::Deep, 8, 4);
-    unlimited.metadata.size_factor = None;
-    for package in &mut unlimited.packages {
-        package.output_bytes = 1_000_000;
-    }
-    let unlimited_ms = get_duration_ms(&simulate(&unlimited));
-    // The limited links of each case carry 3,000 bytes per millisecond in total.
-    for (download_mbit_s, upload_mbit_s, mirror_mbit_s) in [
-        (Some(3.0), None, None),
-        (None, Some(3.0), None),
-        (None, None, Some(8.0)),
-    ] {
-        let mut workload = unlimited.clone();
-        workload.fleet.mirror_mbit_s = mirror_mbit_s;
-        for operator in &mut workload.fleet.operators {
-            let machine = &mut operator.machines[0];
-            (machine.download_mbit_s, machine.upload_mbit_s) = (download_mbit_s, upload_mbit_s);
+    for exact_durations in [true, false] {
+        let mut unlimited = create_plain_workload(Shape::Deep, 8, 4);
+        unlimited.metadata.size_factor = None;
+        for package in &mut unlimited.packages {
+            package.output_bytes = 1_000_000;
         }
-        let report = simulate(&workload);
-        // Each output is uploaded at least once.
-        let byte_count = match download_mbit_s {
-            Some(_) => report.rollout.mirror_egress_bytes,
-            None => 1_000_000 * report.rollout.scored_count as u64,
-        };
-        let transfer_ms = byte_count as f64 / 3_000.0;
-        assert!(
-            (unlimited_ms..get_duration_ms(&report)).contains(&transfer_ms),
-            "{transfer_ms} ms of transfers, {unlimited_ms} ms without links: {report:?}"
-        );
+        let unlimited_ms = get_duration_ms(&simulate(&unlimited, exact_durations));
+        // The limited links of each case carry 3,000 bytes per millisecond in total.
+        for (download_mbit_s, upload_mbit_s, mirror_mbit_s) in [
+            (Some(3.0), None, None),
+            (None, Some(3.0), None),
+            (None, None, Some(8.0)),
+        ] {
+            let mut workload = unlimited.clone();
+            workload.fleet.mirror_mbit_s = mirror_mbit_s;
+            for operator in &mut workload.fleet.operators {
+                let machine = &mut operator.machines[0];
+                (machine.download_mbit_s, machine.upload_mbit_s) = (download_mbit_s, upload_mbit_s);
+            }
+            let report = simulate(&workload, exact_durations);
+            // Each output is uploaded at least once.
+            let byte_count = match download_mbit_s {
+                Some(_) => report.rollout.mirror_egress_bytes,
+                None => 1_000_000 * report.rollout.scored_count as u64,
+            };
+            let transfer_ms = byte_count as f64 / 3_000.0;
+            assert!(
+                (unlimited_ms..get_duration_ms(&report)).contains(&transfer_ms),
+                "{transfer_ms} ms of transfers, {unlimited_ms} ms without links: {report:?}"
+            );
+        }
     }
 }

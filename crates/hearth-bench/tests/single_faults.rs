@@ -16,9 +16,9 @@ fn a_release_finishes_while_the_planner_is_cut_from_other_nodes() {
         .arg(directory.path())
         .output()
         .unwrap();
-    // The exit status also judges the delays, which depend on the machine's load.
     let report: serde_json::Value = serde_json::from_slice(&output.stdout)
         .unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr)));
+    assert!(output.status.success(), "{report:#}");
     for index in 0..faults.len() {
         assert!(
             report["faults"][index]["release_seconds"][0].is_number(),

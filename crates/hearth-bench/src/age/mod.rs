@@ -58,6 +58,7 @@ struct AgeReport {
     /// The last sample over the first, by role.
     memory_ratios: BTreeMap<&'static str, f64>,
     latency_ratio: f64,
+    mean_latency_ratio: f64,
     /// By role: from killing all of its nodes until a one-package change is installable.
     restart_ms: BTreeMap<&'static str, f64>,
     mirror_budget_bytes: u64,
@@ -149,7 +150,7 @@ impl AgeCommand {
     async fn age_network(&self, directory: &Path) -> Result<AgeReport> {
         let mut network = self.start_network(directory).await?;
         let (mut samples, mut release_count) = (Vec::new(), 0);
-        let probe_count = (self.release_count / 100).clamp(5, 100);
+        let probe_count = (self.release_count / 100).clamp(21, 100);
         let later_counts =
             (1..=LATER_SAMPLE_COUNT).map(|index| self.release_count * index / LATER_SAMPLE_COUNT);
         for next_count in
@@ -188,7 +189,8 @@ impl AgeCommand {
             memory_ratios: (last.memory_bytes.iter())
                 .map(|(role, bytes)| (*role, *bytes as f64 / first.memory_bytes[role] as f64))
                 .collect(),
-            latency_ratio: last.change_mean_ms / first.change_mean_ms,
+            latency_ratio: last.change_p50_ms / first.change_p50_ms,
+            mean_latency_ratio: last.change_mean_ms / first.change_mean_ms,
             restart_ms,
             mirror_budget_bytes: budget,
             evicted_output_rebuild_ms: network.measure_rebuild_on_demand(release_count).await?,

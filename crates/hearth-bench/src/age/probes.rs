@@ -29,7 +29,7 @@ pub(super) struct Sample {
     release_count: u64,
     log_size: u64,
     /// From appending a one-package release until a mirror serves its evidence and its output.
-    change_p50_ms: f64,
+    pub(super) change_p50_ms: f64,
     /// The interval between checkpoints gives the latency two modes, between which its median jumps.
     pub(super) change_mean_ms: f64,
     /// By role: the largest resident anonymous memory of one node.

@@ -14,7 +14,6 @@ use hearth_api::scheduler::Build;
 use hearth_builder::{BuildResult, CachedInput, Executor, InputCache, Run, RunError};
 use hearth_core::{ActionId, BlobRef, ClosureId, Content, OutputName};
 use hearth_executor::synthetic::{SyntheticInput, compute_interface};
-use hearth_io::CancellationToken;
 use hearth_transfer::run_blocking;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
@@ -31,8 +30,6 @@ pub(super) struct HostContext {
     pub(super) packages: PackageTable,
     pub(super) setup_time_factor: f64,
     pub(super) state: watch::Receiver<DriverState>,
-    /// Cancelled at [`DriverState::is_timing_complete`], so that builds need not watch every state.
-    pub(super) timing: CancellationToken,
     /// Runs that started after setup and are not reported yet.
     pub(super) started_runs: Mutex<Vec<(ActionId, Instant)>>,
     /// Those of them that finished, each with its machine's index.
@@ -215,11 +212,7 @@ impl ScriptedExecutor {
                 duration,
                 speed: self.speed,
             });
-            let finish_at = Instant::now() + duration;
-            if (tokio::time::timeout(duration, self.host.timing.cancelled()).await).is_ok() {
-                let remainder = finish_at.saturating_duration_since(Instant::now());
-                tokio::time::sleep(remainder.mul_f64(self.host.setup_time_factor)).await;
-            }
+            tokio::time::sleep(duration).await;
         }
         create_package_nars(package, &build.recipe, inputs, variant)
     }

@@ -76,7 +76,6 @@ impl HostCommand {
             packages,
             setup_time_factor: script.setup_time_factor,
             state,
-            timing: CancellationToken::new(),
             started_runs: Default::default(),
             finished_builds: Default::default(),
             run_work_us: Default::default(),
@@ -207,9 +206,6 @@ impl HostCommand {
                     if let Some(cache) = &machine.served_cache {
                         cache.save_blob_ids()?;
                     }
-                }
-                if state.is_timing_complete {
-                    host.timing.cancel();
                 }
                 state_sender.send_replace(state);
             }

@@ -119,8 +119,6 @@ pub(crate) struct DriverState {
     pub(crate) is_setup_complete: bool,
     /// The host writes its machines' caches to disk before it applies this.
     pub(crate) is_setup_saved: bool,
-    /// Builds, including those in progress, are as short as in setup from then on.
-    pub(crate) is_timing_complete: bool,
     pub(crate) has_collusion_started: bool,
     pub(crate) offline_machines: Vec<u32>,
 }

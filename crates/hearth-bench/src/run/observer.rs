@@ -92,9 +92,8 @@ pub(super) struct Observations {
     /// Every action that a `Schedule` entry names, in log order. Replicas may have skipped some.
     pub(super) requested_actions: Vec<ActionId>,
     pub(super) recorded_actions: HashSet<ActionId>,
-    /// The scheduled actions of the observed revisions, and the number of votes on them.
+    /// The scheduled actions of the observed revisions.
     revision_actions: HashSet<ActionId>,
-    pub(super) revision_vote_count: usize,
     /// For each input of a scheduled action, an earlier one that produces it.
     pub(super) producers: HashMap<ClosureId, ActionId>,
     /// The signature of each record, by its entry's index.
@@ -213,10 +212,6 @@ impl Observations {
         } else if let Entry::Record(logged) = &entry {
             self.signatures.insert(entry_index, logged.signature);
             self.recorded_actions.insert(logged.record.action);
-            self.revision_vote_count += usize::from(
-                logged.vote_status.is_counted()
-                    && self.revision_actions.contains(&logged.record.action),
-            );
         } else if let Entry::Binding(binding) = entry {
             self.bindings.push((entry_index, binding.clone()));
             if let Some(&content) = binding.outputs.get(OutputName::get_default())
@@ -276,7 +271,6 @@ impl Observer {
                 requested_actions: Vec::new(),
                 recorded_actions: HashSet::new(),
                 revision_actions: HashSet::new(),
-                revision_vote_count: 0,
                 producers: HashMap::new(),
                 signatures: HashMap::new(),
                 bindings: Vec::new(),

@@ -19,7 +19,7 @@ use crate::workload::{EventKind, Phase};
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// A phase has stalled when nothing advances for this long, plus [`STALL_BUILD_COUNT`] times the
-/// longest open build and the open builds' local inputs on the slowest machine.
+/// longest open build, with its own local inputs, on the slowest machine.
 const STALL_TIMEOUT: Duration = Duration::from_secs(90);
 const STALL_BUILD_COUNT: f64 = 4.0;
 /// Schedulers save their estimates, and mirrors finish their copies, within this time.
@@ -89,24 +89,20 @@ impl Driver {
             action.is_some_and(|action| observations.is_open(&action))
         }));
         let get_work_ms = |index: usize| self.workload.packages[index].cpu_ms;
-        let longest_ms = open_packages
-            .iter()
-            .copied()
-            .map(get_work_ms)
-            .fold(0.0, f64::max);
-        let local_ms: f64 = (self
-            .workload
-            .compute_build_graph(&open_packages)
-            .into_iter())
-        .filter(|&index| revision.get_binding(index) == OutputBinding::Local)
-        .map(get_work_ms)
-        .sum();
+        let compute_total_ms = |package: usize| -> f64 {
+            (self.workload.compute_build_graph(&[package]).into_iter())
+                .filter(|&index| {
+                    index == package || revision.get_binding(index) == OutputBinding::Local
+                })
+                .map(get_work_ms)
+                .sum()
+        };
+        let longest_ms = (open_packages.into_iter().map(compute_total_ms)).fold(0.0, f64::max);
         let machines = self.workload.fleet.list_machines();
         let slowest_speed = machines.fold(f64::INFINITY, |slowest, (_, machine)| {
             machine.speed.min(slowest)
         });
-        STALL_TIMEOUT
-            + convert_milliseconds(STALL_BUILD_COUNT * (longest_ms + local_ms) / slowest_speed)
+        STALL_TIMEOUT + convert_milliseconds(STALL_BUILD_COUNT * longest_ms / slowest_speed)
     }
 
     fn observe_revision(&self, revision: usize) -> Result<()> {
@@ -273,8 +269,7 @@ impl Driver {
                     pending.retain(|&package| revision.is_installable_with_local_builds(package));
                 }
                 while pending.pop_if(is_fetchable).is_some() {}
-                let progress = revision.count_statuses();
-                progress.count_accepted() as usize + observations.revision_vote_count
+                revision.count_statuses().count_accepted() as usize
             };
             if pending.is_empty() {
                 return Ok(());
@@ -298,11 +293,8 @@ impl Driver {
         Ok(())
     }
 
-    /// Returns when every action has a verdict, or has stalled. Nothing is timed any more, so builds
-    /// take as little time as in setup.
+    /// Returns when every action has a verdict, or has stalled.
     pub(super) async fn finish_work(&self) -> Result<()> {
-        self.fleet
-            .update_state(|state| state.is_timing_complete = true);
         tokio::try_join!(
             self.installer.install_local_sample(self),
             self.wait_until_settled(self.ground_truth.final_revision)
