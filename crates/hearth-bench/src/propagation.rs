@@ -1,12 +1,17 @@
 //! The budget of the third stage, recomputed from the bindings: which packages it may defer, and
 //! whether a release exceeded it. `docs/scheduler.md` states the rule.
 
+use std::collections::HashSet;
+
+use anyhow::Result;
 use hearth_planner::DEFAULT_PROPAGATION_BUDGET;
+use hearth_state::{State, Store};
 
 use crate::ground_truth::GroundTruth;
 use crate::installability::OutputBinding;
+use crate::recipes::{apply_revision, compute_derivation_ids, create_base_recipes};
 use crate::report::Violations;
-use crate::workload::{EventKind, FaultRole, NondeterminismCause, Workload};
+use crate::workload::Workload;
 
 const PACKAGES_PER_PROPAGATION: usize = 10;
 
@@ -15,8 +20,7 @@ pub struct Propagation {
     /// The invalidated actions that have a direct local input and are local too.
     pub propagated_count: usize,
     pub budget: usize,
-    /// Whether the budget is configured. The default one bounds no count and excuses no package.
-    is_hard: bool,
+    revision_counts: Vec<RevisionCounts>,
     /// Per package: whether a spent budget defers its action, or one in its build graph.
     pub is_deferred: Vec<bool>,
 }
@@ -26,72 +30,92 @@ impl Propagation {
     pub(crate) fn new(
         workload: &Workload,
         ground_truth: &GroundTruth,
+        state: &State<impl Store>,
         min_budget: Option<u32>,
         bindings: &[OutputBinding],
         is_unscheduled: impl Fn(usize) -> bool,
-    ) -> Self {
-        let compute_budget = |count: usize| {
-            (count / PACKAGES_PER_PROPAGATION)
-                .max(min_budget.unwrap_or(DEFAULT_PROPAGATION_BUDGET) as usize)
-        };
+    ) -> Result<Self> {
         let is_local = |package: usize| bindings[package] == OutputBinding::Local;
         let has_local_input =
             |package: usize| workload.dependencies[package].iter().copied().any(is_local);
         let propagated_count = (ground_truth.list_invalidated())
             .filter(|&package| is_local(package) && has_local_input(package))
             .count();
-        let budget = compute_budget(ground_truth.count_invalidated());
-        // The final revision lacks most bindings of `base`, so its count is the most that it can be.
-        let can_base_be_spent = count_reachable(workload) >= compute_budget(bindings.len());
+        let budget = compute_budget(ground_truth.count_invalidated(), min_budget);
+        let revision_counts = count_by_revision(workload, ground_truth, state, min_budget)?;
+        let is_base_spent =
+            (revision_counts.first()).is_some_and(|base| base.propagated_count >= base.budget);
         let mut is_deferred = Vec::from_iter((0..bindings.len()).map(|package| {
             let is_spent = match ground_truth.is_invalidated[package] {
                 true => propagated_count >= budget,
-                false => can_base_be_spent,
+                false => is_base_spent,
             };
             min_budget.is_some() && is_spent && has_local_input(package) && is_unscheduled(package)
         }));
         workload.mark_dependents(&mut is_deferred);
-        Self {
+        Ok(Self {
             propagated_count,
             budget,
-            is_hard: min_budget.is_some(),
+            revision_counts,
             is_deferred,
-        }
+        })
     }
 
-    /// Each release after `base` has its own budget, and a new planner starts a new period.
-    pub(crate) fn check_budget(
-        &self,
-        workload: &Workload,
-        ground_truth: &GroundTruth,
-        violations: &mut Violations,
-    ) {
-        let failover_count = (workload.events.iter())
-            .filter(|event| {
-                matches!(event.kind, EventKind::NodeFault { role, .. } if role == FaultRole::Scheduler)
-            })
-            .count();
-        let max_count = self.budget * ground_truth.final_revision.max(1) * (1 + failover_count);
-        if self.is_hard && self.propagated_count > max_count {
-            violations.add(format!(
-                "{} actions with a local input became local, and the budget is {max_count}",
-                self.propagated_count
-            ));
+    /// Each release has one budget, also across failovers, and may spend it on an earlier one's actions.
+    pub(crate) fn check_budget(&self, violations: &mut Violations) {
+        for first_revision in 0..self.revision_counts.len() {
+            let counts = &self.revision_counts[first_revision..];
+            let count: usize = counts.iter().map(|each| each.propagated_count).sum();
+            let budget: usize = counts.iter().map(|each| each.budget).sum();
+            if count > budget {
+                violations.add(format!(
+                    "{count} actions with a local input became local from revision {first_revision} on, and the budget is {budget}"
+                ));
+            }
         }
     }
 }
 
-/// Counts the packages that can be local and have a direct input that can be.
-fn count_reachable(workload: &Workload) -> usize {
-    let (mut can_be_local, mut count) = (Vec::new(), 0);
-    for (package, dependencies) in workload.packages.iter().zip(&workload.dependencies) {
-        let mut inputs = dependencies.iter().filter(|&&index| can_be_local[index]);
-        let has_input = inputs.clone().next().is_some();
-        let can_differ = inputs.any(|&index| package.embeds(&workload.packages[index].name))
-            || (!package.is_deterministic()
-                && package.nondeterminism_cause == NondeterminismCause::Irreducible);
-        count += usize::from(can_differ && has_input);
-        can_be_local.push(can_differ);
+/// A revision's configured budget, and the derivations that it added and a difference propagated to.
+#[derive(Debug, Clone)]
+struct RevisionCounts {
+    propagated_count: usize,
+    budget: usize,
+}
+
+fn compute_budget(package_count: usize, min_budget: Option<u32>) -> usize {
+    (package_count / PACKAGES_PER_PROPAGATION)
+        .max(min_budget.unwrap_or(DEFAULT_PROPAGATION_BUDGET) as usize)
+}
+
+/// Returns the counts of each revision, or none without `min_budget`: the default budget bounds no
+/// count and excuses no package.
+fn count_by_revision(
+    workload: &Workload,
+    ground_truth: &GroundTruth,
+    state: &State<impl Store>,
+    min_budget: Option<u32>,
+) -> Result<Vec<RevisionCounts>> {
+    let (mut counts, mut known_ids) = (Vec::new(), HashSet::new());
+    if min_budget.is_none() {
+        return Ok(counts);
     }
-    count
+    let base_recipes = create_base_recipes(workload)?;
+    for revision in &ground_truth.revisions {
+        let ids = compute_derivation_ids(&apply_revision(&base_recipes, revision)?);
+        let is_local = |package: &usize| {
+            (state.get_derivation(&ids[*package]))
+                .is_ok_and(|row| OutputBinding::from_derivation(&row) == OutputBinding::Local)
+        };
+        let added = Vec::from_iter((0..ids.len()).filter(|&index| known_ids.insert(ids[index])));
+        counts.push(RevisionCounts {
+            budget: compute_budget(added.len(), min_budget),
+            propagated_count: (added.into_iter())
+                .filter(|index| {
+                    is_local(index) && workload.dependencies[*index].iter().any(is_local)
+                })
+                .count(),
+        });
+    }
+    Ok(counts)
 }

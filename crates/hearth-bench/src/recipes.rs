@@ -95,3 +95,16 @@ pub(crate) fn resolve_leaf_recipe(recipe: &Recipe) -> (DerivationId, ActionId) {
         spec.compute_id(recipe),
     )
 }
+
+/// Returns the id of each of `packages`, which follow their dependencies.
+pub(crate) fn compute_derivation_ids(packages: &[Arc<Package>]) -> Vec<DerivationId> {
+    let mut ids = HashMap::new();
+    Vec::from_iter(packages.iter().map(|package| {
+        let recipe = &package.recipe;
+        let dependencies =
+            Vec::from_iter(recipe.dependencies.keys().map(|input| ids[&input.package]));
+        let id = DerivationId::new(&recipe.compute_id(), &dependencies);
+        ids.insert(&recipe.name, id);
+        id
+    }))
+}

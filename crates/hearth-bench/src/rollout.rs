@@ -140,7 +140,7 @@ impl RolloutReport {
             .filter(|&package| measurements.bindings[package] != OutputBinding::Unbound)
             .count();
         let propagation = &measurements.propagation;
-        propagation.check_budget(workload, ground_truth, &mut measurements.violations);
+        propagation.check_budget(&mut measurements.violations);
         Self {
             policy: policy.to_owned(),
             time_factor: workload.metadata.time_factor,

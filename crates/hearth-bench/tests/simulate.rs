@@ -202,6 +202,19 @@ fn a_difference_that_every_dependent_embeds_propagates_only_within_the_budget() 
         let report = simulate_with(&workload, &options).rollout;
         assert_eq!(report.propagated_count, 40);
         assert_eq!(report.deferred_count, report.invalidated_count - 41);
+        for at_ms in [10_000.0, 30_000.0] {
+            let mut workload = workload.clone();
+            let fault = EventKind::NodeFault {
+                role: FaultRole::Scheduler,
+                kind: FaultKind::Crash,
+                duration_ms: 5_000.0,
+            };
+            add_events(&mut workload, [(at_ms, fault)]);
+            assert_eq!(
+                simulate_with(&workload, &options).rollout.propagated_count,
+                40
+            );
+        }
     }
 }
 

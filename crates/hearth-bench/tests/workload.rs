@@ -143,12 +143,23 @@ fn a_forward_dependency_is_an_error_that_names_both_packages() {
 fn links_are_scaled_and_omitting_them_changes_nothing_else() {
     let mut options = GenerateOptions::new(Shape::Deep, 0.03);
     let mut workload = generate_workload(&options).unwrap();
+    // A tenth of the 25 machines with the fastest link serve a cache, and a fifth of those are faulty.
+    let caches = (workload.fleet.operators.iter_mut())
+        .flat_map(|operator| &mut operator.machines)
+        .filter(|machine| machine.serves_cache);
+    let (mut cache_count, mut faulty_count) = (0, 0);
+    for machine in caches {
+        assert_eq!(machine.upload_mbit_s, Some(200.0));
+        machine.serves_cache = false;
+        cache_count += 1;
+        faulty_count +=
+            usize::from(std::mem::take(&mut machine.cache_behaviour) != Default::default());
+    }
+    assert_eq!((cache_count, faulty_count), (3, 1));
     assert_eq!(workload.fleet.mirror_mbit_s.take(), Some(200.0));
     let links: Vec<_> = (workload.fleet.operators.iter_mut())
         .flat_map(|operator| &mut operator.machines)
         .map(|machine| {
-            // Only a machine with a limited link serves a cache.
-            (machine.serves_cache, machine.cache_behaviour) = Default::default();
             machine
                 .download_mbit_s
                 .take()

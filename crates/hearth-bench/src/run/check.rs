@@ -256,7 +256,7 @@ impl Checker<'_> {
     fn check_completion(&self, measurements: &mut RolloutMeasurements) -> Result<()> {
         let revision = &self.observations.revisions[&self.ground_truth.final_revision];
         measurements.propagation =
-            (self.observations).compute_propagation(self.workload, self.ground_truth);
+            (self.observations).compute_propagation(self.workload, self.ground_truth)?;
         let mut is_excused = vec![false; self.workload.packages.len()];
         for (index, package) in self.workload.packages.iter().enumerate() {
             let binding = revision.get_binding(index);

@@ -19,6 +19,7 @@ use tokio::sync::{Semaphore, mpsc};
 use crate::ground_truth::GroundTruth;
 use crate::installability::OutputBinding;
 use crate::propagation::Propagation;
+use crate::recipes::compute_derivation_ids;
 use crate::workload::Workload;
 
 const LOG_WAIT: Duration = Duration::from_secs(1);
@@ -109,15 +110,8 @@ pub(super) struct Observations {
 impl Observations {
     /// Starts following the revision that `packages`, in the workload's order, make up.
     pub(super) fn observe_revision(&mut self, revision: usize, packages: &[Arc<Package>]) {
-        let (mut ids, mut indexes, mut derivations) = (HashMap::new(), HashMap::new(), Vec::new());
-        for recipe in packages.iter().map(|package| &package.recipe) {
-            let dependencies: Vec<_> = recipe
-                .dependencies
-                .keys()
-                .map(|input| ids[&input.package])
-                .collect();
-            let id = DerivationId::new(&recipe.compute_id(), &dependencies);
-            ids.insert(&recipe.name, id);
+        let (mut indexes, mut derivations) = (HashMap::new(), Vec::new());
+        for id in compute_derivation_ids(packages) {
             indexes.insert(id, derivations.len());
             derivations.push(self.state.get_derivation(&id).ok());
         }
@@ -134,12 +128,13 @@ impl Observations {
         &self,
         workload: &Workload,
         ground_truth: &GroundTruth,
-    ) -> Propagation {
+    ) -> Result<Propagation> {
         let revision = &self.revisions[&ground_truth.final_revision];
         let requested_actions = HashSet::<_>::from_iter(&self.requested_actions);
         Propagation::new(
             workload,
             ground_truth,
+            &self.state,
             hearth_planner::Limits::default().min_propagation_budget,
             &Vec::from_iter((0..workload.packages.len()).map(|index| revision.get_binding(index))),
             |index| (revision.get_action(index)).is_some_and(|id| !requested_actions.contains(&id)),

@@ -125,7 +125,11 @@ impl Driver {
                 let revisions = self.ground_truth.revisions.clone();
                 let ground_truth =
                     GroundTruth::with_final_revision(&self.workload, revisions, revision);
-                let propagation = observations.compute_propagation(&self.workload, &ground_truth);
+                let Ok(propagation) =
+                    observations.compute_propagation(&self.workload, &ground_truth)
+                else {
+                    return false;
+                };
                 observed.is_published()
                     && (propagation.is_deferred.iter().enumerate()).all(|(index, &is_deferred)| {
                         is_deferred || observed.get_status(index) != PackageStatus::Building

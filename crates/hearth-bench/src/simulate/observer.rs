@@ -330,10 +330,11 @@ impl Observer {
         self.measurements.propagation = Propagation::new(
             workload,
             ground_truth,
+            state,
             min_propagation_budget,
             &self.measurements.bindings,
             |index| is_unscheduled[index],
-        );
+        )?;
         self.measurements.installable_with_local_builds_ms =
             self.measurements.installable_ms.clone();
         let violations = &mut self.measurements.violations;
