@@ -212,6 +212,20 @@ impl Planner {
                 .sort_by_key(|member| !job.find_run(member.0).is_some_and(Run::is_pending));
             quorum.members.truncate(max_run_count);
         }
+        let slot_count = self.fleet.platforms[job.platform].slot_count;
+        if tally.is_none() && !needs_repeats && self.restoration.needs_single_run(job, slot_count) {
+            let first = quorum
+                .members
+                .iter()
+                .copied()
+                .min_by_key(|&(operator, finish_ms)| {
+                    (
+                        !job.find_run(operator).is_some_and(Run::is_started),
+                        finish_ms as Millis,
+                    )
+                });
+            quorum.members = Vec::from_iter(first);
+        }
         job.is_short_of_operators = !quorum.is_sufficient;
         job.judge_host_errors(self.fleet.platforms[job.platform].threshold);
         job.judge_local_failures(action, draw);

@@ -38,6 +38,8 @@ impl Producers {
 struct Rebuild {
     /// The index of its first blob in the mirrors' list.
     index: usize,
+    /// The length of that list when the rebuild was added.
+    initial_output_count: usize,
     blobs: Vec<BlobId>,
     /// The finished runs that gave one of `blobs`, and those that gave none.
     match_count: u32,
@@ -58,6 +60,7 @@ impl Restoration {
     pub(super) fn set_outputs(&mut self, outputs: Vec<(BlobId, Vec<JobId>)>) -> BTreeSet<JobId> {
         let (mut previous, mut changed_ids) = (std::mem::take(&mut self.rebuilds), BTreeSet::new());
         let previous_producers = std::mem::take(&mut self.producers);
+        let initial_output_count = outputs.len();
         for (index, (blob, ids)) in outputs.into_iter().enumerate() {
             let known = previous_producers.get(&blob);
             let producers = Producers {
@@ -72,7 +75,10 @@ impl Restoration {
                     Rebuild {
                         index,
                         blobs: Vec::new(),
-                        ..kept.unwrap_or_default()
+                        ..kept.unwrap_or(Rebuild {
+                            initial_output_count,
+                            ..Rebuild::default()
+                        })
                     }
                 });
                 rebuild.blobs.push(blob);
@@ -86,6 +92,16 @@ impl Restoration {
     /// Returns the job's priority among the rebuilds, if it is one.
     pub(super) fn get_index(&self, id: &JobId) -> Option<usize> {
         Some(self.rebuilds.get(id)?.index)
+    }
+
+    /// Whether `job` is a rebuild that one operator runs alone: more outputs were missing than
+    /// `slot_count`, so a redundant run would delay another, and no attempt has ended or is overdue.
+    pub(super) fn needs_single_run(&self, job: &Job, slot_count: f32) -> bool {
+        self.rebuilds.get(&job.id).is_some_and(|rebuild| {
+            rebuild.initial_output_count as f32 > slot_count
+                && rebuild.match_count + rebuild.mismatch_count == 0
+                && !job.has_run(|run| run.failure_count > 0 || run.is_overdue)
+        })
     }
 
     /// Passes the mirrors' order on to the jobs, which may wait for admission.

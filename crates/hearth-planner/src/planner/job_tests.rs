@@ -1,0 +1,157 @@
+//! The timers and reservations of one job. `journal/liveness.md` describes the stalls that they prevent.
+
+use hearth_api::scheduler::LeaseId;
+use hearth_core::{ActionId, KeyIndex, Level, Platform, SyntheticJob};
+
+use super::*;
+use crate::Limits;
+use crate::planner::constants::REVIEW_INTERVAL_MS;
+use crate::planner::estimates::Estimates;
+use crate::planner::fleet::{Fleet, QueueEntry};
+use crate::planner::job_table::JobTable;
+use crate::planner::priority::Priority;
+use crate::planner::reservation::Reservations;
+use crate::planner::selection::Quorum;
+use crate::planner::tickets::TicketIssuer;
+use crate::protocol::{Class, ListedRun};
+
+const HOUR_MS: Millis = 3_600_000;
+
+fn create_job(number: u8) -> Job {
+    let synthetic_job = hearth_core::Job::Synthetic(SyntheticJob::default());
+    let recipe = Recipe::new("library".parse().unwrap(), "1", synthetic_job);
+    let derivation = DerivationId::new(&recipe.compute_id(), &[]);
+    Job::new(
+        JobId::new(ActionId([number; 32]), Level::Base),
+        derivation,
+        Arc::new(recipe),
+    )
+}
+
+fn create_fleet() -> Fleet {
+    let mut fleet = Fleet::default();
+    fleet.add_platform(&Platform::get_host());
+    fleet
+}
+
+/// Reports that operator 0 starts to build `job` at `now`, under a new lease.
+fn start_run<'a>(job: &'a mut Job, fleet: &mut Fleet, now: Millis) -> &'a mut Run {
+    let listed = ListedRun {
+        lease: LeaseId(now),
+        job: job.id,
+        build_ms: Some(0),
+        result: None,
+    };
+    let run = job.get_or_add_run(OperatorId(0));
+    run.start(now, fleet, (KeyIndex(0), 1.0), &listed);
+    run
+}
+
+fn enqueue_run<'a>(job: &'a mut Job, fleet: &mut Fleet, now: Millis) -> &'a mut Run {
+    let entry = QueueEntry {
+        ticket_id: 1,
+        node: 0,
+        platform: 0,
+        class: Class::Bulk,
+        work_ms: 1.0,
+        queued_at: now,
+        expected_start_at: now,
+    };
+    let run = job.get_or_add_run(OperatorId(0));
+    run.enqueue(fleet, entry);
+    run
+}
+
+#[test]
+fn a_hung_run_does_not_set_the_work_of_a_job_with_inherited_votes() {
+    let (mut job, estimates) = (create_job(0), Estimates::default());
+    job.update_work(0, &estimates);
+    let expected_ms = job.work_ms;
+    start_run(&mut job, &mut create_fleet(), 0).is_overdue = true;
+    job.hedging.answer_count = 2;
+    job.update_work(HOUR_MS, &estimates);
+    assert_eq!(job.work_ms, expected_ms);
+}
+
+#[test]
+fn a_run_that_starts_as_its_ticket_is_withdrawn_has_a_new_start_time() {
+    let (mut job, mut fleet) = (create_job(0), create_fleet());
+    start_run(&mut job, &mut fleet, 0).stop(&mut fleet);
+    enqueue_run(&mut job, &mut fleet, HOUR_MS).stop(&mut fleet);
+    assert_eq!(
+        start_run(&mut job, &mut fleet, HOUR_MS).times.leased_at,
+        HOUR_MS
+    );
+}
+
+#[test]
+fn a_run_that_waited_while_its_only_operator_was_offline_gets_a_reservation() {
+    let (mut job, mut fleet) = (create_job(0), create_fleet());
+    let (mut jobs, mut reservations) = (JobTable::default(), Reservations::default());
+    (job.rebuild_index, job.stranded_queued_at) = (Some(0), Some(0));
+    let mut issuer = TicketIssuer {
+        jobs: &mut jobs,
+        fleet: &mut fleet,
+        reservations: &mut reservations,
+        estimates: &Estimates::default(),
+        limits: &Limits::default(),
+    };
+    let mut quorum = Quorum::default();
+    issuer.update_runs(20_000, &mut job, &quorum, &Priority::default());
+    quorum.members.push((OperatorId(0), 0.0));
+    issuer.update_runs(40_000, &mut job, &quorum, &Priority::default());
+    jobs.insert_job(Box::new(job), Millis::MAX);
+    reservations.grant_requests(40_000, &fleet, &mut jobs);
+    assert!(jobs.list_jobs().any(|job| job.reservation.is_granted()));
+}
+
+#[derive(Default)]
+struct ReservationQueue {
+    jobs: JobTable,
+    reservations: Reservations,
+}
+
+impl ReservationQueue {
+    fn add_request(&mut self, number: u8, interval_ms: Millis) -> JobId {
+        let mut job = Box::new(Job {
+            interval_ms,
+            ..create_job(number)
+        });
+        let id = job.id;
+        self.reservations.set_request(&mut job, true);
+        self.jobs.insert_job(job, Millis::MAX);
+        id
+    }
+
+    #[track_caller]
+    fn wait_for_grant(&mut self, id: JobId, timeout_ms: Millis) {
+        let fleet = create_fleet();
+        let is_granted = (0..timeout_ms / REVIEW_INTERVAL_MS).any(|_| {
+            self.reservations.grant_requests(0, &fleet, &mut self.jobs);
+            self.jobs.get_job(&id).unwrap().reservation.is_granted()
+        });
+        assert!(is_granted, "no grant within {timeout_ms} ms");
+    }
+}
+
+#[test]
+fn a_short_reservation_does_not_wait_for_every_long_one() {
+    let mut queue = ReservationQueue::default();
+    let long_ids = [0, 1, 2, 3].map(|number| queue.add_request(number, HOUR_MS));
+    queue.wait_for_grant(long_ids[0], 3 * HOUR_MS);
+    let short_id = queue.add_request(4, 4_000);
+    queue.wait_for_grant(short_id, 10_000);
+}
+
+#[test]
+fn the_position_of_an_unused_reservation_counts_its_new_interval() {
+    let mut queue = ReservationQueue::default();
+    let id = queue.add_request(0, 4_000);
+    queue.wait_for_grant(id, 10_000);
+    let job = queue.jobs.get_job_mut(&id).unwrap();
+    queue.reservations.release_grant(0, job);
+    job.interval_ms = HOUR_MS;
+    queue.reservations.set_request(job, true);
+    let short_id = queue.add_request(1, 8_000);
+    queue.wait_for_grant(short_id, 20_000);
+}
