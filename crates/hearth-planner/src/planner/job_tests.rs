@@ -9,11 +9,12 @@ use crate::planner::constants::REVIEW_INTERVAL_MS;
 use crate::planner::estimates::Estimates;
 use crate::planner::fleet::{Fleet, QueueEntry};
 use crate::planner::job_table::JobTable;
+use crate::planner::pool::Machine;
 use crate::planner::priority::Priority;
 use crate::planner::reservation::Reservations;
 use crate::planner::selection::Quorum;
 use crate::planner::tickets::TicketIssuer;
-use crate::protocol::{Class, ListedRun};
+use crate::protocol::{Class, ListedRun, Offer};
 
 const HOUR_MS: Millis = 3_600_000;
 
@@ -31,6 +32,24 @@ fn create_job(number: u8) -> Job {
 fn create_fleet() -> Fleet {
     let mut fleet = Fleet::default();
     fleet.add_platform(&Platform::get_host());
+    let offer = Offer {
+        platform: Platform::get_host(),
+        profiles: Vec::new(),
+        slot_count: 1,
+        capacity: Default::default(),
+        is_accepting_runs: true,
+    };
+    let machine = Machine {
+        operator: OperatorId(0),
+        offer,
+        node: 0,
+        speed: 1.0,
+        occupants: Vec::new(),
+        idle_since: None,
+        waiting_runs: Default::default(),
+    };
+    fleet.insert_machine(0, KeyIndex(0), machine);
+    fleet.refresh_pools(0);
     fleet
 }
 

@@ -360,3 +360,36 @@ impl Job {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{ActionId, Level};
+
+    use super::*;
+
+    #[test]
+    fn an_overdue_run_of_the_same_release_protects_no_run_of_another() {
+        let occupants = [0, 1].map(|release: u8| Occupant {
+            job: JobId::new(ActionId([release; 32]), Level::Base),
+            class: Class::Bulk,
+            times: Default::default(),
+            expected_ms: 1.0,
+            tenure: Tenure {
+                protected_until: 0,
+                is_overdue: true,
+                is_suspended: false,
+                missing_input_since: None,
+                release: Some(release.into()),
+            },
+        });
+        let preemptor = Preemptor {
+            class: Class::Bulk,
+            release: Some(0),
+            waiting_since: 0,
+            can_preempt_overdue_runs: true,
+            is_suspended: false,
+        };
+        let victim = preemptor.find_overdue_victim(occupants.iter());
+        assert_eq!(victim.map(|victim| victim.job), Some(occupants[1].job));
+    }
+}
