@@ -427,10 +427,8 @@ fn colluders_who_start_honest_waste_few_speculative_runs() {
         };
         count_poisoned_runs(&workload, &options)
     };
-    for seed in [1, 2] {
-        check_seed(seed, true);
-    }
-    // The seed decides which lead runs the forgers win, and they win none on one seed in eight.
+    // The seed decides which lead runs the forgers win. Each mode needs a seed with poisoned runs.
+    assert_ne!([1, 2, 3, 4].map(|seed| check_seed(seed, true)), [0; 4]);
     assert_ne!([1, 2, 3].map(|seed| check_seed(seed, false)), [0; 3]);
 }
 

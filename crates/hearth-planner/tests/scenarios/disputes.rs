@@ -642,3 +642,23 @@ fn a_configured_budget_holds_whenever_the_scheduler_restarts() {
         }
     }
 }
+
+#[test]
+fn a_few_host_errors_escalate_no_package_whose_runs_mostly_agree() {
+    let (operators, mut run_count) = (Vec::from_iter(0..400), 0u64);
+    let mut network =
+        Network::with_roster(&operators, &[1; 400], DrawPolicy::DEFAULT, move |_, _| {
+            run_count += 1;
+            Script::with_ending(match hash_in_domain("run", &run_count) {
+                [_, ..25, ..] => Ending::HostError,
+                [..100, ..] => Ending::Output(run_count),
+                _ => Ending::Output(0),
+            })
+        });
+    let names = Vec::from_iter((0..100).map(|index| format!("package-{index}")));
+    network.publish("stable", names.iter().map(|name| create_package(name, &[])));
+    for name in &names {
+        network.wait_for_status("stable", name, Installable, 300_000);
+    }
+    assert!((network.started_runs.iter()).all(|(_, task)| task.build.level == Level::Base));
+}
