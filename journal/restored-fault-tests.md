@@ -6,7 +6,7 @@ compared the restored tests with f65d1ca and 2df6c76, and no full-scale run has 
 | Group | State |
 |---|---|
 | Stalls in `hearth-bench run` | Restored. Votes are no progress, and no build is shortened after the timed phase. The timeout counts the longest open build with its own local inputs, not those of all builds. Without them, one honest run could exceed it. |
-| The budget of local builds | Restored. Only a spent budget excuses a package, counted from each revision's derivations. A failover adds no budget, and a test crashes the planner at two times. The actions that revisions `r` and later added have those revisions' budgets, so the final one has one. |
+| The budget of local builds | Restored. Only a spent budget excuses a package, counted from each revision's derivations. A failover adds no budget, and a test crashes the planner at two times. It first counted 57 of 40, because the simulator did not call `restore_budget`. The actions that revisions `r` and later added have those revisions' budgets, so the final one has one. |
 | Poisoned speculation | Replaced; see below. |
 | Noise in the simulator's tests | Restored. Each test that had run without noise now runs both ways, with the same limits. |
 | 20 runs for a hopeless action | **Open.** With noise it takes 21 runs on 100 operators and 22 on 400. `a_hopeless_action_takes_at_most_20_runs_on_a_large_fleet_with_noise` is an expected failure beside the weaker test. liveness.md has the cause and a rejected fix; no new one was tried. |

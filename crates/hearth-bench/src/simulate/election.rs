@@ -111,6 +111,7 @@ impl World<'_> {
         let node = &mut self.nodes[usize::from(index)];
         let state = node.own_state.as_ref().unwrap_or(&self.log.state);
         let mut planner = Planner::new(self.now, state, node.limits, self.estimates.clone())?;
+        planner.restore_budget(self.now, state, 0)?;
         if !self.settings.has_speculation {
             planner.disable_speculation();
         }
