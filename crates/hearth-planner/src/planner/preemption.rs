@@ -250,9 +250,13 @@ impl JobTable {
                     }
                     let suspended_runs =
                         (rivals.clone()).filter_map(|each| preemptor.check_suspended_run(each));
-                    let victim = suspended_runs
-                        .chain(preemptor.find_overdue_victim(rivals))
-                        .min()?;
+                    // A holder of the waiter's release stays, so preempting another may free nothing that it lacks.
+                    let has_own_holder =
+                        rivals.clone().any(|each| preemptor.has_same_release(each));
+                    let overdue_run = preemptor
+                        .find_overdue_victim(rivals)
+                        .filter(|_| !has_own_holder);
+                    let victim = suspended_runs.chain(overdue_run).min()?;
                     (victim.preempt_at <= now).then_some((waiter.job, victim.job))
                 })?;
         self.edit_job(waiter)?

@@ -165,3 +165,26 @@ fn a_long_build_continues_while_its_input_is_rebuilt_to_the_same_bytes() {
     }
     network.wait_for_status("stable", "long", Installable, 55_000);
 }
+
+#[test]
+fn a_run_that_waits_for_its_own_release_preempts_no_other_release() {
+    let mut network = Network::new(3, |_, task| match get_name(task) {
+        "program" => Script::with_build_ms(30_000),
+        _ => Script::with_ending(Ending::Hang),
+    });
+    network.has_contention = true;
+    (network.builders.iter_mut()).for_each(|builder| builder.poll.slot_count = 4);
+    let create_sized_package = |name, cpu_count| {
+        let mut package = create_package(name, &[]);
+        package.metadata.resources.cpu_count = cpu_count;
+        package.metadata.resources.memory_bytes = 1;
+        package
+    };
+    network.publish(
+        "staging",
+        ["first", "second"].map(|name| create_sized_package(name, 4)),
+    );
+    network.advance(5_000);
+    network.publish("stable", [create_sized_package("program", 0)]);
+    network.wait_for_status("stable", "program", Installable, 35_000);
+}
