@@ -164,6 +164,11 @@ impl CollectionDraft {
         Ok(difference.replaced)
     }
 
+    /// Discards the blob ids from [`Self::apply_release`]. Only that release's signer attests their `sha256`.
+    pub fn clear_released_blobs(&mut self) {
+        self.released_blobs.clear();
+    }
+
     pub fn get_kept_packages(&self) -> &[Arc<Package>] {
         &self.kept_packages
     }

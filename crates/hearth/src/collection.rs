@@ -7,7 +7,7 @@ use hearth_api::log::LogState;
 use hearth_collection::{
     Collection, CollectionDraft, DownloadProgress, Selection, list_recipe_files,
 };
-use hearth_core::{ChannelName, Format, PackageName, TrustDomain};
+use hearth_core::{ChannelName, Charter, Format, PackageName, TrustDomain};
 use indicatif::DecimalBytes;
 use parking_lot::Mutex;
 
@@ -62,7 +62,7 @@ pub(crate) async fn load_next_release(
     directory: &Path,
     names: &[PackageName],
     network: &Network,
-    state: &LogState,
+    (charter, state): (&Charter, &LogState),
     channel: &ChannelName,
     context: &Context,
 ) -> anyhow::Result<Collection> {
@@ -79,6 +79,9 @@ pub(crate) async fn load_next_release(
                 .apply_release(&network.log, release.body.root, !names.is_empty())
                 .await)
                 .map_err(convert_log_error)?;
+            if !charter.is_publisher(channel, &release.signer) {
+                draft.clear_released_blobs();
+            }
             if !names.is_empty() {
                 hearth_debian::check_kept_sources(
                     &list_recipe_files(directory)?,

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promises: U1 (a source has the recipe's `sha256`), O3, and "replaced publisher keys never count again" in docs/threat-model.md.
 Trigger: the holder of a stolen publisher key releases `tool` with the recipe's `sha256` in its metadata and other bytes as its source.
 The key is rotated. The publisher publishes the whole, correct collection with the new key, on a machine with an empty download cache.

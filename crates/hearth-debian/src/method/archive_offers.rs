@@ -28,6 +28,8 @@ impl<'a> HighestBuild<'a> {
             let [upstream, archive_upstream] = [version, archive_version]
                 .map(|text| text.rsplit_once('-').map_or(text, |(upstream, _)| upstream));
             let suffix = version.strip_prefix(archive_version).unwrap_or("0");
+            // `1.2.1` is a later upstream release of the native `1.2`.
+            let suffix = suffix.strip_prefix('.').unwrap_or(suffix);
             Some(
                 version != archive_version
                     && (upstream == archive_upstream

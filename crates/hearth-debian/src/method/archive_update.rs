@@ -153,6 +153,7 @@ fn create_apt_command(program: &str) -> Command {
 }
 
 /// Returns the versions in the output of `apt-cache policy` to which another source would upgrade.
+/// Only those of the highest priority count, and those of update suites, which `APT::Default-Release` may omit.
 fn list_archive_versions(policy: &str) -> Vec<&str> {
     let (mut versions, mut current_version) = (Vec::new(), None);
     for line in policy
@@ -161,21 +162,39 @@ fn list_archive_versions(policy: &str) -> Vec<&str> {
     {
         match Vec::from_iter(line.split_whitespace().filter(|word| *word != "***"))[..] {
             [version, priority] if !priority.starts_with('/') => {
-                current_version = (priority.parse().is_ok_and(|each: i32| each >= MIN_PRIORITY))
-                    .then_some(version);
+                current_version = (priority.parse::<i32>().ok())
+                    .filter(|priority| *priority >= MIN_PRIORITY)
+                    .map(|priority| (version, priority));
             }
-            [_, uri, .., "Packages"] if !uri.starts_with("hearth:") => {
-                versions.extend(current_version)
+            [_, uri, ref location @ .., "Packages"] if !uri.starts_with("hearth:") => {
+                let is_update = (location.first())
+                    .is_some_and(|suite| suite.contains("security") || suite.contains("updates"));
+                versions.extend(
+                    current_version.map(|(version, priority)| (version, priority, is_update)),
+                )
             }
             _ => {}
         }
     }
-    versions
+    let max_priority = versions.iter().map(|(_, priority, _)| *priority).max();
+    (versions.into_iter())
+        .filter(|(_, priority, is_update)| *is_update || Some(*priority) == max_priority)
+        .map(|(version, ..)| version)
+        .collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn default_release_excludes_other_suites_but_not_security_updates() {
+        let policy = "tool:\n  Version table:
+     2 500\n        500 http://mirror.invalid testing/main amd64 Packages
+     1+deb13u1 500\n        500 http://mirror.invalid trixie-security/main amd64 Packages
+     1 990\n        990 http://mirror.invalid trixie/main amd64 Packages\n";
+        assert_eq!(list_archive_versions(policy), ["1+deb13u1", "1"]);
+    }
 
     #[test]
     fn only_the_archives_versions_of_normal_priority_are_updates() {

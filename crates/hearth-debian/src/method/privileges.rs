@@ -76,7 +76,7 @@ pub(super) fn drop_privileges(client: &Client, user: &str) -> anyhow::Result<Opt
     Ok(warning)
 }
 
-/// Returns the program's stdout.
+/// Returns the program's stdout, with U+FFFD for invalid UTF-8.
 pub(super) fn run_program(command: &mut Command) -> anyhow::Result<String> {
     let program = command.get_program().display().to_string();
     let output = command
@@ -87,5 +87,5 @@ pub(super) fn run_program(command: &mut Command) -> anyhow::Result<String> {
         "{program} failed: {}",
         String::from_utf8_lossy(&output.stderr).trim_end()
     );
-    Ok(String::from_utf8(output.stdout)?)
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
 }

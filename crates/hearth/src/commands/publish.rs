@@ -125,7 +125,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             &arguments.directory,
             &arguments.packages,
             &network,
-            &state,
+            (&charter, &state),
             &channel,
             context,
         )

@@ -97,7 +97,7 @@ async fn review_collection(arguments: &Arguments, context: &Context) -> anyhow::
         &arguments.directory,
         &arguments.packages,
         &network,
-        &state,
+        (&charter, &state),
         &channel,
         context,
     )
