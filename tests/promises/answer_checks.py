@@ -101,8 +101,17 @@ def check_release_counts(network: Network, log: FinalLog) -> Iterator[str]:
         packages, actions = log.get_packages(channel, sequence), log.resolve_release(channel, sequence, size)
         contents = {name: content for name, action in actions.items() if (content := log.get_content(action, size))}
         local_names = {name for name, content in contents.items() if content[0] == LOCAL}
+        # A package's status covers all of its own outputs, but only `out` of its dependencies.
+        local_output_names = {
+            name
+            for name in contents
+            for binding in log.bindings[actions[name]]
+            if any(value[0] == LOCAL for value in binding.outputs.values())
+        }
         expected = Counter(
-            "needs_local_build_count" if local_names & list_closure(packages, [name]) else "installable_count"
+            "needs_local_build_count"
+            if name in local_output_names or local_names & list_closure(packages, [name])
+            else "installable_count"
             for name in contents
         )
         expected.update(package_count=len(packages))
