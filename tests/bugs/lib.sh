@@ -4,7 +4,7 @@
 # Installs the programs that the scripts need, and their Python libraries in the new virtual environment "$1".
 install_dependencies() {
   DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends \
-    curl dpkg-dev e2fsprogs faketime gnupg golang-go iproute2 jq nftables nginx-light openssh-client socat strace >/dev/null
+    btrfs-progs curl dpkg-dev e2fsprogs faketime gnupg golang-go iproute2 jq nftables nginx-light openssh-client socat strace xfsprogs >/dev/null
   python3 -m venv "$1"
   "$1/bin/pip" install --quiet blake3 cryptography pynacl zstandard
 }

@@ -1,9 +1,13 @@
 //! Flushes unpacked trees, with one `syncfs` or with an `fsync` for each file and directory.
 //!
-//! `syncfs` is cheaper for many files, but also waits for the writes of every other program.
+//! `syncfs` is cheaper for many files, but also waits for the writes of every other program. It is
+//! the only safe choice without [`has_ordered_metadata`]: ext4 without a journal would lose the
+//! symlinks, and btrfs can fail to replay its log once a directory has moved after its `fsync`.
 
 use std::io;
 use std::path::PathBuf;
+
+use hearth_io::fs::has_ordered_metadata;
 
 /// Up to this many files and directories are flushed one by one, even on an idle machine.
 const BASE_FSYNC_COUNT: usize = 128;
@@ -20,18 +24,22 @@ pub(crate) fn sync_trees(
     total_bytes: u64,
     directory: &fs_err::File,
 ) -> io::Result<()> {
-    let max_count = compute_max_fsync_count(&read_meminfo(), total_bytes);
+    let max_count = match has_ordered_metadata(directory.path()) {
+        true => compute_max_fsync_count(&read_meminfo(), total_bytes),
+        false => 0,
+    };
     let mut entry_paths = Vec::new();
     for entry in paths.flat_map(|path| walkdir::WalkDir::new(path).follow_root_links(false)) {
         let entry = entry?;
-        // A symlink cannot be opened for fsync.
-        if entry_paths.len() == max_count || entry.path_is_symlink() {
+        if entry_paths.len() == max_count {
             return rustix::fs::syncfs(directory).map_err(|errno| {
                 let message = format!("cannot flush {}: {errno}", directory.path().display());
                 io::Error::new(errno.kind(), message)
             });
         }
-        entry_paths.push(entry.into_path());
+        if !entry.path_is_symlink() {
+            entry_paths.push(entry.into_path());
+        }
     }
     sync_entries(&entry_paths)
 }
@@ -90,16 +98,19 @@ mod tests {
     }
 
     #[test]
-    fn symlink_selects_syncfs() {
+    fn only_a_file_system_without_ordered_metadata_selects_syncfs() {
         use rustix::fs::{Mode, OFlags, open};
         let tree = tempfile::tempdir().unwrap();
-        // `syncfs` fails on this descriptor with EBADF.
-        let descriptor = open(tree.path(), OFlags::PATH, Mode::empty()).unwrap();
-        let directory = fs_err::File::from_parts(descriptor.into(), tree.path());
-        let sync_tree = || sync_trees([tree.path().to_owned()].into_iter(), 0, &directory);
-        sync_tree().unwrap();
+        let sync_tree = |mount_point: &str| {
+            // `syncfs` fails on this descriptor with EBADF.
+            let descriptor = open(mount_point, OFlags::PATH, Mode::empty()).unwrap();
+            let directory = fs_err::File::from_parts(descriptor.into(), mount_point);
+            sync_trees([tree.path().to_owned()].into_iter(), 0, &directory)
+        };
+        sync_tree("/proc").unwrap_err();
         std::os::unix::fs::symlink("absent", tree.path().join("link")).unwrap();
-        sync_tree().unwrap_err();
+        sync_tree("/proc").unwrap_err();
+        sync_tree("/dev/shm").unwrap();
     }
 
     #[test]

@@ -9,7 +9,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use fs_err::os::unix::fs::symlink;
-use hearth_io::fs::{DirectoryLock, ignore_not_found, sync_directory, write_durable};
+use hearth_io::fs::{
+    DirectoryLock, ignore_not_found, sync_directory, sync_symlinks, write_durable,
+};
 use hearth_io::remove_tree;
 
 use crate::environment::{
@@ -119,6 +121,7 @@ pub(crate) fn write_package_links(directory: &Path, packages: &[ViewPackage]) ->
         let target = format!("../../../../store/{}", package.compute_tree_id());
         symlink(target, directory.join(package.name.as_str()))?;
     }
+    sync_symlinks(directory)?;
     sync_directory(directory)
 }
 
@@ -188,6 +191,7 @@ fn write_prefix(directory: &Path, store: &Store, view: &View) -> io::Result<()> 
         sources.collect(),
         &view_link,
     )?;
+    sync_symlinks(directory)?;
     // Flushing after all writes lets the directories share one journal commit.
     for entry in walkdir::WalkDir::new(directory) {
         let entry = entry?;

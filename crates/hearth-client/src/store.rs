@@ -17,7 +17,8 @@ use hearth_blob::hash_path;
 use hearth_core::BlobId;
 use hearth_executor::{LocalStore, copy_tree};
 use hearth_io::fs::{
-    DirectoryLock, create_directory, ignore_not_found, sync_directory, sync_file_system,
+    DirectoryLock, create_directory, has_ordered_metadata, ignore_not_found, sync_directory,
+    sync_file_system,
 };
 use hearth_io::remove_tree;
 use rayon::prelude::*;
@@ -278,10 +279,14 @@ impl StoreWriter {
 
     /// Flushes both directories, so that no tree has a name in both after a power loss.
     fn sync_renames(&self, ids: &[TreeId]) -> io::Result<()> {
-        if !ids.is_empty() {
+        let directory = self.store.get_directory();
+        if ids.is_empty() {
+            Ok(())
+        } else if has_ordered_metadata(&directory) {
             sync_directory(&self.get_staging_directory())?;
-            sync_directory(&self.store.get_directory())?;
+            sync_directory(&directory)
+        } else {
+            sync_file_system(&directory)
         }
-        Ok(())
     }
 }

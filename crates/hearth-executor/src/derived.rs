@@ -63,11 +63,11 @@ impl DerivedTrees {
         has_inputs(&self.directory, inputs_hash)
     }
 
-    /// Flushes this entry alone, because `syncfs` also waits for the writes of every other program.
+    /// Flushes this entry alone if possible, because `syncfs` also waits for the writes of every other program.
     pub(crate) fn sync_entry(&self) -> io::Result<()> {
+        hearth_io::fs::sync_symlinks(&self.directory)?;
         for entry in walkdir::WalkDir::new(&self.directory) {
             let entry = entry?;
-            // A symbolic link cannot be opened. It is flushed with its directory.
             if !entry.path_is_symlink() {
                 fs_err::File::open(entry.path())?.sync_all()?;
             }

@@ -17,6 +17,10 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const PUBLIC_MODE: u32 = 0o644;
 const SECRET_MODE: u32 = 0o600;
+/// Values of `f_type` in statfs(2).
+const EXT4_MAGIC: rustix::fs::FsWord = 0xef53;
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+const XFS_MAGIC: rustix::fs::FsWord = 0x5846_5342;
 
 fn add_path(path: &Path) -> impl Fn(io::Error) -> io::Error {
     move |error| {
@@ -43,6 +47,33 @@ pub fn sync_file_system(path: &Path) -> io::Result<()> {
     rustix::fs::syncfs(fs_err::File::open(path)?.file())
         .map_err(io::Error::from)
         .map_err(add_path(path))
+}
+
+/// Returns whether the `fsync` of a directory on the file system of `path` also commits the symlinks
+/// and the moved subdirectories in it. That holds for XFS, for ext4 with a journal, and trivially for tmpfs.
+pub fn has_ordered_metadata(path: &Path) -> bool {
+    let has_ext4_journal = || {
+        let device = path.metadata().ok()?.dev();
+        let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+        let device_path = std::fs::read_link(format!("/sys/dev/block/{major}:{minor}")).ok()?;
+        let directory = Path::new("/sys/fs/ext4").join(device_path.file_name()?);
+        let task = std::fs::read_to_string(directory.join("journal_task")).ok()?;
+        Some(task.trim().parse::<u32>().is_ok())
+    };
+    match rustix::fs::statfs(path).map(|statistics| statistics.f_type) {
+        Ok(XFS_MAGIC | TMPFS_MAGIC) => true,
+        Ok(EXT4_MAGIC) => has_ext4_journal() == Some(true),
+        _ => false,
+    }
+}
+
+/// Precedes the [`sync_directory`] of new symlinks below `directory`. A symlink cannot be opened for
+/// `fsync`, so without [`has_ordered_metadata`] only `syncfs` writes its inode.
+pub fn sync_symlinks(directory: &Path) -> io::Result<()> {
+    match has_ordered_metadata(directory) {
+        true => Ok(()),
+        false => sync_file_system(directory),
+    }
 }
 
 /// Creates `directory` and its missing ancestors, durably.
@@ -178,6 +209,7 @@ pub fn replace_symlink(link: &Path, target: &Path) -> io::Result<()> {
             std::os::unix::fs::symlink(target, path)
         })
         .map_err(add_path(link))?;
+    sync_symlinks(get_parent(link))?;
     temporary
         .persist(link)
         .map_err(|failure| add_path(link)(failure.error))?;

@@ -31,7 +31,9 @@ install_before_power_loss() {
   mkdir -p "$WORK/disk"; MOUNT_POINTS=("$WORK/disk"); HEARTH_HOME=$WORK/disk/home
   rm -f "$WORK/image" "$WORK/snapshot"; truncate -s 320M "$WORK/image"
   { "$@" "$WORK/image" >/dev/null && mount -o loop "$WORK/image" "$WORK/disk"; } || fail_setup "$* or the loop mount"
-  init_client --channel stable; run_setup_command install first; sync -f "$WORK/disk"
+  init_client --channel stable; run_setup_command install first
+  [ -z "${IS_EXPORTED:-}" ] || run_setup_command env
+  sync -f "$WORK/disk"
   run_setup_command install tool
   ! is_control || sync -f "$WORK/disk"
   cp --sparse=always "$WORK/image" "$WORK/snapshot"
