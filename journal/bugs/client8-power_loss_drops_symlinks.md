@@ -13,3 +13,5 @@ generations, `prefix`, `view`, `current` and the cache of local builds.
 **Cost.** On those file systems an install makes four to six `syncfs` calls, and waits for other programs' writes.
 
 **Test.** tests/bugs/profiles10/power_loss_drops_exported_links.sh, which CI requires, covers five kinds of file system.
+With `fast_commit` it lets the kernel replay the journal. e2fsck 1.47.0 failed to ("Invalid argument while recovering
+journal"), with and without this fix, and left the old generation intact.

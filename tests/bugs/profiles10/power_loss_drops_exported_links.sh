@@ -11,7 +11,8 @@ start_network --operators 3
 publish_symlink_package
 check_file_system() {
   IS_EXPORTED=1 install_before_power_loss "$@"
-  [ "$1" != mkfs.ext4 ] || e2fsck -fy "$WORK/snapshot" >/dev/null 2>&1
+  # e2fsck 1.47.0 cannot replay the fast commits of Linux 7.3, so `mount` does.
+  [[ $1 != mkfs.ext4 || $* = *fast_commit ]] || e2fsck -fy "$WORK/snapshot" >/dev/null 2>&1
   mount -o loop "$WORK/snapshot" "$WORK/disk" || report_bug "$*: the snapshot does not mount"
   for path in pkg/tool/links/60 view/tool/links/1 prefix/lib/data; do
     [ "$(cat "$HEARTH_HOME/data/profiles/default/current/$path")" = intact ] || report_bug "$*: $path is lost"
