@@ -11,3 +11,4 @@
 **Cost.** That install fails until a run reproduces the accepted output, or the package is unpinned.
 
 **Test.** tests/bugs/client8/install_replaces_pinned_accepted_output.sh.
+CI requires tests/bugs/profiles10/diverging_sibling_reaches_pin_or_project.sh.

@@ -13,3 +13,4 @@
 **Rejected.** `required_outputs` cannot identify the sibling, because it lists the accepted outputs too.
 
 **Test.** tests/bugs/client8/sync_takes_unwitnessed_sibling.sh.
+CI requires tests/bugs/profiles10/diverging_sibling_reaches_pin_or_project.sh.

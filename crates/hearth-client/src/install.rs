@@ -96,9 +96,7 @@ impl Client {
         let queries = self.plan_queries(options, operation, &profile.current.manifest)?;
         transaction.keeps_pins = options.keeps_pins(operation);
         transaction.requested_roots = queries.iter().flat_map(|each| each.roots.clone()).collect();
-        for query in queries {
-            transaction.add_query(query).await?;
-        }
+        transaction.add_queries(&queries).await?;
         let result = transaction.commit().await;
         // Sources that gave no evidence would only add their timeouts again.
         let allows_restore = |error: &ClientError| match error {

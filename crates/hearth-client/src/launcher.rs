@@ -7,7 +7,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use fs_err::os::unix::fs::{OpenOptionsExt, symlink};
+use fs_err::os::unix::fs::OpenOptionsExt;
 use hearth_io::fs::{PendingFile, sync_directory};
 use hearth_io::remove_tree;
 
@@ -22,7 +22,6 @@ const DIRECT_TEMPLATE: [&[u8]; 2] = [b"#!", b" launch\n"];
 const SHELL_TEMPLATE: [&[u8]; 2] = [b"#!/bin/sh\nexec ", b" launch \"$0\" \"$@\"\n"];
 /// In the data directory, a copy of an executable that has no permanent path.
 const INTERPRETER_FILE_NAME: &str = "hearth";
-const ALIASES_DIRECTORY_NAME: &str = "aliases";
 
 impl Profile {
     /// Returns the path of this executable. If that is not permanent, returns the interpreter of
@@ -60,21 +59,6 @@ impl Profile {
         file.as_file()
             .set_permissions(Permissions::from_mode(0o555))?;
         file.commit(&path).map(|()| path)
-    }
-
-    /// Returns a symlink named `name` to `program`, which is below `/pkg`. A program started through
-    /// it sees that name, and still finds its own files by resolving `argv[0]`.
-    pub fn create_alias(&self, program: &Path, name: &OsStr) -> io::Result<PathBuf> {
-        let relative_path = (program.strip_prefix(PACKAGE_DIRECTORY)).map_err(io::Error::other)?;
-        let directory = self
-            .get_directory()
-            .join(ALIASES_DIRECTORY_NAME)
-            .join(relative_path);
-        let path = directory.join(name);
-        match fs_err::create_dir_all(directory).and_then(|()| symlink(program, &path)) {
-            Err(error) if !path.read_link().is_ok_and(|target| target == program) => Err(error),
-            _ => Ok(path),
-        }
     }
 }
 

@@ -3,6 +3,7 @@
 //! A [`Client`] keeps all of its state in its [`Directories`], so one process may run many clients
 //! and many processes may share one client's directories. It never draws on a terminal.
 
+mod alias;
 mod check;
 mod client;
 mod directories;

@@ -20,7 +20,8 @@ use crate::environment::{
 use crate::launcher::{format_launcher, write_launchers};
 use crate::removal::{move_or_remove, remove_tombstone};
 use crate::{
-    ClientError, Generation, PACKAGE_DIRECTORY, Profile, Reporter, Store, TreeId, View, ViewPackage,
+    ClientError, Generation, Manifest, PACKAGE_DIRECTORY, Profile, Reporter, Store, TreeId, View,
+    ViewPackage,
 };
 
 /// A launcher for each program of the roots.
@@ -33,6 +34,7 @@ pub(crate) const PREFIX_DIRECTORY: &str = "prefix";
 pub(crate) const PYTHON_DIRECTORY: &str = "python";
 /// Inside the prefix, the trees that the store lacked when it was written, one on each line.
 const OMITTED_TREES_FILE_NAME: &str = ".omitted";
+const REPLACEMENT_NAME: &str = ".replacement";
 const TEMPORARY_NAME: &str = ".temporary";
 
 impl Profile {
@@ -96,13 +98,7 @@ impl Profile {
         missing_names.retain(|name| names.binary_search(name).is_err());
         let prefix = directory.join(PREFIX_DIRECTORY);
         remove_tombstone(&prefix)?;
-        // Earlier versions wrote no list of omitted trees.
-        if !missing_names.is_empty() && prefix.exists() || omits_stored_tree(&prefix, &store)? {
-            let temporary = directory.join(TEMPORARY_NAME);
-            remove_tree(&temporary)?;
-            move_or_remove(&prefix, &temporary)?;
-            sync_directory(&directory)?;
-        }
+        update_prefix(&prefix, &store, manifest)?;
         write_launchers(&bin_directory, &missing_names, &launcher)?;
         if self.is_exported() {
             let view = View::new(manifest, None);
@@ -138,13 +134,34 @@ fn create_once(path: &Path, fill: impl FnOnce(&Path) -> io::Result<()>) -> io::R
     sync_directory(&path.with_file_name(""))
 }
 
-fn omits_stored_tree(prefix: &Path, store: &Store) -> io::Result<bool> {
-    let text = ignore_not_found(fs_err::read_to_string(prefix.join(OMITTED_TREES_FILE_NAME)))?;
-    Ok((text
-        .unwrap_or_default()
-        .lines()
-        .flat_map(str::parse::<TreeId>))
-    .any(|id| store.contains(id)))
+/// Replaces an existing `prefix` if it may omit a tree that the store has now.
+fn update_prefix(prefix: &Path, store: &Store, manifest: &Manifest) -> io::Result<()> {
+    let is_stored = |line: &str| line.parse::<TreeId>().is_ok_and(|id| store.contains(id));
+    match ignore_not_found(fs_err::read_to_string(prefix.join(OMITTED_TREES_FILE_NAME)))? {
+        Some(text) if text.lines().any(is_stored) => replace_prefix(prefix, store, manifest)?,
+        // Earlier versions wrote no list. Their prefix stays in use on a full or read-only disk.
+        None if prefix.exists() => {
+            if let Err(error) = replace_prefix(prefix, store, manifest) {
+                tracing::info!(%error, "cannot replace {}", prefix.display());
+            }
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+fn replace_prefix(prefix: &Path, store: &Store, manifest: &Manifest) -> io::Result<()> {
+    let [replacement, temporary] =
+        [REPLACEMENT_NAME, TEMPORARY_NAME].map(|name| prefix.with_file_name(name));
+    remove_tree(&replacement)?;
+    create_once(&replacement, |path| {
+        write_prefix(path, store, &View::new(manifest, None))
+    })
+    .inspect_err(|_| drop(remove_tree(&temporary)))?;
+    move_or_remove(prefix, &temporary)?;
+    fs_err::rename(&replacement, prefix)?;
+    sync_directory(&prefix.with_file_name(""))?;
+    remove_tree(&temporary)
 }
 
 /// A file or directory of a package.
@@ -163,12 +180,10 @@ fn write_prefix(directory: &Path, store: &Store, view: &View) -> io::Result<()> 
             omitted_trees += &format!("{id}\n");
         }
     }
-    if !omitted_names.is_empty() {
-        write_durable(
-            &directory.join(OMITTED_TREES_FILE_NAME),
-            omitted_trees.as_bytes(),
-        )?;
-    }
+    write_durable(
+        &directory.join(OMITTED_TREES_FILE_NAME),
+        omitted_trees.as_bytes(),
+    )?;
     let mut trees = list_library_trees(store, view);
     trees.retain(|(name, _)| !omitted_names.contains(name));
     let tree_paths: BTreeMap<_, _> = trees.iter().cloned().collect();

@@ -53,24 +53,35 @@ impl Manifest {
 impl View<'_> {
     /// Returns the host's path of `/pkg/<name>/bin`, with symlinks resolved as in this view.
     pub fn find_bin_directory(&self, store: &Store, name: &PackageName) -> Option<PathBuf> {
-        let find_host_path = |path: &Path| {
-            let Ok(relative_path) = path.strip_prefix(PACKAGE_DIRECTORY) else {
-                return Some(path.to_owned());
-            };
-            let mut components = relative_path.iter();
-            let name = components.next()?;
-            let package = (self.packages.iter()).find(|each| each.name.as_str() == name)?;
-            let mut host_path = store.get_path(package.compute_tree_id());
-            host_path.extend(components);
-            Some(host_path)
-        };
+        self.find_host_path(store, &self.resolve_bin_directory(store, name)?)
+    }
+
+    /// Resolves the symlinks of `/pkg/<name>/bin` as in this view.
+    pub(crate) fn resolve_bin_directory(
+        &self,
+        store: &Store,
+        name: &PackageName,
+    ) -> Option<PathBuf> {
         let find_entry = |path: &Path| match path == Path::new(PACKAGE_DIRECTORY) {
             true => Ok(Some(PathEntry::Directory)),
-            false => find_host_path(path)
+            false => (self.find_host_path(store, path))
                 .map(|path| PathEntry::from_metadata(&path, &path.symlink_metadata()?))
                 .transpose(),
         };
         let path = Path::new(PACKAGE_DIRECTORY).join(name.as_str()).join("bin");
-        find_host_path(&resolve_path(&path, find_entry).ok()??)
+        resolve_path(&path, find_entry).ok()?
+    }
+
+    /// Returns the host's path of `path`, which has no symlink before its last component.
+    pub(crate) fn find_host_path(&self, store: &Store, path: &Path) -> Option<PathBuf> {
+        let Ok(relative_path) = path.strip_prefix(PACKAGE_DIRECTORY) else {
+            return Some(path.to_owned());
+        };
+        let mut components = relative_path.iter();
+        let name = components.next()?;
+        let package = (self.packages.iter()).find(|each| each.name.as_str() == name)?;
+        let mut host_path = store.get_path(package.compute_tree_id());
+        host_path.extend(components);
+        Some(host_path)
     }
 }

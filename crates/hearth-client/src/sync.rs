@@ -190,6 +190,7 @@ impl Client {
                 .flat_map(|number| profile.read_generation(*number))
             {
                 let mut manifest = generation.manifest;
+                let root_count = manifest.roots.len();
                 manifest.roots.retain(|name, root| {
                     root.is_valid_under(&policy_id)
                         && (&root.channel, root.release_sequence) == (&lock.channel, lock.release)
@@ -197,12 +198,13 @@ impl Client {
                             .get(name)
                             .is_some_and(|each| each.closure == root.closure_id)
                 });
+                manifest.remove_unreachable();
                 // A diverging sibling has the closure id of the accepted output, but other bytes.
+                let keeps_siblings = profile.get_name() == own_profile.profile.get_name()
+                    && (manifest.roots.len() == root_count || !manifest.has_incomplete_run());
                 if manifest.roots.len() == locked.len()
-                    && (profile.get_name() == own_profile.profile.get_name()
-                        || !may_have_diverging_sibling(&manifest))
+                    && (keeps_siblings || !may_have_diverging_sibling(&manifest))
                 {
-                    manifest.remove_unreachable();
                     let has_version = |(name, package): (_, &LockedPackage)| {
                         manifest
                             .find_root_package(name)

@@ -42,6 +42,8 @@ pub(crate) struct Transaction<'a> {
     pub(crate) locked_sequence: u64,
     /// The roots of all queries.
     pub(crate) requested_roots: BTreeSet<OutputRef>,
+    /// The skipped roots whose variants an earlier pass of [`Self::add_queries`] replaced.
+    skipped_roots: BTreeSet<OutputRef>,
     /// Whether a pinned root must keep its closure.
     pub(crate) keeps_pins: bool,
     reporter: &'a dyn Reporter,
@@ -121,6 +123,7 @@ impl<'a> Transaction<'a> {
             allows_yanked: options.allows_yanked,
             locked_sequence: 0,
             requested_roots: BTreeSet::new(),
+            skipped_roots: BTreeSet::new(),
             keeps_pins: false,
             local_builder: LocalBuilder::new(client, profile.writer.clone(), reporter, has_consent),
             staged_blobs: BTreeSet::new(),
@@ -141,6 +144,33 @@ impl<'a> Transaction<'a> {
 
     pub(crate) fn get_manifest_mut(&mut self) -> &mut Manifest {
         self.manifest.to_mut()
+    }
+
+    /// Applies `queries` to the current generation. If one replaces a variant in the closure of a
+    /// root that is skipped, it starts again and keeps that variant.
+    pub(crate) async fn add_queries(&mut self, queries: &[Query]) -> Result<(), ClientError> {
+        let current = &self.profile.current.manifest;
+        loop {
+            for query in queries {
+                self.add_query(query.clone()).await?;
+            }
+            let known_count = self.skipped_roots.len();
+            let changed_roots = (self.report.skipped.iter().flat_map(|each| &each.packages))
+                .flat_map(|package| current.list_roots_of(package))
+                .filter_map(|(name, _)| describe_change(name, current, &self.manifest))
+                .filter(|change| change.is_changed);
+            (self.skipped_roots).extend(changed_roots.map(|change| change.name));
+            if self.skipped_roots.len() == known_count {
+                return Ok(());
+            }
+            self.manifest = Cow::Borrowed(current);
+            self.staged_blobs.clear();
+            self.roots.clear();
+            self.report = InstallReport {
+                profile: self.report.profile.clone(),
+                ..InstallReport::default()
+            };
+        }
     }
 
     /// Moves the roots of `query` to its release.
@@ -376,9 +406,13 @@ impl<'a> Transaction<'a> {
                 .cloned()
                 .collect(),
         };
-        if let Some(name) =
-            (self.manifest).find_other_variant(graph, roots, requested_roots, closure)
-        {
+        if let Some(name) = (self.manifest).find_other_variant(
+            graph,
+            roots,
+            requested_roots,
+            &self.skipped_roots,
+            closure,
+        ) {
             return Err(ClientError::OtherVariant(name.clone()));
         }
         match prefetch {
@@ -462,8 +496,10 @@ impl<'a> Transaction<'a> {
         report.packages = (self.roots.iter())
             .filter_map(|name| describe_change(name, &current.manifest, &self.manifest))
             .collect();
-        if report.closure.iter().any(is_variant) {
-            // A change can replace a waived variant in the closure of another root.
+        if report.closure.iter().any(is_variant)
+            || (current.manifest.packages.values()).any(|each| each.local_run.is_some())
+        {
+            // A change can replace a variant in the closure of another root.
             let other_changes = (self.manifest.roots.keys())
                 .filter(|name| !self.roots.contains(name))
                 .filter_map(|name| describe_change(name, &current.manifest, &self.manifest))

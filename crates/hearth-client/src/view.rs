@@ -94,17 +94,25 @@ impl<'a> View<'a> {
         view
     }
 
-    /// Selects the root `primary` of `manifest`, and then the roots of `enclosing`.
+    /// Selects the root `primary` of `manifest`, and then the roots of `enclosing`. An output that
+    /// `store` lacks does not join a package of the primary closure.
     pub fn with_enclosing(
         manifest: &'a Manifest,
         primary: &'a PackageName,
         enclosing: &'a Manifest,
+        store: &Store,
     ) -> Self {
         let mut view = Self::default();
         view.add_root(manifest, primary)
             .expect("an empty view has no conflict");
         view.primary_count = view.packages.len();
+        let own_counts = Vec::from_iter(view.packages.iter().map(|each| each.outputs.len()));
         view.add_roots(enclosing, None);
+        for (package, own_count) in view.packages.iter_mut().zip(own_counts) {
+            let mut outputs = package.outputs.split_off(own_count);
+            outputs.retain(|each| each.get_tree_id().is_none_or(|id| store.contains(id)));
+            package.outputs.extend(outputs);
+        }
         view
     }
 

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C17 (a launcher works, also in a project's environment), C11 (`upgrade` refetches a repaired output).
 # Trigger: `fsck client --repair` removes `lib:dev`, which only a project has. A program of the default profile, which needs only
 #   the intact `lib`, starts in that project's environment.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C17 (a launcher works from a shell, a symlink or a `#!` line).
 # Trigger: plain use. A symlink of another name points to the launcher of a script that finds its files with `dirname "$0"`.
 # Expected: the script finds its files, as with 4ae497b.

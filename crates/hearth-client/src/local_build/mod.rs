@@ -214,7 +214,11 @@ impl<'a> LocalBuilder<'a> {
         if let Err(error) = replace_diverging_siblings(change, build, &run.outputs, closure) {
             // A retry builds again, unless a generation may use this copy.
             let store = Store::new(&self.client.directories.data);
-            if !(run.outputs.values()).any(|blob| store.contains(TreeId::Local(blob.id))) {
+            let is_accepted =
+                |name| (build.installed_outputs.get(name)).is_some_and(|each| !each.is_local());
+            if (run.outputs.iter())
+                .all(|(name, blob)| is_accepted(name) || !store.contains(TreeId::Local(blob.id)))
+            {
                 let local_store = local_store.clone();
                 run_blocking(move || local_store.remove_copy(copy)).await?;
             }

@@ -11,7 +11,7 @@ use hearth_core::{
 use hearth_executor::GraphTasks;
 use hearth_verify::{ClosurePackage, VerifiedGraph};
 
-use super::siblings::{has_accepted_dependent, select_required_outputs};
+use super::siblings::{has_accepted_dependent, needs_reproducing_run, select_required_outputs};
 use super::variants::{is_variant, select_local_build};
 use crate::Manifest;
 
@@ -104,11 +104,19 @@ pub(super) fn plan_builds(
         local_packages.map(|(id, each)| (*id, each.action)).unzip();
     for index in 0..closure.len() {
         let package = &closure[index];
+        let is_retained = |id: &ClosureId| {
+            change.retained_ids.contains(id) || closure.iter().any(|each| each.closure_id == *id)
+        };
         // An accepted output that an earlier change took from the local run.
         if !is_variant(package)
             && local_ids.contains(&package.closure_id)
             && installed_actions.contains(&package.action)
             && !has_accepted_dependent(change.graph, closure, package)
+            && !(change.installed).is_orphaned_sibling(
+                change.graph,
+                &package.closure_id,
+                is_retained,
+            )
         {
             select_local_build(&mut closure[index]);
         }
@@ -139,13 +147,17 @@ pub(super) fn plan_builds(
             let content = get_content(change.graph, package);
             installed_outputs.extend(content.map(|each| (package.output_name.clone(), each)));
         }
+        let mut required_outputs = installed_outputs.clone();
+        if needs_reproducing_run(change, closure, action) {
+            // This selects another cache entry than that of a diverging run which a profile uses.
+            required_outputs.retain(|_, content| !content.is_local());
+        } else if let Some(outputs) =
+            select_required_outputs(change, &task.build.recipe.name, &installed_outputs)
+        {
+            required_outputs = outputs;
+        }
         builds.push(Arc::new(PlannedBuild {
-            required_outputs: select_required_outputs(
-                change,
-                &task.build.recipe.name,
-                &installed_outputs,
-            )
-            .unwrap_or_else(|| installed_outputs.clone()),
+            required_outputs,
             action,
             task,
             installed_outputs,
@@ -198,7 +210,7 @@ fn list_local_inputs(task: &Task) -> BTreeSet<ActionId> {
     }))
 }
 
-fn get_content(graph: &VerifiedGraph, package: &ClosurePackage) -> Option<Content> {
+pub(super) fn get_content(graph: &VerifiedGraph, package: &ClosurePackage) -> Option<Content> {
     graph
         .get_package(&package.name)?
         .get_output(&package.output_name)?

@@ -1,12 +1,64 @@
 //! Accepted outputs that are installed with a local output of the same action.
+//!
+//! Such a sibling comes from a local run that did not reproduce it only if one package's closure has
+//! both, and only until the profile has no local output of that run.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hearth_core::{Content, OutputName, OutputRef, Outputs, PackageName};
+use hearth_core::{ActionId, ClosureId, Content, OutputName, OutputRef, Outputs, PackageName};
 use hearth_verify::{ClosurePackage, VerifiedGraph};
 
-use super::plan::{PlannedBuild, ProfileChange};
+use super::plan::{PlannedBuild, ProfileChange, get_content};
 use super::variants::select_local_build;
+use crate::Manifest;
+
+impl Manifest {
+    /// Returns whether an output that selected a local run is gone, so that the run's siblings may be
+    /// replaceable. Only the evidence says which outputs are accepted.
+    pub(crate) fn has_incomplete_run(&self) -> bool {
+        self.packages.values().any(|package| {
+            let run = package.local_run.as_ref();
+            let mut names = run
+                .and_then(|run| run.required_outputs.as_ref())
+                .into_iter()
+                .flatten();
+            names.any(|name| {
+                !(self.packages.values())
+                    .any(|each| each.name == package.name && each.output_name == *name)
+            })
+        })
+    }
+
+    /// Returns whether `id` is a local copy of an accepted output, and neither a pinned root nor a
+    /// local output of its run that passes `is_retained` needs it.
+    pub(super) fn is_orphaned_sibling(
+        &self,
+        graph: &VerifiedGraph,
+        id: &ClosureId,
+        is_retained: impl Fn(&ClosureId) -> bool,
+    ) -> bool {
+        let Some(sibling) = self
+            .packages
+            .get(id)
+            .filter(|each| each.local_run.is_some())
+        else {
+            return false;
+        };
+        let is_accepted = |id: &ClosureId| {
+            (graph.get_output(&self.packages[id].to_output_ref())).is_some_and(|output| {
+                output.closure_id == Some(*id)
+                    && output.content.is_some_and(|each| !each.is_local())
+            })
+        };
+        let pinned_ids =
+            (self.roots.values().filter(|root| root.is_pinned)).map(|root| root.closure_id);
+        is_accepted(id)
+            && (self.packages.iter())
+                .filter(|(_, each)| each.action == sibling.action && each.local_run.is_some())
+                .all(|(id, _)| is_accepted(id) || !is_retained(id))
+            && !self.list_closure(pinned_ids).contains(id)
+    }
+}
 
 /// Returns the outputs that selected the profile's run of package `name`, and so select it again.
 /// Returns `None` without such a run, or if it did not reproduce one of `outputs` that is new.
@@ -61,45 +113,68 @@ pub(super) fn has_accepted_dependent(
     })
 }
 
-/// Takes the accepted outputs of `closure` that `run` of `build` did not reproduce from that run,
-/// unless a package needs the accepted content. Fails if one package's closure then has both.
+/// Returns whether one requested package needs both `sibling` and a local output of its action.
+fn is_used_with_local_output(change: &ProfileChange<'_>, sibling: &ClosurePackage) -> bool {
+    let is_local_output = |package: &ClosurePackage| {
+        package.action == sibling.action
+            && get_content(change.graph, package).is_some_and(|each| each.is_local())
+    };
+    change.list_package_closures().iter().any(|packages| {
+        packages.iter().any(is_local_output)
+            && (packages.iter()).any(|each| each.closure_id == sibling.closure_id)
+    })
+}
+
+fn is_replaceable(
+    change: &ProfileChange<'_>,
+    closure: &[ClosurePackage],
+    sibling: &ClosurePackage,
+) -> bool {
+    !change.retained_ids.contains(&sibling.closure_id)
+        && !has_accepted_dependent(change.graph, closure, sibling)
+}
+
+/// Returns whether `closure` can use only a run of `action` that reproduces an accepted output, and
+/// the profile has no such run.
+pub(super) fn needs_reproducing_run(
+    change: &ProfileChange<'_>,
+    closure: &[ClosurePackage],
+    action: ActionId,
+) -> bool {
+    let installed_run = (change.installed.packages.values())
+        .filter(|each| each.action == action)
+        .find_map(|each| each.local_run.as_ref());
+    (closure
+        .iter()
+        .filter(|each| each.action == action && !each.is_built_locally))
+    .any(|sibling| {
+        installed_run
+            .is_none_or(|run| run.outputs.get(&sibling.output_name) != sibling.output.as_ref())
+            && !is_replaceable(change, closure, sibling)
+            && is_used_with_local_output(change, sibling)
+    })
+}
+
+/// Takes each accepted output of `closure` that `run` of `build` did not reproduce from that run, if
+/// it is used with a local output. Fails if another package needs its accepted content.
 pub(super) fn replace_diverging_siblings(
     change: &ProfileChange<'_>,
     build: &PlannedBuild,
     run: &Outputs,
     closure: &mut [ClosurePackage],
 ) -> anyhow::Result<()> {
-    if run.matches(&build.installed_outputs) {
-        return Ok(());
-    }
-    let package_closures = change.list_package_closures();
-    let is_local_output = |package: &ClosurePackage| {
-        package.action == build.action
-            && (build.installed_outputs.get(&package.output_name)).is_some_and(Content::is_local)
-    };
     for index in 0..closure.len() {
         let sibling = &closure[index];
-        if sibling.action != build.action
-            || sibling.is_built_locally
-            || run.get(&sibling.output_name) == sibling.output.as_ref()
+        if sibling.action == build.action
+            && !sibling.is_built_locally
+            && run.get(&sibling.output_name) != sibling.output.as_ref()
+            && is_used_with_local_output(change, sibling)
         {
-            continue;
-        }
-        let is_used_together = package_closures.iter().any(|packages| {
-            packages.iter().any(is_local_output)
-                && packages
-                    .iter()
-                    .any(|each| each.closure_id == sibling.closure_id)
-        });
-        let is_replaceable = !change.retained_ids.contains(&sibling.closure_id)
-            && !has_accepted_dependent(change.graph, closure, sibling);
-        anyhow::ensure!(
-            is_replaceable || !is_used_together,
-            "it did not reproduce the accepted output {}, which another package of the profile needs",
-            sibling.output_name
-        );
-        let is_new = !change.installed.packages.contains_key(&sibling.closure_id);
-        if is_replaceable && (is_used_together || is_new) {
+            anyhow::ensure!(
+                is_replaceable(change, closure, sibling),
+                "it did not reproduce the accepted output {}, which another package of the profile needs",
+                sibling.output_name
+            );
             select_local_build(&mut closure[index]);
         }
     }

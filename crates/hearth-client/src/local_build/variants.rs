@@ -81,12 +81,14 @@ impl Manifest {
     /// Returns a package of which `closure` has another variant than a root outside `roots` must keep.
     ///
     /// A local build may replace a waived variant that no pinned root uses. A variant that the policy
-    /// no longer permits may be replaced in `requested_roots` too.
+    /// no longer permits may be replaced in `requested_roots` too, and an orphaned sibling in any root.
+    /// Nothing is replaced in `skipped_roots`.
     pub(crate) fn find_other_variant<'a>(
         &self,
         graph: &VerifiedGraph,
         roots: &BTreeSet<OutputRef>,
         requested_roots: &BTreeSet<OutputRef>,
+        skipped_roots: &BTreeSet<OutputRef>,
         closure: &'a [ClosurePackage],
     ) -> Option<&'a PackageName> {
         let new_ids = HashSet::<_>::from_iter(closure.iter().map(|package| package.closure_id));
@@ -101,14 +103,18 @@ impl Manifest {
                     && (dependent.waived_by.is_some() || dependent.local_run.is_some())
                     && self.list_closure([*id]).contains(&package.closure_id)
             };
+            let is_orphaned = self.is_orphaned_sibling(graph, &package.closure_id, |_| true);
             let mut other_roots = self.roots.iter().filter(|(name, _)| !roots.contains(name));
             other_roots.any(|(name, root)| {
                 let ids = self.list_closure([root.closure_id]);
-                let is_replaceable = installed.waived_by.is_some()
-                    && (package.is_built_locally && !root.is_pinned
-                        || !is_permitted && requested_roots.contains(name));
+                let is_replaceable = is_orphaned
+                    || installed.waived_by.is_some()
+                        && (package.is_built_locally && !root.is_pinned
+                            || !is_permitted && requested_roots.contains(name));
                 ids.contains(&package.closure_id)
-                    && (!is_replaceable || ids.iter().any(is_variant_dependent))
+                    && (!is_replaceable
+                        || skipped_roots.contains(name)
+                        || ids.iter().any(is_variant_dependent))
             })
         };
         let is_conflict = |package: &&ClosurePackage| {

@@ -1,10 +1,11 @@
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context as _, anyhow};
-use hearth_client::Profile;
+use hearth_client::{Manifest, Profile};
+use hearth_core::PackageName;
 
 use super::run::{get_program_path, run_program};
 use crate::client::convert_client_error;
@@ -36,27 +37,29 @@ pub(crate) fn run(arguments: Arguments, _: &Context) -> anyhow::Result<()> {
         let hint = "install its package, or run `hearth upgrade` to fetch what the store lacks";
         return Err(ExitStatus::ProgramNotFound.wrap_with_hint(error, hint));
     };
-    let mut command = create_command(
-        &profile,
-        &get_program_path(owner, program),
-        invoked_path.as_ref(),
-    );
+    let mut command = create_command(&profile, manifest, owner, program, invoked_path.as_ref());
     command.args(program_arguments);
     let enclosing = profile.find_enclosing_profile(true);
     run_program(command, &profile, manifest, pin, owner, enclosing)
 }
 
 /// Returns a command that starts `program` under the file name of `invoked_path`.
-fn create_command(profile: &Profile, program: &Path, invoked_path: &Path) -> Command {
-    let Some(name) = (invoked_path.file_name()).filter(|name| Some(*name) != program.file_name())
-    else {
-        return Command::new(program);
+fn create_command(
+    profile: &Profile,
+    manifest: &Manifest,
+    owner: &PackageName,
+    program: &OsStr,
+    invoked_path: &Path,
+) -> Command {
+    let path = get_program_path(owner, program);
+    let Some(name) = invoked_path.file_name().filter(|name| *name != program) else {
+        return Command::new(path);
     };
-    if let Ok(alias) = profile.create_alias(program, name) {
+    if let Ok(alias) = profile.create_alias(manifest, owner, program, name) {
         return Command::new(alias);
     }
     // The home is read-only or full.
-    let mut command = Command::new(program);
-    command.arg0(program.with_file_name(name));
+    let mut command = Command::new(&path);
+    command.arg0(path.with_file_name(name));
     command
 }

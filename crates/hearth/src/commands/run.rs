@@ -88,7 +88,9 @@ pub(super) fn run_program(
         .map_err(convert_client_error)?
         .unzip();
     let view = match &generation {
-        Some(generation) => View::with_enclosing(manifest, root, &generation.manifest),
+        Some(generation) => {
+            View::with_enclosing(manifest, root, &generation.manifest, &profile.get_store())
+        }
         None => View::new(manifest, Some(root)),
     };
     let variables = profile.compute_program_variables(&view, enclosing.as_ref())?;

@@ -404,6 +404,22 @@ fn launchers_outlive_a_deleted_executable() {
 }
 
 #[test]
+fn incomplete_prefix_of_an_earlier_version_is_replaced() {
+    let network = TestNetwork::start();
+    network.publish(&[create_package(
+        &network,
+        "header",
+        &[],
+        &[("include/a.h", "intact")],
+    )]);
+    network.run("install header");
+    let script = "prefix=$bin/../prefix
+        { hearth env; rm -f $prefix/.omitted $prefix/include/a.h; hearth upgrade; } >/dev/null
+        cat $prefix/include/a.h";
+    assert_eq!(run_script(&network, script), "intact");
+}
+
+#[test]
 fn upgrade_restores_the_headers_of_an_interrupted_removal() {
     let Some(network) = start_network() else {
         return;

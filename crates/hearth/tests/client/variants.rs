@@ -177,3 +177,22 @@ fn upgrade_moves_the_dependents_of_an_accepted_sibling() {
     network.assert_failure("upgrade", 3, "did not upgrade library:");
     assert_eq!(get_row(&network, "tool")["version"], "2");
 }
+
+#[test]
+fn skipped_package_keeps_its_variant_after_a_changed_waiver() {
+    let network = publish_library();
+    set_waivers(&network, &[0]);
+    network.run("install plugin extension");
+    let get_library_id = || get_row(&network, "library")["output"]["id"].take();
+    let id = get_library_id();
+    network.publish(&[
+        format_local_recipe("library", "1", &[]),
+        format_accepted_recipe("plugin", "1", &["library"]),
+    ]);
+    set_waivers(&network, &[1]);
+    network.assert_failure("upgrade", 3, "did not upgrade extension");
+    assert_eq!(get_library_id(), id);
+    network.run("remove extension");
+    network.run("upgrade");
+    assert_ne!(get_library_id(), id);
+}
