@@ -12,4 +12,4 @@ replicas only add such runs. With one recovering replica and three running ones,
 from the promise that a restored minority loses nothing. Only a counter that a restore cannot roll back, or the operator's `declare-lost`, separates
 the runs. [../recovery.md](../recovery.md) has the model's trace.
 
-**Test** that shows the wait: `one_declaration_survives_restarts_and_ends_when_the_replica_returns` in crates/hearth-consensus/tests/group.rs.
+**Expected failure:** `four_of_five_replicas_resume_after_an_outage_without_an_operator` in crates/hearth-consensus/tests/group.rs.

@@ -21,3 +21,4 @@ until the first contact.
 **Cost.** A start of the whole log takes 3 s longer. The first start of a devnet or a benchmark does not wait.
 
 **Test:** the script, and tests/bugs/log4/refounded_log_outlasts_contact.py for the late contact.
+tests/bugs/log10/fork_before_first_contact.py is the expected failure.

@@ -41,6 +41,9 @@ choose. It could only stop for an operator.
 wipes c although every clock is right.
 
 **What remains.** If the second acceptance's clock is not later than the first's was, the first history can still win.
+The second's entries are then archived, not deleted. The swap above is the proof: with a wrong clock, the run in which the first
+history must lose has the same disks and messages as a run with right clocks in which it must win. Stopping in both would let any stale
+disk stop a log whose clocks are right. tests/bugs/log10/second_loss_with_earlier_clock.py is the expected failure.
 
 **Test:** `a_second_accepted_loss_outranks_a_first_that_no_replica_remembers` in crates/hearth-consensus/tests/group.rs, and
 `WithoutClock` in loss_model.rs.

@@ -12,6 +12,7 @@ replicas, which hold the only copy of the log, as forked, and a removed replica 
 **Cost.** A summary does not prove a commit. The holder of a key that a fully signed but never committed amendment adds could
 already stop the replicas with a false summary until the next amendment. It now can after that amendment too.
 
-**Remainder, by reading.** A founder with its own amendment does not stop if the other side has removed it.
+That cost and one remainder were fixed later: [log10/uncommitted_amendment_stops_log](log10-uncommitted_amendment_stops_log.md) and
+[log10/removed_founders_continue_fork](log10-removed_founders_continue_fork.md).
 
 **Test:** the script.

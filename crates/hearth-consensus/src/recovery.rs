@@ -1,11 +1,12 @@
 //! Carries out the [recovery rule](crate::recovery_rule) before openraft starts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::ensure;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 
 use crate::Consensus;
 use crate::absence::Absences;
@@ -92,6 +93,12 @@ impl Round {
     }
 }
 
+fn describe_fork(index: u64) -> String {
+    format!(
+        "it contradicts the committed entry {index}, so one of the two replicas holds a fork; move that one's data directory away"
+    )
+}
+
 impl Consensus {
     /// Waits until the recovery rule applies, and restores the log. Meanwhile the status says what
     /// is missing. It fails only if the disk does, or with [`RestartReason::DerivedStateLost`] if
@@ -118,6 +125,7 @@ impl Consensus {
     ) -> anyhow::Result<Recovered> {
         let config = &self.0.transport.config;
         let mut previous_incarnations = BTreeMap::new();
+        let mut compared_indexes = BTreeMap::new();
         let mut retry_delay = MIN_RETRY_DELAY;
         loop {
             let recovery_override = take_override(&config.directory).unwrap_or_default();
@@ -153,7 +161,10 @@ impl Consensus {
                     source_id,
                     ballot,
                     peer_ids,
-                }) => match (self.copy_log(source_id, &round.positions[&source_id], derived_index))
+                }) => match (self.compare_entries(&round, source_id, &mut compared_indexes))
+                    .and_then(|()| {
+                        self.copy_log(source_id, &round.positions[&source_id], derived_index)
+                    })
                     .await
                 {
                     Ok(()) => {
@@ -282,6 +293,56 @@ impl Consensus {
         Ok(round)
     }
 
+    /// Fails if the source holds another entry than this replica at one of their common positions.
+    /// `compared_indexes` keeps the progress for each incarnation of a source.
+    async fn compare_entries(
+        &self,
+        round: &Round,
+        source_id: u64,
+        compared_indexes: &mut BTreeMap<u64, u64>,
+    ) -> anyhow::Result<()> {
+        let (own_id, source) = (self.0.transport.config.id, &round.positions[&source_id]);
+        if !round.reports[&own_id].may_be_fork_of(&round.reports[&source_id]) {
+            return Ok(());
+        }
+        let common_index = round.positions[&own_id].find_last_common_index(source);
+        let index = (compared_indexes.entry(round.reports[&source_id].incarnation)).or_default();
+        while *index < common_index {
+            let (start, end) = (*index + 1, common_index + 1);
+            let entries = self.fetch_entries(source_id, source, start..end).await?;
+            for (entry, own) in entries
+                .iter()
+                .zip(self.0.store.read_entries(start, end).await?)
+            {
+                ensure!(*entry == own, describe_fork(*index + 1));
+                *index += 1;
+            }
+            self.set_waiting_for(format!("a comparison with the log of replica {source_id}"));
+        }
+        Ok(())
+    }
+
+    /// Returns a nonempty prefix of the entries `start..end` of the log `source`.
+    async fn fetch_entries(
+        &self,
+        source_id: u64,
+        source: &Positions,
+        Range { start, end }: Range<u64>,
+    ) -> anyhow::Result<Vec<Entry>> {
+        let request = Request::ReadEntries { start, end };
+        let entries: Vec<Entry> =
+            (self.0.transport.call(source_id, &request, COPY_TIMEOUT)).await?;
+        let is_expected = entries
+            .iter()
+            .zip(start..)
+            .all(|(entry, index)| Some(entry.position) == source.get(index));
+        ensure!(
+            is_expected && !entries.is_empty(),
+            "it changed during the copy"
+        );
+        Ok(entries)
+    }
+
     /// Makes the local log equal to `source`, unless it is at least as advanced already.
     async fn copy_log(
         &self,
@@ -303,8 +364,7 @@ impl Consensus {
                 committed.index <= last_index
                     || own.get(committed.index) != Some(committed)
                     || committed.ballot.get_epoch() < source.last.ballot.get_epoch(),
-                "it contradicts the committed entry {}, so one of the two replicas holds a fork; move that one's data directory away",
-                last_index + 1
+                describe_fork(last_index + 1)
             );
         }
         // Checked first, because after a crash nothing would show that the log had changed.
@@ -322,23 +382,7 @@ impl Consensus {
                 "entries {start} to {} from replica {source_id}",
                 source.last.index
             ));
-            let entries: Vec<Entry> = self
-                .0
-                .transport
-                .call(
-                    source_id,
-                    &Request::ReadEntries { start, end },
-                    COPY_TIMEOUT,
-                )
-                .await?;
-            let is_expected = entries
-                .iter()
-                .zip(start..)
-                .all(|(entry, index)| Some(entry.position) == source.get(index));
-            ensure!(
-                is_expected && !entries.is_empty(),
-                "it changed during the copy"
-            );
+            let entries = self.fetch_entries(source_id, source, start..end).await?;
             last_index += entries.len() as u64;
             store.append_durably(entries).await?;
         }

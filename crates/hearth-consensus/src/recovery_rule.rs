@@ -46,6 +46,14 @@ pub struct Report {
     pub membership: Membership,
 }
 
+impl Report {
+    /// Whether the two logs can hold different entries at equal positions. Raft rules that out
+    /// unless founders have lost the entry that added other replicas, and have then reused its terms.
+    pub fn may_be_fork_of(&self, other: &Self) -> bool {
+        self.membership != other.membership
+    }
+}
+
 /// An operator's consent to continue although the lost disks could have held the only copies of
 /// acknowledged entries. It names the processes that were waiting, so it covers no later loss.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]

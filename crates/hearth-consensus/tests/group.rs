@@ -424,6 +424,21 @@ async fn a_slow_leader_hands_over() {
     group.assert_commands(&["a"]).await;
 }
 
+/// An expected failure: journal/bugs/log-majority_outage_waits_for_all.md proves that no safe rule resumes.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the log waits for an answer from replica 4")]
+async fn four_of_five_replicas_resume_after_an_outage_without_an_operator() {
+    let mut group = start_with_command(5).await;
+    group.restart_replicas(&[], &[0, 1, 2, 3]).await;
+    let mut statuses = group.replicas[&0].consensus.watch_status();
+    let resumption = statuses.wait_for(|status| status.waiting_for.is_none());
+    if (tokio::time::timeout(Duration::from_secs(3), resumption).await).is_err() {
+        let reason = "an answer from replica 4";
+        wait_for_reason(&group, 0, reason).await;
+        panic!("the log waits for {reason}");
+    }
+}
+
 async fn start_with_command(replica_count: u8) -> Group {
     let group = Group::start(replica_count);
     group.commit("a").await;

@@ -18,7 +18,7 @@ use futures::future::join_all;
 use hearth_api::UrlOverrides;
 use hearth_api::log::{KNOWN_AMENDMENTS_PATH, MAX_BODY_BYTES};
 use hearth_consensus::Member;
-use hearth_core::{Amendment, Charter, CharterChange, MultiSigned, PublicKey, Submission};
+use hearth_core::{Amendment, Charter, CharterChange, MultiSigned, PublicKey, Replica, Submission};
 use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
 use hearth_io::{ClientOptions, HttpError, build_client};
 use hearth_transfer::run_blocking;
@@ -171,10 +171,25 @@ impl Discovery {
         })
     }
 
-    /// Returns whether `key` is a replica's in the genesis or in any known amendment.
-    pub(super) fn has_ever_listed(&self, key: PublicKey) -> bool {
-        self.genesis.replicas.iter().any(|each| each.key == key)
-            || self.find_amended_id(key).is_some()
+    /// Returns the replicas of the genesis and of each of `amendments`, with repetitions.
+    pub(super) fn list_all_replicas<'a>(
+        &'a self,
+        amendments: &'a [MultiSigned<Amendment>],
+    ) -> impl Iterator<Item = &'a Replica> {
+        let amended = amendments.iter().flat_map(|each| match &each.body.change {
+            CharterChange::Replicas(replicas) => replicas.as_slice(),
+            _ => &[],
+        });
+        self.genesis.replicas.iter().chain(amended)
+    }
+
+    /// Returns the replicas' URLs that only earlier charters list.
+    pub(super) fn list_former_urls(&self) -> BTreeSet<String> {
+        let current_urls = self.list_urls();
+        (self.list_all_replicas(&self.get_chain().amendments))
+            .map(|replica| self.url_overrides.resolve_url(&replica.url))
+            .filter(|url| !current_urls.contains(url))
+            .collect()
     }
 
     /// Returns the id of `key`, once a signed amendment lists it.

@@ -4,23 +4,27 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
 use axum::routing::post;
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::join_all;
 use hearth_api::log::MAX_BODY_BYTES;
 use hearth_core::{
     Amendment, Charter, CharterChange, MultiSigned, PublicKey, Replica, Signable, Signed,
 };
 use hearth_io::wire::{encode, fetch_borsh};
 
+use super::commit_statements::{CommitStatement, hash_amendment};
 use super::discovery::{Discovery, EXCHANGE_TIMEOUT};
 use super::{Node, NodeError};
 use crate::layout;
 
 /// `POST`: the sender's `Signed<HistorySummary>` to the receiver's.
 const HISTORY_PATH: &str = "/v1/history-summary";
+const FORMER_REPLICA_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct HistorySummary {
@@ -28,6 +32,15 @@ struct HistorySummary {
     epoch: u64,
     /// Committed amendments, which include all those before that entry.
     amendments: Vec<MultiSigned<Amendment>>,
+    statements: Vec<Signed<CommitStatement>>,
+}
+
+struct OwnHistory {
+    /// The epoch of the last entry, which none of `amendments` exceeds.
+    epoch: u64,
+    /// The applied amendments, which give `charter`.
+    amendments: Vec<MultiSigned<Amendment>>,
+    charter: Arc<Charter>,
 }
 
 impl Signable for HistorySummary {
@@ -60,6 +73,36 @@ pub(super) async fn compare_histories(
     check_summary(node, discovery, response.map_err(NodeError::unavailable)?).await
 }
 
+/// Removed replicas are nobody's peers, but can be a majority of a fork.
+pub(super) async fn contact_former_replicas(node: Arc<Node>, discovery: Arc<Discovery>) {
+    loop {
+        tokio::time::sleep(FORMER_REPLICA_INTERVAL).await;
+        let urls = discovery.list_former_urls();
+        let exchanges = urls
+            .iter()
+            .map(|url| compare_histories(&node, &discovery, url));
+        join_all(Vec::from_iter(exchanges)).await;
+    }
+}
+
+/// Whether a replica of `own.charter` has stated, in `own.epoch` or later, that it applied the first
+/// amendment of `summary` that `own` lacks.
+fn proves_missing_commit(node: &Node, summary: &HistorySummary, own: &OwnHistory) -> bool {
+    let pairs = summary.amendments.iter().zip(&own.amendments);
+    let index = pairs.take_while(|(left, right)| left == right).count();
+    let Some(hash) = summary.amendments.get(index).map(hash_amendment) else {
+        return false;
+    };
+    own.charter.replicas.iter().any(|replica| {
+        let statement = summary.statements.iter().find(|each| {
+            each.signer == replica.key
+                && each.body.epoch >= own.epoch
+                && each.body.amendment_hashes.get(index) == Some(&hash)
+        });
+        statement.is_some_and(|each| each.verify(&node.network).is_ok())
+    })
+}
+
 async fn check_summary(
     node: &Arc<Node>,
     discovery: &Discovery,
@@ -68,19 +111,21 @@ async fn check_summary(
     let verify = move |node: &Node| Ok(summary.verify(&node.network).map(|()| summary));
     let Signed { body, signer, .. } =
         (node.run_blocking(verify).await?).map_err(hearth_io::HttpError::bad_request)?;
-    let is_ahead_of = |own: &HistorySummary| {
-        if body.amendments.starts_with(&own.amendments) {
-            return body.epoch >= own.epoch && body.amendments.len() > own.amendments.len();
-        }
-        // Of two conflicting chains, the fork is the one that never added the signer.
-        body.epoch == own.epoch
-            && !own.amendments.starts_with(&body.amendments)
-            && !discovery.has_ever_listed(signer)
+    let has_ever_listed = |amendments: &[MultiSigned<Amendment>], key| {
+        (discovery.list_all_replicas(amendments)).any(|replica| replica.key == key)
+    };
+    let is_ahead_of = |own: &OwnHistory| {
+        let outranks = match body.amendments.starts_with(&own.amendments) {
+            true => body.epoch >= own.epoch,
+            // Of two conflicting chains, the fork is the one that never added the signer.
+            false => body.epoch == own.epoch && !has_ever_listed(&own.amendments, signer),
+        };
+        outranks && proves_missing_commit(node, &body, own)
     };
     let own = node.read_own_history().await?;
     let is_abandoned = body.epoch > own.epoch
         && !body.amendments.starts_with(&own.amendments)
-        && discovery.find_id(signer).is_some();
+        && has_replica(&own.charter, signer);
     if !is_abandoned && !is_ahead_of(&own) {
         return Ok(());
     }
@@ -88,16 +133,18 @@ async fn check_summary(
     if chain.amendments.len() < body.amendments.len() || !has_replica(&chain.charter, signer) {
         return Ok(());
     }
-    let is_member = has_replica(&chain.charter, node.keys.get_public_key());
+    let own_key = node.keys.get_public_key();
     let cause = if is_abandoned {
         // The leader of the later epoch makes its own members recover.
-        if is_member {
+        if has_replica(&chain.charter, own_key) {
             return Ok(());
         }
         format!("replica {signer} has accepted the loss of the amendment that added this replica")
     } else {
-        // If neither chain lists the other replica, the conflict does not identify the fork.
-        if !is_member && !body.amendments.starts_with(&own.amendments) {
+        // If neither chain has listed the other replica, the conflict does not identify the fork.
+        if !has_ever_listed(&body.amendments, own_key)
+            && !body.amendments.starts_with(&own.amendments)
+        {
             return Ok(());
         }
         node.wait_for_barrier().await?;
@@ -115,12 +162,15 @@ async fn check_summary(
 }
 
 impl Node {
+    pub(super) fn get_applied_epoch(&self) -> u64 {
+        let index = (self.applied_index.load(Relaxed)).max(self.consensus.get_applied_index());
+        self.consensus.get_entry_epoch(index)
+    }
+
     async fn sign_summary(self: &Arc<Self>, discovery: &Discovery) -> Result<Vec<u8>, NodeError> {
         let chain = discovery.get_chain();
         let sign = move |node: &Node| {
-            let applied_index =
-                (node.applied_index.load(Relaxed)).max(node.consensus.get_applied_index());
-            let epoch = node.consensus.get_entry_epoch(applied_index);
+            let epoch = node.get_applied_epoch();
             let lists_node = |replicas: &[Replica]| replicas.iter().any(|each| each.id == node.id);
             let machine = node.machine.read();
             let mut amendments = machine.get_registry().get_amendments().to_vec();
@@ -135,18 +185,24 @@ impl Node {
             {
                 amendments = chain.amendments[..=index].to_vec();
             }
-            let summary = HistorySummary { epoch, amendments };
+            let summary = HistorySummary {
+                epoch,
+                amendments,
+                statements: node.list_commit_statements(),
+            };
             Ok(encode(&node.keys.sign_response(&node.network, summary)))
         };
         self.run_blocking(sign).await
     }
 
-    /// Returns the applied amendments, and the epoch of the last entry, which none of them exceeds.
-    async fn read_own_history(self: &Arc<Self>) -> Result<HistorySummary, NodeError> {
+    async fn read_own_history(self: &Arc<Self>) -> Result<OwnHistory, NodeError> {
         let read = |node: &Node| {
-            let amendments = node.machine.read().get_registry().get_amendments().to_vec();
-            let epoch = node.consensus.get_entry_epoch(u64::MAX);
-            Ok(HistorySummary { epoch, amendments })
+            let machine = node.machine.read();
+            Ok(OwnHistory {
+                amendments: machine.get_registry().get_amendments().to_vec(),
+                charter: machine.get_registry().get_charter().clone(),
+                epoch: node.consensus.get_entry_epoch(u64::MAX),
+            })
         };
         self.run_blocking(read).await
     }

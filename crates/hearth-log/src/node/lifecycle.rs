@@ -18,6 +18,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::sleep;
 
 use super::applier::Applier;
+use super::commit_statements::{CommitStatements, run_statement_fetcher};
 use super::discovery::{Discovery, MIN_LISTEN_DURATION, run_discovery};
 use super::{
     Node, blobs, checkpoints, cosigners, forks, ingress, metrics, peer, round, routes, seeds,
@@ -131,10 +132,14 @@ async fn run_once(process: &mut Process, stop: CancellationToken) -> anyhow::Res
         discovery.clone(),
         key.public_key(),
     ));
+    node.spawn(forks::contact_former_replicas(
+        node.clone(),
+        discovery.clone(),
+    ));
     let router = create_router(&node)
         .merge(discovery.create_router())
         .merge(forks::create_router(node.clone(), discovery.clone()));
-    let recovery = recover(&node, Instant::now() + *listen_duration);
+    let recovery = recover(&node, discovery, Instant::now() + *listen_duration);
     let serve = listener.serve(router, stop.clone());
     let replicate = async {
         let _stop_on_return = stop.drop_guard_ref();
@@ -144,6 +149,7 @@ async fn run_once(process: &mut Process, stop: CancellationToken) -> anyhow::Res
         *recovering = None;
         node.spawn(ingress::run_ingress(node.clone(), queues));
         node.spawn(run_leader_tasks(node.clone()));
+        node.spawn(run_statement_fetcher(node.clone(), discovery.clone()));
         node.spawn(blobs::run_repair(node.clone()));
         node.spawn(blobs::run_scrub(node.clone()));
         node.consensus
@@ -244,6 +250,10 @@ async fn open_node(
         url_overrides: config.url_overrides.clone(),
         allowances: super::allowances::Allowances::new(blobs.clone())?,
         blobs,
+        commit_statements: CommitStatements::read(
+            &config.data_directory,
+            &genesis.compute_network_id(),
+        ),
         files: machine.get_store().get_files().clone(),
         size: watch::Sender::new(size),
         charter: watch::Sender::new(charter),
@@ -333,7 +343,11 @@ fn create_router(node: &Arc<Node>) -> axum::Router {
 
 /// Restores the Raft log, and then the blobs from the same peers: any blob that a majority held is
 /// on one of them. Without a leader, only answers after `listen_deadline` count.
-async fn recover(node: &Arc<Node>, listen_deadline: Instant) -> anyhow::Result<Recovered> {
+async fn recover(
+    node: &Arc<Node>,
+    discovery: &Discovery,
+    listen_deadline: Instant,
+) -> anyhow::Result<Recovered> {
     'recovery: loop {
         let expected_index =
             (node.expected_root.lock().as_ref()).map_or(0, ExpectedRoot::get_applied_index);
@@ -346,6 +360,8 @@ async fn recover(node: &Arc<Node>, listen_deadline: Instant) -> anyhow::Result<R
                 continue 'recovery;
             }
         }
+        node.fetch_commit_statements(discovery, &recovered.peer_ids)
+            .await;
         return Ok(recovered);
     }
 }

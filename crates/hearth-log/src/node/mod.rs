@@ -7,6 +7,7 @@ mod attestations;
 mod blob_quorum;
 mod blobs;
 mod checkpoints;
+mod commit_statements;
 mod confirmations;
 mod cosigners;
 mod discovery;
@@ -65,6 +66,7 @@ struct Node {
     url_overrides: hearth_api::UrlOverrides,
     blobs: BlobDirectory,
     allowances: allowances::Allowances,
+    commit_statements: commit_statements::CommitStatements,
     /// Written only on `state_thread`, and never held across an await.
     machine: RwLock<LogMachine<DiskLogStore>>,
     state_thread: state_thread::StateThread,

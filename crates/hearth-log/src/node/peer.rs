@@ -39,6 +39,8 @@ pub(super) enum PeerRequest {
     FetchBlobs(Vec<BlobRef>),
     /// A client's request, to `Signed<Attestation>`.
     Attest(AttestationRequest),
+    /// To `Vec<Signed<CommitStatement>>`.
+    ListCommitStatements,
 }
 
 impl Node {
@@ -87,6 +89,11 @@ pub(super) async fn handle_peer_request(
         PeerRequest::Attest(request) => {
             encode(&super::attestations::sign_attestation(&node, request).await?)
         }
+        PeerRequest::ListCommitStatements => encode(
+            &node
+                .run_blocking(|node| Ok(node.list_commit_statements()))
+                .await?,
+        ),
         PeerRequest::Append { address, body } => {
             encode(&node.accept_forwarded_append(address, body).await?)
         }

@@ -1,0 +1,25 @@
+#!/usr/bin/env python3
+# Promise: O6, L5; docs/recovery.md#forks.
+# Trigger: founders 2 and 3 are replaced by replicas 4 and 5. In an outage, all founders are redeployed with their markers, and log
+#   an amendment. Then replicas 4 and 5 start.
+# Expected: every founder stops.
+# Got: founders 2 and 3 are a majority of the fork, and continue it.
+# CONTROL=1 adds replicas 4 and 5 without removing a founder.
+from lib import add_publisher_key, log, redeploy_founders, replace_replica
+
+
+def check_promise(devnet):
+    replicas = list(log.start_grown_log(devnet, 5 if log.IS_CONTROL else 3))
+    founders = replicas[:3]
+    added = replicas[3:] or [replace_replica(devnet, founder) for founder in founders[1:]]
+    log.stop_replicas(founders + added)
+    redeploy_founders(founders)
+    devnet.wait_for_health(founders)
+    add_publisher_key(devnet)
+    log.start_replicas(added)
+    has_stopped = log.wait_until(lambda: all((each.data_directory / "forked").exists() and not each.is_running() for each in founders), 30)
+    healthy_ids = [each.replica_id for each in founders if each.is_healthy()]
+    return bool(has_stopped), f"all founders stopped as forked: {bool(has_stopped)}; healthy founders: {healthy_ids}"
+
+
+log.run_case(check_promise)
