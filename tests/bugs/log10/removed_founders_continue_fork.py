@@ -2,7 +2,7 @@
 # Promise: O6, L5; docs/recovery.md#forks.
 # Trigger: founders 2 and 3 are replaced by replicas 4 and 5. In an outage, all founders are redeployed with their markers, and log
 #   an amendment. Then replicas 4 and 5 start.
-# Expected: every founder stops.
+# Expected: no founder serves, and a majority of them stops as forked. The last one passes no read barrier, which that mark needs.
 # Got: founders 2 and 3 are a majority of the fork, and continue it.
 # CONTROL=1 adds replicas 4 and 5 without removing a founder.
 from lib import add_publisher_key, log, redeploy_founders, replace_replica
@@ -17,9 +17,15 @@ def check_promise(devnet):
     devnet.wait_for_health(founders)
     add_publisher_key(devnet)
     log.start_replicas(added)
-    has_stopped = log.wait_until(lambda: all((each.data_directory / "forked").exists() and not each.is_running() for each in founders), 30)
-    healthy_ids = [each.replica_id for each in founders if each.is_healthy()]
-    return bool(has_stopped), f"all founders stopped as forked: {bool(has_stopped)}; healthy founders: {healthy_ids}"
+
+    def list_forked_ids():
+        return [each.replica_id for each in founders if (each.data_directory / "forked").exists() and not each.is_running()]
+
+    def list_healthy_ids():
+        return [each.replica_id for each in founders if each.is_healthy()]
+
+    has_stopped = log.wait_until(lambda: len(list_forked_ids()) >= 2 and not list_healthy_ids(), 30)
+    return bool(has_stopped), f"founders that stopped as forked: {list_forked_ids()}; healthy founders: {list_healthy_ids()}"
 
 
 log.run_case(check_promise)
