@@ -52,8 +52,8 @@ pub use manifest::{InstalledPackage, InstalledRoot, LocalRun, Manifest};
 pub use profile::{Generation, Profile, ProfileName};
 pub use project::Project;
 pub use report::{
-    InstallReport, PackageChange, ReleaseReport, SkippedPackages, format_recency_warning,
-    get_unix_seconds,
+    InstallReport, PackageChange, ReleaseReport, SkippedPackages, format_old_format_warning,
+    format_recency_warning, get_unix_seconds,
 };
 pub use settings::{Settings, load_policy};
 pub use share::{ShareOptions, ShareReport};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use hearth_core::{
-    ActionId, BlobRef, ChannelName, ClosureId, Format, OperatorName, OutputName, OutputRef,
+    ActionId, BlobId, BlobRef, ChannelName, ClosureId, Format, OperatorName, OutputName, OutputRef,
     Outputs, PackageName,
 };
 use hearth_verify::{ClosurePackage, Status, VerifiedGraph};
@@ -46,6 +46,9 @@ pub struct InstalledPackage {
     pub action: ActionId,
     /// `None` if the output has no files.
     pub output: Option<BlobRef>,
+    /// See [`ClosurePackage::sibling_blob_ids`]. Older manifests lack them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sibling_blob_ids: Vec<BlobId>,
     pub runtime_dependencies: Vec<ClosureId>,
     pub waived_by: Option<OperatorName>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -194,6 +197,7 @@ impl Manifest {
                     version: package.version.clone(),
                     action: package.action,
                     output: package.output,
+                    sibling_blob_ids: package.sibling_blob_ids.clone(),
                     output_name: package.output_name.clone(),
                     is_built_locally: package.local_run.is_some(),
                     closure_id: id,
@@ -232,6 +236,7 @@ impl Manifest {
                 version: package.version.clone(),
                 action: package.action,
                 output: package.output,
+                sibling_blob_ids: package.sibling_blob_ids.clone(),
                 runtime_dependencies: package
                     .runtime_dependencies
                     .iter()

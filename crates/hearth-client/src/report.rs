@@ -110,6 +110,14 @@ impl ReleaseReport {
     }
 }
 
+/// Returns the warning that release `sequence` of `channel` has no trust domain.
+pub fn format_old_format_warning(channel: &ChannelName, sequence: u64) -> String {
+    format!(
+        "{channel} release {sequence} has an older format without a trust domain, so the policy \
+         bounds its forgery risk only per draw, and not per build"
+    )
+}
+
 /// Returns why `graph` may lack a newer release or a yank, unless the log confirmed it or is not to
 /// be asked. A current checkpoint is no proof, because a source can omit any of its entries.
 pub fn format_recency_warning(graph: &VerifiedGraph) -> Option<String> {

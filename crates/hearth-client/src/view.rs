@@ -249,6 +249,7 @@ mod tests {
             version: "1".into(),
             action: ActionId([action_byte; 32]),
             output: Some(BlobRef::from_nar(content.as_bytes())),
+            sibling_blob_ids: Vec::new(),
             runtime_dependencies: Vec::new(),
             waived_by: None,
             local_run: None,

@@ -2,7 +2,7 @@
 
 use hearth_api::read_trust_file;
 use hearth_core::{
-    Advisory, BlobRef, ChannelName, NetworkId, OutputRef, PackageName, is_covered_by_yank,
+    Advisory, BlobId, BlobRef, ChannelName, NetworkId, OutputRef, PackageName, is_covered_by_yank,
 };
 use hearth_io::fs::ignore_not_found;
 use hearth_verify::{ClientState, ClosurePackage};
@@ -28,11 +28,23 @@ pub struct Yank {
 
 impl Yank {
     pub fn covers_package(&self, package: &InstalledPackage) -> bool {
-        self.covers_output(&package.name, &package.version, package.output)
+        self.covers_output(
+            &package.name,
+            &package.version,
+            package.output,
+            &package.sibling_blob_ids,
+        )
     }
 
-    fn covers_output(&self, name: &PackageName, version: &str, output: Option<BlobRef>) -> bool {
-        self.package == *name && is_covered_by_yank(&self.version, version, output, &[])
+    fn covers_output(
+        &self,
+        name: &PackageName,
+        version: &str,
+        output: Option<BlobRef>,
+        sibling_blob_ids: &[BlobId],
+    ) -> bool {
+        let build = [sibling_blob_ids, output.map(|blob| blob.id).as_slice()].concat();
+        self.package == *name && is_covered_by_yank(&self.version, version, output, &build)
     }
 }
 
@@ -169,8 +181,12 @@ impl Manifest {
                 .any(|each| yank.covers_package(each))
         };
         yanks.iter().find(|yank| {
-            yank.covers_output(&package.name, &package.version, package.output)
-                && !is_installed(yank)
+            yank.covers_output(
+                &package.name,
+                &package.version,
+                package.output,
+                &package.sibling_blob_ids,
+            ) && !is_installed(yank)
         })
     }
 

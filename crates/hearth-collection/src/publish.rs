@@ -121,7 +121,7 @@ pub struct Publication {
     pub release: Release,
     /// The index of the release's leaf in the log.
     pub log_index: u64,
-    /// False if the channel already had these packages, with the requested lifetime.
+    /// False if the channel already had these packages, with the requested lifetime and from a current publisher.
     pub is_new: bool,
     pub uploaded_recipe_count: usize,
 }
@@ -474,6 +474,7 @@ impl Publisher {
         };
         let previous = head.state.releases.get(&options.channel);
         if let Some((index, release)) = previous.filter(|(_, release)| is_equivalent(&release.body))
+            && head.charter.is_publisher(&options.channel, &release.signer)
         {
             return Ok(create_publication(release.body.clone(), *index, false));
         }

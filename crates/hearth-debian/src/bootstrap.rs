@@ -54,7 +54,9 @@ fn unpack_package(package: &[u8], root: &Path) -> anyhow::Result<()> {
     let mut members = ar::Archive::new(package);
     while let Some(member) = members.next_entry().transpose()? {
         if member.header().identifier() == b"data.tar.xz" {
-            for entry in tar::Archive::new(liblzma::read::XzDecoder::new(member)).entries()? {
+            for entry in
+                tar::Archive::new(liblzma::read::XzDecoder::new_multi_decoder(member)).entries()?
+            {
                 let mut entry = entry?;
                 let path = entry.path()?;
                 if !entry.header().entry_type().is_dir()

@@ -145,7 +145,7 @@ impl ChannelIndex {
                 .into_iter()
                 .map(|(name, search)| (name, search.history)),
         );
-        mark_replacers(&mut binaries, history, &installed.native);
+        mark_replacers(&mut binaries, history, &installed.controls);
         Ok(Self { head, binaries })
     }
 }
@@ -316,7 +316,7 @@ impl PackageSearch<'_> {
             let candidates = self.list_candidates(output, stanza_errors.get(&output.output));
             (output.output.as_str(), candidates)
         }));
-        remove_conflicting_builds(&mut candidates, &installed.native);
+        remove_conflicting_builds(&mut candidates, &installed.controls);
         let choices = Vec::from_iter(outputs.iter().map(|output| {
             let Candidates { builds, refusal } = candidates
                 .remove(output.output.as_str())
@@ -330,7 +330,7 @@ impl PackageSearch<'_> {
                 .list_architectures(name.as_str());
             let (history, installed) = (
                 self.history.entry(name.clone()).or_default(),
-                installed.native.get(name.as_str()),
+                installed.controls.get(name.as_str()),
             );
             let state = self
                 .states
@@ -353,7 +353,7 @@ impl PackageSearch<'_> {
             }
         };
         let mut binaries = Vec::from_iter(outputs.iter().zip(choices).map(create_binary));
-        raise_with_siblings(&mut binaries, &mut self.history, &installed.native);
+        raise_with_siblings(&mut binaries, &mut self.history, &installed.controls);
         Ok(binaries)
     }
 
@@ -389,7 +389,7 @@ impl PackageSearch<'_> {
     /// Whether dpkg has a version of `name` that may be from the patch of `state`, and is not recorded.
     fn may_be_installed(&self, state: &PackageState, name: &OutputName) -> bool {
         self.installed
-            .native
+            .controls
             .get(name.as_str())
             .is_some_and(|control| {
                 let version = control.get_value("Version");

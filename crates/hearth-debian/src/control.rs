@@ -135,6 +135,10 @@ impl Control {
         .unwrap_or(strip_revisions(version))
     }
 
+    pub(crate) fn get_source_name(&self) -> &str {
+        (self.get_value("Source").split_whitespace().next()).unwrap_or(self.get_value("Package"))
+    }
+
     pub(crate) fn get_source_version(&self) -> &str {
         (self.get_value("Source").split_once('('))
             .map_or(self.get_value("Version"), |(_, version)| {
@@ -154,6 +158,13 @@ impl Control {
     pub(crate) fn excludes_later_version(&self, sibling: &str) -> bool {
         let bound = format!("(>> {})", self.get_value("Version"));
         (self.list_relations(&["Breaks", "Conflicts"], sibling)).any(|text| text.contains(&bound))
+    }
+
+    /// Returns the binaries of which `Breaks` or `Conflicts` excludes every version above a bound.
+    pub(crate) fn list_bounded_names(&self) -> impl Iterator<Item = &str> {
+        (["Breaks", "Conflicts"].into_iter())
+            .flat_map(|key| self.get_value(key).split(','))
+            .filter_map(|text| text.split_once("(>> ")?.0.trim().split(':').next())
     }
 
     /// Whether, as `version`, it breaks `sibling` only because that is shown above its built version.
@@ -229,14 +240,8 @@ impl Control {
                 self.set_value(key, value);
             }
         }
-        let source = self
-            .get_value("Source")
-            .split(' ')
-            .find(|word| !word.is_empty());
-        self.set_value(
-            "Source",
-            format!("{} ({source_version})", source.unwrap_or(&name)),
-        );
+        let source = format!("{} ({source_version})", self.get_source_name());
+        self.set_value("Source", source);
         self.set_value("Version", native.get_value("Version").to_owned());
     }
 

@@ -111,7 +111,7 @@ pub(crate) fn create_decoder<'a>(
     Ok(match extension {
         b"" => Box::new(input),
         b".gz" => Box::new(flate2::read::MultiGzDecoder::new(input)),
-        b".xz" => Box::new(liblzma::read::XzDecoder::new(input)),
+        b".xz" => Box::new(liblzma::read::XzDecoder::new_multi_decoder(input)),
         b".zst" => Box::new(zstd::Decoder::new(input)?),
         _ => bail!(
             "the control member has the unknown extension {}",

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use debian_control::lossy::Relation;
 use hearth_core::{BlobId, PackageName};
 
 use crate::channel::Binary;
@@ -10,43 +11,42 @@ use crate::index::matches_version;
 use crate::siblings::list_versioned_relations;
 use crate::version::{ChannelHistory, REPLACES_MARKER, list_version_pairs, parse_version};
 
-/// Returns each offered build that requires a patch's version which is not offered, with the cause.
+/// Returns each offered build that requires a version which is not offered, with the cause. That takes
+/// a fallback of the build or of its dependency: the builds of one release agree.
 /// `find_patched_version` returns the archive's version of a source to which a patch has given another.
 pub(crate) fn list_unsatisfied_builds<'a>(
     binaries: &[Binary],
     find_patched_version: impl Fn(&PackageName) -> Option<&'a str>,
 ) -> Vec<(PackageName, BlobId, String)> {
-    let refused: HashMap<_, _> = (binaries.iter().filter(|binary| binary.refusal.is_some()))
-        .filter_map(|binary| {
-            Some((
-                binary.output.output.as_str(),
-                (binary, find_patched_version(&binary.output.package)?),
-            ))
-        })
+    if binaries.iter().all(|binary| binary.refusal.is_none()) {
+        return Vec::new();
+    }
+    let dependencies: HashMap<_, _> = (binaries.iter())
+        .map(|binary| (binary.output.output.as_str(), binary))
         .collect();
-    let check_binary = |Binary { output, build, .. }: &Binary| {
-        let build = build.as_ref().filter(|_| !refused.is_empty())?;
+    let is_unsatisfied = |dependent: &Binary, relation: &Relation, dependency: &Binary| {
+        let archive_version = find_patched_version(&dependency.output.package);
+        let are_versions_known = match dependency.refusal {
+            None => dependent.refusal.is_some(),
+            // The archive's version of a binary with its own epoch is not known.
+            Some(_) => (archive_version.and_then(parse_version))
+                .zip(relation.version.as_ref())
+                .is_some_and(|(version, (_, bound))| version.parts.epoch == bound.epoch),
+        };
+        dependency.output.package != dependent.output.package
+            && are_versions_known
+            && !(dependency.build.iter().map(|each| &*each.built_version))
+                .chain(archive_version)
+                .any(|version| matches_version(relation, parse_version(version).as_ref()))
+    };
+    let check_binary = |binary: &Binary| {
+        let (output, build) = (&binary.output, binary.build.as_ref()?);
         let control = Control::parse(&build.stanza).ok()?;
         let (relation, _) =
             list_versioned_relations(&control).find(|(relation, is_required)| {
                 *is_required
-                    && refused
-                        .get(&*relation.name)
-                        .is_some_and(|(dependency, archive_version)| {
-                            let mut versions =
-                                (dependency.build.iter().map(|each| &*each.built_version))
-                                    .chain([*archive_version]);
-                            // The archive's version of a binary with its own epoch is not known.
-                            dependency.output.package != output.package
-                                && (relation.version.as_ref()).is_some_and(|(_, bound)| {
-                                    Some(bound.epoch)
-                                        == parse_version(archive_version)
-                                            .map(|each| each.parts.epoch)
-                                })
-                                && !versions.any(|version| {
-                                    matches_version(relation, parse_version(version).as_ref())
-                                })
-                        })
+                    && (dependencies.get(&*relation.name))
+                        .is_some_and(|dependency| is_unsatisfied(binary, relation, dependency))
             })?;
         Some((
             output.package.clone(),

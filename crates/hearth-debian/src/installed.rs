@@ -12,8 +12,9 @@ use crate::method::ForeignInstances;
 
 #[derive(Default)]
 pub(crate) struct InstalledBinaries {
-    /// The binaries of the channel's architectures, by name.
-    pub native: HashMap<String, Control>,
+    /// The binaries of the channel's architectures, by name. A `Multi-Arch: same` library without such an
+    /// instance has that of another architecture here, since it gets the channel's versions too.
+    pub controls: HashMap<String, Control>,
     pub foreign_instances: ForeignInstances,
 }
 
@@ -36,13 +37,12 @@ impl InstalledBinaries {
             if matches!(state, Some("" | "config-files" | "not-installed")) {
                 continue;
             }
-            match ["all", ARCHITECTURE].contains(&control.get_value("Architecture")) {
-                true => drop(
-                    binaries
-                        .native
-                        .insert(control.get_value("Package").to_owned(), control),
-                ),
-                false => binaries.foreign_instances.add_instance(&control),
+            let name = control.get_value("Package").to_owned();
+            if ["all", ARCHITECTURE].contains(&control.get_value("Architecture")) {
+                binaries.controls.insert(name, control);
+            } else if control.get_value("Multi-Arch") == "same" {
+                binaries.foreign_instances.add_instance(&control);
+                binaries.controls.entry(name).or_insert(control);
             }
         }
         binaries

@@ -14,6 +14,7 @@ mod foreign_deb;
 mod import;
 mod index;
 mod installed;
+mod installed_patches;
 mod kept_sources;
 mod method;
 mod patch;

@@ -10,6 +10,7 @@ use hearth_core::{BlobId, OutputName, PackageName};
 use serde::{Deserialize, Serialize};
 
 use crate::control::Control;
+use crate::installed_patches::PatchSearch;
 use crate::patch::PATCH_MARKER;
 use crate::version_order::Version;
 
@@ -93,6 +94,8 @@ pub(crate) struct BinaryHistory {
     /// The releases that the last search for an installable build has passed. Their builds are recorded.
     #[serde(default, skip_serializing_if = "Range::is_empty")]
     pub searched_sequences: Range<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub patch_search: Option<PatchSearch>,
 }
 
 impl BinaryHistory {

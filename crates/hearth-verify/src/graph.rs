@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use hearth_core::{
-    ActionId, Advisory, Amendment, BlobRef, Charter, ClosureId, MultiSigned, OperatorId,
+    ActionId, Advisory, Amendment, BlobId, BlobRef, Charter, ClosureId, MultiSigned, OperatorId,
     OperatorName, OutputName, OutputRef, PackageName, Release, Roster, Subscription,
 };
 use hearth_tlog::SignedCheckpoint;
@@ -23,6 +23,9 @@ pub struct ClosurePackage {
     pub action: ActionId,
     /// `None` if the output has no files, or is built locally.
     pub output: Option<BlobRef>,
+    /// The other accepted outputs of its build, which the yank of a combination names.
+    #[serde(skip)]
+    pub sibling_blob_ids: Vec<BlobId>,
     pub is_built_locally: bool,
     pub closure_id: ClosureId,
     pub runtime_dependencies: Vec<OutputRef>,
@@ -215,6 +218,10 @@ fn create_closure_package(
         version: package.recipe.version.clone(),
         action: package.action?,
         output: output.status.get_blob(),
+        sibling_blob_ids: (package.outputs.iter())
+            .filter(|each| each.name != output.name)
+            .filter_map(|each| Some(each.status.get_blob()?.id))
+            .collect(),
         is_built_locally: output.status == Status::BuiltLocally,
         closure_id: output.closure_id?,
         runtime_dependencies: package

@@ -78,10 +78,7 @@ pub(crate) fn warn_of_old_format(
     sequence: u64,
     context: &Context,
 ) {
-    context.print_warning(format_args!(
-        "{channel} release {sequence} has an older format without a trust domain, so the policy \
-         bounds its forgery risk only per draw, and not per build"
-    ));
+    context.print_warning(hearth_client::format_old_format_warning(channel, sequence));
 }
 
 /// Opens the client. `policy` replaces the policy of the settings.

@@ -56,6 +56,27 @@ pub(crate) async fn download_sources(
         .await?)
 }
 
+/// Fails if the latest release of `channel` is from a replaced key. That key may have been stolen, so
+/// no current key may sign its packages without having loaded them.
+pub(crate) fn require_current_signer(
+    charter: &Charter,
+    state: &LogState,
+    channel: &ChannelName,
+) -> anyhow::Result<()> {
+    match state.releases.get(channel) {
+        Some((_, release)) if !charter.is_publisher(channel, &release.signer) => {
+            let error = anyhow!(
+                "{channel} release {} was signed by a key that has since been replaced, so its packages cannot be reused",
+                release.body.sequence
+            );
+            let hint =
+                format!("publish the whole collection to {channel} once, without package names");
+            Err(ExitStatus::Refused.wrap_with_hint(error, hint))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Returns the next release of `channel`: all of `directory`, or else its latest release with the
 /// packages `names` and their dependencies replaced.
 pub(crate) async fn load_next_release(
@@ -73,7 +94,9 @@ pub(crate) async fn load_next_release(
     let domain = state.derive_domains(&network.genesis).get_domain(channel);
     let mut draft = load_draft(directory, &selection, domain.unwrap_or_default(), context)?;
     if let Some((_, release)) = state.releases.get(channel) {
-        // A majority attests the release, so its signer was a publisher when the log admitted it.
+        if !names.is_empty() {
+            require_current_signer(charter, state, channel)?;
+        }
         if release.body.format != Format::V1 {
             let replaced = (draft
                 .apply_release(&network.log, release.body.root, !names.is_empty())

@@ -3,6 +3,13 @@
 //! A patch's `1+local1` is above the archive's `1+deb13u1`, and so is every build that replaces it. That
 //! update is therefore raised too. So is a file that would break a sibling, or fail to replace a binary,
 //! because of its revision.
+//!
+//! The channel's builds and these offers together keep three invariants, which `model_tests.rs` checks:
+//!
+//! 1. No version that came from the channel hides an update of the archive. The one exception is a
+//!    patch to a later upstream release, while the channel offers that binary.
+//! 2. The highest versions of all binaries can be installed together.
+//! 3. So `apt full-upgrade` removes nothing, on any architecture.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -16,32 +23,33 @@ use crate::version::{
 struct HighestBuild<'a> {
     shown_version: &'a str,
     built_version: &'a str,
-    /// The archive's version of the source, if a patch gave it a higher one of the same upstream release.
+    /// The archive's version of the source, if a patch gave it a higher one that an update is to replace.
     patched_version: Option<&'a str>,
 }
 
+/// Whether an update of `archive_version` replaces the patch that gave the source `version`. A later
+/// upstream release stays while the binary `is_offered`.
+fn yields_to_updates(version: &str, archive_version: &str, is_offered: bool) -> bool {
+    let [upstream, archive_upstream] = [version, archive_version]
+        .map(|text| text.rsplit_once('-').map_or(text, |(upstream, _)| upstream));
+    let suffix = version.strip_prefix(archive_version).unwrap_or("0");
+    // `1.2.1` is a later upstream release of the native `1.2`.
+    let suffix = suffix.strip_prefix('.').unwrap_or(suffix);
+    let is_later_upstream =
+        upstream != archive_upstream && suffix.starts_with(|first: char| first.is_ascii_digit());
+    version != archive_version && !(is_later_upstream && is_offered)
+}
+
 impl<'a> HighestBuild<'a> {
-    fn from_build(shown_version: &'a str, build: &'a Build) -> Self {
-        let is_local_version = |archive_version: &str| {
-            let control = Control::parse(&build.stanza).ok()?;
-            let version = control.get_source_version();
-            let [upstream, archive_upstream] = [version, archive_version]
-                .map(|text| text.rsplit_once('-').map_or(text, |(upstream, _)| upstream));
-            let suffix = version.strip_prefix(archive_version).unwrap_or("0");
-            // `1.2.1` is a later upstream release of the native `1.2`.
-            let suffix = suffix.strip_prefix('.').unwrap_or(suffix);
-            Some(
-                version != archive_version
-                    && (upstream == archive_upstream
-                        || !suffix.starts_with(|first: char| first.is_ascii_digit())),
-            )
-        };
+    fn from_offer(build: &'a Build) -> Self {
         Self {
-            shown_version,
+            shown_version: &build.apt_version,
             built_version: &build.built_version,
-            patched_version: build
-                .find_patched_version()
-                .filter(|version| is_local_version(version) == Some(true)),
+            patched_version: build.find_patched_version().filter(|version| {
+                Control::parse(&build.stanza).is_ok_and(|control| {
+                    yields_to_updates(control.get_source_version(), version, true)
+                })
+            }),
         }
     }
 
@@ -83,10 +91,25 @@ impl<'a> ArchiveOffers<'a> {
             (name.as_str(), build)
         }));
         for (name, binary) in history.values().flatten() {
-            if let Some(build) = builds.get_mut(name.as_str())
-                && let Some(index) = binary.find_version(build.shown_version)
-            {
-                *build = HighestBuild::from_build(build.shown_version, &binary.builds[index]);
+            let Some(build) = builds.get_mut(name.as_str()) else {
+                continue;
+            };
+            let is_offered = offered.contains_key(name.as_str());
+            let recorded_version = (binary.find_version(build.shown_version)).and_then(|index| {
+                build.built_version = &binary.builds[index].built_version;
+                binary.builds[index].find_patched_version()
+            });
+            let searched_version = (binary.patch_search.as_ref())
+                .filter(|search| search.built_version == build.built_version)
+                .and_then(|search| search.patched_version.as_deref());
+            if let Some(version) = recorded_version.or(searched_version) {
+                // The instance of another architecture has the archive's version in `Source`.
+                let control = (binary.find_version(build.shown_version))
+                    .and_then(|index| Control::parse(&binary.builds[index].stanza).ok());
+                let source_version =
+                    (control.as_ref()).map_or(build.built_version, Control::get_source_version);
+                build.patched_version =
+                    yields_to_updates(source_version, version, is_offered).then_some(version);
             }
         }
         for (name, build) in offered {
@@ -94,7 +117,7 @@ impl<'a> ArchiveOffers<'a> {
                 .get(name)
                 .and_then(|each| parse_version(each.shown_version));
             if installed_version < parse_version(&build.apt_version) {
-                builds.insert(name, HighestBuild::from_build(&build.apt_version, build));
+                builds.insert(name, HighestBuild::from_offer(build));
             }
         }
         Self {
@@ -105,15 +128,16 @@ impl<'a> ArchiveOffers<'a> {
         }
     }
 
-    /// Returns the binaries whose stanzas [`Self::select_versions`] needs.
-    pub(super) fn list_names(&self, replacers: &[Control]) -> BTreeSet<String> {
+    /// Returns the binaries whose stanzas [`Self::select_versions`] needs. `relations` describes the
+    /// archive's binaries that a revision of another may affect.
+    pub(super) fn list_names(&self, relations: &[Control]) -> BTreeSet<String> {
         // A revision alone is above an update such as `1.2a` or `1.2-1` of `1.2`.
         let builds = self.builds.iter().filter(|(name, build)| {
             build.may_hide_update()
                 || build.shown_version != build.built_version && self.installed.contains_key(**name)
         });
         let mut names = BTreeSet::from_iter(builds.map(|(name, _)| name.to_string()));
-        let replacers = replacers
+        let replacers = relations
             .iter()
             .filter(|control| self.misses_replaced_revision(control));
         names.extend(replacers.map(|control| control.get_value("Package").to_owned()));
@@ -128,6 +152,16 @@ impl<'a> ArchiveOffers<'a> {
             names.extend((binaries.keys().map(ToString::to_string)).filter(|name| {
                 may_be_raised || has_revision && !self.offered.contains_key(&**name)
             }));
+        }
+        while let Some(control) = relations.iter().find(|control| {
+            !names.contains(control.get_value("Package"))
+                && control.list_bounded_names().any(|name| {
+                    names.contains(name)
+                        || (self.builds.get(name))
+                            .is_some_and(|build| build.shown_version != build.built_version)
+                })
+        }) {
+            names.insert(control.get_value("Package").to_owned());
         }
         names
     }
@@ -152,45 +186,6 @@ impl<'a> ArchiveOffers<'a> {
                 versions.insert(name, format!("{}{ARCHIVE_REVISION}", build.shown_version));
             }
         }
-        let updates = versions.clone();
-        let find_versions = |name: &str| match updates.get(name) {
-            Some(version) => Some((&**version, archive[name].get_value("Version"))),
-            None => (self.builds.get(name)).map(|build| (build.shown_version, build.built_version)),
-        };
-        for binaries in self.history.values() {
-            let names = || binaries.keys().map(|name| name.as_str());
-            for (name, control) in names().filter_map(|name| Some((name, archive.get(name)?))) {
-                let archive_version = control.get_value("Version");
-                let mut version = updates
-                    .get(name)
-                    .map_or(archive_version, String::as_str)
-                    .to_owned();
-                if parse_version(&version)
-                    <= self
-                        .builds
-                        .get(name)
-                        .and_then(|each| parse_version(each.shown_version))
-                {
-                    continue;
-                }
-                for (sibling, sibling_versions) in
-                    names().filter_map(|name| Some((name, find_versions(name)?)))
-                {
-                    if version == archive_version
-                        && control.breaks_revision(&version, sibling, sibling_versions)
-                    {
-                        version += ARCHIVE_REVISION;
-                    }
-                    if control.breaks_revision(&version, sibling, sibling_versions) {
-                        version =
-                            append_sibling_bound(&version, sibling_versions.0) + ARCHIVE_REVISION;
-                    }
-                }
-                if version != archive_version {
-                    versions.insert(name, version);
-                }
-            }
-        }
         for (name, control) in archive
             .iter()
             .filter(|(_, control)| self.misses_replaced_revision(control))
@@ -207,7 +202,55 @@ impl<'a> ArchiveOffers<'a> {
                 );
             }
         }
+        let names = BTreeSet::from_iter(archive.keys().map(String::as_str));
+        while let Some((name, version)) = (names.iter()).find_map(|name| {
+            Some((
+                *name,
+                self.find_compatible_version(name, archive, &versions)?,
+            ))
+        }) {
+            versions.insert(name, version);
+        }
         versions
+    }
+
+    /// If the archive's file `name` is apt's candidate and breaks a revision, returns a version under
+    /// which it does not. Each result raises the file's bound, so repeated calls end.
+    fn find_compatible_version(
+        &self,
+        name: &str,
+        archive: &HashMap<String, Control>,
+        versions: &BTreeMap<&str, String>,
+    ) -> Option<String> {
+        let control = &archive[name];
+        let archive_version = control.get_value("Version");
+        // Returns the shown and the built version of apt's candidate.
+        let find_candidate = |name: &str| {
+            let from_archive = archive.get(name).map(|control| {
+                let built_version = control.get_value("Version");
+                (
+                    versions.get(name).map_or(built_version, String::as_str),
+                    built_version,
+                )
+            });
+            let build =
+                (self.builds.get(name)).map(|each| (each.shown_version, each.built_version));
+            (build.into_iter().chain(from_archive)).max_by_key(|(shown, _)| parse_version(shown))
+        };
+        let (version, _) = find_candidate(name).filter(|(shown, built)| {
+            *built == archive_version && (shown == built || shown.ends_with(ARCHIVE_REVISION))
+        })?;
+        control.list_bounded_names().find_map(|sibling| {
+            let pair = find_candidate(sibling)
+                .filter(|pair| control.breaks_revision(version, sibling, *pair))?;
+            let revised = match version == archive_version {
+                true => format!("{version}{ARCHIVE_REVISION}"),
+                false => version.to_owned(),
+            };
+            let bounded = append_sibling_bound(&revised, pair.0) + ARCHIVE_REVISION;
+            ([revised, bounded].into_iter())
+                .find(|version| !control.breaks_revision(version, sibling, pair))
+        })
     }
 
     /// Whether the file `update` replaces a patched build of `name`.
@@ -265,7 +308,8 @@ mod tests {
             ("1-1+local1", "1-1", false),
             ("1-1+local1", "1-1+b2\nSource: demo (1-1)", false),
             ("1-1+local1", "1-2", false),
-            ("2-1", "1-1+deb13u1", false),
+            ("2-1", "1-1+deb13u1", true),
+            ("2-1", "1-1", false),
         ] {
             let actual = select_versions(
                 version,
@@ -274,6 +318,17 @@ mod tests {
             );
             let expected = Vec::from_iter(is_offered.then(|| format!("{version}+~r0")));
             assert_eq!(actual, expected, "{version} {archive_version}");
+        }
+    }
+
+    #[test]
+    fn later_upstream_release_stays_only_while_it_is_offered() {
+        for (version, archive_version) in [("2-1", "1-1"), ("1.2.1", "1.2")] {
+            assert!(!yields_to_updates(version, archive_version, true));
+            assert!(yields_to_updates(version, archive_version, false));
+        }
+        for version in ["1-1+local1", "1-1.1"] {
+            assert!(yields_to_updates(version, "1-1", true));
         }
     }
 

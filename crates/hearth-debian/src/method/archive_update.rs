@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 use std::process::Command;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 
 use super::message::Message;
 use super::privileges::run_program;
@@ -23,24 +23,30 @@ pub(super) fn fetch_archive_stanzas(
     names: &BTreeSet<String>,
     mut send_query: impl FnMut(Message) -> anyhow::Result<Message>,
 ) -> anyhow::Result<HashMap<String, Control>> {
+    if names.is_empty() {
+        return Ok(HashMap::new());
+    }
     let mut query_cache = |operation: &str, arguments: Vec<String>| {
-        if arguments.is_empty() {
-            return Ok(String::new());
-        }
         run_cache_query(operation, &arguments.join(" "), &mut send_query)
     };
-    let policies = query_cache("policy", names.iter().cloned().collect())?;
-    let lines = Vec::from_iter(policies.lines());
-    let arguments = lines
-        .chunk_by(|_, next| next.starts_with(' '))
-        .filter_map(|lines| {
-            let (name, policy) = (lines[0].strip_suffix(':')?, lines.join("\n"));
-            let version = (list_archive_versions(&policy).into_iter())
-                .max_by_key(|version| parse_version(version))?;
-            names.contains(name).then(|| format!("{name}={version}"))
-        });
+    let policies = split_policies(&query_cache("policy", names.iter().cloned().collect())?);
+    let has_several_priorities = policies.iter().any(|(_, policy)| {
+        (parse_version_table(policy).windows(2)).any(|pair| pair[0].priority != pair[1].priority)
+    });
+    let index_table = match has_several_priorities {
+        true => query_cache("policy", Vec::new())?,
+        false => String::new(),
+    };
+    let arguments = Vec::from_iter(policies.iter().filter_map(|(name, policy)| {
+        let version = (list_archive_versions(policy, &index_table).into_iter())
+            .max_by_key(|version| parse_version(version))?;
+        names.contains(name).then(|| format!("{name}={version}"))
+    }));
     let mut stanzas = HashMap::new();
-    for text in split_stanzas(&query_cache("show", arguments.collect())?) {
+    if arguments.is_empty() {
+        return Ok(stanzas);
+    }
+    for text in split_stanzas(&query_cache("show", arguments)?) {
         let control = Control::parse(text)?.remove_location_fields();
         let name = match ["Package", "Architecture"].map(|key| control.get_value(key)) {
             [name, "all" | ARCHITECTURE] => name.to_owned(),
@@ -51,12 +57,41 @@ pub(super) fn fetch_archive_stanzas(
     Ok(stanzas)
 }
 
-/// Returns `Package` and `Replaces` of each of apt's candidates that replaces some versions of a binary.
-pub(super) fn fetch_replacers(
+/// Returns `Package`, `Replaces`, `Breaks` and `Conflicts` of each of apt's candidates in which they have a
+/// bound that a revision may exceed.
+pub(super) fn fetch_bounded_relations(
     send_query: impl FnMut(Message) -> anyhow::Result<Message>,
 ) -> anyhow::Result<Vec<Control>> {
     split_stanzas(&run_cache_query("dumpavail", "", send_query)?)
         .map(Control::parse)
+        .collect()
+}
+
+/// Returns those of the installed binaries `names` whose version is in none of the archive's indexes,
+/// and is above one that is. The results have no architecture.
+pub(super) fn fetch_unlisted_names(
+    names: &[String],
+    send_query: impl FnMut(Message) -> anyhow::Result<Message>,
+) -> anyhow::Result<BTreeSet<String>> {
+    let text = run_cache_query("unlisted", &names.join(" "), send_query)?;
+    Ok(text.lines().map(str::to_owned).collect())
+}
+
+fn select_unlisted_names(policies: &str) -> String {
+    let format_name = |(name, policy): &(String, String)| {
+        let mut lines = policy.lines();
+        let installed = parse_version(lines.find_map(|line| line.strip_prefix("  Installed: "))?)?;
+        let entries = parse_version_table(policy);
+        let mut versions = entries
+            .iter()
+            .filter_map(|entry| parse_version(entry.version));
+        (versions.clone().all(|version| version != installed)
+            && versions.any(|version| version < installed))
+        .then(|| format!("{}\n", name.split(':').next().unwrap_or_default()))
+    };
+    split_policies(policies)
+        .iter()
+        .filter_map(format_name)
         .collect()
 }
 
@@ -71,38 +106,34 @@ fn run_cache_query(
         .map_err(anyhow::Error::msg)
 }
 
-fn select_replacers(stanzas: &str) -> String {
-    let format_replacer = |text: &str| {
+fn select_bounded_relations(stanzas: &str) -> String {
+    let format_relations = |text: &str| {
         let control = Control::parse(text).ok()?;
-        let [name, relations] = ["Package", "Replaces"].map(|key| control.get_value(key));
-        relations
-            .contains('=')
-            .then(|| format!("Package: {name}\nReplaces: {relations}\n\n"))
+        let fields = ["Package", "Replaces", "Breaks", "Conflicts"]
+            .map(|key| format!("{key}: {}\n", control.get_value(key)));
+        (control.get_value("Replaces").contains('=') || control.list_bounded_names().count() > 0)
+            .then(|| fields.concat() + "\n")
     };
-    (split_stanzas(stanzas).filter(|text| text.contains("\nReplaces:")))
-        .filter_map(format_replacer)
+    (split_stanzas(stanzas).filter(|text| text.contains("\nReplaces:") || text.contains("(>> ")))
+        .filter_map(format_relations)
         .collect()
 }
 
 /// Runs `apt-cache` for a worker, whose user may be unable to read apt's sources and preferences.
 pub(super) fn answer_cache_query(query: &Message) -> anyhow::Result<Message> {
     let (operation, argument) = (query.get_field("Operation")?, query.get_field("Argument")?);
-    ensure!(
-        ["policy", "show", "dumpavail"].contains(&operation),
-        "invalid apt-cache operation {operation:?}"
-    );
+    let (operation, filter_output): (_, fn(&str) -> String) = match operation {
+        "policy" | "show" => (operation, str::to_owned),
+        "dumpavail" => (operation, select_bounded_relations),
+        "unlisted" => ("policy", select_unlisted_names),
+        _ => bail!("invalid apt-cache operation {operation:?}"),
+    };
     let result = run_program(
         create_apt_command("apt-cache")
             .args([operation, "--"])
             .args(argument.split_whitespace()),
     )
-    .map(|text| {
-        if operation == "dumpavail" {
-            select_replacers(&text)
-        } else {
-            text
-        }
-    })
+    .map(|text| filter_output(&text))
     .map_err(|error| format!("{error:#}"));
     Ok(Message::new(
         "901 Cache Result",
@@ -152,34 +183,73 @@ fn create_apt_command(program: &str) -> Command {
     command
 }
 
-/// Returns the versions in the output of `apt-cache policy` to which another source would upgrade.
-/// Only those of the highest priority count, and those of update suites, which `APT::Default-Release` may omit.
-fn list_archive_versions(policy: &str) -> Vec<&str> {
-    let (mut versions, mut current_version) = (Vec::new(), None);
+/// Returns each name in the output of `apt-cache policy NAME...`, with its part of that.
+fn split_policies(policies: &str) -> Vec<(String, String)> {
+    (Vec::from_iter(policies.lines()).chunk_by(|_, next| next.starts_with(' ')))
+        .filter_map(|lines| Some((lines[0].strip_suffix(':')?.to_owned(), lines.join("\n"))))
+        .collect()
+}
+
+/// A version in an index that is not a channel's.
+struct VersionEntry<'a> {
+    version: &'a str,
+    priority: i32,
+    uri: &'a str,
+    /// `SUITE/COMPONENT`, as apt's sources spell it.
+    distribution: &'a str,
+}
+
+impl<'a> VersionEntry<'a> {
+    /// `index_table` is the output of `apt-cache policy`, which resolves an alias such as `stable`.
+    fn find_codename(&self, index_table: &'a str) -> &'a str {
+        (index_table.split_once(&format!(" {} {} ", self.uri, self.distribution)))
+            .and_then(|(_, rest)| rest.lines().nth(1)?.trim().strip_prefix("release "))
+            .and_then(|fields| fields.split(',').find_map(|field| field.strip_prefix("n=")))
+            .unwrap_or(self.distribution)
+    }
+}
+
+fn parse_version_table(policy: &str) -> Vec<VersionEntry<'_>> {
+    let (mut entries, mut current_version) = (Vec::new(), None);
     for line in policy
         .lines()
         .skip_while(|line| line.trim() != "Version table:")
     {
         match Vec::from_iter(line.split_whitespace().filter(|word| *word != "***"))[..] {
             [version, priority] if !priority.starts_with('/') => {
-                current_version = (priority.parse::<i32>().ok())
-                    .filter(|priority| *priority >= MIN_PRIORITY)
-                    .map(|priority| (version, priority));
+                current_version = priority.parse().ok().map(|priority| (version, priority));
             }
             [_, uri, ref location @ .., "Packages"] if !uri.starts_with("hearth:") => {
-                let is_update = (location.first())
-                    .is_some_and(|suite| suite.contains("security") || suite.contains("updates"));
-                versions.extend(
-                    current_version.map(|(version, priority)| (version, priority, is_update)),
-                )
+                entries.extend(current_version.map(|(version, priority)| VersionEntry {
+                    version,
+                    priority,
+                    uri,
+                    distribution: location.first().copied().unwrap_or_default(),
+                }));
             }
             _ => {}
         }
     }
-    let max_priority = versions.iter().map(|(_, priority, _)| *priority).max();
-    (versions.into_iter())
-        .filter(|(_, priority, is_update)| *is_update || Some(*priority) == max_priority)
-        .map(|(version, ..)| version)
+    entries
+}
+
+/// Returns the versions in `policy` to which another source would upgrade. Only those of the highest
+/// priority count, and those of the same release's update suites, which `APT::Default-Release` may omit.
+fn list_archive_versions<'a>(policy: &'a str, index_table: &'a str) -> Vec<&'a str> {
+    let mut entries = parse_version_table(policy);
+    entries.retain(|entry| entry.priority >= MIN_PRIORITY);
+    let max_priority = entries.iter().map(|entry| entry.priority).max();
+    let is_preferred = |entry: &VersionEntry<'_>| Some(entry.priority) == max_priority;
+    let find_release =
+        |entry: &VersionEntry<'a>| entry.find_codename(index_table).split(['-', '/']).next();
+    let is_update = |entry: &VersionEntry<'a>| {
+        (entry.distribution.contains("security") || entry.distribution.contains("updates"))
+            && (entries.iter())
+                .any(|other| is_preferred(other) && find_release(other) == find_release(entry))
+    };
+    (entries.iter())
+        .filter(|entry| is_preferred(entry) || is_update(entry))
+        .map(|entry| entry.version)
         .collect()
 }
 
@@ -188,12 +258,26 @@ mod tests {
     use super::*;
 
     #[test]
+    fn update_suite_counts_only_for_the_preferred_release_under_any_alias() {
+        let policy = "tool:\n  Version table:
+     2+deb14u1 500\n        500 http://mirror.invalid testing-security/main amd64 Packages
+     1+deb13u1 500\n        500 http://mirror.invalid trixie-security/main amd64 Packages
+     1 990\n        990 http://mirror.invalid stable/main amd64 Packages\n";
+        let index_table = " 990 http://mirror.invalid stable/main amd64 Packages
+     release v=13,o=Debian,a=stable,n=trixie,c=main\n";
+        assert_eq!(
+            list_archive_versions(policy, index_table),
+            ["1+deb13u1", "1"]
+        );
+    }
+
+    #[test]
     fn default_release_excludes_other_suites_but_not_security_updates() {
         let policy = "tool:\n  Version table:
      2 500\n        500 http://mirror.invalid testing/main amd64 Packages
      1+deb13u1 500\n        500 http://mirror.invalid trixie-security/main amd64 Packages
      1 990\n        990 http://mirror.invalid trixie/main amd64 Packages\n";
-        assert_eq!(list_archive_versions(policy), ["1+deb13u1", "1"]);
+        assert_eq!(list_archive_versions(policy, ""), ["1+deb13u1", "1"]);
     }
 
     #[test]
@@ -203,6 +287,6 @@ mod tests {
  *** 3 500\n        100 /var/lib/dpkg/status
      2 100\n        100 http://mirror.invalid backports/main amd64 Packages
      1+deb13u1 990\n        990 http://mirror.invalid security/main amd64 Packages\n";
-        assert_eq!(list_archive_versions(policy), ["1+deb13u1"]);
+        assert_eq!(list_archive_versions(policy, ""), ["1+deb13u1"]);
     }
 }

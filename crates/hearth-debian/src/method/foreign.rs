@@ -17,13 +17,11 @@ use crate::version::Build;
 pub(crate) struct ForeignInstances(HashMap<String, BTreeMap<String, Option<Control>>>);
 
 impl ForeignInstances {
-    /// `control` describes an installed binary of another architecture.
+    /// `control` describes an installed `Multi-Arch: same` binary of another architecture.
     pub(crate) fn add_instance(&mut self, control: &Control) {
-        if control.get_value("Multi-Arch") == "same" {
-            let [name, architecture] =
-                ["Package", "Architecture"].map(|key| control.get_value(key).to_owned());
-            self.0.entry(name).or_default().insert(architecture, None);
-        }
+        let [name, architecture] =
+            ["Package", "Architecture"].map(|key| control.get_value(key).to_owned());
+        self.0.entry(name).or_default().insert(architecture, None);
     }
 
     /// Returns `NAME:ARCHITECTURE` of each instance.

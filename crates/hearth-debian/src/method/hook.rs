@@ -6,7 +6,7 @@ use std::io::BufRead;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use hearth_client::{Client, ClientError, Yank, format_recency_warning, read_verified_state};
+use hearth_client::{Client, ClientError, Yank, read_verified_state};
 use hearth_core::{BlobRef, ChannelName, OutputRef, is_covered_by_yank};
 use hearth_evidence::FetchError;
 use hearth_verify::Query;
@@ -14,7 +14,7 @@ use hearth_verify::Query;
 use super::history::HistoryFile;
 use super::privileges::{drop_privileges, open_client};
 use super::setup::read_apt_option;
-use super::worker::hash_file;
+use super::worker::{hash_file, list_release_warnings};
 use crate::ARCHITECTURE;
 use crate::control::Control;
 use crate::deb::read_built_sha256;
@@ -105,7 +105,7 @@ pub async fn check_apt_files(
                 }
                 result => result?,
             };
-            warnings.extend(format_recency_warning(&graph));
+            warnings.extend(list_release_warnings(&graph));
             for (output, build) in builds {
                 let blob = find_blob_to_install(&graph, output).with_context(|| {
                     format!("cannot install {}; run `apt update`", output.output)
@@ -118,6 +118,7 @@ pub async fn check_apt_files(
             }
         }
     }
+    warnings.sort();
     warnings.dedup();
     Ok(warnings)
 }

@@ -10,6 +10,8 @@ mod foreign;
 mod history;
 mod hook;
 mod message;
+#[cfg(test)]
+mod model_tests;
 mod privileges;
 mod setup;
 mod worker;

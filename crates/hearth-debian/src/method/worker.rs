@@ -13,16 +13,18 @@ use std::io::{BufRead, BufReader, BufWriter, Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, anyhow, bail};
-use hearth_client::{Client, ClientError, format_recency_warning, get_unix_seconds};
+use hearth_client::{
+    Client, ClientError, format_old_format_warning, format_recency_warning, get_unix_seconds,
+};
 use hearth_core::{ChannelName, OutputRef};
 use hearth_io::fs::ignore_not_found;
 use hearth_transfer::Fetcher;
-use hearth_verify::Query;
+use hearth_verify::{Query, VerifiedGraph};
 use sha2::{Digest, Sha256};
 
 use super::Uri;
 use super::archive_offers::ArchiveOffers;
-use super::archive_update::{fetch_archive_stanzas, fetch_replacers};
+use super::archive_update::{fetch_archive_stanzas, fetch_bounded_relations, fetch_unlisted_names};
 use super::history::{HistoryFile, compute_release_date};
 use super::message::Message;
 use super::privileges::{drop_privileges, open_client};
@@ -33,6 +35,7 @@ use crate::control::Control;
 use crate::deb::{compute_revised_size, replace_deb_version};
 use crate::extract::fetch_output_file;
 use crate::installed::InstalledBinaries;
+use crate::installed_patches::search_installed_patches;
 use crate::release::find_blob_to_install;
 use crate::version::strip_recipe_suffixes;
 
@@ -194,6 +197,14 @@ impl<R: BufRead, W: Write> Worker<R, W> {
             Some(&mut file.history),
         )
         .await?;
+        let names = Vec::from_iter(self.installed.controls.keys().cloned().chain(names));
+        let names = self.query_archive(|send| fetch_unlisted_names(&names, send));
+        let unlisted = names
+            .iter()
+            .filter_map(|name| self.installed.controls.get(name));
+        let result =
+            search_installed_patches(client, &index.head, unlisted, &mut file.history).await;
+        self.warn_on_error(result);
         file.write()?;
         self.warnings.extend(list_warnings(&index));
         let mut packages = String::new();
@@ -218,11 +229,11 @@ impl<R: BufRead, W: Write> Worker<R, W> {
             }
         }
         let history = file.merge_other_channels()?;
-        let replacers = self.query_archive(|send| fetch_replacers(send));
+        let relations = self.query_archive(|send| fetch_bounded_relations(send));
         let names =
-            ArchiveOffers::new(&history, &self.installed.native, &builds).list_names(&replacers);
+            ArchiveOffers::new(&history, &self.installed.controls, &builds).list_names(&relations);
         let archive = self.query_archive(|send| fetch_archive_stanzas(&names, send));
-        let offers = ArchiveOffers::new(&history, &self.installed.native, &builds);
+        let offers = ArchiveOffers::new(&history, &self.installed.controls, &builds);
         for (name, version) in offers.select_versions(&archive) {
             let control = &archive[name];
             let archive_version = control.get_value("Version");
@@ -255,7 +266,12 @@ impl<R: BufRead, W: Write> Worker<R, W> {
             query.write(&mut self.output)?;
             Message::read(&mut self.input)?.context("the method's parent process has exited")
         };
-        fetch(&mut send_query).unwrap_or_else(|error| {
+        let result = fetch(&mut send_query);
+        self.warn_on_error(result)
+    }
+
+    fn warn_on_error<T: Default>(&mut self, result: anyhow::Result<T>) -> T {
+        result.unwrap_or_else(|error| {
             self.warnings.push(format!(
                 "a version may hide an update from the archive: {error:#}"
             ));
@@ -296,7 +312,7 @@ impl<R: BufRead, W: Write> Worker<R, W> {
             ..Query::new(channel, [])
         };
         let graph = client.fetch_graph(query).await?;
-        self.warnings.extend(format_recency_warning(&graph));
+        self.warnings.extend(list_release_warnings(&graph));
         let blob = find_blob_to_install(&graph, &output)?;
         self.announce_download(uri, blob.size)?;
         let fetcher = match &mut self.fetcher {
@@ -344,6 +360,16 @@ pub(super) fn create_destination(path: &Path) -> std::io::Result<fs_err::File> {
     fs_err::File::create_new(path)
 }
 
+/// Returns what weakens the guarantee for the files of `graph`.
+pub(super) fn list_release_warnings(graph: &VerifiedGraph) -> impl Iterator<Item = String> {
+    let release = &graph.release;
+    let old_format_warning = (release.domain.is_none())
+        .then(|| format_old_format_warning(&release.channel, release.sequence));
+    format_recency_warning(graph)
+        .into_iter()
+        .chain(old_format_warning)
+}
+
 fn list_warnings(index: &ChannelIndex) -> Vec<String> {
     let describe_refusal = |binary: &Binary| {
         let refusal = binary.refusal.as_ref()?;
@@ -361,7 +387,7 @@ fn list_warnings(index: &ChannelIndex) -> Vec<String> {
             "and {omitted_count} more refusals; see `hearth status`"
         ));
     }
-    warnings.extend(format_recency_warning(&index.head));
+    warnings.extend(list_release_warnings(&index.head));
     if index.head.is_stale(get_unix_seconds()) {
         warnings.push(format!(
             "release {} has expired",
