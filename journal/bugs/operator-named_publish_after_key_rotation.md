@@ -6,4 +6,5 @@
 - **Fix.** The check is removed: a majority now attests the release, and the log admitted it from a publisher.
 - **Cost.** After a stolen key, `publish NAME` keeps the thief's other packages. Publish the whole collection first; that was unsafe until
   the fix in `debian8-publish_keeps_source_of_replaced_key.md`.
+- **Later.** `debian10-named_publish_signs_packages_of_replaced_key.md` restores the check, with a hint that works.
 - **Test.** The script (required in CI).

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promises: B1 and D3 ("`install` rechecks policy, yanks and every byte"). docs/debian.md: "the hook checks the policy and the yanks
 # before dpkg starts".
 # Trigger: under a waiver for one operator, apt downloads a disputed .deb in advance, as apt-daily does. The administrator replaces the

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: D6, "apt sees a higher version exactly when the content changes."
 # Trigger: a machine has the patched tool 1.0-1+local1. An update moves `tool` to another source, as 1.0-1+deb13u1. The maintainer
 # removes the patch, imports the new source and publishes it.

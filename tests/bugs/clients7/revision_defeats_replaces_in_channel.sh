@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: D6, a revision keeps the relations between packages.
 # Trigger: the channel's `successor` takes over a file of the channel's `tool`, and declares `Replaces: tool (= 1.0-1)`.
 # Expected: `apt-get install successor` succeeds, and no upgrade remains.

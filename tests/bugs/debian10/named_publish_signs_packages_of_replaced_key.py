@@ -19,9 +19,12 @@ key = network.generate_key("rotated.key")
 for channel in ("stable", "staging"):
     network.amend_charter(lambda charter, channel=channel: charter["channels"].update({channel: [key]}), ["network/keys/publisher.key"])
 if not IS_CONTROL:
-    result = network.publish(packages, "added", "--key-file", "rotated.key", check=False)
-    if result.returncode != 3 or "replaced" not in result.stderr:
-        exit_with(1, f"publish NAME on the replaced key's release: {summarize_result(result)}")
+    for result in (
+        network.publish(packages, "added", "--key-file", "rotated.key", check=False),
+        network.run("promote", "stable", "staging", "--key-file", "rotated.key", check=False),
+    ):
+        if result.returncode != 3 or "replaced" not in result.stderr:
+            exit_with(1, f"a command reused the replaced key's release: {summarize_result(result)}")
 network.publish(packages[:1], "--key-file", "rotated.key")
 result = network.publish(packages, "added", "--key-file", "rotated.key", check=False)
 exit_with(int(result.returncode != 0), f"publish NAME after a whole publication: {summarize_result(result)}")

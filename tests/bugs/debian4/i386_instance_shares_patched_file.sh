@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: D6 and D7, a patch reaches a library whose i386 instance is installed, and apt removes nothing.
 # Trigger: both instances have one shared file, which the patch changes, and an exact dependency on a sibling. Debian then releases an
 # update. The method runs as _apt.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: D8, "A yank of a patched binary covers every build with that patch, but not its correction."
 # Trigger: `tool` depends on its sibling `data`. A patch breaks `tool`, which is yanked. The documented `diff -ruNa a b` writes the
 # same patch again, with other modification times in its headers. Every `.deb` of the new release is identical.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: D6, and "No installed revision, raised version or patch's version hides an update from the archive" in docs/debian.md.
 # Trigger: a machine has only the i386 instance of a `Multi-Arch: same` library. The channel patches the library as 1.0-1+local1, and the
 # machine upgrades. Debian releases 1.0-1+deb13u1, which the maintainer imports and publishes before the machine's next upgrade.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: D6, a revision keeps the relations between packages.
 # Trigger: as in clients7/revision_defeats_replaces.sh, and an unrelated repository has a package with one Latin-1 byte in its stanza.
 # Expected: `apt-get update` gives no warning, and `apt-get install successor` succeeds.

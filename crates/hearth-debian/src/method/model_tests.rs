@@ -144,11 +144,12 @@ impl Model {
 }
 
 fn assert_installable(candidates: &BTreeMap<String, Control>, context: &str) {
-    let [native, foreign] = ["lib", "lib:i386"].map(|name| candidates[name].get_value("Version"));
-    assert_eq!(native, foreign, "{context}");
     for control in candidates.values() {
         for (relation, is_required) in list_versioned_relations(control) {
-            let other = &candidates[&relation.name];
+            let Some(other) = candidates.get(&relation.name) else {
+                assert!(!is_required, "{context}\n{control}");
+                continue;
+            };
             let is_match = [other.get_value("Version"), other.get_built_version()]
                 .iter()
                 .any(|version| matches_version(&relation, parse_version(version).as_ref()));
@@ -183,7 +184,22 @@ fn full_upgrade_installs_every_security_update_and_removes_nothing() {
             }
             let (candidates, context) =
                 (model.list_candidates(), format!("seed {seed}, step {step}"));
-            assert_installable(&candidates, &context);
+            let archive_version = format_archive_version(model.archive_fix_count);
+            let has_dropped_patch = model.recipe.is_none()
+                && (["lib", "tool", "plugin"].iter())
+                    .any(|name| candidates[*name].get_built_version() != archive_version);
+            let mut selected = candidates.clone();
+            selected.retain(|name, _| !has_dropped_patch || model.installed.contains_key(&**name));
+            assert_installable(&selected, &context);
+            let instances = ["lib", "lib:i386"];
+            let [native, foreign] = instances.map(|name| candidates[name].get_value("Version"));
+            let has_both = instances
+                .iter()
+                .all(|name| model.installed.contains_key(name));
+            assert!(
+                native == foreign || !has_both,
+                "{context}: {native} {foreign}"
+            );
             let has_later_upstream = (model.recipe.as_ref())
                 .is_some_and(|recipe| recipe.patch_version.as_deref() == Some("2-1"));
             for control in candidates.values().filter(|_| !has_later_upstream) {
@@ -200,9 +216,14 @@ fn full_upgrade_installs_every_security_update_and_removes_nothing() {
                     "extension",
                     "theme",
                 ] {
-                    let has_dependency = name != "tool" || model.installed.contains_key("lib");
+                    let is_installable = match name {
+                        _ if has_dropped_patch => false,
+                        "tool" => model.installed.contains_key("lib"),
+                        "lib" | "lib:i386" => native == foreign,
+                        _ => true,
+                    };
                     if model.installed.contains_key(name)
-                        || has_dependency && random.random_bool(0.2)
+                        || is_installable && random.random_bool(0.2)
                     {
                         model.installed.insert(name, candidates[name].clone());
                     }

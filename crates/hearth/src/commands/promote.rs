@@ -1,6 +1,7 @@
 use hearth_core::ChannelName;
 
 use super::publish::{ReleaseArguments, convert_publish_error};
+use crate::collection::require_current_signer;
 use crate::context::Context;
 
 /// Publish the packages of one channel's latest release on another channel. It builds nothing.
@@ -32,7 +33,9 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         release,
     } = arguments;
     let publication = context.block_on(async {
-        let (_, publisher) = release.publisher.connect(context)?;
+        let (network, publisher) = release.publisher.connect(context)?;
+        let (charter, state) = network.fetch_heads().await?;
+        require_current_signer(&charter, &state, &from)?;
         let options = release.to_options(to.clone());
         publisher
             .promote_release(&from, expected_sequence, allow_regressions, &options)

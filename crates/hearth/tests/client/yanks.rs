@@ -63,6 +63,25 @@ fn yank_of_a_file_holds_in_later_versions_for_every_command() {
 }
 
 #[test]
+fn list_applies_the_yank_of_a_combination_whose_sibling_is_not_installed() {
+    let network = TestNetwork::start();
+    write_root(&network);
+    publish_version(&network, "1");
+    network.run("install demo:data");
+    let id = network.run_json("list")[0]["output"]["id"].clone();
+    network.run("remove demo:data");
+    network.run("install demo:tool");
+    let version = format!("1+with.{:.16}", id.as_str().unwrap());
+    publish_version(&network, &version);
+    network.run(&format!(
+        "yank demo {version} --channel stable --message faulty"
+    ));
+    publish_version(&network, "1+b1");
+    assert_eq!(get_exit_code(&network, "audit"), 3);
+    assert_eq!(network.run_json("list")[0]["is_yanked"], true);
+}
+
+#[test]
 fn yank_of_a_patch_holds_after_an_update_but_not_for_its_correction() {
     let network = TestNetwork::start();
     write_root(&network);
