@@ -1,7 +1,8 @@
-# A library installed only for i386 gets no security update (open)
+# A library installed only for i386 got no security update
 
 - **Found by** an independent model-run test of publishing and Debian.
-- **Cause.** It gets a patch's version, but offers are raised only above native instances.
-- **Failed attempt.** `InstalledBinaries::parse` counted a foreign instance as installed if its version differed from its built version.
-  The script still failed, for an unknown reason.
-- **Test.** The script, which fails.
+- **Cause.** It got a patch's version, but offers were raised only above native instances.
+- **Fix.** A `Multi-Arch: same` instance of another architecture counts as the installed binary whenever there is no native one.
+- **Failed attempt.** Counting it only if its version differed from its built version. Without a revision the two are equal.
+- **Cost.** None known.
+- **Test.** The script (required in CI), and `full_upgrade_installs_every_security_update_and_removes_nothing`.

@@ -9,7 +9,7 @@
 is_control || hearth() { "$HEARTH_F65D1CA" "$@"; }
 start_devnet
 write_synthetic_package tool 1
-publish_collection
+hearth -q publish collection --channel staging --wait >publish.log 2>&1 || report_setup_error "publish failed: $(cat publish.log)"
 unset -f hearth
 create_archive
 sign_suite main

@@ -8,7 +8,8 @@
 //!
 //! 1. No version that came from the channel hides an update of the archive. The one exception is a
 //!    patch to a later upstream release, while the channel offers that binary.
-//! 2. The highest versions of all binaries can be installed together.
+//! 2. The highest versions of all binaries can be installed together. Beside the patched build of a
+//!    dropped source, that holds only for the installed ones.
 //! 3. So `apt full-upgrade` removes nothing, on any architecture.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};

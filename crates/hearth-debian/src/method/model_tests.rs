@@ -202,7 +202,11 @@ fn full_upgrade_installs_every_security_update_and_removes_nothing() {
             );
             let has_later_upstream = (model.recipe.as_ref())
                 .is_some_and(|recipe| recipe.patch_version.as_deref() == Some("2-1"));
-            for control in candidates.values().filter(|_| !has_later_upstream) {
+            for (name, control) in candidates.iter().filter(|_| !has_later_upstream) {
+                // The method offers the i386 file only while that instance is installed.
+                if name == "lib:i386" && !model.installed.contains_key("lib:i386") {
+                    continue;
+                }
                 let expected = model.archive_fix_count.to_string();
                 assert_eq!(control.get_value("Fixes"), expected, "{context}\n{control}");
             }
