@@ -78,6 +78,10 @@ fn channels_share_builds_exactly_while_they_share_a_domain() {
         json!({"1": ["community"], "2": ["stable"], "3": ["staging"]})
     );
     set_publisher(&workspace, "staging", OLD_KEY_FILE);
+    assert_eq!(
+        publish_collection(&workspace, "staging", NEW_KEY_FILE),
+        action
+    );
     workspace.run(&format!("promote staging stable --key-file {NEW_KEY_FILE}"));
     assert_eq!(run_json(&workspace, "why app")["action"], action);
 
