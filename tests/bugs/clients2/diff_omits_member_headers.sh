@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # A6, docs/auditing.md ("compares the members' order, modes, owners and times too"). Trigger: the archives of two variants differ
 # in the content of the member `stamp`, and in a second member, `other`: its pax time, owner name, zip extended time, or its
 # content after a tar's end marker or under a repeated zip name. Expected: `hearth diff` shows both differences.

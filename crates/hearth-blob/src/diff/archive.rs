@@ -11,6 +11,7 @@ use object::{Object, ObjectSection};
 pub(super) const MAX_EXPANDED_BYTES: u64 = 256 << 20;
 /// What a member is charged besides its name and its contents.
 const MEMBER_OVERHEAD_BYTES: u64 = 256;
+const ZIP_CENTRAL_HEADER_BYTES: usize = 46;
 const DECOMPRESSED_NAME: &str = "(decompressed)";
 /// A pseudo-member that lists the names, so that a different order shows.
 const ORDER_NAME: &str = "(member order)";
@@ -39,7 +40,7 @@ pub(super) fn read_members(bytes: &[u8], remaining_bytes: &mut u64) -> Option<Me
         remaining_bytes,
     };
     let result = match bytes {
-        [0x1f, 0x8b, ..] => collector.add_stream(flate2::read::MultiGzDecoder::new(bytes)),
+        [0x1f, 0x8b, ..] => collector.add_gzip(bytes),
         [0xfd, b'7', b'z', b'X', b'Z', ..] => {
             let stream = liblzma::stream::Stream::new_stream_decoder(
                 MAX_EXPANDED_BYTES,
@@ -92,9 +93,38 @@ impl Collector<'_> {
         self.add_member(DECOMPRESSED_NAME.as_bytes(), String::new(), reader)
     }
 
+    /// Adds header fields of the member `name` as a pseudo-member, unless they are empty.
+    fn add_metadata(&mut self, name: &[u8], label: &str, fields: &[u8]) -> io::Result<()> {
+        if !fields.is_empty() {
+            let name = [name, b" (", label.as_bytes(), b")"].concat();
+            let order_length = self.order.len();
+            self.add_member(name.trim_ascii_start(), String::new(), fields)?;
+            self.order.truncate(order_length);
+        }
+        Ok(())
+    }
+
+    fn add_gzip(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let decoder = flate2::read::MultiGzDecoder::new(bytes);
+        let header = decoder.header().ok_or(io::ErrorKind::InvalidData)?;
+        let [name, comment, extra] = [header.filename(), header.comment(), header.extra()]
+            .map(|field| field.unwrap_or_default().escape_ascii());
+        let time = header.mtime();
+        let fields = format!("time {time}\nname {name}\ncomment {comment}\nextra {extra}\n");
+        self.add_metadata(b"", "gzip header", fields.as_bytes())?;
+        self.add_stream(decoder)
+    }
+
     fn add_tar(&mut self, bytes: &[u8]) -> io::Result<()> {
-        for entry in tar::Archive::new(bytes).entries()? {
-            let entry = entry?;
+        let mut archive = tar::Archive::new(bytes);
+        archive.set_ignore_zeros(true);
+        for entry in archive.entries()? {
+            let (mut entry, mut pax_records) = (entry?, Vec::new());
+            for record in entry.pax_extensions()?.into_iter().flatten() {
+                let record = record?;
+                pax_records
+                    .extend([record.key_bytes(), b"=", record.value_bytes(), b"\n"].concat());
+            }
             let (name, header) = (entry.path_bytes().into_owned(), entry.header());
             let mut attributes = format_attributes(
                 [
@@ -110,7 +140,25 @@ impl Collector<'_> {
                     .link_name_bytes()
                     .map(|target| format!(", link to {}", target.escape_ascii())),
             );
+            for (label, owner) in [
+                ("user", header.username_bytes()),
+                ("group", header.groupname_bytes()),
+            ] {
+                let owner = owner.filter(|owner| !owner.is_empty());
+                attributes.extend(owner.map(|owner| format!(", {label} {}", owner.escape_ascii())));
+            }
+            let entry_type = header.entry_type();
+            if !entry_type.is_file() {
+                attributes += &format!(", type {}", entry_type.as_byte().escape_ascii());
+            }
+            if let (Ok(Some(major)), Ok(Some(minor))) =
+                (header.device_major(), header.device_minor())
+                && (major, minor) != (0, 0)
+            {
+                attributes += &format!(", device {major}:{minor}");
+            }
             self.add_member(&name, attributes, entry)?;
+            self.add_metadata(&name, "pax header", &pax_records)?;
         }
         Ok(())
     }
@@ -134,8 +182,32 @@ impl Collector<'_> {
 
     fn add_zip(&mut self, bytes: &[u8]) -> io::Result<()> {
         let mut archive = zip::ZipArchive::new(Cursor::new(bytes))?;
+        self.add_metadata(b"", "comment", archive.comment())?;
+        let mut header_offset = archive.central_directory_start();
         for index in 0..archive.len() {
             let file = archive.by_index(index)?;
+            // `ZipArchive` keeps only the last member of a repeated name.
+            if file.central_header_start() != header_offset {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            // APPNOTE.TXT, sections 4.3.12 and 4.3.7.
+            let central_fields =
+                read_zip_fields(bytes, header_offset, 28, ZIP_CENTRAL_HEADER_BYTES);
+            let local_fields = read_zip_fields(bytes, file.header_start(), 26, 30);
+            let (Some([raw_name, central_extra, comment]), Some([_, local_extra])) =
+                (central_fields, local_fields)
+            else {
+                return Err(io::ErrorKind::InvalidData.into());
+            };
+            header_offset +=
+                (ZIP_CENTRAL_HEADER_BYTES + raw_name.len() + central_extra.len() + comment.len())
+                    as u64;
+            self.add_metadata(
+                raw_name,
+                "extra fields",
+                &[local_extra, central_extra].concat(),
+            )?;
+            self.add_metadata(raw_name, "comment", comment)?;
             let (name, mode) = (file.name_raw().to_vec(), file.unix_mode().unwrap_or(0));
             let attributes = format!(
                 "mode {mode:o}, time {}",
@@ -145,6 +217,27 @@ impl Collector<'_> {
         }
         Ok(())
     }
+}
+
+/// Returns the `N` fields that follow the zip header of `header_size` bytes at `header_offset`. Their
+/// lengths are at `lengths_offset` in that header.
+fn read_zip_fields<const N: usize>(
+    bytes: &[u8],
+    header_offset: u64,
+    lengths_offset: usize,
+    header_size: usize,
+) -> Option<[&[u8]; N]> {
+    let (header, mut remainder) = bytes
+        .get(usize::try_from(header_offset).ok()?..)?
+        .split_at_checked(header_size)?;
+    let mut fields = [&[][..]; N];
+    for (field, length) in fields
+        .iter_mut()
+        .zip(header[lengths_offset..].as_chunks().0)
+    {
+        *field = remainder.split_off(..usize::from(u16::from_le_bytes(*length)))?;
+    }
+    Some(fields)
 }
 
 fn format_attributes(fields: [Option<u64>; 4]) -> String {
