@@ -32,8 +32,14 @@ fn serve_socks_connection(listener: &TcpListener) -> std::io::Result<()> {
 
 #[tokio::test]
 async fn sends_requests_through_a_socks_proxy() {
+    for scheme in ["socks5h", "socks"] {
+        assert_proxy_is_used(scheme).await;
+    }
+}
+
+async fn assert_proxy_is_used(scheme: &str) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let proxy_url = format!("socks5h://{}", listener.local_addr().unwrap());
+    let proxy_url = format!("{scheme}://{}", listener.local_addr().unwrap());
     for (name, value) in [("http_proxy", &*proxy_url), ("no_proxy", "localhost")] {
         // SAFETY: no other thread of this process reads the environment.
         unsafe { std::env::set_var(name, value) };
