@@ -1,14 +1,16 @@
 //! Finds peers, by mDNS on the local network and by hints from mirrors. Both are opt-in, because a
 //! peer learns which outputs a client asks for.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
+use futures::stream::{SelectAll, StreamExt};
 use hearth_core::{Charter, NetworkId};
 use hearth_transfer::peers::{MAX_HINT_COUNT, fetch_peer_hints, is_lan_peer_address};
 use hearth_transfer::{Source, SourceRole};
-use mdns_sd::{ServiceDaemon, ServiceEvent, ServiceInfo};
+use if_addrs::IfAddr;
+use mdns_sd::{IfKind, ServiceDaemon, ServiceEvent, ServiceInfo};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
@@ -78,31 +80,51 @@ impl Drop for Daemon {
     }
 }
 
-async fn browse_peers(network: &NetworkId) -> mdns_sd::Result<BTreeSet<SocketAddr>> {
-    let daemon = Daemon(ServiceDaemon::new()?);
-    let events = daemon.0.browse(SERVICE_TYPE)?;
-    let (mut deadline, mut addresses) = (Instant::now() + BROWSE_TIMEOUT, BTreeSet::new());
+/// Returns one address of each peer.
+async fn browse_peers(network: &NetworkId) -> anyhow::Result<BTreeSet<SocketAddr>> {
+    // A peer sends each address only over its own protocol. A single daemon would list the answer
+    // over one protocol as known, which suppresses that over the other (RFC 6762, section 7.1).
+    let (mut daemons, mut events) = (Vec::new(), SelectAll::new());
+    for other_protocol in [IfKind::IPv6, IfKind::IPv4] {
+        let daemon = Daemon(ServiceDaemon::new()?);
+        daemon.0.disable_interface(other_protocol)?;
+        events.push(daemon.0.browse(SERVICE_TYPE)?.into_stream());
+        daemons.push(daemon);
+    }
+    let interfaces = if_addrs::get_if_addrs()?;
+    let rank_address = |address: &SocketAddr| {
+        let is_local = (interfaces.iter()).any(|each| is_in_subnet(address.ip(), &each.addr));
+        (!is_local, address.is_ipv6(), *address)
+    };
+    let (mut deadline, mut addresses) = (Instant::now() + BROWSE_TIMEOUT, BTreeMap::new());
     while addresses.len() < MAX_HINT_COUNT
         && Instant::now() < deadline
-        && let Ok(Ok(event)) = timeout_at(deadline, events.recv_async()).await
+        && let Ok(Some(event)) = timeout_at(deadline, events.next()).await
     {
         if let ServiceEvent::ServiceResolved(service) = event
             && service.get_property_val_str(NETWORK_PROPERTY) == Some(&network.to_string())
-        {
-            let candidates = service
-                .get_addresses_v4()
-                .into_iter()
-                .map(|ip| SocketAddr::from((ip, service.get_port())));
-            if let Some(address) = candidates
+            && let Some(address) = (service.get_addresses().iter())
+                .map(|ip| SocketAddr::new(ip.to_ip_addr(), service.get_port()))
                 .filter(|address| is_lan_peer_address(*address))
-                .min()
-            {
-                addresses.insert(address);
+                .chain(addresses.get(service.get_fullname()).copied())
+                .min_by_key(rank_address)
+        {
+            addresses.insert(service.get_fullname().to_owned(), address);
+            // Earlier versions advertise IPv6 addresses on which they do not listen.
+            if address.is_ipv4() {
                 deadline = deadline.min(Instant::now() + ADDITIONAL_PEER_TIMEOUT);
             }
         }
     }
-    Ok(addresses)
+    Ok(addresses.into_values().collect())
+}
+
+fn is_in_subnet(ip: IpAddr, interface: &IfAddr) -> bool {
+    match (ip, interface) {
+        (IpAddr::V4(ip), IfAddr::V4(own)) => ip & own.netmask == own.ip & own.netmask,
+        (IpAddr::V6(ip), IfAddr::V6(own)) => ip & own.netmask == own.ip & own.netmask,
+        _ => false,
+    }
 }
 
 /// An mDNS registration under a random name, which does not reveal the host's name.
@@ -135,6 +157,9 @@ impl Advertisement {
             Daemon(ServiceDaemon::new()?),
             service.get_fullname().to_owned(),
         );
+        if address.is_ipv4() {
+            daemon.0.disable_interface(IfKind::IPv6)?;
+        }
         daemon.0.register(service)?;
         Ok(Self { daemon, full_name })
     }

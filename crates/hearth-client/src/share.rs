@@ -7,12 +7,12 @@ use std::collections::HashSet;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use hearth_blob::{BlobDirectory, Durability};
 use hearth_core::BlobId;
-use hearth_io::fs::DirectoryLock;
+use hearth_io::fs::{DirectoryLock, ignore_not_found};
 use hearth_io::{CancellationToken, Listener};
 use hearth_transfer::peers::{ANNOUNCEMENT_LIFETIME, announce_peer};
 use hearth_transfer::run_blocking;
@@ -25,6 +25,8 @@ use crate::{Client, Store};
 
 /// How often the store is checked for installed and collected trees.
 const SCAN_INTERVAL: Duration = Duration::from_secs(5);
+/// Failed trees are packed again after this multiple of the duration of the last attempt.
+const RETRY_DELAY_FACTOR: u32 = 20;
 const MEMORY_CACHE_BYTES: u64 = 32 << 20;
 
 #[derive(Debug, Clone, Copy)]
@@ -46,8 +48,11 @@ pub struct ShareReport {
 struct Packer {
     store: Store,
     blobs: BlobDirectory,
-    /// Trees that could not be packed. They are tried again if they are installed again.
+    /// The lock on the root of `blobs`. `None` after a failure to replace a deleted directory.
+    lock: Option<DirectoryLock>,
+    /// Trees that could not be packed. They are tried again from `retry_time` on.
     skipped_ids: HashSet<BlobId>,
+    retry_time: Instant,
     shutdown: CancellationToken,
 }
 
@@ -56,25 +61,37 @@ impl Packer {
     fn update_blobs(&mut self) -> io::Result<usize> {
         let mut missing_ids: HashSet<_> = self.store.list_ids()?.into_iter().collect();
         let tree_count = missing_ids.len();
-        self.skipped_ids.retain(|id| missing_ids.remove(id));
-        for id in self.blobs.list_ids()? {
+        for id in self.list_packed_ids()? {
             if !missing_ids.remove(&id) {
                 self.blobs.remove(id)?;
             }
         }
-        let is_skipped = |id: &BlobId| {
-            let result = if self.shutdown.is_cancelled() {
-                Ok(())
-            } else {
-                self.pack_tree(*id)
-            };
-            result
+        let start_time = Instant::now();
+        let is_retry_due = start_time >= self.retry_time;
+        let is_skipped = |id: &BlobId| match self.skipped_ids.contains(id) {
+            _ if self.shutdown.is_cancelled() => false,
+            true => !is_retry_due || self.pack_tree(*id).is_err(),
+            false => (self.pack_tree(*id))
                 .inspect_err(|error| tracing::error!("output {id} is not shared: {error:#}"))
-                .is_err()
+                .is_err(),
         };
-        let skipped_ids: Vec<_> = missing_ids.into_par_iter().filter(is_skipped).collect();
-        self.skipped_ids.extend(skipped_ids);
+        self.skipped_ids = missing_ids.into_par_iter().filter(is_skipped).collect();
+        if is_retry_due && !self.skipped_ids.is_empty() {
+            self.retry_time = Instant::now() + start_time.elapsed() * RETRY_DELAY_FACTOR;
+        }
         Ok(tree_count - self.skipped_ids.len())
+    }
+
+    /// Creates and locks the directory again if it was deleted.
+    fn list_packed_ids(&mut self) -> io::Result<Vec<BlobId>> {
+        if self.lock.is_some()
+            && let Some(ids) = ignore_not_found(self.blobs.list_ids())?
+        {
+            return Ok(ids);
+        }
+        self.lock = None;
+        self.lock = Some(DirectoryLock::try_acquire(self.blobs.get_root())?);
+        BlobDirectory::open(self.blobs.get_root(), Durability::Unsynced)?.list_ids()
     }
 
     fn pack_tree(&self, id: BlobId) -> anyhow::Result<()> {
@@ -94,7 +111,7 @@ impl Client {
         on_ready: impl FnOnce(ShareReport) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let directory = self.directories.cache.join("share");
-        let _lock = DirectoryLock::acquire(&directory)?;
+        let lock = DirectoryLock::acquire(&directory)?;
         let listener = Listener::bind(options.listen, None)?;
         let address = listener.get_address();
         let blobs = BlobDirectory::open(&directory, Durability::Unsynced)?;
@@ -103,13 +120,15 @@ impl Client {
         let packer = Packer {
             store: Store::new(&self.directories.data),
             blobs,
+            lock: Some(lock),
             skipped_ids: HashSet::new(),
+            retry_time: Instant::now(),
             shutdown: shutdown.clone(),
         };
-        let update_blobs = |mut packer: Packer| {
-            run_blocking(move || packer.update_blobs().map(|count| (packer, count)))
-        };
-        let (mut packer, blob_count) = update_blobs(packer).await?;
+        let update_blobs =
+            |mut packer: Packer| run_blocking(move || (packer.update_blobs(), packer));
+        let (result, mut packer) = update_blobs(packer).await;
+        let blob_count = result?;
         let network = self.genesis.compute_network_id();
         let advertisement = (options.uses_mdns && !address.ip().is_loopback())
             .then(|| Advertisement::register(&network, address));
@@ -130,7 +149,11 @@ impl Client {
         let follow_store = async {
             loop {
                 tokio::time::sleep(SCAN_INTERVAL).await;
-                packer = update_blobs(packer).await?.0;
+                let result;
+                (result, packer) = update_blobs(packer).await;
+                if let Err(error) = result {
+                    tracing::warn!(%error, "cannot update the shared outputs");
+                }
             }
         };
         let repeat_announcements = async {
@@ -141,7 +164,7 @@ impl Client {
         };
         let result = tokio::select! {
             () = listener.serve(router, shutdown) => Ok(()),
-            result = follow_store => result,
+            never = follow_store => never,
             never = repeat_announcements => never,
         };
         if let Some(advertisement) = advertisement {

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # C14, docs/developers.md#sources. Trigger: the interface of a machine that runs `hearth share` has a second, lower IPv4 address
 # in another subnet. Expected: `--peers mdns` fetches from the address in the client's subnet.
 # Seen: the client dials only the unreachable one, and exits 4. CONTROL=1 adds no second address.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # C14, docs/developers.md#sources. Trigger: `hearth share --listen` with an IPv6 address of the local network.
 # Expected: `--peers mdns` finds the peer. Seen: it is never asked, and the install exits 4. CONTROL=1 listens on IPv4.
 # shellcheck source=/dev/null

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # docs/commands.md#hearth-share. Trigger: the cache directory's disk is full when `hearth share` first packs an output, and is then
 # freed. Expected: a later scan, every 5 s, shares the output. Seen: it is not shared until a restart. CONTROL=1 never fills the disk.
 # shellcheck source=/dev/null
