@@ -121,6 +121,14 @@ pub(crate) fn convert_install_error(error: ClientError, options: &InstallOptions
         | ClientError::UnconfirmedYank(_)
         | ClientError::UnseenYank(_)
         | ClientError::OutdatedRelease { .. } => (Unavailable, NOT_KNOWN_HINT),
+        // Without the log, a lagging source and a wrong argument give the same claim.
+        ClientError::Evidence(FetchError::NotFound {
+            claim: LookupError::UnknownRelease { .. } | LookupError::UnknownChannel(_),
+            as_of: Some(_),
+        }) => (
+            Unavailable,
+            "check the channel and the release, or retry with a current source",
+        ),
         ClientError::LockAhead { .. } => (
             Unavailable,
             "retry with a current source, or delete hearth.lock to accept an older release",
