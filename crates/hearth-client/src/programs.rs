@@ -62,14 +62,20 @@ impl View<'_> {
         store: &Store,
         name: &PackageName,
     ) -> Option<PathBuf> {
+        self.resolve_symlinks(
+            store,
+            &Path::new(PACKAGE_DIRECTORY).join(name.as_str()).join("bin"),
+        )
+    }
+
+    pub(crate) fn resolve_symlinks(&self, store: &Store, path: &Path) -> Option<PathBuf> {
         let find_entry = |path: &Path| match path == Path::new(PACKAGE_DIRECTORY) {
             true => Ok(Some(PathEntry::Directory)),
             false => (self.find_host_path(store, path))
                 .map(|path| PathEntry::from_metadata(&path, &path.symlink_metadata()?))
                 .transpose(),
         };
-        let path = Path::new(PACKAGE_DIRECTORY).join(name.as_str()).join("bin");
-        resolve_path(&path, find_entry).ok()?
+        resolve_path(path, find_entry).ok()?
     }
 
     /// Returns the host's path of `path`, which has no symlink before its last component.

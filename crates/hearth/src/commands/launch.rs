@@ -58,7 +58,7 @@ fn create_command(
     if let Ok(alias) = profile.create_alias(manifest, owner, program, name) {
         return Command::new(alias);
     }
-    // The home is read-only or full.
+    // The home is read-only or full, or the package has another program named `name`.
     let mut command = Command::new(&path);
     command.arg0(path.with_file_name(name));
     command
