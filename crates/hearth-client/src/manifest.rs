@@ -10,6 +10,7 @@ use hearth_verify::{ClosurePackage, Status, VerifiedGraph};
 use serde::{Deserialize, Serialize};
 
 use crate::TreeId;
+use crate::local_build::get_content;
 
 /// An output that the user asked for. Each keeps the closure of the release that it came from.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +54,9 @@ pub struct InstalledPackage {
     pub waived_by: Option<OperatorName>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub local_run: Option<LocalRun>,
+    /// Whether it comes from `local_run` although the network has accepted a content for it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub replaces_accepted_output: bool,
 }
 
 /// A build on this machine.
@@ -247,6 +251,8 @@ impl Manifest {
                     .get(&package.action)
                     .filter(|_| package.is_built_locally)
                     .cloned(),
+                replaces_accepted_output: package.is_built_locally
+                    && get_content(graph, package).is_some_and(|each| !each.is_local()),
             };
             let previous = (self.packages.insert(package.closure_id, installed))
                 .filter(|previous| previous.action != package.action);
@@ -290,6 +296,11 @@ impl Manifest {
         let reachable_ids = self.list_root_closure();
         self.packages.retain(|id, _| reachable_ids.contains(id));
         (self.shadowed_packages).retain(|name, _| self.roots.contains_key(name));
+    }
+
+    pub(crate) fn list_pinned_closure(&self) -> BTreeSet<ClosureId> {
+        let roots = self.roots.values().filter(|root| root.is_pinned);
+        self.list_closure(roots.map(|root| root.closure_id))
     }
 
     pub(crate) fn list_root_closure(&self) -> BTreeSet<ClosureId> {

@@ -190,7 +190,6 @@ impl Client {
                 .flat_map(|number| profile.read_generation(*number))
             {
                 let mut manifest = generation.manifest;
-                let root_count = manifest.roots.len();
                 manifest.roots.retain(|name, root| {
                     root.is_valid_under(&policy_id)
                         && (&root.channel, root.release_sequence) == (&lock.channel, lock.release)
@@ -200,11 +199,12 @@ impl Client {
                 });
                 manifest.remove_unreachable();
                 // A diverging sibling has the closure id of the accepted output, but other bytes.
-                let keeps_siblings = profile.get_name() == own_profile.profile.get_name()
-                    && (manifest.roots.len() == root_count || !manifest.has_incomplete_run());
-                if manifest.roots.len() == locked.len()
-                    && (keeps_siblings || !may_have_diverging_sibling(&manifest))
+                let has_invalid_sibling = match profile.get_name() == own_profile.profile.get_name()
                 {
+                    true => manifest.has_orphaned_sibling(),
+                    false => (manifest.packages.values()).any(|each| each.replaces_accepted_output),
+                };
+                if manifest.roots.len() == locked.len() && !has_invalid_sibling {
                     let has_version = |(name, package): (_, &LockedPackage)| {
                         manifest
                             .find_root_package(name)
@@ -221,15 +221,4 @@ impl Client {
         }
         Ok(None)
     }
-}
-
-/// Returns whether the roots of `manifest` use a local run with several outputs. Only the evidence
-/// says whether one of those is accepted.
-fn may_have_diverging_sibling(manifest: &Manifest) -> bool {
-    (manifest.list_root_closure().iter())
-        .filter_map(|id| manifest.packages.get(id)?.local_run.as_ref())
-        .any(|run| {
-            run.outputs.values().count() > 1
-                || (run.required_outputs.as_ref()).is_some_and(|names| names.len() > 1)
-        })
 }

@@ -378,19 +378,18 @@ impl<'a> Transaction<'a> {
             *closure = graph.to_closure_of(roots.iter().chain(&siblings))?;
         }
         // A pinned root keeps its accepted outputs, even if it is one of `roots`.
-        let pinned_ids = (self.manifest.roots.values())
-            .filter(|root| root.is_pinned && self.keeps_pins)
-            .map(|root| root.closure_id);
-        let pinned_closure = self.manifest.list_closure(pinned_ids);
-        retained_ids.extend(pinned_closure.into_iter().filter(|id| {
-            (self.manifest.packages.get(id))
-                .is_some_and(|each| each.local_run.is_none() && each.waived_by.is_none())
+        let pinned_ids = self.manifest.list_pinned_closure();
+        retained_ids.extend(pinned_ids.iter().filter(|id| {
+            self.keeps_pins
+                && (self.manifest.packages.get(id))
+                    .is_some_and(|each| each.local_run.is_none() && each.waived_by.is_none())
         }));
         let change = ProfileChange {
             graph,
             roots,
             installed: select_installed(self.operation, self.profile, &self.manifest),
             retained_ids: &retained_ids,
+            pinned_ids: &pinned_ids,
         };
         self.local_builder.build_outputs(&change, closure).await?;
         // The policy may still permit a variant that `query` excludes.

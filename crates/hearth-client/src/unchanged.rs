@@ -53,7 +53,7 @@ impl Client {
                 && root.is_valid_under(&policy_id)
         };
         let is_installed = |name| current.manifest.roots.get(name).is_some_and(is_current);
-        if !query.roots.iter().all(is_installed) || current.manifest.has_incomplete_run() {
+        if !query.roots.iter().all(is_installed) || current.manifest.has_orphaned_sibling() {
             return Ok(None);
         }
         let roots = query.roots.clone();

@@ -250,6 +250,7 @@ mod tests {
             action: ActionId([action_byte; 32]),
             output: Some(BlobRef::from_nar(content.as_bytes())),
             sibling_blob_ids: Vec::new(),
+            replaces_accepted_output: false,
             runtime_dependencies: Vec::new(),
             waived_by: None,
             local_run: None,

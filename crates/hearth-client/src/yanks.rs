@@ -176,9 +176,13 @@ impl Manifest {
         root_name: &PackageName,
         package: &ClosurePackage,
     ) -> Option<&'a Yank> {
+        // An older manifest lacks the `sibling_blob_ids` on which a yank may depend.
+        let is_identical = |installed: &InstalledPackage| {
+            (installed.action, installed.output) == (package.action, package.output)
+        };
         let is_installed = |yank: &Yank| {
             (self.list_build_outputs(root_name, package).iter())
-                .any(|each| yank.covers_package(each))
+                .any(|each| is_identical(each) || yank.covers_package(each))
         };
         yanks.iter().find(|yank| {
             yank.covers_output(

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C9, and docs/developers.md: "If a generation of any profile has the locked closures from that release under that policy,
 #   without a waiver, `sync` uses no network connection".
 # Trigger: both outputs of `tool` are irreproducible. One checkout of a project has built them. A second checkout with the same

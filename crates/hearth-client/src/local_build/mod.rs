@@ -20,8 +20,8 @@ use hearth_transfer::run_blocking;
 use hearth_verify::ClosurePackage;
 use serde::Serialize;
 
-pub(crate) use self::plan::ProfileChange;
 use self::plan::{PlannedBuild, estimate_total_seconds, plan_builds};
+pub(crate) use self::plan::{ProfileChange, get_content};
 use self::siblings::replace_diverging_siblings;
 pub(crate) use self::variants::is_variant;
 use crate::lost_outputs::LossMonitor;

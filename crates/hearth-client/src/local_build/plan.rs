@@ -26,6 +26,8 @@ pub(crate) struct ProfileChange<'a> {
     pub(crate) installed: &'a Manifest,
     /// The closure of the profile's other roots, and the accepted outputs that pinned roots use.
     pub(crate) retained_ids: &'a BTreeSet<ClosureId>,
+    /// The closure of the roots that the user has pinned. A lock file pins no local bytes.
+    pub(crate) pinned_ids: &'a BTreeSet<ClosureId>,
 }
 
 impl ProfileChange<'_> {
@@ -112,11 +114,12 @@ pub(super) fn plan_builds(
             && local_ids.contains(&package.closure_id)
             && installed_actions.contains(&package.action)
             && !has_accepted_dependent(change.graph, closure, package)
-            && !(change.installed).is_orphaned_sibling(
-                change.graph,
-                &package.closure_id,
-                is_retained,
-            )
+            && (change.pinned_ids.contains(&package.closure_id)
+                || !(change.installed).is_orphaned_sibling(
+                    change.graph,
+                    &package.closure_id,
+                    is_retained,
+                ))
         {
             select_local_build(&mut closure[index]);
         }
@@ -210,7 +213,7 @@ fn list_local_inputs(task: &Task) -> BTreeSet<ActionId> {
     }))
 }
 
-pub(super) fn get_content(graph: &VerifiedGraph, package: &ClosurePackage) -> Option<Content> {
+pub(crate) fn get_content(graph: &VerifiedGraph, package: &ClosurePackage) -> Option<Content> {
     graph
         .get_package(&package.name)?
         .get_output(&package.output_name)?

@@ -13,24 +13,20 @@ use super::variants::select_local_build;
 use crate::Manifest;
 
 impl Manifest {
-    /// Returns whether an output that selected a local run is gone, so that the run's siblings may be
-    /// replaceable. Only the evidence says which outputs are accepted.
-    pub(crate) fn has_incomplete_run(&self) -> bool {
-        self.packages.values().any(|package| {
-            let run = package.local_run.as_ref();
-            let mut names = run
-                .and_then(|run| run.required_outputs.as_ref())
-                .into_iter()
-                .flatten();
-            names.any(|name| {
-                !(self.packages.values())
-                    .any(|each| each.name == package.name && each.output_name == *name)
-            })
+    /// Returns whether a local copy replaces an accepted output, and no local output of its run remains.
+    pub(crate) fn has_orphaned_sibling(&self) -> bool {
+        let (siblings, local_outputs): (Vec<_>, Vec<_>) = (self.packages.values())
+            .filter(|each| each.local_run.is_some())
+            .partition(|each| each.replaces_accepted_output);
+        (siblings.iter()).any(|sibling| {
+            local_outputs
+                .iter()
+                .all(|each| each.action != sibling.action)
         })
     }
 
-    /// Returns whether `id` is a local copy of an accepted output, and neither a pinned root nor a
-    /// local output of its run that passes `is_retained` needs it.
+    /// Returns whether `id` is a local copy of an accepted output, and no local output of its run
+    /// passes `is_retained`.
     pub(super) fn is_orphaned_sibling(
         &self,
         graph: &VerifiedGraph,
@@ -50,13 +46,10 @@ impl Manifest {
                     && output.content.is_some_and(|each| !each.is_local())
             })
         };
-        let pinned_ids =
-            (self.roots.values().filter(|root| root.is_pinned)).map(|root| root.closure_id);
         is_accepted(id)
             && (self.packages.iter())
                 .filter(|(_, each)| each.action == sibling.action && each.local_run.is_some())
                 .all(|(id, _)| is_accepted(id) || !is_retained(id))
-            && !self.list_closure(pinned_ids).contains(id)
     }
 }
 

@@ -103,7 +103,8 @@ impl Manifest {
                     && (dependent.waived_by.is_some() || dependent.local_run.is_some())
                     && self.list_closure([*id]).contains(&package.closure_id)
             };
-            let is_orphaned = self.is_orphaned_sibling(graph, &package.closure_id, |_| true);
+            let is_orphaned = self.is_orphaned_sibling(graph, &package.closure_id, |_| true)
+                && !self.list_pinned_closure().contains(&package.closure_id);
             let mut other_roots = self.roots.iter().filter(|(name, _)| !roots.contains(name));
             other_roots.any(|(name, root)| {
                 let ids = self.list_closure([root.closure_id]);
