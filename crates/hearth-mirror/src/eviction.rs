@@ -1,6 +1,7 @@
 //! Keeps the bound blobs within `max_bound_bytes` by dropping reproducible outputs of old releases,
 //! oldest first, and has an evicted output rebuilt when it is requested.
 
+use std::cell::LazyCell;
 use std::collections::HashSet;
 use std::io;
 use std::num::NonZeroU32;
@@ -117,13 +118,14 @@ impl Mirror {
         // During a replay on an empty disk, all that other mirrors have evicted looks lost. That must
         // not keep the absent dependents expected, or history would be rebuilt.
         let mut checks = [false, true].map(|counts_losses| RebuildCheck::new(self, counts_losses));
+        let peers_within_budget = LazyCell::new(|| self.list_peers_within_budget());
         loop {
             let usage = self.store.database.read(budget::read_usage)?;
             let mut excess_bytes = usage.size.saturating_sub(target_size);
             let free_bytes = directory.read_free_bytes()?;
             let is_disk_short = free_bytes < target_free_bytes;
-            let mut shortage_bytes =
-                (limits.get_low_space_bytes().max(target_free_bytes)).saturating_sub(free_bytes);
+            let (mut expected_free_bytes, deferred_bytes) =
+                (free_bytes, self.deferred_bytes.load(Relaxed));
             let candidates = self.store.database.read(|reader| match excess_bytes > 0 {
                 true => budget::list_candidates(reader, last_sequence, CANDIDATES_PER_TRANSACTION),
                 false => Ok(Vec::new()),
@@ -163,7 +165,12 @@ impl Mirror {
                 let is_delegated = copies != EvictableCopies::All;
                 let needs_confirmation = is_delegated && !is_deferred;
                 if needs_confirmation {
-                    if shortage_bytes == 0 && self.is_preferred_holder(id)? {
+                    let reserve =
+                        self.find_third_copy_reserve(id, |url| peers_within_budget.contains(url))?;
+                    if reserve.is_some_and(|reserved_bytes| {
+                        expected_free_bytes.saturating_sub(deferred_bytes)
+                            >= reserved_bytes.max(target_free_bytes)
+                    }) {
                         continue;
                     }
                     queried_ids.push((id, is_present));
@@ -174,7 +181,7 @@ impl Mirror {
                     is_delegated,
                     needs_confirmation,
                 });
-                shortage_bytes = shortage_bytes.saturating_sub(file_size.unwrap_or(0));
+                expected_free_bytes += file_size.unwrap_or(0);
                 excess_bytes = excess_bytes.saturating_sub(file_size.unwrap_or(0));
             }
             if last_sequence == previous_sequence {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use axum::extract::State;
 use futures::future::join_all;
-use hearth_api::mirror::PRIMARY_BLOBS_PATH;
+use hearth_api::mirror::{PRIMARY_BLOBS_PATH, WITHIN_BUDGET_PATH};
 use hearth_core::{BlobId, BlobRef};
 use hearth_io::wire::{encode, fetch_borsh};
 use hearth_io::{Borsh, HttpError};
@@ -60,6 +60,22 @@ pub(crate) async fn check_primary_blobs(
             .map_err(HttpError::unavailable)?;
     }
     Ok(flags)
+}
+
+pub(crate) async fn check_budget(
+    State(mirror): State<Arc<Mirror>>,
+) -> Result<Borsh<bool>, HttpError> {
+    mirror.check_caught_up().map_err(HttpError::unavailable)?;
+    let read_usage = |mirror: &Mirror| mirror.store.database.read(budget::read_usage);
+    let usage = mirror.state_queries[0]
+        .run_step(&mirror, read_usage)
+        .await?;
+    let is_within_budget =
+        usage.map_err(HttpError::unavailable)?.size <= mirror.store.limits.max_bound_bytes;
+    // A pending handover may add evicted outputs.
+    Ok(Borsh(
+        is_within_budget && !mirror.scan_requests.is_pending(),
+    ))
 }
 
 /// Returns those of `blobs` that the mirror at `url` confirms, and whether it answered in time.
@@ -162,11 +178,38 @@ impl Mirror {
         copies
     }
 
-    /// Whether this mirror keeps the output `id` beyond `max_bound_bytes` until disk space is low, even
-    /// if enough other holders store it. This spreads the remaining copies evenly. It blocks.
-    pub(crate) fn is_preferred_holder(&self, id: BlobId) -> io::Result<bool> {
-        let rank = self.placement.read().find_rank(id);
-        Ok(rank.is_some_and(|rank| rank < MIN_COPY_COUNT) || self.is_from_earlier_sandbox(id)?)
+    /// Returns the other mirrors that are within their `max_bound_bytes`. It blocks.
+    pub(crate) fn list_peers_within_budget(&self) -> HashSet<String> {
+        let send_query = |url: String| {
+            let request = self.http.get([&url, WITHIN_BUDGET_PATH].concat());
+            let answer = fetch_borsh(request.timeout(QUERY_TIMEOUT), size_of::<bool>());
+            async move { matches!(answer.await, Ok(true)).then_some(url) }
+        };
+        let urls = self.placement.read().peer_urls.clone();
+        let task = tokio::spawn(join_all(urls.into_iter().map(send_query)));
+        let answers = tokio::runtime::Handle::current().block_on(task);
+        answers.unwrap_or_default().into_iter().flatten().collect()
+    }
+
+    /// Returns the free space down to which this mirror keeps a third copy of the output `id` beyond
+    /// `max_bound_bytes`, if it does so at all. That spreads the remaining copies evenly. It blocks.
+    pub(crate) fn find_third_copy_reserve(
+        &self,
+        id: BlobId,
+        is_peer_within_budget: impl Fn(&String) -> bool,
+    ) -> io::Result<Option<u64>> {
+        let (rank, holder_urls) = {
+            let placement = self.placement.read();
+            (placement.find_rank(id), placement.list_holder_urls(id))
+        };
+        let limits = &self.store.limits;
+        Ok(match self.is_from_earlier_sandbox(id)? {
+            true if !holder_urls.iter().all(is_peer_within_budget) => {
+                Some(limits.get_low_space_bytes())
+            }
+            false if rank.is_none_or(|rank| rank >= MIN_COPY_COUNT) => None,
+            _ => Some(limits.get_release_reserve_bytes()),
+        })
     }
 
     /// Records the outputs of commands that 4ae497b or an earlier version evicted, once. It blocks.
@@ -202,18 +245,35 @@ impl Mirror {
 
     /// Expects the evicted output `id` again if this mirror has the space and would not evict it, and
     /// returns whether it does. Another mirror stores it. It blocks.
-    pub(crate) fn adopt_optional_output(&self, id: BlobId) -> io::Result<bool> {
+    pub(crate) fn adopt_optional_output(
+        &self,
+        id: BlobId,
+        is_peer_within_budget: impl Fn(&String) -> bool,
+    ) -> io::Result<bool> {
         let Some((blob, _)) = self.find_evicted_output(id)? else {
             return Ok(false);
         };
         let (database, limits) = (&self.store.database, &self.store.limits);
         let marker = database.read(|reader| reader.get(HAS_REPLAY_EVICTIONS, &()))?;
         let used_size = database.read(budget::read_usage)?.size;
-        let should_adopt = (used_size + budget::round_size(blob.size) <= self.get_target_size()
-            || self.is_preferred_holder(id)?)
-            && self.has_space_for(blob, limits.get_adoption_reserve_bytes(marker.is_some()))?;
-        self.retain_outputs(should_adopt.then_some(id), Cause::Damage)?;
-        Ok(should_adopt)
+        let reserve = match used_size + budget::round_size(blob.size) <= self.get_target_size() {
+            true => Some(limits.get_low_space_bytes()),
+            false => self.find_third_copy_reserve(id, is_peer_within_budget)?,
+        };
+        match (reserve, marker) {
+            (None, _) => Ok(false),
+            // The mirror may have held this copy before it lost its disk.
+            (Some(reserved_bytes), Some(())) => self.adopt_output(blob, reserved_bytes),
+            (Some(_), None) => self.adopt_output(blob, limits.get_release_reserve_bytes()),
+        }
+    }
+
+    /// Expects the evicted `blob` again if that leaves `reserved_bytes` free, and returns whether it
+    /// does. It blocks.
+    pub(crate) fn adopt_output(&self, blob: BlobRef, reserved_bytes: u64) -> io::Result<bool> {
+        let has_space = self.has_space_for(blob, reserved_bytes)?;
+        self.retain_outputs(has_space.then_some(blob.id), Cause::Damage)?;
+        Ok(has_space)
     }
 }
 

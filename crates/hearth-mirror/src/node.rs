@@ -92,6 +92,8 @@ pub struct Mirror {
     pub(crate) evicting_ids: Mutex<HashSet<BlobId>>,
     /// The size of the largest required blob that did not fit since the last eviction pass.
     pub(crate) refused_bytes: AtomicU64,
+    /// The size of the outputs that the handover has assigned to this mirror, and has no space for.
+    pub(crate) deferred_bytes: AtomicU64,
     pub(crate) scan_requests: ScanRequests,
     pub(crate) has_caught_up: AtomicBool,
     pub(crate) has_scanned: AtomicBool,
@@ -167,6 +169,7 @@ impl Mirror {
             follower_lock: Mutex::default(),
             evicting_ids: Mutex::default(),
             refused_bytes: AtomicU64::new(0),
+            deferred_bytes: AtomicU64::new(0),
             scan_requests: ScanRequests::default(),
             has_caught_up: AtomicBool::new(false),
             has_scanned: AtomicBool::new(false),

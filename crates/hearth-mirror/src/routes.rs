@@ -12,7 +12,7 @@ use hearth_api::mirror::{
     AVAILABILITY_PATH, BLOB_STATES_PATH, BlobState, DISPUTES_PATH, HANDOVER_PATH, HAS_BLOBS_PATH,
     HandoverProgress, LOST_OUTPUTS_PATH, LostOutput, MAX_QUERIED_BLOB_COUNT, MAX_SYNCED_BLOB_COUNT,
     MISSING_BLOBS_PATH, MissingBlobsPage, MissingBlobsQuery, PRIMARY_BLOBS_PATH, SYNC_BLOBS_PATH,
-    SyncRequest, UNCHECKED_FILES_QUERY,
+    SyncRequest, UNCHECKED_FILES_QUERY, WITHIN_BUDGET_PATH,
 };
 use hearth_blob::MAX_BLOB_BYTES;
 use hearth_core::{BlobId, Signed};
@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::Mirror;
 use crate::availability::get_availability;
 use crate::disputes::get_disputes;
-use crate::last_copy::check_primary_blobs;
+use crate::last_copy::{check_budget, check_primary_blobs};
 
 const SYNC_WAIT: Duration = Duration::from_millis(200);
 
@@ -53,6 +53,7 @@ pub(crate) fn create_query_router() -> Router<Arc<Mirror>> {
         .route(HAS_BLOBS_PATH, post(check_blobs))
         .route(PRIMARY_BLOBS_PATH, post(check_primary_blobs))
         .route(HANDOVER_PATH, get(get_handover_progress))
+        .route(WITHIN_BUDGET_PATH, get(check_budget))
 }
 
 async fn get_handover_progress(

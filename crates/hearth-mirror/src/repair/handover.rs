@@ -5,7 +5,8 @@
 //! lasts until each answer that matters has arrived. Later ones only repeat the check, and await nobody.
 //! A removed mirror is retired only once every mirror of a later list has completed its handover.
 
-use std::collections::{BTreeSet, HashSet};
+use std::cell::LazyCell;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -18,6 +19,7 @@ use hearth_core::BlobId;
 use hearth_io::wire::fetch_borsh;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::shared_copies::{Deferrals, Escalation, Stage};
 use super::{Cause, MAX_QUERY_LENGTH, QUERY_TIMEOUT};
 use crate::Mirror;
 use crate::placement::MIN_COPY_COUNT;
@@ -40,8 +42,8 @@ const UPGRADE_LOG_SIZE: Table<(), u64> = Table::new(b'U');
 /// The state of one attempt at a handover.
 #[derive(Default)]
 struct Attempt {
-    /// The removed mirrors that may still hold last copies.
-    unretired_urls: HashSet<String>,
+    /// The removed mirrors that may still hold last copies, each with the last charter that lists it.
+    unretired_urls: HashMap<String, u32>,
     /// The listed mirrors that have completed their handover for the current list.
     completed_urls: HashSet<String>,
     /// The mirrors that failed to answer a query. They are not asked again in the attempt.
@@ -50,6 +52,8 @@ struct Attempt {
     has_found_copies: bool,
     /// An absent blob is charged with its NAR size, so further outputs may fit once it has been copied.
     is_copying: bool,
+    stage: Stage,
+    deferrals: Deferrals,
 }
 
 /// What the other mirrors answered about one blob.
@@ -58,6 +62,9 @@ struct Locations {
     source_urls: Vec<String>,
     /// The number of its other holders among them.
     copy_count: usize,
+    /// Set if a copy on this mirror is one of several ways to reach [`MIN_COPY_COUNT`]. It is true if
+    /// the placement order selects this mirror.
+    is_assigned: Option<bool>,
     /// Its other holders that have not answered.
     silent_holder_urls: Vec<String>,
     /// Its possible former holders that have not answered, and may store its only copies.
@@ -128,24 +135,27 @@ impl Mirror {
         }
     }
 
-    /// Returns the mirrors that were removed after the upgrade, and are not retired. It blocks.
-    fn list_unretired_urls(&self) -> io::Result<HashSet<String>> {
+    /// Returns the mirrors that were removed after the upgrade, and are not retired, each with the
+    /// sequence of the last charter that lists it. It blocks.
+    fn list_unretired_urls(&self) -> io::Result<HashMap<String, u32>> {
         let database = &self.store.database;
         let log_size = database.read(|reader| reader.get(UPGRADE_LOG_SIZE, &()))?;
         let retired_urls = database.read(|reader| reader.get(RETIRED_URLS, &()))?;
         let sequence = self.read_handover_progress()?.common_sequence;
         let retired_urls = retired_urls.filter(|_| sequence == 0);
-        let mut urls: HashSet<_> = self.state.read(|state| {
+        let mut urls: HashMap<_, _> = self.state.read(|state| {
             let registry = state.get_registry();
             let sequence = sequence.max(registry.get_charter_at(log_size.unwrap_or(0)).sequence);
             Ok((registry.list_charters())
                 .filter(|charter| charter.sequence >= sequence)
-                .flat_map(|charter| &charter.services.mirror_urls)
-                .map(|url| self.config.url_overrides.resolve_url(url))
+                .flat_map(|charter| {
+                    (charter.services.mirror_urls.iter())
+                        .map(|url| (self.config.url_overrides.resolve_url(url), charter.sequence))
+                })
                 .collect())
         })?;
         let (placement, retired_urls) = (self.placement.read(), retired_urls.unwrap_or_default());
-        urls.retain(|url| placement.former_urls.contains(url) && !retired_urls.contains(url));
+        urls.retain(|url, _| placement.former_urls.contains(url) && !retired_urls.contains(url));
         Ok(urls)
     }
 
@@ -161,20 +171,9 @@ impl Mirror {
                 is_listed,
             )
         };
-        let send_query = |url: &String| {
-            let request = self.http.get([url, HANDOVER_PATH].concat());
-            fetch_borsh::<HandoverProgress>(
-                request.timeout(QUERY_TIMEOUT),
-                size_of::<HandoverProgress>(),
-            )
-        };
+        let queries = Vec::from_iter(urls.iter().map(|url| self.fetch_handover_progress(url)));
         let (mut completed_urls, mut common_sequence) = (HashSet::new(), 0);
-        for (answer, url) in join_all(Vec::from_iter(urls.iter().map(send_query)))
-            .await
-            .into_iter()
-            .zip(&urls)
-        {
-            let progress = answer.unwrap_or_default();
+        for (progress, url) in join_all(queries).await.into_iter().zip(&urls) {
             common_sequence = common_sequence.max(progress.common_sequence.min(list_sequence));
             if progress.own_sequence == Some(list_sequence) {
                 completed_urls.insert(url.clone());
@@ -196,6 +195,29 @@ impl Mirror {
         Ok(completed_urls)
     }
 
+    /// A mirror that does not answer has made no progress.
+    async fn fetch_handover_progress(&self, url: &str) -> HandoverProgress {
+        let request = self.http.get([url, HANDOVER_PATH].concat());
+        let answer = fetch_borsh(
+            request.timeout(QUERY_TIMEOUT),
+            size_of::<HandoverProgress>(),
+        );
+        answer.await.unwrap_or_default()
+    }
+
+    /// Records the common sequence that the removed mirrors know, since every listed one may be new.
+    /// Each is trusted only up to the last charter that lists it.
+    async fn sync_former_progress(self: &Arc<Self>, urls: &HashMap<String, u32>) -> io::Result<()> {
+        let queries = Vec::from_iter(urls.keys().map(|url| self.fetch_handover_progress(url)));
+        let progress = HandoverProgress {
+            own_sequence: None,
+            common_sequence: (join_all(queries).await.iter().zip(urls.values()))
+                .map(|(progress, &last_sequence)| progress.common_sequence.min(last_sequence))
+                .fold(0, u32::max),
+        };
+        (self.run_blocking(move |mirror| mirror.record_handover_progress(progress))).await
+    }
+
     /// Learns when the other mirrors complete their handovers, forever.
     pub(super) async fn follow_handover_progress(self: &Arc<Self>) {
         loop {
@@ -215,25 +237,33 @@ impl Mirror {
         let scanned_count = requests.scanned_count.load(SeqCst);
         let list_sequence = self.placement.read().list_sequence;
         let progress = self.run_blocking(Self::read_handover_progress).await?;
-        if progress.own_sequence == Some(list_sequence) {
-            return self.query_missing_blobs(&mut Attempt::default()).await;
-        }
-        let needs_progress = progress.common_sequence < list_sequence;
-        let mut has_found_copies = false;
+        let is_repeat = progress.own_sequence == Some(list_sequence);
+        let needs_progress = !is_repeat && progress.common_sequence < list_sequence;
+        let (mut has_found_copies, mut escalation) = (false, Escalation::new(Instant::now()));
         loop {
             let (started_at, mut attempt) = (Instant::now(), Attempt::default());
             if needs_progress {
                 attempt.completed_urls = self.sync_handover_progress().await?;
                 attempt.unretired_urls = self.run_blocking(Self::list_unretired_urls).await?;
             }
+            attempt.stage = escalation.get_stage();
             self.query_missing_blobs(&mut attempt).await?;
+            let deferred_count = attempt.deferrals.output_count;
+            (self.deferred_bytes).store(attempt.deferrals.assigned_bytes, SeqCst);
+            escalation.record_attempt(Instant::now(), deferred_count);
             // The next scan may queue further blobs, and another handover follows it.
             if requests.requested_count.load(SeqCst) > scanned_count
                 || self.check_caught_up().is_err()
+                || (is_repeat && deferred_count == 0)
             {
                 return Ok(());
             }
-            let is_complete = attempt.awaited_urls.is_empty() && !attempt.is_copying;
+            attempt.awaited_urls.retain(|_| !is_repeat);
+            let (awaited_urls, unretired_urls) = (&attempt.awaited_urls, &attempt.unretired_urls);
+            if (awaited_urls.iter()).any(|url| unretired_urls.contains_key(url)) {
+                self.sync_former_progress(unretired_urls).await?;
+            }
+            let is_complete = awaited_urls.is_empty() && !attempt.is_copying && deferred_count == 0;
             *requests.awaited_urls.lock() = Vec::from_iter(attempt.awaited_urls);
             if is_complete {
                 break;
@@ -273,13 +303,18 @@ impl Mirror {
             };
             start = Some(last_id);
             let [mut required_ids, mut optional_ids, mut lost_ids] = [const { Vec::new() }; 3];
+            let (mut shared_ids, stage, mut deferrals) =
+                (Vec::new(), attempt.stage, attempt.deferrals);
             for (&id, locations) in ids.iter().zip(self.locate_blobs(&ids, attempt).await) {
                 match (
                     locations.source_urls.is_empty(),
                     locations.has_too_few_copies(),
                 ) {
                     (false, true) => {
-                        required_ids.push(id);
+                        match locations.is_assigned {
+                            Some(is_assigned) => shared_ids.push((id, is_assigned)),
+                            None => required_ids.push(id),
+                        }
                         continue;
                     }
                     (false, false) => optional_ids.push(id),
@@ -300,12 +335,17 @@ impl Mirror {
                     has_adopted |= mirror.find_evicted_output(id)?.is_some();
                     mirror.retain_outputs([id], Cause::Damage)?;
                 }
+                has_adopted |= mirror.adopt_shared_outputs(shared_ids, stage, &mut deferrals)?;
+                let peers_within_budget = LazyCell::new(|| mirror.list_peers_within_budget());
                 for id in optional_ids {
-                    has_adopted |= mirror.adopt_optional_output(id)?;
+                    has_adopted |= mirror
+                        .adopt_optional_output(id, |url| peers_within_budget.contains(url))?;
                 }
-                io::Result::Ok(has_adopted)
+                io::Result::Ok((has_adopted, deferrals))
             };
-            attempt.is_copying |= self.run_blocking(adopt_outputs).await?;
+            let (has_adopted, deferrals) = self.run_blocking(adopt_outputs).await?;
+            attempt.is_copying |= has_adopted;
+            attempt.deferrals = deferrals;
         }
     }
 
@@ -322,7 +362,7 @@ impl Mirror {
                 }
                 if missing.retention.is_required() {
                     attempt.is_copying = true;
-                    (locations.source_urls).retain(|url| attempt.unretired_urls.contains(url));
+                    (locations.source_urls).retain(|url| attempt.unretired_urls.contains_key(url));
                 }
                 attempt.has_found_copies |= !locations.source_urls.is_empty();
                 attempt.awaited_urls.extend(locations.source_urls);
@@ -390,10 +430,21 @@ impl Mirror {
                 (attempt.failed_urls.iter().cloned()).partition(|url| holder_urls.contains(url));
             silent_former_urls.retain(|url| {
                 may_be_elsewhere
-                    && (attempt.unretired_urls.contains(url) || placement.peer_urls.contains(url))
+                    && (attempt.unretired_urls.contains_key(url)
+                        || placement.peer_urls.contains(url))
+            });
+            let copy_count = (source_urls.iter().filter(|url| holder_urls.contains(url))).count();
+            // `url_overrides` may map two mirrors to one.
+            let has_alternative = silent_holder_urls.is_empty()
+                && BTreeSet::from_iter(&holder_urls).len() >= MIN_COPY_COUNT;
+            let is_assigned = (placement.find_rank(id).filter(|_| has_alternative)).map(|rank| {
+                let preceding_urls = holder_urls.iter().take(rank);
+                let lacks_copy = |url: &&String| !source_urls.contains(url);
+                copy_count + preceding_urls.filter(lacks_copy).count() < MIN_COPY_COUNT
             });
             Locations {
-                copy_count: (source_urls.iter().filter(|url| holder_urls.contains(url))).count(),
+                copy_count,
+                is_assigned,
                 source_urls,
                 silent_holder_urls,
                 silent_former_urls,

@@ -6,6 +6,7 @@
 mod handover;
 mod queue;
 mod scan;
+mod shared_copies;
 
 use std::collections::{BTreeMap, HashSet};
 use std::io;

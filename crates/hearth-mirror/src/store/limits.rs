@@ -59,13 +59,9 @@ impl Limits {
         (budget / LOW_SPACE_DIVISOR).max(self.min_free_bytes.saturating_mul(2))
     }
 
-    /// Returns the free space that fetching a third copy of an evicted output must leave. With
-    /// `has_replay_evictions`, the mirror may have held that copy before it lost its disk.
-    pub(crate) fn get_adoption_reserve_bytes(&self, has_replay_evictions: bool) -> u64 {
-        match has_replay_evictions {
-            true => self.get_low_space_bytes(),
-            false => self.get_headroom_bytes().max(self.get_low_space_bytes()),
-        }
+    /// Returns the free space that third copies of unused outputs leave for the next release.
+    pub(crate) fn get_release_reserve_bytes(&self) -> u64 {
+        self.get_headroom_bytes().max(self.get_low_space_bytes())
     }
 
     /// Adapts the default of `max_unbound_bytes` to `free_bytes`. Unbound blobs take `used_bytes`.
@@ -93,7 +89,7 @@ mod tests {
         };
         let free_bytes = 1600 * 18 / 100;
         let expected = 2 * limits.min_free_bytes..free_bytes;
-        assert!(expected.contains(&limits.get_adoption_reserve_bytes(true)));
-        assert!(limits.get_adoption_reserve_bytes(false) > free_bytes);
+        assert!(expected.contains(&limits.get_low_space_bytes()));
+        assert!(limits.get_release_reserve_bytes() > free_bytes);
     }
 }

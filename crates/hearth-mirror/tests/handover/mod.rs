@@ -362,3 +362,20 @@ async fn a_replay_restores_the_third_copies_that_fit_once_they_are_compressed() 
     wait_for_health(&network, index, "ok").await;
     assert_eq!(check_blobs(&network, index, &outputs).await, [true; 9]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_table_learns_from_a_removed_mirror_that_an_earlier_one_is_retired() {
+    let network = Network::start_with(3, |config| config.max_bound_bytes = Some(1)).await;
+    let [output, _] = supersede_commands(&network, create_earlier_profile()).await;
+    (0..3).for_each(|index| network.stop_mirror(index));
+    (1..3).for_each(|index| restart_without_output(&network, index, output));
+    restart_without_output(&network, 0, output);
+    amend_mirrors(&network, &[1]).await;
+    wait_for_health(&network, 1, "ok").await;
+    [0, 2]
+        .into_iter()
+        .for_each(|index| network.stop_mirror(index));
+    amend_mirrors(&network, &[0]).await;
+    restart_without_output(&network, 0, output);
+    wait_for_health(&network, 0, "ok").await;
+}
