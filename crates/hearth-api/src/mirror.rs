@@ -74,6 +74,21 @@ pub struct MissingBlobsQuery {
     pub cursor: u64,
 }
 
+/// A header of [`MISSING_BLOBS_PATH`], with a `Signed<RestorationNotice>` in hexadecimal.
+pub const RESTORATION_HEADER: &str = "hearth-restoration";
+
+/// States that the signing builder is uploading a listed blob. That corroborates another mirror's
+/// [`BlobState::Receiving`].
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RestorationNotice {
+    /// The charter URL of the recipient, which therefore cannot pass the notice on.
+    pub mirror_url: String,
+}
+
+impl Signable for RestorationNotice {
+    const DOMAIN: &'static str = "restoration-notice";
+}
+
 /// Blobs that this mirror must hold and no other mirror delivers. A builder that holds one uploads it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MissingBlobsPage {

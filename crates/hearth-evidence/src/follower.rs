@@ -152,6 +152,9 @@ impl EvidenceService {
     async fn run_rounds(&self, log: &LogClient) {
         let (mut position, mut paced_time) = (None, Instant::now());
         let mut attest_until = Instant::now();
+        if self.has_open_error() {
+            self.recover_writer(log).await;
+        }
         loop {
             let requires_attestation = Instant::now() < attest_until;
             let is_damaged = match self
@@ -190,13 +193,7 @@ impl EvidenceService {
             if self.0.needs_check.swap(false, Relaxed) || is_damaged {
                 position = None;
                 self.0.has_caught_up.store(false, Relaxed);
-                while let Err(error) = self.reopen_writer().await {
-                    tracing::error!(
-                        error = &error as &dyn Error,
-                        "cannot open the evidence files"
-                    );
-                    sleep(REOPEN_DELAY).await;
-                }
+                self.recover_writer(log).await;
                 sleep(REOPEN_DELAY).await;
             }
         }
@@ -310,16 +307,50 @@ impl EvidenceService {
         task.await.map_err(std::io::Error::other)?
     }
 
+    /// Repeats [`Self::reopen_writer`] until it succeeds. Unreadable files may be the last copy of the
+    /// log, so they are replaced only while the log has their entries.
+    async fn recover_writer(&self, log: &LogClient) {
+        let mut is_replaceable = false;
+        while let Err(error) = self.reopen_writer(is_replaceable).await {
+            tracing::error!(
+                error = &error as &dyn Error,
+                "cannot open the evidence files"
+            );
+            self.0.has_open_error.store(true, Relaxed);
+            sleep(REOPEN_DELAY).await;
+            is_replaceable = self.confirm_head(log).await.is_ok();
+        }
+        self.0.has_open_error.store(false, Relaxed);
+    }
+
+    /// Fails unless the log answers, and has the entries of the latest head that is known.
+    async fn confirm_head(&self, log: &LogClient) -> Result<(), LogError> {
+        log.fetch_checkpoint(None, Duration::ZERO).await?;
+        let (directory, served_head) = (self.get_directory(), self.0.head.borrow().clone());
+        let find_head = move || {
+            let files = [FileName::Head, FileName::SyncedHead];
+            let read_file = |file| read_head(&directory, file).ok()?.map(Arc::new);
+            served_head.or_else(|| files.into_iter().find_map(read_file))
+        };
+        match tokio::task::spawn_blocking(find_head).await {
+            Ok(Some(head)) => {
+                (log.confirm_applied_tree(head.get_size(), head.checkpoint.checkpoint.root)).await
+            }
+            _ => log.check_divergence(),
+        }
+    }
+
     /// Checks the files, and returns to the last head or, if they are damaged, to an empty log.
-    async fn reopen_writer(&self) -> Result<(), WriteError> {
+    async fn reopen_writer(&self, is_replaceable: bool) -> Result<(), WriteError> {
         let service = self.clone();
         let task = tokio::task::spawn_blocking(move || {
             let mut slot = service.0.writer.lock();
             // The old writer flushes its buffers when dropped, which must precede the truncation.
             *slot = None;
-            let writer = slot.insert(EvidenceWriter::open(
+            let writer = slot.insert(EvidenceWriter::open_or_replace(
                 &service.0.mirror_directory,
                 &service.0.genesis,
+                is_replaceable,
             )?);
             service.0.cache.runs.lock().clear();
             service.0.head.send_replace(writer.get_head().cloned());

@@ -56,6 +56,8 @@ pub(crate) struct ServiceState {
     pub(crate) mirror_directory: PathBuf,
     pub(crate) genesis: Charter,
     pub(crate) writer: Mutex<Option<EvidenceWriter>>,
+    /// Whether the latest attempt to open the writer failed.
+    pub(crate) has_open_error: AtomicBool,
     pub(crate) cache: Arc<Cache>,
     /// Set when a request finds the files damaged. The follower then checks and rebuilds them.
     pub(crate) needs_check: AtomicBool,
@@ -75,14 +77,23 @@ pub(crate) struct ServiceState {
 impl EvidenceService {
     /// Resumes from the files in `mirror_directory`. [`Self::follow_log`] checks them in full.
     pub fn open(mirror_directory: impl AsRef<Path>, genesis: Charter) -> Result<Self, WriteError> {
-        let writer = EvidenceWriter::resume(mirror_directory.as_ref(), &genesis)?;
+        let writer = match EvidenceWriter::resume(mirror_directory.as_ref(), &genesis) {
+            // The follower repeats the attempt, and logs its failure.
+            Err(error) if crate::writer::may_be_transient(&error) => None,
+            result => Some(result?),
+        };
+        let charter = (writer
+            .as_ref()
+            .map_or(&genesis, EvidenceWriter::get_charter))
+        .clone();
         Ok(Self(Arc::new(ServiceState {
             mirror_directory: mirror_directory.as_ref().to_owned(),
             genesis,
-            channels: Mutex::new(writer.get_charter().channels.keys().cloned().collect()),
-            charter_sequence: writer.get_charter().sequence.into(),
-            head: watch::Sender::new(writer.get_head().cloned()),
-            writer: Mutex::new(Some(writer)),
+            channels: Mutex::new(charter.channels.keys().cloned().collect()),
+            charter_sequence: charter.sequence.into(),
+            head: watch::Sender::new(writer.as_ref().and_then(EvidenceWriter::get_head).cloned()),
+            has_open_error: AtomicBool::new(writer.is_none()),
+            writer: Mutex::new(writer),
             latest_checkpoint: Mutex::new((Instant::now(), None)),
             cache: Arc::default(),
             responses: Mutex::default(),
@@ -102,6 +113,10 @@ impl EvidenceService {
             .borrow()
             .as_ref()
             .map_or(0, |head| head.get_size())
+    }
+
+    pub fn has_open_error(&self) -> bool {
+        self.0.has_open_error.load(Relaxed)
     }
 
     /// The sequence of the latest charter in the served evidence.

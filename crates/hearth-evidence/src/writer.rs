@@ -25,7 +25,7 @@ use crate::layout::{
 };
 use crate::{ReadError, WriteError};
 
-/// Files count as damaged only if they are still unreadable after each of these delays.
+/// A check that fails to read a file is repeated after each of these delays.
 const READ_RETRY_DELAYS: [Duration; 3] = [
     Duration::from_secs(1),
     Duration::from_secs(3),
@@ -35,6 +35,7 @@ const READ_RETRY_DELAYS: [Duration; 3] = [
 const RETIRED_RUN_LIFETIME: Duration = Duration::from_secs(120);
 /// Enough levels for 2^48 leaves.
 pub(crate) const HASH_LEVEL_COUNT: u8 = 12;
+const PROBE_FILE_NAME: &str = "evidence-probe";
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 /// What follows from the leaves so far. The writer and the checker derive it the same way.
@@ -118,22 +119,47 @@ pub struct EvidenceWriter {
 }
 
 /// Returns whether `error` is a failed read that says nothing about the contents of the files.
-fn may_be_transient(error: &WriteError) -> bool {
+pub(crate) fn may_be_transient(error: &WriteError) -> bool {
     use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
     matches!(error, WriteError::Io(error) | WriteError::Read(ReadError::Io(error))
         if !matches!(error.kind(), InvalidData | NotFound | UnexpectedEof))
 }
 
+/// Fails unless a new file in `directory` can be written, synced and read.
+fn probe_directory(directory: &Path) -> std::io::Result<()> {
+    let path = directory.join(PROBE_FILE_NAME);
+    write_durable(&path, PROBE_FILE_NAME.as_bytes())?;
+    // A check has this many files open.
+    let files: std::io::Result<Vec<_>> = (0..=HASH_LEVEL_COUNT)
+        .map(|_| fs_err::File::open(&path))
+        .collect();
+    let result = files.and_then(|_files| fs_err::read(&path));
+    result.and(fs_err::remove_file(&path))
+}
+
 impl EvidenceWriter {
     /// Resumes from the head in `mirror_directory`. Files that are damaged, or of another network,
-    /// are removed.
+    /// are removed. It fails, and removes nothing, if a file is unreadable.
     pub fn open(mirror_directory: &Path, genesis: &Charter) -> Result<Self, WriteError> {
+        Self::open_or_replace(mirror_directory, genesis, false)
+    }
+
+    /// As [`Self::open`]. With `is_replaceable`, a file that is unreadable although a new one is
+    /// readable counts as damaged, since it may have a bad sector.
+    pub(crate) fn open_or_replace(
+        mirror_directory: &Path,
+        genesis: &Charter,
+        is_replaceable: bool,
+    ) -> Result<Self, WriteError> {
         let directory = mirror_directory.join(EVIDENCE_DIRECTORY);
         for file in [FileName::Head, FileName::SyncedHead] {
             let mut result = read_checked_state(&directory, file, genesis);
             for delay in READ_RETRY_DELAYS {
                 if result.as_ref().is_err_and(may_be_transient) {
                     std::thread::sleep(delay);
+                    if is_replaceable {
+                        probe_directory(mirror_directory)?;
+                    }
                     result = read_checked_state(&directory, file, genesis);
                 }
             }
@@ -148,6 +174,7 @@ impl EvidenceWriter {
                     return Self::open_files(directory, Some(head), prefix);
                 }
                 Ok(None) => {}
+                Err(error) if may_be_transient(&error) && !is_replaceable => return Err(error),
                 Err(error) => {
                     tracing::warn!(%error, %file, "the evidence files are damaged; rebuilding them from the log");
                 }

@@ -147,6 +147,7 @@ impl Mirror {
             .collect();
         for &id in ids.iter().filter(|_| is_latest) {
             self.restore_output(id, Requester::Network)?;
+            self.repairs.lock().mark_live(id);
         }
         Ok(ids)
     }
@@ -171,7 +172,7 @@ impl Mirror {
             let (mut answers, other_count) =
                 (self.fetch_peer_states(ids), missing_ids.len() - ids.len());
             while missing_ids.len() > other_count
-                && let Some(answer) = answers.next().await
+                && let Some((_, answer)) = answers.next().await
             {
                 for (id, state) in ids.iter().zip(answer.unwrap_or_default()) {
                     if state == BlobState::Stored {

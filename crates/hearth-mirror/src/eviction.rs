@@ -131,6 +131,8 @@ impl Mirror {
                 false => Ok(Vec::new()),
             })?;
             let (mut evictions, mut queried_ids) = (Vec::new(), Vec::new());
+            let candidate_ids = Vec::from_iter(candidates.iter().map(|each| each.1.id));
+            let mut redundant_ids = None;
             let (previous_sequence, charter_sequence) =
                 (last_sequence, self.get_charter_sequence());
             for (
@@ -171,6 +173,15 @@ impl Mirror {
                         expected_free_bytes.saturating_sub(deferred_bytes)
                             >= reserved_bytes.max(target_free_bytes)
                     }) {
+                        continue;
+                    }
+                    // An output that must stay would count as freed space, and hide the later ones.
+                    let redundant_ids = match &mut redundant_ids {
+                        Some(ids) => ids,
+                        empty => empty
+                            .insert(self.list_redundant_outputs(&candidate_ids, &mut failed_urls)?),
+                    };
+                    if !redundant_ids.contains(&id) {
                         continue;
                     }
                     queried_ids.push((id, is_present));
@@ -228,6 +239,7 @@ impl Mirror {
     pub(crate) fn report_refused_blob(&self, blob: BlobRef, stored_size: u64, error: &io::Error) {
         if self.store.is_required(blob) {
             self.report_disk_error(error);
+            self.uploads.receiver.expire_saved_uploads(true);
             if error.kind() == io::ErrorKind::StorageFull
                 && stored_size <= self.store.limits.max_bound_bytes
             {

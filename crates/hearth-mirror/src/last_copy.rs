@@ -130,20 +130,38 @@ impl Mirror {
         failed_urls: &mut HashSet<String>,
     ) -> io::Result<HashSet<BlobId>> {
         *self.evicting_ids.lock() = ids.iter().map(|&(id, _)| id).collect();
-        let (mut copies, mut present_ids) = (Copies::new(), HashSet::new());
-        for (id, is_present) in ids {
+        let present_ids =
+            HashSet::<_>::from_iter(ids.iter().filter(|each| each.1).map(|each| each.0));
+        let copies = self.query_other_copies(ids.iter().map(|&(id, _)| id), failed_urls)?;
+        let (present, mut confirmed): (Copies, Copies) =
+            (copies.into_iter()).partition(|(blob, _)| present_ids.contains(&blob.id));
+        confirmed.extend(self.filter_copies(present, failed_urls, verify_copies));
+        Ok(confirmed.into_keys().map(|blob| blob.id).collect())
+    }
+
+    /// Returns those of `ids` that [`MIN_COPY_COUNT`] other holders claim to keep now. It blocks.
+    pub(crate) fn list_redundant_outputs(
+        &self,
+        ids: &[BlobId],
+        failed_urls: &mut HashSet<String>,
+    ) -> io::Result<HashSet<BlobId>> {
+        let copies = self.query_other_copies(ids.iter().copied(), failed_urls)?;
+        Ok(copies.into_keys().map(|blob| blob.id).collect())
+    }
+
+    fn query_other_copies(
+        &self,
+        ids: impl Iterator<Item = BlobId>,
+        failed_urls: &mut HashSet<String>,
+    ) -> io::Result<Copies> {
+        let mut copies = Copies::new();
+        for id in ids {
             if let Some(size) = self.store.find_row(id)?.map(|row| row.nar_size) {
                 let urls = self.placement.read().list_holder_urls(id);
                 copies.insert(BlobRef { id, size }, urls);
-                present_ids.extend(is_present.then_some(id));
             }
         }
-        let (present, mut confirmed): (Copies, Copies) = (self
-            .filter_copies(copies, failed_urls, query_copies)
-            .into_iter())
-        .partition(|(blob, _)| present_ids.contains(&blob.id));
-        confirmed.extend(self.filter_copies(present, failed_urls, verify_copies));
-        Ok(confirmed.into_keys().map(|blob| blob.id).collect())
+        Ok(self.filter_copies(copies, failed_urls, query_copies))
     }
 
     /// Returns the `copies` that pass `check`, of the blobs that have [`MIN_COPY_COUNT`] such. It blocks.

@@ -270,6 +270,8 @@ impl Mirror {
             self.store.measure_free_space()?,
             self.store.limits.min_free_bytes,
         );
+        let is_space_low = free_bytes < min_bytes.saturating_mul(2);
+        self.uploads.receiver.expire_saved_uploads(is_space_low);
         *self.disk_shortage.lock() = (free_bytes < min_bytes).then_some(free_bytes);
         Ok(())
     }
@@ -350,6 +352,9 @@ impl Mirror {
             && time.elapsed() < DISK_ERROR_LIFETIME
         {
             problems.push(format!("a disk operation failed: {kind}"));
+        }
+        if self.evidence.has_open_error() {
+            problems.push("cannot open the evidence files".into());
         }
         if let Some(free_bytes) = *self.disk_shortage.lock() {
             problems.push(format!("the disk is full: {free_bytes} bytes are free"));

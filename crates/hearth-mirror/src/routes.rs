@@ -7,15 +7,17 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{Query, RawQuery, State};
+use axum::http::HeaderMap;
 use axum::routing::{get, post};
 use hearth_api::mirror::{
     AVAILABILITY_PATH, BLOB_STATES_PATH, BlobState, DISPUTES_PATH, HANDOVER_PATH, HAS_BLOBS_PATH,
     HandoverProgress, LOST_OUTPUTS_PATH, LostOutput, MAX_QUERIED_BLOB_COUNT, MAX_SYNCED_BLOB_COUNT,
-    MISSING_BLOBS_PATH, MissingBlobsPage, MissingBlobsQuery, PRIMARY_BLOBS_PATH, SYNC_BLOBS_PATH,
-    SyncRequest, UNCHECKED_FILES_QUERY, WITHIN_BUDGET_PATH,
+    MISSING_BLOBS_PATH, MissingBlobsPage, MissingBlobsQuery, PRIMARY_BLOBS_PATH,
+    RESTORATION_HEADER, RestorationNotice, SYNC_BLOBS_PATH, SyncRequest, UNCHECKED_FILES_QUERY,
+    WITHIN_BUDGET_PATH,
 };
 use hearth_blob::MAX_BLOB_BYTES;
-use hearth_core::{BlobId, Signed};
+use hearth_core::{BlobId, PublicKey, Signed};
 use hearth_io::{Borsh, HttpError};
 use tokio::time::{Instant, timeout_at};
 
@@ -185,10 +187,26 @@ async fn sync_blobs(
     ))
 }
 
+/// Returns the signer of a valid notice for `mirror` in `headers`.
+fn verify_notice(mirror: &Mirror, headers: &HeaderMap) -> Option<PublicKey> {
+    let bytes = hex::decode(headers.get(RESTORATION_HEADER)?).ok()?;
+    let notice: Signed<RestorationNotice> = hearth_core::decode(&bytes).ok()?;
+    let is_recipient = {
+        let placement = mirror.placement.read();
+        let urls = &placement.charter.services.mirror_urls;
+        (placement.own_index).is_none_or(|index| urls[index] == notice.body.mirror_url)
+    };
+    (is_recipient && notice.verify(&mirror.network).is_ok()).then_some(notice.signer)
+}
+
 async fn list_missing_blobs(
     State(mirror): State<Arc<Mirror>>,
     Query(query): Query<MissingBlobsQuery>,
+    headers: HeaderMap,
 ) -> Borsh<MissingBlobsPage> {
+    if let Some(signer) = verify_notice(&mirror, &headers) {
+        (mirror.repairs.lock()).record_notice(std::time::Instant::now(), &signer);
+    }
     // Until then the queue may hold outputs that exceed the disk budget.
     let key = query.key.filter(|_| mirror.check_caught_up().is_ok());
     Borsh(mirror.repairs.lock().list_missing_blobs(key, query.cursor))

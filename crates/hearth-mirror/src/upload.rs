@@ -52,7 +52,7 @@ impl Uploads {
     pub(crate) fn new(directory: BlobDirectory) -> Self {
         Self {
             operators: Mutex::default(),
-            receiver: BlobReceiver::new(directory),
+            receiver: BlobReceiver::with_saved_uploads(directory),
         }
     }
 

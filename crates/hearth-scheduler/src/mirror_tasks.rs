@@ -14,7 +14,7 @@ use hearth_api::mirror::{
 use hearth_core::{BlobId, BlobRef, Signed};
 use hearth_io::wire::{encode, fetch_borsh};
 use hearth_planner::Replication;
-use hearth_transfer::COPY_COUNT;
+use hearth_transfer::{COPY_COUNT, rank_mirrors};
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 
@@ -36,22 +36,24 @@ const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(2);
 /// Either may lie, so they are rebuilt too, but slowly.
 const MAX_DOUBTFUL_OUTPUT_COUNT: usize = 2;
 
-async fn list_mirror_urls(node: &Node) -> Vec<String> {
+/// Returns the URLs at which the mirrors are dialed, and their URLs in the charter.
+async fn list_mirror_urls(node: &Node) -> (Vec<String>, Vec<String>) {
     let charter = node
         .call(|driver| driver.state.get_registry().get_charter().clone())
         .await;
-    let urls = charter.services.mirror_urls.iter();
-    urls.map(|url| node.config.url_overrides.resolve_url(url))
-        .collect()
+    let urls = charter.services.mirror_urls.clone();
+    let resolve_url = |url: &String| node.config.url_overrides.resolve_url(url);
+    (urls.iter().map(resolve_url).collect(), urls)
 }
 
-/// Returns those of `blobs` that the mirror confirms. With `should_sync`, it obtains the others.
+/// Returns those of `blobs` that the mirror confirms, if it answers. With `should_sync`, it obtains
+/// the others.
 async fn query_mirror(
     node: &Node,
     url: &str,
     blobs: Vec<BlobRef>,
     should_sync: bool,
-) -> Vec<BlobRef> {
+) -> Option<Vec<BlobRef>> {
     let (path, body) = if should_sync {
         let request = SyncRequest {
             blobs: blobs.clone(),
@@ -71,14 +73,14 @@ async fn query_mirror(
         .post([url, path].concat())
         .timeout(REQUEST_TIMEOUT);
     let answers = fetch_borsh::<Vec<bool>>(request.body(body), MAX_RESPONSE_BYTES).await;
-    (blobs.into_iter().zip(answers.unwrap_or_default()))
-        .filter_map(|(blob, is_stored)| is_stored.then_some(blob))
-        .collect()
+    let stored_blobs = (blobs.into_iter().zip(answers.ok()?))
+        .filter_map(|(blob, is_stored)| is_stored.then_some(blob));
+    Some(stored_blobs.collect())
 }
 
 /// Confirms each blob as soon as enough mirrors have answered, so a silent one delays nothing.
 async fn confirm_blobs(node: &Node, blobs: Vec<BlobRef>, replication: Replication) {
-    let urls = list_mirror_urls(node).await;
+    let (urls, _) = list_mirror_urls(node).await;
     let copy_count = match replication {
         Replication::Available => 1,
         Replication::Complete => COPY_COUNT.min(urls.len()),
@@ -89,7 +91,9 @@ async fn confirm_blobs(node: &Node, blobs: Vec<BlobRef>, replication: Replicatio
         (
             url,
             should_sync,
-            query_mirror(node, url, blobs, should_sync).await,
+            query_mirror(node, url, blobs, should_sync)
+                .await
+                .unwrap_or_default(),
         )
     };
     let mut queries = FuturesUnordered::new();
@@ -170,22 +174,34 @@ async fn fetch_lost_outputs(node: &Node, url: &str) -> Option<Vec<BlobRef>> {
     Some(outputs.ok()?.iter().map(|lost| lost.output).collect())
 }
 
-/// Returns the outputs to rebuild, the most urgent first, and those of them that no mirror claims to
-/// hold. Returns `None` if no mirror answered.
-async fn list_lost_outputs(node: &Node) -> Option<(Vec<BlobId>, BTreeSet<BlobId>)> {
-    let urls = list_mirror_urls(node).await;
+struct LostOutputs {
+    /// The outputs to rebuild, the most urgent first.
+    ids: Vec<BlobId>,
+    /// Those that no mirror claims to hold.
+    unavailable_ids: BTreeSet<BlobId>,
+    /// Those that a mirror claims to hold, or that are placed on one which did not answer.
+    unconfirmed_ids: BTreeSet<BlobId>,
+}
+
+/// Returns `None` if no mirror answered.
+async fn list_lost_outputs(node: &Node) -> Option<LostOutputs> {
+    let (urls, charter_urls) = list_mirror_urls(node).await;
     let lists = join_all(urls.iter().map(|url| fetch_lost_outputs(node, url))).await;
     let listed_blobs: HashSet<_> = lists.iter().flatten().flatten().copied().collect();
     // A mirror is asked only about the blobs that it has not listed itself.
     let check_blobs = async |(url, list): (&String, &Option<Vec<BlobRef>>)| {
         let own_blobs = list.iter().flatten().copied().collect();
         match Vec::from_iter(listed_blobs.difference(&own_blobs).copied()) {
-            blobs if blobs.is_empty() => blobs,
+            blobs if blobs.is_empty() => Some(blobs),
             blobs => query_mirror(node, url, blobs, false).await,
         }
     };
     let answers = join_all(urls.iter().zip(&lists).map(check_blobs)).await;
-    let stored_blobs: HashSet<_> = answers.into_iter().flatten().collect();
+    let stored_blobs: HashSet<_> = answers.iter().flatten().flatten().copied().collect();
+    let has_silent_holder = |id| {
+        (rank_mirrors(id, &charter_urls).into_iter().take(COPY_COUNT))
+            .any(|index| answers[index].is_none())
+    };
     let mut outputs = Vec::new();
     for list in lists.iter().flatten() {
         let (doubtful, lost): (Vec<&BlobRef>, Vec<_>) =
@@ -200,7 +216,13 @@ async fn list_lost_outputs(node: &Node) -> Option<(Vec<BlobId>, BTreeSet<BlobId>
     let output_ids = outputs.into_iter().map(|(_, id)| id);
     let stored_ids = BTreeSet::from_iter(stored_blobs.iter().map(|blob| blob.id));
     let unavailable_ids = output_ids.clone().filter(|id| !stored_ids.contains(id));
-    (lists.iter().any(Option::is_some)).then(|| (output_ids.collect(), unavailable_ids.collect()))
+    let unconfirmed_ids = (listed_blobs.iter().map(|blob| blob.id))
+        .filter(|&id| stored_ids.contains(&id) || has_silent_holder(id));
+    (lists.iter().any(Option::is_some)).then(|| LostOutputs {
+        ids: output_ids.collect(),
+        unavailable_ids: unavailable_ids.collect(),
+        unconfirmed_ids: unconfirmed_ids.collect(),
+    })
 }
 
 pub(crate) async fn restore_outputs_forever(node: &Node) -> Infallible {
@@ -209,13 +231,14 @@ pub(crate) async fn restore_outputs_forever(node: &Node) -> Infallible {
         if node.call(|driver| driver.planner.is_none()).await {
             continue;
         }
-        let Some((blobs, unavailable_ids)) = list_lost_outputs(node).await else {
+        let Some(outputs) = list_lost_outputs(node).await else {
             continue;
         };
         let added_count = node.try_call(move |driver| match &mut driver.planner {
             Some(planner) => {
-                planner.set_unavailable_blobs(unavailable_ids);
-                planner.set_lost_outputs(&driver.state, &blobs)
+                planner.set_unavailable_blobs(outputs.unavailable_ids);
+                planner.set_unconfirmed_losses(outputs.unconfirmed_ids);
+                planner.set_lost_outputs(&driver.state, &outputs.ids)
             }
             None => Ok(0),
         });

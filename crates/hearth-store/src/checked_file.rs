@@ -18,13 +18,13 @@ const BLOCK_BYTES: usize = 4096;
 const UNKNOWN_CHECKSUM: u32 = 0;
 
 #[derive(Debug)]
-pub(crate) struct CheckedFile {
+pub struct CheckedFile {
     file: FileBackend,
     checksums: Mutex<Vec<u32>>,
 }
 
 impl CheckedFile {
-    pub(crate) fn new(file: File) -> Self {
+    pub fn new(file: File) -> Self {
         Self {
             file: FileBackend::new(file),
             checksums: Mutex::default(),

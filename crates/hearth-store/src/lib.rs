@@ -8,6 +8,7 @@ mod writeback;
 
 use std::collections::HashMap;
 
+pub use checked_file::CheckedFile;
 pub use disk::DiskStore;
 pub use key::Key;
 pub use writeback::write_back_file;

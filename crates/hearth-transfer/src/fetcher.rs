@@ -75,6 +75,8 @@ pub(crate) struct Engine {
     /// See [`Fetcher::set_blob_headers`].
     blob_headers: RwLock<foldhash::HashMap<BlobRef, HeaderMap>>,
     pub(crate) received_bytes: AtomicU64,
+    /// See [`Fetcher::take_received_bytes`].
+    pub(crate) unreported_bytes: Arc<AtomicU64>,
     pub(crate) segment_buffers: Arc<Semaphore>,
     /// One permit for each repeated frame that any fetch holds as its base.
     pub(crate) repeat_buffers: Arc<Semaphore>,
@@ -97,6 +99,7 @@ impl Engine {
             cache_request: None,
             blob_headers: RwLock::default(),
             received_bytes: AtomicU64::new(0),
+            unreported_bytes: Arc::default(),
             segment_buffers: Arc::new(Semaphore::new(MAX_BUFFERED_SEGMENT_COUNT)),
             repeat_buffers: Arc::new(Semaphore::new(MAX_REPEATED_FRAME_COUNT)),
             latest_delivery: Mutex::default(),
@@ -253,6 +256,12 @@ impl Fetcher {
     /// Returns the NAR bytes verified so far, for progress displays.
     pub fn get_verified_bytes(&self) -> u64 {
         self.engine.verified_bytes.load(Relaxed)
+    }
+
+    /// Returns the bytes received since the last call, verified or not. They include those that a
+    /// [`crate::VolunteerFetcher`] with this fallback received from caches.
+    pub fn take_received_bytes(&self) -> u64 {
+        self.engine.unreported_bytes.swap(0, Relaxed)
     }
 
     pub async fn fetch(&self, blob: BlobRef, destination: Destination) -> Result<(), FetchError> {

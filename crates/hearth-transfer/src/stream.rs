@@ -54,6 +54,7 @@ impl RequestContext {
     }
 
     pub(crate) fn record_chunk(&self, size: u64) {
+        self.engine.unreported_bytes.fetch_add(size, Relaxed);
         let mut counts = self.latest_chunk.lock();
         *counts = ByteCounts {
             time: Instant::now(),

@@ -6,9 +6,12 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hearth_api::mirror::{MAX_MISSING_BLOB_COUNT, MISSING_BLOBS_PATH, MissingBlobsPage};
-use hearth_core::BlobRef;
-use hearth_io::wire::fetch_borsh;
+use hearth_api::mirror::{
+    MAX_MISSING_BLOB_COUNT, MISSING_BLOBS_PATH, MissingBlobsPage, RESTORATION_HEADER,
+    RestorationNotice,
+};
+use hearth_core::{BlobRef, Signed};
+use hearth_io::wire::{encode, fetch_borsh};
 use hearth_transfer::COPY_COUNT;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -65,9 +68,15 @@ impl Restorer {
         };
         let (builder, key) = (&self.builder, self.builder.options.key.public_key());
         let url = builder.options.url_overrides.resolve_url(&charter_url);
-        let request = builder.http.get(format!(
+        let mut request = builder.http.get(format!(
             "{url}{MISSING_BLOBS_PATH}?key={key}&cursor={cursor}"
         ));
+        if !self.active_blobs.lock().is_empty() {
+            let mirror_url = charter_url.clone();
+            let notice = RestorationNotice { mirror_url };
+            let notice = Signed::new(&builder.network, &builder.options.key, notice);
+            request = request.header(RESTORATION_HEADER, hex::encode(encode(&notice)));
+        }
         let result = fetch_borsh(request.timeout(REQUEST_TIMEOUT), MAX_PAGE_BYTES).await;
         if let Ok(MissingBlobsPage {
             blobs,

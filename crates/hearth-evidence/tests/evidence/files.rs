@@ -280,3 +280,17 @@ fn a_transient_read_error_discards_no_evidence() {
     assert_eq!(writer.get_size(), log.leaves.len() as u64);
     restorer.join().unwrap().unwrap();
 }
+
+#[test]
+fn a_lasting_read_error_discards_no_evidence() {
+    let directory = tempfile::tempdir().unwrap();
+    let (log, _) = build_pair(4);
+    log.write_mirror(directory.path());
+    let [path, saved_path] = ["evidence/leaves", "saved"].map(|name| directory.path().join(name));
+    std::fs::rename(&path, &saved_path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    assert!(EvidenceWriter::open(directory.path(), &log.genesis).is_err());
+    std::fs::rename(saved_path, path).unwrap();
+    let writer = EvidenceWriter::open(directory.path(), &log.genesis).unwrap();
+    assert_eq!(writer.get_size(), log.leaves.len() as u64);
+}

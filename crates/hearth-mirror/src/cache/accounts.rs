@@ -108,14 +108,16 @@ pub(super) struct FillReservation {
 }
 
 impl FillReservation {
-    /// Charges the fill's actual size. `stored_bytes` is `None` if it failed.
-    pub(super) fn settle_fill(self, stored_bytes: Option<u64>) {
+    /// Charges `stored_bytes`, which is `None` if the fill failed, to the operator. `received_bytes` are
+    /// those of all fills since the last call, and count against the monthly limit.
+    pub(super) fn settle_fill(self, stored_bytes: Option<u64>, received_bytes: u64) {
         let byte_count = stored_bytes.unwrap_or(FAILED_FILL_BYTES);
         let refund = i128::from(self.byte_count) - i128::from(byte_count);
         self.accounts.add_credit(self.operator, refund);
         let mut usage = self.accounts.usage.lock();
         usage.refund_bytes(self.day, self.byte_count);
-        usage.add_bytes(get_current_day(), byte_count);
+        let request_bytes = stored_bytes.map_or(FAILED_FILL_BYTES, |_| 0);
+        usage.add_bytes(get_current_day(), received_bytes + request_bytes);
     }
 }
 

@@ -195,7 +195,7 @@ impl CacheStore {
             let result = store.download_blob(blob, placement, block_count).await;
             store.fetcher.fallback.set_blob_headers(blob, None);
             if let Some(reservation) = reservation {
-                reservation.settle_fill(result.ok());
+                reservation.settle_fill(result.ok(), store.fetcher.fallback.take_received_bytes());
             }
             store.downloads.lock().remove(&blob);
             result.err().unwrap_or(Fill::Done)
@@ -304,6 +304,37 @@ mod tests {
     use hearth_transfer::{Fetcher, Source};
 
     use super::*;
+
+    #[tokio::test]
+    async fn the_bytes_of_a_failed_fill_count_against_the_monthly_limit() {
+        let root = tempfile::tempdir().unwrap();
+        let [upstream, directory] = ["upstream", "cache"]
+            .map(|name| BlobDirectory::open(root.path().join(name), Durability::Unsynced).unwrap());
+        let contents = Vec::from_iter(rand::random_iter::<u8>().take(2_000_000));
+        let blob = upstream
+            .insert_nar(&Tree::from_contents(contents).to_nar())
+            .unwrap();
+        let mut stored = std::fs::read(upstream.get_path(blob.id)).unwrap();
+        *stored.last_mut().unwrap() ^= 1;
+        std::fs::write(upstream.get_path(blob.id), stored).unwrap();
+        let limits = crate::cache::VolunteerLimits {
+            max_bytes: 1 << 30,
+            memory_cache_bytes: 0,
+            max_monthly_bytes: 5_000_000,
+        };
+        let accounts = Accounts::open(root.path().join("usage"), limits).ok();
+        let http = hearth_io::build_client(&Default::default()).unwrap();
+        let sources = vec![Source::parse(upstream.get_root().to_str().unwrap())];
+        let fetcher = VolunteerFetcher::from_fallback(Fetcher::new(http, sources));
+        let hold_duration = Duration::from_secs(60);
+        let store =
+            CacheStore::open(directory, fetcher, None, accounts, 1 << 30, hold_duration).unwrap();
+        for is_refusal_expected in [false, false, true] {
+            let download = store.wait_for_download(blob, PlacementKey::from_blob(blob.id));
+            let fill = crate::cache::accounts::READER.scope(hearth_core::OperatorId(0), download);
+            assert_eq!(matches!(fill.await, Fill::Refused), is_refusal_expected);
+        }
+    }
 
     #[tokio::test]
     async fn a_full_disk_evicts_blobs_and_then_fails_the_health_check() {

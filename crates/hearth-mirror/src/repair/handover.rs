@@ -403,18 +403,14 @@ impl Mirror {
             [&placement.peer_urls[..], &placement.former_urls].concat()
         };
         urls.retain(|url| !attempt.failed_urls.contains(url));
-        let send_query = |url: &String| {
-            self.fetch_states(std::slice::from_ref(url), ids)
-                .into_future()
-        };
-        let queries = Vec::from_iter(urls.iter().map(send_query));
+        let mut answers = self.fetch_states(&urls, ids);
         let mut sources = vec![Vec::new(); ids.len()];
-        for ((answer, _), url) in join_all(queries).await.into_iter().zip(urls) {
-            let Ok(states) = answer.transpose() else {
+        while let Some((url, answer)) = answers.next().await {
+            let Ok(states) = answer else {
                 attempt.failed_urls.insert(url);
                 continue;
             };
-            for (source_urls, state) in sources.iter_mut().zip(states.unwrap_or_default()) {
+            for (source_urls, state) in sources.iter_mut().zip(states) {
                 if state == BlobState::Stored && !source_urls.contains(&url) {
                     source_urls.push(url.clone());
                 }

@@ -18,7 +18,7 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use hearth_api::mirror::{BLOB_STATES_PATH, BlobState, UNCHECKED_FILES_QUERY};
 use hearth_blob::BlobError;
 use hearth_core::{BlobId, BlobRef};
@@ -277,7 +277,9 @@ impl Mirror {
             .await;
         let mut answers = self.fetch_peer_states(&ids);
         let (mut receiving_ids, mut default_failure) = (HashSet::new(), Failure::Absent);
-        while let Some(answer) = answers.next().await {
+        let mut silent_urls = HashSet::new();
+        while let Some((url, answer)) = answers.next().await {
+            silent_urls.extend(answer.is_err().then_some(url));
             match answer.as_ref().map_err(RequestError::get_status) {
                 Err(Some(StatusCode::TOO_MANY_REQUESTS)) => default_failure = Failure::Busy,
                 Err(_) if default_failure == Failure::Absent => {
@@ -297,8 +299,8 @@ impl Mirror {
         }
         self.query_former_mirrors(&ids).await;
         // A blob is not given up while a mirror that may store it is awaited.
-        if default_failure == Failure::Absent && !self.scan_requests.awaited_urls.lock().is_empty()
-        {
+        let is_awaiting = !self.scan_requests.awaited_urls.lock().is_empty();
+        if default_failure == Failure::Absent && is_awaiting {
             default_failure = Failure::Unavailable;
         }
         let (mut abandoned_ids, now) = (ids.clone(), Instant::now());
@@ -310,7 +312,14 @@ impl Mirror {
             } else {
                 default_failure
             };
-            self.repairs.lock().record_query_failure(now, id, failure)
+            let list_holder_urls = || self.placement.read().list_holder_urls(id);
+            let has_silent_holder = !silent_urls.is_empty()
+                && list_holder_urls()
+                    .iter()
+                    .any(|url| silent_urls.contains(url));
+            let mut repairs = self.repairs.lock();
+            repairs.set_silent_holder(id, has_silent_holder || is_awaiting);
+            repairs.record_query_failure(now, id, failure)
         });
         let find_blob = |id| self.repairs.lock().find_unaddressed_blob(id);
         let listed_blobs = Vec::from_iter(ids.into_iter().filter_map(find_blob));
@@ -334,7 +343,7 @@ impl Mirror {
             |id: &BlobId| !urls.is_empty() && self.repairs.lock().begin_former_query(now, *id);
         let ids = Vec::from_iter(ids.iter().copied().filter(is_due));
         let mut answers = self.fetch_states(&urls, &ids);
-        while let Some(answer) = answers.next().await {
+        while let Some((_, answer)) = answers.next().await {
             for (&id, state) in ids.iter().zip(answer.unwrap_or_default()) {
                 if state == BlobState::Stored {
                     self.repairs.lock().schedule_handover(id);
@@ -368,11 +377,11 @@ impl Mirror {
         }
     }
 
-    /// Asks every other mirror for the state of each of `ids`, and yields the answers as they arrive.
+    /// Asks every other mirror for the state of each of `ids`, and yields its URL with each answer.
     pub(crate) fn fetch_peer_states(
         &self,
         ids: &[BlobId],
-    ) -> impl Stream<Item = Result<Vec<BlobState>, RequestError>> + Unpin + use<> {
+    ) -> impl Stream<Item = (String, Result<Vec<BlobState>, RequestError>)> + Unpin + use<> {
         self.fetch_states(&self.placement.read().peer_urls, ids)
     }
 
@@ -380,16 +389,18 @@ impl Mirror {
         &self,
         urls: &[String],
         ids: &[BlobId],
-    ) -> impl Stream<Item = Result<Vec<BlobState>, RequestError>> + Unpin + use<> {
+    ) -> impl Stream<Item = (String, Result<Vec<BlobState>, RequestError>)> + Unpin + use<> {
         let body = Bytes::from(encode(&ids));
         let send_query = |url: &String| {
             let request = self
                 .http
                 .post([url, BLOB_STATES_PATH, "?", UNCHECKED_FILES_QUERY].concat());
+            let url = url.clone();
             fetch_borsh(
                 request.timeout(QUERY_TIMEOUT).body(body.clone()),
                 size_of::<u32>() + ids.len(),
             )
+            .map(move |answer| (url, answer))
         };
         FuturesUnordered::from_iter(urls.iter().filter(|_| !ids.is_empty()).map(send_query))
     }

@@ -43,6 +43,9 @@ const RESTORATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// its size at the next rate. They join that upload first, so a true claim causes no second one.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(10);
 const CLAIM_BYTES_PER_SECOND: u64 = 1 << 20;
+/// After that time, a claim counts for this much longer, and for this long after each notice from a
+/// builder that was asked. Builders poll each mirror every 6 s.
+const NOTICE_TIMEOUT: Duration = Duration::from_secs(45);
 /// A pending upload delays the report of a loss for this long, plus its size at the next rate.
 const RECEIVING_TIMEOUT: Duration = Duration::from_secs(3600);
 const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
@@ -129,6 +132,14 @@ struct Entry {
     is_lost: bool,
     /// Whether every peer said, in its latest answer, that it lacks the blob.
     is_absent: bool,
+    /// Whether a mirror that may store it did not answer the latest query.
+    has_silent_holder: bool,
+    /// Whether a query about a channel's latest release has found it missing.
+    is_live: bool,
+    /// When a peer first claimed to be receiving it.
+    claimed_at: Option<Instant>,
+    /// The time of the latest notice from a builder for which it is listed.
+    noticed_at: Option<Instant>,
     /// Whether a query or a copy has failed.
     has_failed: bool,
     /// When a peer last answered 429.
@@ -148,6 +159,15 @@ impl Entry {
 
     fn get_bound_bytes(&self) -> u128 {
         u128::from(self.missing.retention.is_bound()) * u128::from(self.missing.blob.size)
+    }
+
+    /// Returns the index in [`RepairQueue::lost`].
+    fn get_lost_index(&self) -> usize {
+        match self.cause {
+            Cause::Damage if self.has_silent_holder && !self.is_live => 0,
+            Cause::Damage | Cause::Replication => 1,
+            Cause::Request | Cause::Restoration => 2,
+        }
     }
 
     fn is_lost_everywhere(&self) -> bool {
@@ -174,8 +194,9 @@ pub(crate) struct RepairQueue {
     ready: [BTreeSet<(Instant, BlobId)>; 4],
     /// By recipient and cursor.
     listed: BTreeMap<(Recipient, u64), BlobRef>,
-    /// Those that a reader has not requested, and those that one has.
-    lost: [BTreeMap<BlobId, LostOutput>; 2],
+    /// Those that a silent mirror may store and nothing waits for, which are not reported; the others
+    /// that a reader has not requested; and those that one has.
+    lost: [BTreeMap<BlobId, LostOutput>; 3],
     damaged_count: usize,
     lost_everywhere_count: usize,
     bound_bytes: u128,
@@ -184,6 +205,7 @@ pub(crate) struct RepairQueue {
     record_entry_count: usize,
 
     keys: HashMap<PublicKey, Signer>,
+    notice_times: BTreeMap<Recipient, Instant>,
     last_cursor: u64,
     /// When a damaged blob was last declared lost, or a lost one arrived.
     restoration_changed_at: Option<Instant>,
@@ -249,12 +271,12 @@ impl RepairQueue {
     }
 
     pub(crate) fn count_lost_outputs(&self) -> usize {
-        self.lost.iter().map(BTreeMap::len).sum()
+        self.lost[1..].iter().map(BTreeMap::len).sum()
     }
 
     /// Whether a scan should wait. It leaves half of the queue to new blobs.
     pub(super) fn is_congested(&self) -> bool {
-        self.entries.len() - self.lost[0].len() > MAX_ENTRY_COUNT / 2
+        self.entries.len() - self.lost[0].len() - self.lost[1].len() > MAX_ENTRY_COUNT / 2
     }
 
     /// Whether `id`, which the log requires, was lost or evicted, or waits for a builder.
@@ -276,7 +298,7 @@ impl RepairQueue {
         }
         let previous = self.remove_entry(missing.blob.id);
         if self.entries.len() >= MAX_ENTRY_COUNT {
-            let Some(&id) = self.lost[0].keys().next() else {
+            let Some(&id) = self.lost[..2].iter().flat_map(BTreeMap::keys).next() else {
                 return;
             };
             self.remove_entry(id);
@@ -292,6 +314,10 @@ impl RepairQueue {
             awaits_refill: false,
             is_lost: false,
             is_absent: false,
+            has_silent_holder: false,
+            is_live: false,
+            claimed_at: None,
+            noticed_at: None,
             has_failed: false,
             busy_at: None,
             refused_at: None,
@@ -301,7 +327,7 @@ impl RepairQueue {
         });
         if entry.missing.retention != missing.retention {
             // Other builders may hold it now, and its delays start again.
-            (entry.listing, entry.added_at) = (None, now);
+            (entry.listing, entry.added_at, entry.claimed_at) = (None, now, None);
             if let Phase::Waiting(due_at) = &mut entry.phase {
                 *due_at = now.min(*due_at);
             }
@@ -360,6 +386,35 @@ impl RepairQueue {
         self.overloaded_at = Some(now);
         if let Some(entry) = self.entries.get_mut(&id) {
             entry.refused_at = Some(now);
+        }
+    }
+
+    /// Records that the builder `key` is uploading a blob that a mirror has listed for it.
+    pub(crate) fn record_notice(&mut self, now: Instant, key: &PublicKey) {
+        if let Some(&(index, operator)) = self.keys.get(key) {
+            let recipients = [Recipient::Builder(index), Recipient::Operator(operator)];
+            self.notice_times.extend(recipients.map(|each| (each, now)));
+        }
+    }
+
+    /// Records that a channel's latest release is not installable without `id`.
+    pub(crate) fn mark_live(&mut self, id: BlobId) {
+        if let Some(entry) = self.remove_entry(id) {
+            self.insert_entry(Entry {
+                is_live: true,
+                ..entry
+            });
+        }
+    }
+
+    pub(super) fn set_silent_holder(&mut self, id: BlobId, has_silent_holder: bool) {
+        if (self.entries.get(&id)).is_some_and(|entry| entry.has_silent_holder != has_silent_holder)
+            && let Some(entry) = self.remove_entry(id)
+        {
+            self.insert_entry(Entry {
+                has_silent_holder,
+                ..entry
+            });
         }
     }
 
@@ -436,9 +491,23 @@ impl RepairQueue {
         let receiving_timeout =
             RECEIVING_TIMEOUT + Duration::from_secs(blob.size / MIN_UPLOAD_BYTES_PER_SECOND);
         entry.busy_at = (failure == Failure::Busy).then_some(now).or(entry.busy_at);
+        entry.claimed_at =
+            (entry.claimed_at).or((failure == Failure::PeerReceiving).then_some(now));
+        let claim_deadline = entry.claimed_at.unwrap_or(now)
+            + CLAIM_TIMEOUT
+            + Duration::from_secs(blob.size / CLAIM_BYTES_PER_SECOND);
+        entry.noticed_at = (entry.list_positions())
+            .filter_map(|(recipient, _)| self.notice_times.get(&recipient).copied())
+            .chain(entry.noticed_at)
+            .max();
         let is_pending = match failure {
             Failure::Write => true,
-            Failure::Receiving | Failure::PeerReceiving => age < receiving_timeout,
+            Failure::Receiving => age < receiving_timeout,
+            Failure::PeerReceiving => {
+                let noticed_at = entry.noticed_at.filter(|_| retention.is_required());
+                let start = noticed_at.map_or(claim_deadline, |time| time.max(claim_deadline));
+                age < receiving_timeout && now < start + NOTICE_TIMEOUT
+            }
             Failure::Busy => retention.get_operator().is_some() && age < BUSY_TIMEOUT,
             Failure::Absent | Failure::Unavailable => false,
         };
@@ -449,9 +518,7 @@ impl RepairQueue {
             }
             (entry.unavailable_since, entry.is_lost) = (now, false);
             let mut listing = entry.listing.take();
-            if failure == Failure::PeerReceiving
-                && retention.is_required()
-                && age >= CLAIM_TIMEOUT + Duration::from_secs(blob.size / CLAIM_BYTES_PER_SECOND)
+            if failure == Failure::PeerReceiving && retention.is_required() && now >= claim_deadline
             {
                 Self::renew_listing(now, &mut listing);
                 entry.listing = listing.map(|listing| Listing {
@@ -594,7 +661,7 @@ impl RepairQueue {
 
     /// A random `start` keeps outputs that cannot be rebuilt from hiding the rest.
     pub(crate) fn list_lost_outputs(&self, start: BlobId) -> Vec<LostOutput> {
-        (self.lost.iter().rev())
+        (self.lost[1..].iter().rev())
             .flat_map(|outputs| outputs.range(start..).chain(outputs.range(..start)))
             .take(MAX_LOST_OUTPUT_COUNT)
             .map(|(_, output)| *output)
@@ -627,7 +694,7 @@ impl RepairQueue {
                 action,
                 output: blob,
             };
-            self.lost[usize::from(entry.cause >= Cause::Request)].insert(blob.id, output);
+            self.lost[entry.get_lost_index()].insert(blob.id, output);
         }
         self.bound_bytes += entry.get_bound_bytes();
         self.damaged_count += usize::from(entry.is_damaged());
@@ -648,7 +715,7 @@ impl RepairQueue {
             *self.operator_entry_counts.entry(operator).or_default() -= 1;
             self.record_entry_count -= 1;
         }
-        self.lost[usize::from(entry.cause >= Cause::Request)].remove(&id);
+        self.lost[entry.get_lost_index()].remove(&id);
         self.bound_bytes -= entry.get_bound_bytes();
         self.damaged_count -= usize::from(entry.is_damaged());
         self.lost_everywhere_count -= usize::from(entry.is_lost_everywhere());

@@ -274,23 +274,38 @@ fn builders_are_asked_although_a_peer_claims_an_upload() {
     let (mut queue, mut now, output) = (RepairQueue::new(0), Instant::now(), create_output(0));
     queue.add_blob(now, output, Cause::Damage);
     for (seconds, expected_count) in [(5, 0), (10, 1), (600, 1)] {
-        fail_queries(
-            &mut queue,
-            &mut now,
-            seconds * SECOND,
-            Failure::PeerReceiving,
-        );
+        for _ in 0..seconds {
+            queue.record_notice(now, &get_key(0));
+            fail_queries(&mut queue, &mut now, SECOND, Failure::PeerReceiving);
+        }
         let page = queue.list_missing_blobs(Some(get_key(0)), 0);
         assert_eq!(
             (page.blobs.len(), list_lost_blobs(&queue)),
             (expected_count, vec![])
         );
     }
-    fail_queries(
-        &mut queue,
-        &mut now,
-        RECEIVING_TIMEOUT,
-        Failure::PeerReceiving,
-    );
+    for _ in 0..RECEIVING_TIMEOUT.as_secs() {
+        queue.record_notice(now, &get_key(0));
+        fail_queries(&mut queue, &mut now, SECOND, Failure::PeerReceiving);
+    }
     assert_eq!(list_lost_blobs(&queue), [output.blob]);
+}
+
+#[test]
+fn a_claim_that_no_signer_corroborates_expires_within_a_minute() {
+    let (mut queue, mut now, output) = (RepairQueue::new(0), Instant::now(), create_output(0));
+    let variant = MissingBlob {
+        retention: Retention::Variant([0; 32], OperatorId(0)),
+        ..create_output(1)
+    };
+    queue.add_blob(now, output, Cause::Damage);
+    queue.add_blob(now, variant, Cause::Damage);
+    queue.add_keys(vec![(get_key(1), (KeyIndex(1), OperatorId(1)))]);
+    for _ in 0..75 {
+        queue.record_notice(now, &get_key(1));
+        fail_queries(&mut queue, &mut now, SECOND, Failure::PeerReceiving);
+    }
+    assert_eq!(list_lost_blobs(&queue), [output.blob]);
+    let page = queue.list_missing_blobs(Some(get_key(0)), 0);
+    assert!(page.blobs.contains(&variant.blob));
 }

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_io::fs::{create_directory, ignore_not_found};
+use hearth_store::CheckedFile;
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
 use redb::{ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition};
 
@@ -229,8 +230,6 @@ pub(crate) struct Database {
     file: Mutex<Option<redb::Database>>,
     needs_flush: AtomicBool,
     is_damaged: AtomicBool,
-    /// Whether this process has verified the checksum of every page.
-    is_verified: AtomicBool,
 }
 
 impl Database {
@@ -242,7 +241,6 @@ impl Database {
             file: Mutex::default(),
             needs_flush: AtomicBool::new(false),
             is_damaged: AtomicBool::new(false),
-            is_verified: AtomicBool::new(false),
         };
         let reopen = || database.reopen(&mut database.file.lock());
         if let Err(error) = reopen().or_else(|_| reopen()) {
@@ -323,13 +321,17 @@ impl Database {
                 ignore_not_found(fs_err::remove_file(&self.path))?;
             }
             self.path.parent().map_or(Ok(()), create_directory)?;
-            let opened = (redb::Builder::new().set_cache_size(CACHE_BYTES)).create(&self.path);
+            let mut options = fs_err::OpenOptions::new();
+            let handle = options
+                .read(true)
+                .write(true)
+                .create(true)
+                .open(&self.path)?;
+            let opened = (redb::Builder::new().set_cache_size(CACHE_BYTES))
+                .create_with_backend(CheckedFile::new(handle.into()));
             let mut opened = opened.map_err(convert_error)?;
             // The rows of a misplaced or stale page match their own checksums.
-            if !self.is_verified.load(Relaxed) {
-                opened.check_integrity().map_err(convert_error)?;
-                self.is_verified.store(true, Relaxed);
-            }
+            opened.check_integrity().map_err(convert_error)?;
             migrate_rows(&opened).map_err(convert_error)?;
             *rows = Some(Rows {
                 changes: Changes::new(),
@@ -489,6 +491,41 @@ mod tests {
             }
             (database.read(|reader| check_rows(reader, &model, 0))).unwrap();
         }
+    }
+
+    #[test]
+    fn a_page_that_is_misplaced_while_the_table_is_open_hides_no_row() {
+        const LARGE_ROWS: Table<[u8; 2], [[u8; 2]; 500]> = Table::new(b'b');
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("table");
+        let database = Database::open(path.clone());
+        // The rows exceed the cache.
+        let list_keys = || (1..8000u16).map(u16::to_be_bytes);
+        let insert_rows = |writer: &mut Writer| {
+            list_keys().try_for_each(|key| writer.insert(LARGE_ROWS, &key, &[key; 500]))
+        };
+        database.write(insert_rows).unwrap();
+        database.flush().unwrap();
+        let mut bytes = std::fs::read(&path).unwrap();
+        let pages = bytes.as_chunks_mut::<4096>().0;
+        let [first, second] = [[15, 1], [20, 1]].map(|key| {
+            let value = key.repeat(10);
+            (pages
+                .iter()
+                .position(|page| page.windows(20).any(|each| each == value)))
+            .unwrap()
+        });
+        pages.swap(first, second);
+        std::fs::write(&path, bytes).unwrap();
+        let results = list_keys().map(|key| database.read(|reader| reader.get(LARGE_ROWS, &key)));
+        let failure = results
+            .cycle()
+            .take(16_000)
+            .find(|result| !matches!(result, Ok(Some(_))));
+        assert!(is_damage(&failure.unwrap().unwrap_err()));
+        database.flush().unwrap();
+        let row = database.read(|reader| reader.get(LARGE_ROWS, &[0, 1]));
+        assert_eq!(row.unwrap(), None);
     }
 
     #[test]

@@ -15,6 +15,7 @@ use hearth_core::{
 use hearth_evidence::fixture::{TestLog, create_recipe, get_channel};
 use hearth_io::RequestError;
 use hearth_io::wire::{encode, fetch_borsh};
+use hearth_transfer::{ChunkRequest, ChunkResponse, Encoding};
 use tower::ServiceExt;
 
 use crate::common::{Network, OPERATOR_COUNT, append_vote, get_key, wait_until};
@@ -433,4 +434,82 @@ async fn a_record_with_a_false_size_does_not_prevent_the_replication_of_a_varian
         })
         .await;
     wait_for_copies(&network, &[blob]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_output_that_a_silent_mirror_may_store_is_rebuilt_only_on_request() {
+    let network = Network::start(2, AMPLE_BYTES).await;
+    let outputs = store_outputs(&network, [100, 101]).await;
+    network.stop_mirror(1);
+    for (index, output) in outputs.iter().enumerate() {
+        network.directories[0].remove(output.id).unwrap();
+        wait_until(async || list_missing_blobs(&network, 0, 0).await.len() > index).await;
+    }
+    let path = format!("/{}", get_blob_path(outputs[1].id));
+    network.fetch_text(0, &path).await;
+    wait_until(async || !list_lost_outputs(&network, 0).await.is_empty()).await;
+    let lost_outputs = list_lost_outputs(&network, 0).await;
+    assert!(lost_outputs.iter().map(|lost| lost.output).eq([outputs[1]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_resumes_after_a_restart_with_its_intact_frames() {
+    let network = Network::start(1, AMPLE_BYTES).await;
+    let (blob, nar) = create_nar(5_000_000);
+    let stored = hearth_blob::encode_nar(blob, &nar).unwrap();
+    let index = hearth_blob::FrameIndex::parse(blob, &stored).unwrap();
+    let get_offset = |frame_index| index.get_stored_range(frame_index).start;
+    let encoding = Encoding {
+        header_hash: blake3::hash(&stored[..get_offset(0) as usize]).into(),
+        stored_size: stored.len() as u64,
+    };
+    // Returns the next assigned range, and the missing bytes.
+    let send_chunk = async |range: std::ops::Range<u64>| {
+        let request = ChunkRequest {
+            encoding,
+            stream_index: 0,
+            offset: range.start,
+            next_chunk_bytes: 2_200_000,
+        };
+        let url = network.get_url(0, &format!("/{}", get_blob_path(blob.id)));
+        let request = (network.http.patch(url))
+            .header(
+                "hearth-authorization",
+                network.sign_upload(0, blob).to_header_value(),
+            )
+            .header("hearth-chunk", request.to_header_value())
+            .body(stored[range.start as usize..range.end as usize].to_vec());
+        match fetch_borsh(request, 100).await.unwrap() {
+            ChunkResponse::Incomplete {
+                assigned_range,
+                remaining_bytes,
+                ..
+            } => (assigned_range, remaining_bytes),
+            ChunkResponse::Stored => panic!("the blob is stored"),
+        }
+    };
+    let mut range = 0..0;
+    while range.start < get_offset(4) {
+        range = send_chunk(range).await.0;
+    }
+    network.stop_mirror(0);
+    let upload_directory = network.directories[0].get_root().join("blobs/.uploads");
+    let list_files = || std::fs::read_dir(&upload_directory).into_iter().flatten();
+    for path in list_files().map(|entry| entry.unwrap().path()) {
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[get_offset(1) as usize + 100] ^= 1;
+        std::fs::write(path, bytes).unwrap();
+    }
+    network.start_mirror(0);
+    wait_until(async || !send_chunk(0..0).await.0.is_empty()).await;
+    let missing_bytes = encoding.stored_size - get_offset(4) + index.get_frame_size(1) as u64;
+    assert_eq!(
+        send_chunk(0..0).await,
+        (index.get_stored_range(1), missing_bytes)
+    );
+    upload_output(&network, 0, 5_000_000).await.unwrap();
+    assert_eq!(
+        (network.count_intact_copies(blob), list_files().count()),
+        (1, 0)
+    );
 }

@@ -326,6 +326,11 @@ impl Planner {
         Ok(added_count)
     }
 
+    /// Names the outputs to rebuild that a mirror may still store. They never show as lost.
+    pub fn set_unconfirmed_losses(&mut self, blobs: BTreeSet<BlobId>) {
+        self.restoration.unconfirmed_ids = blobs;
+    }
+
     /// Names the lost outputs that no mirror claims to hold. A job that needs one starts no further
     /// run, and its runs that still fetch yield their slots.
     pub fn set_unavailable_blobs(&mut self, blobs: BTreeSet<BlobId>) {

@@ -53,6 +53,8 @@ pub(super) struct Restoration {
     rebuilds: BTreeMap<JobId, Rebuild>,
     /// Each output that cannot be restored now, with a description of the one that is the cause.
     lost_outputs: BTreeMap<BlobId, String>,
+    /// The missing outputs that a mirror may still store.
+    pub(super) unconfirmed_ids: BTreeSet<BlobId>,
 }
 
 impl Restoration {
@@ -177,7 +179,16 @@ impl Restoration {
                 };
                 others.iter().all(has_failed).then_some((*blob, cause))
             }));
-        let missing_ids = BTreeSet::from_iter(self.producers.keys().copied());
+        let mut missing_ids = BTreeSet::from_iter(self.producers.keys().copied());
+        for id in &self.unconfirmed_ids {
+            // Its rebuild has failed, so a producer that needs it is stalled.
+            if causes.remove(id).is_some() {
+                missing_ids.remove(id);
+                if let Some(producers) = self.producers.get_mut(id) {
+                    producers.tried_count = producers.ids.len().clamp(1, producers.tried_count + 1);
+                }
+            }
+        }
         for (blob, producers) in &mut self.producers {
             if producers.tried_count >= producers.ids.len() {
                 continue;

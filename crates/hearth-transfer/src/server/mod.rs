@@ -6,6 +6,7 @@ mod local_copy;
 mod receiver;
 mod repeats;
 mod routes;
+mod saved_uploads;
 mod single_request;
 
 use std::ops::Range;

@@ -2,13 +2,15 @@
 
 use std::collections::HashMap;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::StatusCode;
 use futures::TryStreamExt;
-use hearth_blob::{BlobDirectory, BlobError, FrameIndex, get_header_size};
+use hearth_blob::{BlobDirectory, BlobError, FRAME_BYTES, FrameIndex, get_header_size};
 use hearth_core::{BlobId, BlobRef};
 use hearth_io::{CancellationToken, HttpError};
 use parking_lot::Mutex;
@@ -17,6 +19,7 @@ use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, timeout};
 
 use super::assignment::{PartTable, StreamId};
+use super::saved_uploads::SavedUploads;
 use super::single_request::{check_stored_size, convert_upload_error};
 use crate::chunk::{ChunkRequest, ChunkResponse, Encoding, MAX_CHUNK_BYTES};
 use crate::tasks::Workload;
@@ -30,6 +33,8 @@ const LIVENESS_TIMEOUT: Duration = Duration::from_secs(15);
 /// It counts for at most this long in all, plus the time that its verified bytes need at the rate.
 const MAX_QUEUE_DURATION: Duration = Duration::from_secs(300);
 const MIN_BYTES_PER_SECOND: u64 = 16 << 10;
+/// An upload of at least this size is resumed after a restart.
+const MIN_SAVED_BYTES: u64 = 1 << 20;
 
 struct PartialBlob {
     blob: BlobRef,
@@ -38,6 +43,10 @@ struct PartialBlob {
     /// Created with the first part, and taken by the commit. It is open only during a write, because
     /// the uploads in progress can outnumber the descriptors.
     file: Mutex<Option<TempPath>>,
+    /// Set if the file outlasts the process.
+    saved_uploads: Option<Arc<SavedUploads>>,
+    /// Whether the file of an earlier process is being verified. No range is assigned meanwhile.
+    is_recovering: AtomicBool,
     /// Notified for each request and each stored part.
     activity: Notify,
     commit_result: SetOnce<Result<(), HttpError>>,
@@ -94,11 +103,14 @@ impl PartialBlob {
         directory.check_free_space(bytes.len() as u64)?;
         let path = match &mut *file {
             Some(path) => path,
-            empty => empty.insert(
-                directory
-                    .create_temporary_file(self.blob.id)?
-                    .into_temp_path(),
-            ),
+            empty => {
+                // This also creates the blob's shard.
+                let temporary_file = directory.create_temporary_file(self.blob.id)?;
+                empty.insert(match &self.saved_uploads {
+                    Some(saved_uploads) => saved_uploads.create_file(&self.encoding)?,
+                    None => temporary_file.into_temp_path(),
+                })
+            }
         };
         open_for_writing(path)?.write_all_at(bytes, offset)?;
         let mut table = self.table.lock();
@@ -106,6 +118,43 @@ impl PartialBlob {
         table.mark_stored(part_index);
         self.activity.notify_one();
         Ok(())
+    }
+
+    /// Stores one part from the file of an earlier process. Writing it again makes it durable even if
+    /// that process had a failed flush. This blocks.
+    fn recover_part(&self, directory: &BlobDirectory, part_index: usize) -> Result<(), BlobError> {
+        let range = match &self.table.lock().index {
+            Some(index) => index.get_stored_range(part_index - 1),
+            None => 0..get_header_size(self.blob.size) as u64,
+        };
+        let path = self.file.lock().as_deref().map(Path::to_path_buf);
+        let file = std::fs::File::open(path.unwrap_or_default())?;
+        if file.metadata()?.len() > self.encoding.stored_size {
+            return Err(std::io::Error::from(std::io::ErrorKind::FileTooLarge).into());
+        }
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        file.read_exact_at(&mut bytes, range.start)?;
+        if part_index == 0 {
+            // A power loss may have removed the blob's shard.
+            directory.create_temporary_file(self.blob.id)?;
+        }
+        self.store_part(directory, part_index, &bytes)
+    }
+
+    async fn recover_parts(self: &Arc<Self>, directory: &BlobDirectory) {
+        for part_index in 0..=self.blob.size.div_ceil(FRAME_BYTES as u64) as usize {
+            let (partial, directory) = (self.clone(), directory.clone());
+            let recover_part = move || {
+                if partial.recover_part(&directory, part_index).is_err() && part_index == 0 {
+                    *partial.file.lock() = None;
+                }
+                partial.file.lock().is_some()
+            };
+            if !Workload::Disk.run(recover_part).await || self.cancellation.is_cancelled() {
+                break;
+            }
+        }
+        self.is_recovering.store(false, Relaxed);
     }
 }
 
@@ -130,12 +179,37 @@ struct BlobUploads {
 pub struct BlobReceiver {
     directory: BlobDirectory,
     uploads: Arc<Mutex<HashMap<BlobId, BlobUploads>>>,
+    saved_uploads: Option<Arc<SavedUploads>>,
 }
 
 impl BlobReceiver {
     pub fn new(directory: BlobDirectory) -> Self {
-        let uploads = Arc::default();
-        Self { directory, uploads }
+        Self {
+            directory,
+            uploads: Arc::default(),
+            saved_uploads: None,
+        }
+    }
+
+    /// As [`Self::new`], but large uploads resume after a restart. A directory has one such receiver,
+    /// whose owner calls [`Self::expire_saved_uploads`] regularly.
+    pub fn with_saved_uploads(directory: BlobDirectory) -> Self {
+        Self {
+            saved_uploads: Some(Arc::new(SavedUploads::open(&directory))),
+            ..Self::new(directory)
+        }
+    }
+
+    /// Deletes the uploads of earlier processes that were not resumed in time, or with `is_urgent` all
+    /// that were not resumed. This blocks.
+    pub fn expire_saved_uploads(&self, is_urgent: bool) {
+        if let Some(saved_uploads) = &self.saved_uploads {
+            saved_uploads.expire_files(if is_urgent {
+                Duration::ZERO
+            } else {
+                IDLE_TIMEOUT
+            });
+        }
     }
 
     /// Returns whether an upload of `id` is in progress or queued at an uploader. Uploaders that
@@ -180,11 +254,20 @@ impl BlobReceiver {
         if uploads.partials.contains_key(&(blob, encoding)) {
             return Ok(None);
         }
+        let saved_uploads = self
+            .saved_uploads
+            .clone()
+            .filter(|_| stored_size >= MIN_SAVED_BYTES);
+        let file = saved_uploads
+            .as_ref()
+            .and_then(|each| each.take_file(&encoding));
         let partial = Arc::new(PartialBlob {
             blob,
             encoding,
             table: Mutex::new(PartTable::new(blob, stored_size)),
-            file: Mutex::default(),
+            is_recovering: AtomicBool::new(file.is_some()),
+            file: Mutex::new(file),
+            saved_uploads,
             activity: Notify::new(),
             commit_result: SetOnce::new(),
             cancellation: CancellationToken::new(),
@@ -195,6 +278,7 @@ impl BlobReceiver {
             receiver,
             partial,
             commit_result: None,
+            is_waiting: false,
         }))
     }
 
@@ -227,7 +311,11 @@ impl BlobReceiver {
         {
             return result.clone().map(|()| ChunkResponse::Stored);
         }
-        Ok((partial.table.lock()).assign_range(id, request.next_chunk_bytes, Instant::now()))
+        let max_bytes = match partial.is_recovering.load(Relaxed) {
+            true => 0,
+            false => request.next_chunk_bytes,
+        };
+        Ok((partial.table.lock()).assign_range(id, max_bytes, Instant::now()))
     }
 
     async fn store_body(
@@ -270,6 +358,8 @@ pub struct ChunkedUpload {
     receiver: BlobReceiver,
     partial: Arc<PartialBlob>,
     commit_result: Option<Result<(), HttpError>>,
+    /// Whether it waits for parts. Only a shutdown drops it then.
+    is_waiting: bool,
 }
 
 impl ChunkedUpload {
@@ -278,13 +368,20 @@ impl ChunkedUpload {
     pub async fn wait_and_commit(&mut self, abort: impl Future) -> Result<bool, HttpError> {
         let (partial, directory) = (self.partial.clone(), self.receiver.directory.clone());
         let mut abort = std::pin::pin!(abort);
-        while partial.table.lock().remaining_bytes > 0 {
-            tokio::select! {
-                () = partial.activity.notified() => {}
-                () = tokio::time::sleep(IDLE_TIMEOUT) => return Ok(false),
-                () = partial.cancellation.cancelled() => return Ok(false),
-                _ = &mut abort => return Ok(false),
-            }
+        self.is_waiting = true;
+        if partial.is_recovering.load(Relaxed) {
+            partial.recover_parts(&directory).await;
+        }
+        while self.is_waiting && partial.table.lock().remaining_bytes > 0 {
+            self.is_waiting = tokio::select! {
+                () = partial.activity.notified() => true,
+                () = tokio::time::sleep(IDLE_TIMEOUT) => false,
+                () = partial.cancellation.cancelled() => false,
+                _ = &mut abort => false,
+            };
+        }
+        if !std::mem::take(&mut self.is_waiting) {
+            return Ok(false);
         }
         let commit = move || {
             let path = partial.file.lock().take().expect("a part was written");
@@ -300,6 +397,12 @@ impl ChunkedUpload {
 
 impl Drop for ChunkedUpload {
     fn drop(&mut self) {
+        if self.is_waiting
+            && self.partial.saved_uploads.is_some()
+            && let Some(path) = &mut *self.partial.file.lock()
+        {
+            path.disable_cleanup(true);
+        }
         if let Some(result) = self.commit_result.take() {
             let _ = self.partial.commit_result.set(result);
         }

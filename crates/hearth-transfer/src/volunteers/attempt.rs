@@ -1,7 +1,7 @@
 //! One attempt at one cache. The blob's size bounds each wait.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -51,6 +51,7 @@ pub(super) struct CacheClient {
     pub(super) http: reqwest::Client,
     /// The machine's requests to all caches, which share its link.
     pub(super) request_count: Arc<AtomicU32>,
+    pub(super) unreported_bytes: Arc<AtomicU64>,
 }
 
 /// Returns the cache's failure, or an error that no other source would avoid.
@@ -97,6 +98,7 @@ impl CacheClient {
         };
         let sources = vec![Source::new(&url, SourceRole::Cache)];
         let mut engine = Engine::new(self.http.clone(), sources, options);
+        engine.unreported_bytes = self.unreported_bytes.clone();
         self.request_count.fetch_add(1, Relaxed);
         engine.cache_request = Some(CacheRequestOptions {
             placements: PlacementKey::format_header(placements),

@@ -6,6 +6,7 @@ mod health;
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -65,19 +66,17 @@ struct CacheSet {
 #[derive(Debug, Clone)]
 pub struct VolunteerList {
     caches: Arc<RwLock<Option<Arc<CacheSet>>>>,
-    client: CacheClient,
+    http: reqwest::Client,
+    request_count: Arc<AtomicU32>,
 }
 
 impl VolunteerList {
     /// Returns an empty list, whose caches will be asked with `http`.
     pub fn new(http: reqwest::Client) -> Self {
-        let request_count = Arc::default();
         Self {
             caches: Arc::default(),
-            client: CacheClient {
-                http,
-                request_count,
-            },
+            http,
+            request_count: Arc::default(),
         }
     }
 
@@ -140,7 +139,11 @@ impl VolunteerFetcher {
             return self.fetch_from_fallback(jobs, on_complete).await;
         };
         let mut session = Session {
-            client: self.list.client.clone(),
+            client: CacheClient {
+                http: self.list.http.clone(),
+                request_count: self.list.request_count.clone(),
+                unreported_bytes: self.fallback.engine.unreported_bytes.clone(),
+            },
             role: self.role,
             caches: &caches,
             requests: VecDeque::new(),
