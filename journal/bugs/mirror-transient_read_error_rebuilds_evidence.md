@@ -6,6 +6,6 @@
 
 **Fix.** After an I/O error that says nothing about the contents, the check is repeated three times within 10 s. Never rebuilding was rejected, since a bad sector gives the same error and needs the rebuild.
 
-**Cost.** The repair of a bad sector starts 20 s later at most. An error that lasts longer still causes a rebuild from the log.
+**Cost.** The repair of a bad sector starts 20 s later at most. Longer errors were [handled later](mirror12-read_error_deletes_evidence.md).
 
 **Test.** `a_transient_read_error_discards_no_evidence`.

@@ -1,11 +1,15 @@
-# Second copies fill small mirrors (open)
+# Second copies filled small mirrors
 
-**Found by** an independent model-run test of the rule of two copies, which caused this and
-`mirror8/releases_fill_mirror_with_evictable_outputs`. The rule stays, because one copy lost outputs.
+**Found** by an independent model-run test of [the rule of two copies](../two-last-copies.md). After an upgrade, two small mirrors filled their disks.
 
-**Cause.** Both holders that lack an output with one copy fetch it, and eviction keeps preferred third copies until the disk is
-seven eighths full.
+**Causes.** Both holders that lacked an output with one copy fetched it. And eviction counted a candidate as freed space before the other holders had confirmed
+it. Once a peer had evicted the oldest outputs, each pass selected only those, failed, and skipped the evictable ones.
 
-**Failed attempt.** A holder that was short of space left the second copy to the preceding holder. One mirror still answered 503.
-Evicting third copies below the adoption reserve passed the second script once, but with both changes
-`mirror4/disk_replacement_loses_old_outputs` failed its set-up for an unknown reason. Neither change was kept.
+**Fix.** The placement order assigns each missing copy, which must leave the disk above low space. Eviction frees what the deferred copies need. Without progress,
+any holder with space takes over after 10 s, and all do after 90 s. Eviction first asks which candidates have two other copies.
+
+**Failed attempts.** The assignment alone failed twice, because of the second cause: one mirror had 12 evictable outputs and evicted none.
+
+**Cost.** A second copy can be 90 s later, during which a handover is incomplete. One more query for every 100 candidates of an eviction.
+
+**Test.** tests/bugs/mirror8/upgrade_fills_two_small_mirrors.py, and `the_stage_advances_only_without_progress`.

@@ -14,5 +14,4 @@
 an output's uploads for over a minute, or every 10 s, still listed it. Each such refusal now delays that output's report by another minute, as
 `an_output_is_not_lost_for_as_long_as_its_upload_is_refused` shows.
 
-**Not fixed.** An output is still listed if no builder offers it, and each mirror that stores it is silent for 5 s or answers 429 for a minute. Those cannot be told from dead or hostile
-mirrors, and waiting for them would stop every rebuild. The result is one needless build.
+[Another entry](mirror12-output_of_silent_mirrors_shows_as_lost.md) covers holders that are silent or answer 429.
