@@ -10,10 +10,10 @@ use hearth_core::{
 use hearth_store::Key;
 
 use crate::advisories::AdvisoryNode;
-use crate::{Action, BuildCounts, Channel, Derivation, DerivationUse, LoggedRelease};
+use crate::{Action, BuildCounts, Channel, Derivation, DerivationUse, LoggedRelease, Propagation};
 
 /// Raise it when a row's encoding or meaning changes. Every role then rebuilds its state from the log.
-pub(crate) const TABLES_VERSION: u32 = 4;
+pub(crate) const TABLES_VERSION: u32 = 5;
 
 macro_rules! define_tables {
     ($($(#[$attribute:meta])* $table:literal: $name:ident($($field:ty),*) => $row:ty;)*) => {$(
@@ -77,6 +77,9 @@ define_tables! {
     /// By how much a release's number of final derivations that need a local build exceeds its
     /// parent's.
     18: LocalBuildsKey(ChannelIndex, u64) => i64;
+    /// By ordinal, in log order.
+    33: PropagationKey(u64) => Propagation;
+    34: PropagationCountKey() => u64;
     19: BuildCountsKey(TrustDomain, TriePath) => BuildCounts;
     /// The id of each counted recipe, and a hash of each counted version.
     20: ReleasedKey([u8; 32]) => ();

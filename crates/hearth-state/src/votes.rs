@@ -128,6 +128,7 @@ impl<S: Store> State<S> {
             action.bound_outputs.append(&mut outputs);
             action.bindings.push((leaf_index, binding.level));
         })?;
+        self.record_propagation(id)?;
         self.events.push(Event::Bound(id));
         self.update_status(id)?;
         self.update_derivations(&id)

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use hearth_core::{ActionId, DerivationId};
+use hearth_state::Propagation;
 
 use super::constants::{BUDGET_PERIOD_MS, PACKAGES_PER_PROPAGATION, PROPAGATION_MARGIN};
 use super::graph::{Graph, ReleaseIndex, Vertex};
@@ -69,8 +70,8 @@ impl PropagationBudget {
         get_count: impl Fn(&Account) -> f32,
     ) -> bool {
         releases.iter().any(|index| {
-            let package_count = (graph.releases.get(index)).map_or(0, |each| each.package_count);
-            let budget = (package_count / PACKAGES_PER_PROPAGATION).max(self.min_budget);
+            let changed_count = (graph.releases.get(index)).map_or(0, |each| each.changed_count);
+            let budget = (changed_count / PACKAGES_PER_PROPAGATION).max(self.min_budget);
             (self.accounts.get(index)).is_none_or(|account| get_count(account) < budget as f32)
         })
     }
@@ -92,11 +93,7 @@ impl PropagationBudget {
             return false;
         }
         for &index in &vertex.releases {
-            let account = self.accounts.entry(index).or_insert(Account {
-                started_at: now,
-                ..Account::default()
-            });
-            account.open_count += 1;
+            self.get_or_add_account(now, index).open_count += 1;
         }
         self.deferred_ids.remove(&vertex.id);
         self.charges.insert(vertex.id, vertex.releases.clone());
@@ -113,19 +110,23 @@ impl PropagationBudget {
         }
     }
 
-    /// Starts the period of a release in which `propagated_count` actions have become local already.
-    pub(super) fn restore_account(
-        &mut self,
-        now: Millis,
-        index: ReleaseIndex,
-        propagated_count: usize,
-    ) {
-        let account = Account {
+    /// Counts a propagation under an earlier planner toward a period that starts `now`.
+    pub(super) fn restore_propagation(&mut self, now: Millis, propagation: &Propagation) {
+        for &index in &propagation.release_indexes {
+            let account = self.get_or_add_account(now, index);
+            account.finished_count += 1;
+            account.propagated_count += 1;
+        }
+        if propagation.release_indexes.is_empty() {
+            self.admit_superseded_action(now, propagation.action);
+        }
+    }
+
+    fn get_or_add_account(&mut self, now: Millis, index: ReleaseIndex) -> &mut Account {
+        self.accounts.entry(index).or_insert(Account {
             started_at: now,
-            propagated_count,
             ..Account::default()
-        };
-        self.accounts.insert(index, account);
+        })
     }
 
     /// Charges `vertex`, whose action an earlier planner scheduled, or else suspends it.
@@ -186,9 +187,10 @@ impl PropagationBudget {
 
     /// Returns whether `action`, which no release needs, is within the budget that all such actions share.
     pub(super) fn admit_superseded_action(&mut self, now: Millis, action: ActionId) -> bool {
-        let is_admitted = self.superseded_charges.len() < self.min_budget.max(1);
-        (self.superseded_charges).extend(is_admitted.then_some((action, now)));
-        is_admitted
+        if self.superseded_charges.len() < self.min_budget.max(1) {
+            self.superseded_charges.insert(action, now);
+        }
+        self.superseded_charges.contains_key(&action)
     }
 
     pub(super) fn refund_superseded_action(&mut self, action: &ActionId) {

@@ -1,77 +1,53 @@
-//! Derives from the log what earlier planners have spent of a configured budget.
+//! Derives from the log what earlier planners have spent of the budgets.
 
-use std::collections::BTreeSet;
-
-use hearth_core::{ActionId, ChannelName, DerivationId, Level};
+use hearth_core::{ActionId, Level};
 use hearth_state::{ActionStatus, State, Store};
 
-use super::tally::has_local_output;
 use super::{Planner, Result};
 use crate::Millis;
 
-/// Returns the derivations of release `sequence` that the previous valid release lacks.
-fn list_added_derivations(
-    state: &State<impl Store>,
-    channel: &ChannelName,
-    sequence: u64,
-) -> Result<BTreeSet<DerivationId>> {
-    let mut sequences = (1..=sequence).rev();
-    let mut read_next_release = || -> Result<BTreeSet<DerivationId>> {
-        for sequence in sequences.by_ref() {
-            if let Some(logged) = state.get_release(channel, Some(sequence))?
-                && logged.error.is_none()
-                && let Ok(graph) = state.load_graph(&logged.release)?
-            {
-                return Ok(BTreeSet::from_iter(graph.compute_derivation_ids()));
-            }
-        }
-        Ok(BTreeSet::new())
-    };
-    Ok(&read_next_release()? - &read_next_release()?)
-}
-
 impl Planner {
-    /// Call it before the first flush. A configured budget then counts the scheduled actions, and
-    /// those that became local at or after `min_leaf_index`: at most the size of the log a period ago.
+    /// Call it before the first flush. The budgets then count the scheduled actions, and those that
+    /// became local at or after `min_leaf_index`: at most the size of the log a period ago.
     pub fn restore_budget(
         &mut self,
         now: Millis,
         state: &State<impl Store>,
-        min_leaf_index: u64,
+        mut min_leaf_index: u64,
     ) -> Result {
+        // By default only open releases have a budget.
+        if !self.budget.is_hard {
+            let first_release_index = self.graph.releases.keys().next().copied();
+            min_leaf_index = min_leaf_index.max(first_release_index.unwrap_or(u64::MAX));
+        }
+        for propagation in state.list_propagations(min_leaf_index)? {
+            self.budget.restore_propagation(now, &propagation);
+        }
         if !self.budget.is_hard {
             return Ok(());
         }
-        for index in Vec::from_iter(self.graph.releases.keys().copied()) {
-            let (release, mut propagated_count) = (&self.graph.releases[&index], 0);
-            let min_leaf_index = min_leaf_index.max(index);
-            for id in list_added_derivations(state, &release.channel, release.sequence)? {
-                if let Some(action) = state.get_derivation(&id)?.action
-                    && let Some(row) = state.get_action(&action)?
-                    && has_local_output(&row)
-                    && row.bindings.iter().any(|each| each.0 >= min_leaf_index)
-                {
-                    propagated_count += usize::from(self.has_local_input(state, &action)?);
-                }
-            }
-            if propagated_count > 0 {
-                self.budget.restore_account(now, index, propagated_count);
-            }
-        }
         // The actions that are closest to a verdict come first, because they may need no further run.
         let mut scheduled = Vec::new();
-        for id in state.list_open_derivations() {
-            if let Some(action) = state.get_derivation(&id)?.action
-                && let Some(row) = state.get_action(&action)?
+        for action in state.list_open_actions() {
+            if let Some(row) = state.get_action(action)?
                 && let ActionStatus::Building(level) = row.status
-                && self.has_local_input(state, &action)?
+                && self.has_local_input(state, action)?
             {
-                scheduled.push((level == Level::Base, row.records.is_empty(), id));
+                scheduled.push((level == Level::Base, row.records.is_empty(), *action));
             }
         }
         scheduled.sort_unstable();
-        for vertex in (scheduled.iter()).filter_map(|(.., id)| self.graph.get_vertex(id)) {
-            self.budget.restore_admission(now, &self.graph, vertex);
+        for (_, has_no_record, action) in scheduled {
+            let ids = state.list_action_derivations(&action);
+            let vertices = Vec::from_iter(ids.iter().filter_map(|id| self.graph.get_vertex(id)));
+            if vertices.is_empty() && !has_no_record {
+                self.budget.admit_superseded_action(now, action);
+            }
+            for vertex in vertices {
+                if state.get_derivation(&vertex.id)?.action == Some(action) {
+                    self.budget.restore_admission(now, &self.graph, vertex);
+                }
+            }
         }
         Ok(())
     }

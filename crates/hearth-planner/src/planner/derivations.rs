@@ -79,10 +79,10 @@ impl Planner {
             .entry(logged.leaf_index)
             .or_insert_with(|| OpenRelease {
                 channel: channel.clone(),
-                sequence,
                 reference_operator: logged.release.reference_operator,
                 opened_at: now,
                 package_count: 0,
+                changed_count: logged.added_count as usize,
                 demand: 0.0,
                 due_at: now,
                 slowdown: Default::default(),

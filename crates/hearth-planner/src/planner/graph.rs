@@ -19,13 +19,14 @@ pub(super) type ReleaseIndex = u64;
 #[derive(Debug)]
 pub(super) struct OpenRelease {
     pub channel: ChannelName,
-    pub sequence: u64,
     pub reference_operator: Option<OperatorId>,
     pub opened_at: Millis,
     /// The number of derivations that it opened, including those that have finished since.
     pub package_count: usize,
     /// The sum of their demands.
     pub demand: f32,
+    /// [`hearth_state::LoggedRelease::added_count`]. Unlike `package_count`, it is the same for every planner.
+    pub changed_count: usize,
     /// When its actions are due, unless their own chains take longer.
     pub due_at: Millis,
     pub slowdown: Slowdown,

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use hearth_api::scheduler::{POLL_WAIT_MS, Task};
 use hearth_core::Level;
-use hearth_state::{Action, Draw};
+use hearth_state::{Action, Draw, RecordSummary};
 
 use super::constants::{
     GRACE_MS, HEDGES_PER_DOUBLING, MAX_BACKOFF_MS, MIN_LINK_BYTES_PER_MS, OVERDUE_FACTOR,
@@ -19,7 +19,7 @@ use super::estimates::{Estimates, select_median};
 use super::fleet::Fleet;
 use super::job::Job;
 use super::run::{Run, RunState};
-use super::tally::list_votes;
+use super::tally::{Tally, list_votes};
 use crate::{Limits, Millis};
 
 #[derive(Debug, Default)]
@@ -149,14 +149,31 @@ impl Job {
     }
 
     /// Makes the failure of a local input final once the operators that have seen it repeatedly pass the
-    /// draw rule, unless a run has got past the local inputs. Signed failures count with them.
-    pub(super) fn judge_local_failures(&mut self, action: &Action, draw: &Draw) {
-        let runs = (self.runs.iter()).filter(|run| run.local_failure_count >= HEDGES_PER_DOUBLING);
-        let votes = list_votes(action, self.id.level);
+    /// draw rule. Signed failures count with them. It is not final while a run has got past the local
+    /// inputs, or while the level has a success and the other online operators could complete a quorum.
+    pub(super) fn judge_local_failures(&mut self, action: &Action, draw: &Draw, fleet: &Fleet) {
+        let is_failing = |run: &Run| run.local_failure_count >= HEDGES_PER_DOUBLING;
+        let is_success = |vote: &RecordSummary| action.get_outcome(vote).get_outputs().is_some();
+        let runs = self.runs.iter().filter(|run| is_failing(run));
+        let mut votes = list_votes(action, self.id.level);
+        let failures = votes.clone().filter(|vote| !is_success(vote));
         let operators =
-            (runs.clone().map(|run| run.operator)).chain(votes.clone().map(|vote| vote.operator));
+            (runs.clone().map(|run| run.operator)).chain(failures.map(|vote| vote.operator));
+        let may_succeed = |operator| {
+            fleet
+                .get_pool(self.platform, operator)
+                .zip(self.get_requirements(fleet, operator))
+                .is_some_and(|(pool, needs)| {
+                    pool.list_capable_machines(&fleet.machines, &needs)
+                        .next()
+                        .is_some()
+                })
+                && !self.find_run(operator).is_some_and(is_failing)
+        };
         self.hedging.is_local_failure_final = runs.count() > 0
-            && (action.outcomes.iter()).all(|outcome| outcome.get_outputs().is_none())
+            && !(votes.any(is_success)
+                && Tally::new(action, draw, self.id.level, false, |_| true)
+                    .can_pass(draw, may_succeed))
             && !self.has_run(|run| {
                 run.is_pending() && run.is_started() && run.times.build_started_at.is_some()
             })

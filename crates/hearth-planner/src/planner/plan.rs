@@ -228,7 +228,7 @@ impl Planner {
         }
         job.is_short_of_operators = !quorum.is_sufficient;
         job.judge_host_errors(self.fleet.platforms[job.platform].threshold);
-        job.judge_local_failures(action, draw);
+        job.judge_local_failures(action, draw, &self.fleet);
         job.expected_finish_at = quorum
             .is_sufficient
             .then(|| now.saturating_add(quorum.finish_ms as Millis));

@@ -13,8 +13,8 @@ use hearth_core::{KeyIndex, OperatorId, Resources};
 
 use super::constants::{
     GRACE_MS, MAX_BACKOFF_MS, MAX_SCANNED_MACHINE_COUNT, MAX_SCANNED_WAITER_COUNT,
-    MAX_VICTIM_AGE_FACTOR, OVERDUE_FACTOR, PREEMPTION_CHARGE_FACTOR, PREEMPTIONS_PER_SLOT,
-    RETRY_INTERVAL_MS,
+    MAX_VICTIM_AGE_FACTOR, MIN_DEMOTION_AGE_MS, OVERDUE_FACTOR, PREEMPTION_CHARGE_FACTOR,
+    PREEMPTIONS_PER_SLOT, RETRY_INTERVAL_MS,
 };
 use super::estimates::Estimates;
 use super::fleet::{Fleet, PlatformIndex};
@@ -220,7 +220,6 @@ impl JobTable {
     ) -> Option<()> {
         let machine = fleet.get_machine(key)?;
         let operator = machine.operator;
-        let get_needs = |id| Some(self.get_job(&id)?.requirements.as_ref()?.resources);
         let (waiters, holders): (Vec<&Occupant>, Vec<_>) =
             (machine.occupants.iter()).partition(|each| {
                 machine.find_waiting_phase(each.job) == Some(RunPhase::WaitingForResources)
@@ -230,12 +229,14 @@ impl JobTable {
                 .iter()
                 .take(MAX_SCANNED_WAITER_COUNT)
                 .find_map(|waiter| {
-                    let (job, needs) = (self.get_job(&waiter.job)?, get_needs(waiter.job)?);
+                    let (job, needs) =
+                        (self.get_job(&waiter.job)?, self.get_resources(waiter.job)?);
                     let run = job.find_run(operator)?;
                     let waiting_since = run.times.leased_at.max(run.last_preemption_at);
                     let mut preemptor = job.create_preemptor(run.class, waiting_since, estimates);
                     let rivals = holders.iter().copied().filter(|holder| {
-                        get_needs(holder.job).is_some_and(|other| has_common_resource(needs, other))
+                        self.get_resources(holder.job)
+                            .is_some_and(|other| has_common_resource(needs, other))
                     });
                     let has_timed_out = |holder: &Occupant| {
                         let other = self.get_job(&holder.job)?;
@@ -262,8 +263,52 @@ impl JobTable {
         self.edit_job(waiter)?
             .get_or_add_run(operator)
             .last_preemption_at = now;
-        self.reselect_job(victim)?.preempt_run(now, operator, fleet);
+        let job = self.reselect_job(victim)?;
+        let previous = *job.find_run(operator)?;
+        job.preempt_run(now, operator, fleet);
+        if job.is_needed()
+            && !job.has_known_duration(estimates)
+            && job.interval_ms < 2 * MIN_DEMOTION_AGE_MS
+        {
+            job.get_or_add_run(operator).is_demoted = previous.is_demoted;
+        }
         Some(())
+    }
+
+    /// Builders of 4ae497b report a wait for resources as fetching. So a run on the machine `key` that is
+    /// overdue before its build starts preempts a suspended run with which it has a resource in common.
+    pub(super) fn preempt_suspended_holder(
+        &mut self,
+        now: Millis,
+        key: KeyIndex,
+        fleet: &mut Fleet,
+    ) -> Option<()> {
+        let machine = fleet.get_machine(key)?;
+        let is_building = |each: &Occupant| each.times.build_started_at.is_some();
+        let waiters = (machine.occupants.iter())
+            .filter(|each| {
+                each.tenure.is_overdue && !each.tenure.is_suspended && !is_building(each)
+            })
+            .filter_map(|each| self.get_resources(each.job));
+        let waiters = Vec::from_iter(waiters.take(MAX_SCANNED_WAITER_COUNT));
+        let holder = machine.occupants.iter().find(|each| {
+            each.tenure.is_suspended
+                && is_building(each)
+                && now >= each.tenure.protected_until
+                && self.get_resources(each.job).is_some_and(|held| {
+                    waiters
+                        .iter()
+                        .any(|needs| has_common_resource(*needs, held))
+                })
+        })?;
+        let operator = machine.operator;
+        self.reselect_job(holder.job)?
+            .preempt_run(now, operator, fleet);
+        Some(())
+    }
+
+    fn get_resources(&self, id: JobId) -> Option<Resources> {
+        Some(self.get_job(&id)?.requirements.as_ref()?.resources)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use hearth_api::scheduler::RunPhase;
 use hearth_core::{Job, Package, SyntheticJob};
 use hearth_state::PackageStatus::{Installable, NeedsLocalBuild};
 
@@ -187,4 +188,65 @@ fn a_run_that_waits_for_its_own_release_preempts_no_other_release() {
     network.advance(5_000);
     network.publish("stable", [create_sized_package("program", 0)]);
     network.wait_for_status("stable", "program", Installable, 35_000);
+}
+
+fn create_package_version(name: &str, version: u32, cpu_count: u32) -> Package {
+    let mut package = create_package(name, &[]);
+    Arc::make_mut(&mut package.recipe).version = version.to_string();
+    package.metadata.resources.cpu_count = cpu_count;
+    package
+}
+
+#[test]
+fn a_superseded_hung_build_yields_its_resources_on_a_builder_that_reports_no_wait() {
+    let mut network = Network::new(3, |_, task| match task.build.recipe.version.as_str() {
+        "1" => Script::with_ending(Ending::Hang),
+        _ => Script::QUICK,
+    });
+    (network.has_contention, network.resource_wait_phase) = (true, RunPhase::Fetching);
+    (network.builders.iter_mut()).for_each(|builder| builder.poll.slot_count = 4);
+    for version in 0..3 {
+        network.advance(8_000);
+        network.publish("stable", [create_package_version("large", version, 4)]);
+    }
+    network.wait_for_status("stable", "large", Installable, 30_000);
+}
+
+/// Publishes a first build that declares every CPU, and then `release_count` small releases that
+/// declare one, every 10 s.
+fn publish_beside_large_build(script: Script, release_count: u32) -> Network {
+    let mut network = Network::new(3, move |_, task| match get_name(task) {
+        "large" => script,
+        _ => Script::QUICK,
+    });
+    network.has_contention = true;
+    (network.builders.iter_mut()).for_each(|builder| builder.poll.slot_count = 4);
+    network.publish("staging", [create_package_version("large", 1, 4)]);
+    for version in 0..release_count {
+        network.advance(10_000);
+        network.publish("stable", [create_package_version("small", version, 1)]);
+    }
+    network
+}
+
+#[test]
+fn small_releases_do_not_keep_restarting_a_first_build_for_its_resources() {
+    for build_seconds in [20, 30, 60, 100] {
+        let script = Script::with_build_ms(1_000 * u64::from(build_seconds));
+        let network = publish_beside_large_build(script, build_seconds / 2);
+        let status = network.get_status("staging", "large");
+        assert_eq!(status, Installable, "build_seconds = {build_seconds}");
+    }
+}
+
+#[test]
+fn a_hung_first_build_keeps_its_resources_for_at_most_half_of_the_time() {
+    let mut network = publish_beside_large_build(Script::with_ending(Ending::Hang), 30);
+    let mut built_count = 0;
+    for version in 100..460 {
+        network.publish("stable", [create_package_version("small", version, 1)]);
+        network.advance(10_000);
+        built_count += u32::from(network.get_status("stable", "small") == Installable);
+    }
+    assert!(built_count >= 170, "{built_count} of 360 were built");
 }

@@ -662,3 +662,102 @@ fn a_few_host_errors_escalate_no_package_whose_runs_mostly_agree() {
     }
     assert!((network.started_runs.iter()).all(|(_, task)| task.build.level == Level::Base));
 }
+
+#[test]
+fn a_restart_does_not_shrink_the_budget_of_a_large_release() {
+    let mut network = create_network_with_budget();
+    let mut choose_script = network.choose_script;
+    network.choose_script = Box::new(move |index, task| match get_name(task) {
+        "generator" => Script::with_build_ms(200_000),
+        _ => choose_script(index, task),
+    });
+    (network.builders.iter_mut()).for_each(|builder| builder.poll.slot_count = 4);
+    let mut packages = create_dependents("static", 4);
+    packages.extend((0..200).map(|index| create_package(&format!("other-{index}"), &[])));
+    packages.push(create_package("generator", &[]));
+    packages.push(create_package("program", &["library", "generator"]));
+    network.publish("stable", packages);
+    network.advance(150_000);
+    assert_eq!(network.log.state.list_open_derivations().len(), 2);
+    network.restart_scheduler();
+    network.wait_for_status("stable", "program", NeedsLocalBuild, 200_000);
+}
+
+#[test]
+fn restarts_do_not_renew_the_budget_of_superseded_actions() {
+    let mut network = create_network_with_budget();
+    let mut packages = create_dependents("static", 12);
+    for package in &mut packages[1..] {
+        package.metadata.resources.memory_bytes = 900 * GIB;
+    }
+    network.publish("stable", packages);
+    network.advance(60_000);
+    network.publish("stable", create_dependents("static", 0));
+    for interval_ms in (700..6_000).step_by(300).chain([60_000; 2]) {
+        network.restart_scheduler();
+        network.advance(interval_ms);
+    }
+    for expected_count in [8, 4] {
+        assert_eq!(network.log.state.list_open_actions().len(), expected_count);
+        network.now += 24 * 3_600_000;
+        network.advance(60_000);
+    }
+}
+
+#[test]
+fn a_restart_does_not_renew_the_default_budget() {
+    let mut network = create_network_with_budget();
+    network.limits.min_propagation_budget = None;
+    network.restart_scheduler();
+    (network.builders.iter_mut()).for_each(|builder| builder.poll.slot_count = 8);
+    network.publish("stable", create_dependents("static", 1_300));
+    while network.log.state.list_open_derivations().len() > 290 {
+        assert!(network.now < 600_000);
+        network.advance(500);
+    }
+    network.restart_scheduler();
+    let others = (0..400).map(|index| create_package(&format!("other-{index}"), &[]));
+    network.publish("testing", others);
+    network.advance(8_000);
+    let running_count = network.count_running("static");
+    assert!(
+        running_count <= 8,
+        "{running_count} runs hold some of 48 slots"
+    );
+}
+
+#[test]
+fn a_failing_local_input_ends_a_dependent_that_has_successful_records() {
+    for (failing_level, expected) in [(Level::Base, Failed), (Level::Serial, NeedsLocalBuild)] {
+        let mut network = create_network(5, &[Level::Base, Level::Serial]);
+        network.publish("stable", create_dependents("program", 0));
+        network.wait_for_status("stable", "library", NeedsLocalBuild, 30_000);
+        // Builder 0 has a copy of the input.
+        network.choose_script = Box::new(move |index, task| {
+            Script::with_ending(match index > 0 && task.build.level == failing_level {
+                true => Ending::LocalInputFailure,
+                false => Ending::Output(index as u64),
+            })
+        });
+        network.publish("stable", create_dependents("program", 1));
+        network.wait_for_status("stable", "program-0", expected, 180_000);
+        network.wait_until_idle(1_000);
+    }
+}
+
+#[test]
+fn a_failing_local_input_fails_no_dependent_whose_successes_can_pass() {
+    let mut network = create_network(6, &[Level::Base, Level::Serial]);
+    network.publish("stable", create_dependents("program", 0));
+    network.wait_for_status("stable", "library", NeedsLocalBuild, 30_000);
+    network.choose_script = Box::new(|index, _| match index {
+        0 => Script {
+            fetch_ms: 300_000,
+            ..Script::QUICK
+        },
+        1 | 2 => Script::QUICK,
+        _ => Script::with_ending(Ending::LocalInputFailure),
+    });
+    network.publish("stable", create_dependents("program", 1));
+    network.wait_for_status("stable", "program-0", NeedsLocalBuild, 1_800_000);
+}
