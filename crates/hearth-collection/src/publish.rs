@@ -301,8 +301,9 @@ impl Publisher {
             if let Some(cause) = logged.status.error {
                 return Err(PublishError::InvalidRelease(cause));
             }
+            let platforms = &head.platforms | &[Platform::get_host()].into();
             let regressions = match logged.regressions.count {
-                0 => list_lost_regressions(&client, &logged, &options.channel).await?,
+                0 => list_lost_regressions(&client, &logged, &options.channel, &platforms).await?,
                 _ => logged.regressions,
             };
             if regressions.count > 0 {

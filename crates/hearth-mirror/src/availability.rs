@@ -249,8 +249,8 @@ impl Mirror {
         names.sort_by_key(|name| Some(name) != query.package.as_ref());
         names.truncate(MAX_UNAVAILABLE_NAME_COUNT);
         let progress = Progress::count_statuses(derivations.iter().map(|(id, derivation)| {
-            let has_local_output = query.package.is_none()
-                && (derivation.outputs.values()).any(|output| output.needs_local_build);
+            let has_local_output =
+                query.package.is_none() && derivation.is_counted_as_local_build();
             let status = match derivation.status {
                 PackageStatus::Installable if has_local_output => PackageStatus::NeedsLocalBuild,
                 status => status,

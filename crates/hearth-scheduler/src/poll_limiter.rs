@@ -3,8 +3,8 @@
 //! A poll over a limit waits before it is refused. A prompt refusal would only bring the next poll of
 //! its connection sooner.
 
-use std::collections::{HashMap, HashSet};
-use std::net::IpAddr;
+use std::collections::{HashMap, VecDeque};
+use std::net::{IpAddr, SocketAddr};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,6 +36,25 @@ const OPERATOR_BURST: Duration = Duration::from_secs(1);
 const SEQUENCE_LIFETIME: Duration = Duration::from_millis(POLL_WAIT_MS);
 /// The polls of one address whose keys are not delegated. A new builder may poll before its delegation.
 const UNDELEGATED_POLLS_PER_SECOND: u32 = 500;
+/// The polls of one address that name a delegated key and lack its signature.
+const FORGED_POLLS_PER_SECOND: u32 = 500;
+/// The latest connections of each key that are exempt from that limit. A builder uses two.
+const MAX_VERIFIED_PEER_COUNT: usize = 8;
+
+/// Counts the polls of each address in the current second.
+#[derive(Default)]
+struct RateWindow(Option<(Instant, HashMap<IpAddr, u32>)>);
+
+impl RateWindow {
+    fn get_counts(&mut self) -> &mut HashMap<IpAddr, u32> {
+        self.0
+            .take_if(|(started_at, _)| started_at.elapsed() >= Duration::from_secs(1));
+        &mut self
+            .0
+            .get_or_insert_with(|| (Instant::now(), HashMap::new()))
+            .1
+    }
+}
 
 /// The newest verified poll of a delegated key.
 struct LastPoll {
@@ -65,9 +84,10 @@ pub(crate) enum Admission {
 #[derive(Default)]
 pub(crate) struct PollLimiter {
     addresses: Mutex<HashMap<IpAddr, Arc<Semaphore>>>,
-    delegated_keys: Mutex<HashSet<PublicKey>>,
-    /// The start of the current second, and each address's polls by other keys since then.
-    undelegated_counts: Mutex<Option<(Instant, HashMap<IpAddr, u32>)>>,
+    /// Each has the connections of its latest verified polls, the newest first.
+    delegated_keys: Mutex<HashMap<PublicKey, VecDeque<SocketAddr>>>,
+    undelegated_polls: Mutex<RateWindow>,
+    forged_polls: Mutex<RateWindow>,
     last_polls: Mutex<HashMap<PublicKey, LastPoll>>,
     /// When each operator's polls so far are paid for at [`OPERATOR_BYTES_PER_SECOND`].
     paid_times: Mutex<HashMap<OperatorId, Instant>>,
@@ -131,25 +151,54 @@ impl PollLimiter {
     }
 
     pub(crate) fn set_delegated(&self, key: PublicKey, is_delegated: bool) {
-        match is_delegated {
-            true => self.delegated_keys.lock().insert(key),
-            false => self.delegated_keys.lock().remove(&key),
-        };
+        let mut keys = self.delegated_keys.lock();
+        if is_delegated {
+            keys.entry(key).or_default();
+        } else {
+            keys.remove(&key);
+        }
     }
 
-    /// Returns a refusal if `signer` is not delegated, and `address` is over its rate of such polls.
-    pub(crate) fn check_sender(&self, address: IpAddr, signer: &PublicKey) -> Option<Admission> {
-        if self.delegated_keys.lock().contains(signer) {
-            return None;
+    /// Returns a refusal if the address of `peer` is over its rate of polls by undelegated keys, or of
+    /// forged polls. The second rate spares the connections on which `signer` has been verified.
+    pub(crate) fn check_sender(&self, peer: SocketAddr, signer: &PublicKey) -> Option<Admission> {
+        if let Some(verified_peers) = self.delegated_keys.lock().get(signer) {
+            let count = *self.forged_polls.lock().get_counts().get(&peer.ip())?;
+            return (count >= FORGED_POLLS_PER_SECOND && !verified_peers.contains(&peer))
+                .then_some(Admission::Refused(
+                    "this address exceeds 500 polls per second with invalid signatures",
+                ));
         }
-        let mut window = self.undelegated_counts.lock();
-        window.take_if(|(started_at, _)| started_at.elapsed() >= Duration::from_secs(1));
-        let (_, counts) = window.get_or_insert_with(|| (Instant::now(), HashMap::new()));
-        let count = counts.entry(address).or_default();
+        let mut window = self.undelegated_polls.lock();
+        let count = window.get_counts().entry(peer.ip()).or_default();
         *count += 1;
         (*count > UNDELEGATED_POLLS_PER_SECOND).then_some(Admission::Refused(
             "this address exceeds 500 polls per second by keys that no operator has delegated",
         ))
+    }
+
+    pub(crate) fn record_signature_check(
+        &self,
+        peer: SocketAddr,
+        signer: &PublicKey,
+        is_valid: bool,
+    ) {
+        let mut keys = self.delegated_keys.lock();
+        let Some(verified_peers) = keys.get_mut(signer) else {
+            return;
+        };
+        verified_peers.retain(|other| *other != peer);
+        if is_valid {
+            verified_peers.push_front(peer);
+            verified_peers.truncate(MAX_VERIFIED_PEER_COUNT);
+        } else {
+            *self
+                .forged_polls
+                .lock()
+                .get_counts()
+                .entry(peer.ip())
+                .or_default() += 1;
+        }
     }
 
     /// Judges a poll whose signature is not verified yet, and so charges no operator.
@@ -208,7 +257,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn undelegated_keys_share_a_rate_that_affects_no_builder_and_no_other_address() {
         let limiter = PollLimiter::default();
-        let [first, second] = [1, 2].map(|index| IpAddr::from([127, 0, 0, index]));
+        let [first, second] = [1, 2].map(|index| SocketAddr::from(([127, 0, 0, index], 1)));
         let [key, other_key] = [(); 2].map(|()| SecretKey::generate().public_key());
         limiter.set_delegated(key, true);
         let refusals = (0..600).filter_map(|_| limiter.check_sender(first, &other_key));
@@ -219,6 +268,30 @@ mod tests {
         assert!(limiter.check_sender(first, &key).is_some());
         tokio::time::sleep(Duration::from_secs(1)).await;
         assert_eq!(limiter.check_sender(first, &other_key), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn forged_polls_share_a_rate_that_affects_no_verified_connection_and_no_other_address() {
+        let (limiter, key) = (PollLimiter::default(), SecretKey::generate().public_key());
+        let create_peer = |index, port| SocketAddr::from(([127, 0, 0, index], port));
+        let send_poll = |peer, is_valid| {
+            let is_admitted = limiter.check_sender(peer, &key).is_none();
+            is_admitted.then(|| limiter.record_signature_check(peer, &key, is_valid))
+        };
+        limiter.set_delegated(key, true);
+        // The connection from port 2 forges polls after a valid one.
+        assert_eq!(
+            (1..3)
+                .filter_map(|port| send_poll(create_peer(1, port), true))
+                .count(),
+            2
+        );
+        let checks = (0..900).filter_map(|index| send_poll(create_peer(1, 2 + index % 3), false));
+        assert_eq!(checks.count(), 500);
+        assert!(send_poll(create_peer(1, 1), true).is_some());
+        assert!(send_poll(create_peer(2, 2), true).is_some());
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert!(send_poll(create_peer(1, 9), true).is_some());
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,6 +1,6 @@
 //! The node's HTTP handlers. Signatures are checked here, off the driver thread.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -90,7 +90,7 @@ async fn handle_poll(
     let (poll, body_permit): (Signed<Poll>, _) =
         node.poll_limiter.read_body(peer.ip(), request).await?;
     let (signer, decoder_id) = (poll.signer, poll.body.closure_decoder_id);
-    let mut answer = answer_poll(&node, peer.ip(), memory, poll, body_permit).await;
+    let mut answer = answer_poll(&node, peer, memory, poll, body_permit).await;
     if let Ok(response) = &mut answer {
         (node.closures.lock()).encode_response(signer, decoder_id, response);
     }
@@ -103,7 +103,7 @@ async fn handle_poll(
 
 async fn answer_poll(
     node: &Node,
-    address: IpAddr,
+    peer: SocketAddr,
     memory: Arc<Semaphore>,
     poll: Signed<Poll>,
     body_permit: Option<OwnedSemaphorePermit>,
@@ -111,7 +111,7 @@ async fn answer_poll(
     (node.election.check_planner_link()).map_err(HttpError::unavailable)?;
     (node.election.check_isolation()).map_err(HttpError::unavailable)?;
     let limiter = node.poll_limiter.clone();
-    let refusal = limiter.check_sender(address, &poll.signer);
+    let refusal = limiter.check_sender(peer, &poll.signer);
     match refusal.unwrap_or_else(|| limiter.check_poll(&poll.signer, poll.body.sequence)) {
         Admission::Delayed(delay) if delay.is_zero() => {}
         Admission::Delayed(delay) => sleep(delay).await,
@@ -130,7 +130,9 @@ async fn answer_poll(
             "{MAX_QUEUED_POLL_BYTES} bytes of polls are waiting"
         ))
     })?;
-    poll.verify(&node.network).map_err(HttpError::forbidden)?;
+    let verification = poll.verify(&node.network);
+    limiter.record_signature_check(peer, &poll.signer, verification.is_ok());
+    verification.map_err(HttpError::forbidden)?;
     drop(body_permit);
     let mut guard = DisconnectGuard {
         node,

@@ -12,7 +12,7 @@ use crate::tables::{
     ChannelIndex, ChannelKey, DependentsKey, DerivationKey, LocalBuildsKey, MemberKey, ReleaseKey,
     RemovedKey,
 };
-use crate::{DerivationUse, Event, PackageStatus, Phase, State};
+use crate::{DerivationUse, Event, Phase, State};
 
 /// A channel that has a release.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,7 +27,7 @@ pub struct Channel {
     pub(crate) valid_trie: (Format, TrieLink),
     pub(crate) valid_domain: Option<TrustDomain>,
     package_count: u32,
-    /// The final derivations in that trie with [`PackageStatus::NeedsLocalBuild`].
+    /// The final derivations in that trie with an output that needs a local build.
     pub(crate) local_build_count: i64,
 }
 
@@ -134,7 +134,7 @@ impl<S: Store> State<S> {
         }
     }
 
-    /// Adds `count` final derivations with [`PackageStatus::NeedsLocalBuild`] to the releases from
+    /// Adds `count` final derivations with an output that needs a local build to the releases from
     /// `sequence` on.
     pub(crate) fn count_local_builds(
         &mut self,
@@ -199,7 +199,7 @@ impl<S: Store> State<S> {
                 each.last_sequence = Some(release.sequence - 1);
                 unfinished.push((*id, each.first_sequence));
             })?;
-            if !is_tracked && self.read_derivation(id)?.status == PackageStatus::NeedsLocalBuild {
+            if !is_tracked && self.read_derivation(id)?.is_counted_as_local_build() {
                 self.count_local_builds(&release.channel, release.sequence, -1)?;
             }
         }
@@ -224,7 +224,7 @@ impl<S: Store> State<S> {
         let mut derivation = stored.unwrap_or_else(|| Arc::new(member.derivation));
         if derivation.phase != Phase::Final {
             derivation = Arc::new(self.evaluate_derivation(&derivation, &Evaluations::new())?);
-        } else if derivation.status != PackageStatus::NeedsLocalBuild {
+        } else if !derivation.is_counted_as_local_build() {
             return Ok(());
         }
         self.write_derivation(member.id, derivation, uses)

@@ -89,6 +89,11 @@ impl Derivation {
             && (self.format != Format::V1 || self.status.is_accepted())
     }
 
+    /// Whether it is final, and a release counts it as [`PackageStatus::NeedsLocalBuild`] for any output.
+    pub fn is_counted_as_local_build(&self) -> bool {
+        self.phase == Phase::Final && self.outputs.values().any(|output| output.needs_local_build)
+    }
+
     /// Returns the status of `out` alone, also for a row of a [`ReleaseView`].
     pub fn get_default_output_status(&self) -> PackageStatus {
         let out = OutputName::get_default();
@@ -134,7 +139,10 @@ impl<S: Store> State<S> {
             {
                 if first_sequence <= *sequence {
                     let derivation = self.evaluate_graph(&id, &mut evaluations)?;
-                    derivations.push(self.view_derivation(id, derivation)?);
+                    match derivation.is_counted_as_local_build() {
+                        true => local_build_count += 1,
+                        false => derivations.push(self.view_derivation(id, derivation)?),
+                    }
                 }
             }
         }

@@ -11,7 +11,7 @@ use hearth_store::{Key, Store, StoreError};
 
 use crate::derivation::Evaluations;
 use crate::tables::{DerivationKey, UsesKey};
-use crate::{Derivation, Event, PackageStatus, Phase, Speculation, State};
+use crate::{Derivation, Event, Phase, Speculation, State};
 
 /// Consecutive releases of one channel that hold a derivation.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -212,7 +212,7 @@ impl<S: Store> State<S> {
             UsesKey(id).delete_row(&mut self.store);
             self.tracker.unlink_dependencies(id, &derivation);
         }
-        if derivation.status == PackageStatus::NeedsLocalBuild {
+        if derivation.is_counted_as_local_build() {
             for each in uses.iter().filter(|each| each.last_sequence.is_none()) {
                 self.count_local_builds(&each.channel, each.first_sequence, 1)?;
             }

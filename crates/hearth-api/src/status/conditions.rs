@@ -29,7 +29,7 @@ impl ReleaseAvailability {
         let total_count = progress.count_accepted();
         progress.yanked_count = self.yanked_count.min(total_count);
         let mut remaining_count = total_count - progress.yanked_count;
-        // The log counts by `out` alone, so any of its installable packages may need a local build.
+        // A log of 4ae497b counts by `out` alone, so any of its installable packages may need a local build.
         let bound_count = progress
             .installable_count
             .saturating_add(progress.needs_local_build_count);

@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use hearth_core::{ChannelName, Level, OutputRef, Release, resolve_action};
+use hearth_core::{ChannelName, Content, Level, OutputRef, Release, resolve_action};
 use hearth_state::{ActionStatus, MemoryStore, PackageStatus, Progress, State};
 use rand::prelude::*;
 
@@ -46,14 +46,17 @@ fn recompute_statuses(state: &State<MemoryStore>, release: &Release) -> Vec<Pack
             closures.insert(output, (closure, has_local_input || content.is_local()));
         }
         let is_bound = (action.as_ref()).is_some_and(|action| action.unbound_outputs.is_empty());
+        let has_local_output = (action
+            .iter()
+            .flat_map(|action| action.bound_outputs.values()))
+        .any(Content::is_local);
         let has_failed = action.is_some_and(|action| action.status == ActionStatus::Failed);
         stalled_names.extend(has_failed.then_some(&recipe.name));
-        let out = closures.get(&recipe.name.clone().into());
-        statuses.push(match out.filter(|_| is_bound) {
-            Some((_, true)) => PackageStatus::NeedsLocalBuild,
-            Some((_, false)) => PackageStatus::Installable,
-            None if has_failed => PackageStatus::Failed,
-            None => PackageStatus::Building,
+        statuses.push(match is_bound {
+            true if has_local_input || has_local_output => PackageStatus::NeedsLocalBuild,
+            true => PackageStatus::Installable,
+            false if has_failed => PackageStatus::Failed,
+            false => PackageStatus::Building,
         });
     }
     // The latest release is always built, and an earlier one only where its derivations are open.
