@@ -15,6 +15,7 @@ use hearth_planner::Millis;
 use hearth_planner::protocol::{JobId, NodeIndex};
 use rand::RngExt;
 
+use super::false_reports::{FalseReport, RunFault};
 use super::network::Endpoint;
 use super::transfer::{Fetch, InputCache};
 use super::world::{Event, World};
@@ -44,6 +45,7 @@ pub(super) struct Run {
     action: ActionId,
     task: Arc<Task>,
     script: RunScript,
+    fault: Option<RunFault>,
     timeout_ms: Millis,
     pub fetch: Fetch,
     /// When every input is fetched or built.
@@ -60,6 +62,9 @@ pub(super) struct Builder {
     pub start_count: u32,
     /// Before this time each run ends with a host error.
     pub faulty_until: Millis,
+    /// It applies to the runs that start before that time.
+    pub run_fault: Option<(RunFault, Millis)>,
+    pub false_reports: Vec<FalseReport>,
     pub capacity: Resources,
     pub node: NodeIndex,
     sequence: u64,
@@ -94,6 +99,8 @@ impl Builder {
             is_online: false,
             start_count: 0,
             faulty_until: 0,
+            run_fault: None,
+            false_reports: Vec::new(),
             capacity: Resources::default(),
             node,
             sequence: 0,
@@ -233,7 +240,7 @@ impl World<'_> {
             },
             build_ms: now.saturating_sub(run.build_starts_at),
         };
-        let poll = Box::new(Poll {
+        let mut poll = Box::new(Poll {
             sequence: builder.sequence,
             platform: Platform::clone(&self.platform),
             profiles: Vec::new(),
@@ -244,10 +251,13 @@ impl World<'_> {
             active_runs: builder.runs.iter().map(describe_run).collect(),
             finished_runs: Vec::from_iter(builder.ended_runs.iter().map(|ended| ended.run.clone())),
         });
+        for report in &builder.false_reports {
+            report.edit_poll(&mut poll, self.log.state.list_open_actions());
+        }
         let node = builder.node;
         self.reserve_message(key, Direction::Upload, &poll);
         let (from, to) = (Endpoint::Machine(key), Endpoint::Scheduler(node));
-        match self.get_outage_ms(from, to) {
+        match self.get_outage_ms(from, to) + self.get_connection_outage_ms(from, to) {
             0 => self.send_message(from, to, Event::Poll { node, key, poll }),
             _ => self.fail_poll(node, key),
         }
@@ -315,7 +325,12 @@ impl World<'_> {
             self.has_collusion_started,
             &mut self.rng,
         );
+        let fault = builder
+            .run_fault
+            .clone()
+            .filter(|(_, until)| self.now < *until);
         let mut run = Run {
+            fault: fault.map(|(fault, _)| fault),
             lease,
             action,
             task: task.clone(),
@@ -326,6 +341,8 @@ impl World<'_> {
         };
         let finish = Event::Finish { key, lease };
         match script {
+            _ if matches!(run.fault, Some(RunFault::Hang)) => {}
+            _ if run.fault.is_some() => self.push_event(0, finish),
             RunScript::Stall => {}
             RunScript::Forge if !self.options.slow_forgers => self.push_event(0, finish),
             RunScript::ReportFailure => self.push_event(0, finish),
@@ -428,7 +445,10 @@ impl World<'_> {
         let run = builder.runs.swap_remove(index);
         self.observer
             .count_work(builder.measure_work_ms(self.now, &run), false);
-        if self.now < builder.faulty_until {
+        if let Some(RunFault::End(result)) = &run.fault {
+            builder.report_run(self.now, &run, result.clone());
+            return self.send_poll(key);
+        } else if self.now < builder.faulty_until {
             builder.report_run(self.now, &run, RunResult::HostError("scripted".to_owned()));
             return self.send_poll(key);
         } else if self.now.saturating_sub(run.build_starts_at) >= run.timeout_ms {

@@ -5,6 +5,7 @@
 
 mod builder;
 mod election;
+mod false_reports;
 pub mod liveness;
 mod log;
 mod mirrors;

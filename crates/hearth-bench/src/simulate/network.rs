@@ -29,6 +29,8 @@ pub(super) struct Network {
     pub lossy_until: Millis,
     /// When each cut ends, by sender and receiver. `None` stands for every endpoint.
     cuts: HashMap<(Option<Endpoint>, Option<Endpoint>), Millis>,
+    /// When each cut of connections ends, by client and server. The server's own connections to the client work.
+    connection_cuts: HashMap<(Option<Endpoint>, Endpoint), Millis>,
     healed_at: Millis,
 }
 
@@ -37,6 +39,16 @@ impl Network {
         let end = self.cuts.entry((from, to)).or_default();
         *end = until.max(*end);
         self.healed_at = until.max(self.healed_at);
+    }
+
+    pub(super) fn cut_connections(
+        &mut self,
+        client: Option<Endpoint>,
+        server: Endpoint,
+        until: Millis,
+    ) {
+        let end = self.connection_cuts.entry((client, server)).or_default();
+        *end = until.max(*end);
     }
 
     pub(super) fn isolate_endpoint(&mut self, endpoint: Endpoint, until: Millis) {
@@ -56,9 +68,23 @@ impl World<'_> {
         (ends.into_iter().flatten().max()).map_or(0, |end| end.saturating_sub(self.now))
     }
 
+    /// Returns the time until the connections of `client` to `server` are no longer cut.
+    pub(super) fn get_connection_outage_ms(&self, client: Endpoint, server: Endpoint) -> Millis {
+        let ends =
+            [Some(client), None].map(|each| self.network.connection_cuts.get(&(each, server)));
+        let end = ends
+            .into_iter()
+            .flatten()
+            .max()
+            .filter(|_| client != server);
+        end.map_or(0, |end| end.saturating_sub(self.now))
+    }
+
     /// Returns the time until a request and its response can both pass.
     pub(super) fn get_round_trip_outage_ms(&self, from: Endpoint, to: Endpoint) -> Millis {
-        (self.get_outage_ms(from, to)).max(self.get_outage_ms(to, from))
+        (self.get_outage_ms(from, to))
+            .max(self.get_outage_ms(to, from))
+            .max(self.get_connection_outage_ms(from, to))
     }
 
     pub(super) fn sample_latency_ms(&mut self) -> Millis {

@@ -258,7 +258,9 @@ impl World<'_> {
         }
         for (node, orders) in batches {
             let active = self.nodes[usize::from(index)].planner.as_ref();
-            if let Some(session) = active.and_then(|active| active.sessions.get(&node)) {
+            if let Some(session) = active.and_then(|active| active.sessions.get(&node))
+                && self.get_connection_outage_ms(Scheduler(node), Scheduler(index)) == 0
+            {
                 let event = Event::Orders {
                     node,
                     session: session.id,
@@ -276,7 +278,9 @@ impl World<'_> {
         }
         let node = &mut self.nodes[usize::from(index)];
         let reports = node.dispatcher.take_reports();
-        if let Some(session) = node.session.filter(|_| !reports.is_empty()) {
+        if let Some(session) = node.session.filter(|_| !reports.is_empty())
+            && self.get_connection_outage_ms(Scheduler(index), Scheduler(session.peer)) == 0
+        {
             let event = Event::Reports {
                 node: index,
                 session,

@@ -52,11 +52,11 @@ impl Trial<'_> {
         Ok(())
     }
 
-    fn draw_machine(&mut self) -> KeyIndex {
+    pub(super) fn draw_machine(&mut self) -> KeyIndex {
         KeyIndex(self.rng.random_range(0..self.world.builders.len() as u32))
     }
 
-    fn draw_node(&mut self) -> NodeIndex {
+    pub(super) fn draw_node(&mut self) -> NodeIndex {
         self.rng.random_range(0..self.world.options.scheduler_count)
     }
 
@@ -184,6 +184,19 @@ impl Trial<'_> {
         Ok(())
     }
 
+    /// Returns the honest operators without which the others can bind or dispute every output.
+    pub(super) fn list_dispensable_operators(&self) -> Vec<usize> {
+        let operators = &self.world.workload.fleet.operators;
+        let colluder_count =
+            (operators.len() as f64 * DrawPolicy::DEFAULT.max_colluding_fraction) as usize;
+        let count_threshold = (colluder_count + 1).max(DrawPolicy::DEFAULT.min_operators as usize);
+        let required_count =
+            (operators.len() / 2).max((MAX_OUTPUT_COUNT + 1) * (count_threshold - 1)) + 1;
+        let honest =
+            (0..operators.len()).filter(|index| operators[*index].behaviour == Behaviour::Honest);
+        honest.skip(required_count).collect()
+    }
+
     /// Waits until the other faults have healed. Leaves one scheduler node with all its links, and
     /// enough honest operators to bind or dispute every output.
     pub(super) fn inject_permanent_faults(&mut self) -> Result<()> {
@@ -197,16 +210,11 @@ impl Trial<'_> {
         if link.iter().any(is_faulty_node) {
             self.cut_link(link, NEVER);
         }
-        let operators = &self.world.workload.fleet.operators;
-        let colluder_count =
-            (operators.len() as f64 * DrawPolicy::DEFAULT.max_colluding_fraction) as usize;
-        let count_threshold = (colluder_count + 1).max(DrawPolicy::DEFAULT.min_operators as usize);
-        let required_count =
-            (operators.len() / 2).max((MAX_OUTPUT_COUNT + 1) * (count_threshold - 1)) + 1;
-        let honest =
-            (0..operators.len()).filter(|index| operators[*index].behaviour == Behaviour::Honest);
+        if self.has_extended_faults {
+            self.inject_permanent_extended_faults(healthy_node);
+        }
         let share = self.rng.random::<f64>();
-        for operator in honest.skip(required_count) {
+        for operator in self.list_dispensable_operators() {
             let (is_lost, kind) = (self.rng.random_bool(share), self.rng.random_range(0..4));
             for key in (0..self.world.builders.len() as u32).map(KeyIndex) {
                 if !is_lost || self.world.builders[key.0 as usize].operator.0 as usize != operator {

@@ -5,6 +5,7 @@
 //! remaining work.
 
 mod check;
+mod extended_faults;
 mod faults;
 mod scenario;
 
@@ -33,6 +34,9 @@ pub struct LivenessCommand {
     first_seed: u64,
     #[arg(long, default_value_t = 200)]
     seed_count: u64,
+    /// Add false reports by builders, broken machines, and cuts by the direction of the connection.
+    #[arg(long)]
+    extended_faults: bool,
     /// Print each seed's network, releases and faults.
     #[arg(long)]
     trace: bool,
@@ -52,16 +56,15 @@ pub struct LivenessReport {
 
 impl LivenessCommand {
     pub fn run(&self) -> Result<ExitCode> {
-        let report = check_liveness(self.first_seed, self.seed_count, self.trace);
+        let report = check_liveness(self);
         (self.report).write_report(&report, report.violations.violation_count)
     }
 }
 
-pub fn check_liveness(first_seed: u64, seed_count: u64, is_traced: bool) -> LivenessReport {
+fn check_liveness(command: &LivenessCommand) -> LivenessReport {
+    let (first_seed, seed_count) = (command.first_seed, command.seed_count);
     let seeds = (first_seed..first_seed.saturating_add(seed_count)).into_par_iter();
-    let results: Vec<_> = seeds
-        .map(|seed| (seed, run_seed(seed, is_traced)))
-        .collect();
+    let results: Vec<_> = seeds.map(|seed| (seed, run_seed(seed, command))).collect();
     let (mut ratios, mut violations) = (Vec::new(), Violations::default());
     for (seed, result) in results {
         match result {
@@ -84,10 +87,11 @@ struct Trial<'a> {
     scenario: Scenario,
     rng: Xoshiro256PlusPlus,
     is_traced: bool,
+    has_extended_faults: bool,
 }
 
 /// Returns the time that the verdicts took after healing, over its bound.
-fn run_seed(seed: u64, is_traced: bool) -> Result<f64> {
+fn run_seed(seed: u64, command: &LivenessCommand) -> Result<f64> {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let workload = scenario::draw_workload(&mut rng)?;
     let options = SimulateOptions {
@@ -108,12 +112,19 @@ fn run_seed(seed: u64, is_traced: bool) -> Result<f64> {
         )?,
         scenario: Scenario::draw(&workload, &mut rng)?,
         rng,
-        is_traced,
+        is_traced: command.trace,
+        has_extended_faults: command.extended_faults,
     };
     trial.start_network()?;
+    if command.extended_faults {
+        trial.start_false_reports();
+    }
     while trial.world.now < FAULT_PHASE_MS {
         match trial.rng.random_ratio(1, 4) {
             true => trial.publish_release()?,
+            false if command.extended_faults && trial.rng.random_ratio(1, 3) => {
+                trial.inject_extended_fault()
+            }
             false => trial.inject_fault()?,
         }
         let interval_ms = trial.rng.random_range(0..MAX_STEP_INTERVAL_MS);
