@@ -22,9 +22,9 @@ pub(super) const PREEMPTION_CHARGE_FACTOR: Millis = 16;
 /// A small release preempts no young run while this many preemptions by other releases count for each
 /// slot. A stream of small releases then wastes about an eighth of the slots' time.
 pub(super) const PREEMPTIONS_PER_SLOT: usize = 2;
-/// A run without a known duration is overdue after seconds. Below this age, a preemption for its
-/// resources does not demote it. A hung one thus keeps them for at most four times as long in all.
-pub(super) const MIN_DEMOTION_AGE_MS: Millis = 2 * MAX_BACKOFF_MS;
+/// A build without a known duration is overdue after seconds. If it is preempted for its resources
+/// within half of this time, it is not demoted, and its next attempt is protected for this long.
+pub(super) const FIRST_BUILD_INTERVAL_MS: Millis = 4 * MAX_BACKOFF_MS;
 /// One report lets at most this many of a machine's runs preempt for resources, which bounds its CPU time.
 pub(super) const MAX_SCANNED_WAITER_COUNT: usize = 32;
 /// An operator counts with at most this multiple of the median operator's slots. It votes once for

@@ -12,8 +12,8 @@ use hearth_api::scheduler::RunPhase;
 use hearth_core::{KeyIndex, OperatorId, Resources};
 
 use super::constants::{
-    GRACE_MS, MAX_BACKOFF_MS, MAX_SCANNED_MACHINE_COUNT, MAX_SCANNED_WAITER_COUNT,
-    MAX_VICTIM_AGE_FACTOR, MIN_DEMOTION_AGE_MS, OVERDUE_FACTOR, PREEMPTION_CHARGE_FACTOR,
+    FIRST_BUILD_INTERVAL_MS, GRACE_MS, MAX_BACKOFF_MS, MAX_SCANNED_MACHINE_COUNT,
+    MAX_SCANNED_WAITER_COUNT, MAX_VICTIM_AGE_FACTOR, OVERDUE_FACTOR, PREEMPTION_CHARGE_FACTOR,
     PREEMPTIONS_PER_SLOT, RETRY_INTERVAL_MS,
 };
 use super::estimates::Estimates;
@@ -268,9 +268,10 @@ impl JobTable {
         job.preempt_run(now, operator, fleet);
         if job.is_needed()
             && !job.has_known_duration(estimates)
-            && job.interval_ms < 2 * MIN_DEMOTION_AGE_MS
+            && job.interval_ms <= FIRST_BUILD_INTERVAL_MS
         {
             job.get_or_add_run(operator).is_demoted = previous.is_demoted;
+            job.interval_ms = FIRST_BUILD_INTERVAL_MS;
         }
         Some(())
     }

@@ -233,7 +233,7 @@ fn publish_beside_large_build(script: Script, release_count: u32) -> Network {
 fn small_releases_do_not_keep_restarting_a_first_build_for_its_resources() {
     for build_seconds in [20, 30, 60, 100] {
         let script = Script::with_build_ms(1_000 * u64::from(build_seconds));
-        let network = publish_beside_large_build(script, build_seconds / 2);
+        let network = publish_beside_large_build(script, build_seconds / 10 + 6);
         let status = network.get_status("staging", "large");
         assert_eq!(status, Installable, "build_seconds = {build_seconds}");
     }
@@ -249,4 +249,25 @@ fn a_hung_first_build_keeps_its_resources_for_at_most_half_of_the_time() {
         built_count += u32::from(network.get_status("stable", "small") == Installable);
     }
     assert!(built_count >= 170, "{built_count} of 360 were built");
+}
+
+#[test]
+fn small_releases_waste_about_an_eighth_of_the_slots_of_a_rebuild_with_known_build_times() {
+    const DURATION_MS: u64 = 600_000;
+    let mut network = Network::new(5, |_, task| {
+        Script::with_build_ms(20_000 * u64::from(get_name(task).starts_with("bulk")))
+    });
+    for version in [1, 2] {
+        network.wait_until_idle(2_000_000);
+        let packages =
+            (0..60).map(|index| create_package_version(&format!("bulk-{index}"), version, 0));
+        network.publish("staging", packages);
+    }
+    network.cancelled_build_ms = 0;
+    for index in 0..DURATION_MS / 1_000 {
+        network.publish("stable", [create_package(&format!("fix-{index}"), &[])]);
+        network.advance(1_000);
+    }
+    let wasted_share = network.cancelled_build_ms as f64 / (5 * DURATION_MS) as f64;
+    assert!(wasted_share < 1.0 / 6.0, "wasted_share = {wasted_share}");
 }

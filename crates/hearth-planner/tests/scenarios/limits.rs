@@ -175,3 +175,20 @@ fn a_success_before_a_restart_still_shows_that_its_capacity_suffices() {
     set_online_count(&mut network, 8);
     assert_eq!(network.get_status("stable", "program"), Installable);
 }
+
+/// An expected failure: two operators are no quorum, and no verdict may rest on the absence of the third.
+#[test]
+#[should_panic(expected = "the action has no verdict after 30 days")]
+fn an_action_without_enough_machines_gets_a_verdict_within_a_bound() {
+    let mut network = Network::new(3, |_, _| Script::QUICK);
+    network.builders[2].is_online = false;
+    network.publish("stable", [create_package("program", &[])]);
+    for _ in 0..30 {
+        network.now += 24 * 3_600_000;
+        network.advance(60_000);
+    }
+    let open_count = network.log.state.list_open_actions().len();
+    network.builders[2].is_online = true;
+    network.wait_for_status("stable", "program", Installable, 5_000);
+    assert_eq!(open_count, 0, "the action has no verdict after 30 days");
+}

@@ -1,0 +1,11 @@
+# Small releases kept restarting a first build for its resources
+
+**Found by** an independent model-run test of the sandbox and upgrades.
+
+**Symptom.** A first build of 30 s that declared every CPU took about 230 s.
+
+**Cause.** Without a build time a run is overdue after 10 s. Its preemption demoted it, so its three runs shared half a slot of reservations.
+
+**Fix and cost.** Such a preemption in the first minute demotes nothing, and protects the next attempt for two minutes. A hung first build can therefore keep its resources for two minutes once. A first build of over two minutes still needs reservations until one run has finished: protecting it further would protect a hung one too. Only doubling the interval, without the jump to two minutes, took 133 s in the script.
+
+**Tests.** `small_releases_do_not_keep_restarting_a_first_build_for_its_resources`. `a_hung_first_build_keeps_its_resources_for_at_most_half_of_the_time` guards the other side.
