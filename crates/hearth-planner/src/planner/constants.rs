@@ -20,7 +20,7 @@ pub(super) const MAX_VICTIM_AGE_FACTOR: f32 = 8.0;
 /// Such a preemption counts against its operator for this multiple of the lost time.
 pub(super) const PREEMPTION_CHARGE_FACTOR: Millis = 16;
 /// A small release preempts no young run while this many preemptions by other releases count for each
-/// slot. A stream of small releases then wastes about an eighth of the slots' time.
+/// slot. Such preemptions then waste up to about an eighth of the slots' time.
 pub(super) const PREEMPTIONS_PER_SLOT: usize = 2;
 /// A build without a known duration is overdue after seconds. If it is preempted for its resources
 /// within half of this time, it is not demoted, and its next attempt is protected for this long.

@@ -252,7 +252,7 @@ fn a_hung_first_build_keeps_its_resources_for_at_most_half_of_the_time() {
 }
 
 #[test]
-fn small_releases_waste_about_an_eighth_of_the_slots_of_a_rebuild_with_known_build_times() {
+fn small_releases_waste_less_than_a_sixth_of_the_slots_of_a_rebuild_with_known_build_times() {
     const DURATION_MS: u64 = 600_000;
     let mut network = Network::new(5, |_, task| {
         Script::with_build_ms(20_000 * u64::from(get_name(task).starts_with("bulk")))
