@@ -226,8 +226,6 @@ fn run_monitor(build: &Build<'_>, request: &Request) -> Result<(Report, Vec<u8>)
         command.stderr(io::stdin().as_fd().try_clone_to_owned()?);
     } else {
         let (reader, writer) = io::pipe()?;
-        // The build can open the pipe for reading too, and take the bytes that `poll` has reported.
-        rustix::io::ioctl_fionbio(&reader, true).context("make the log pipe non-blocking")?;
         command
             .stdout(writer.try_clone()?)
             .stderr(writer)
@@ -266,10 +264,7 @@ fn wait_for_report(
             let report = receive_message(control).context("the monitor ended without a report")?;
             return Ok((report, log.into_bytes()));
         };
-        let length = match pipe.read(&mut buffer) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => continue,
-            result => result?,
-        };
+        let length = pipe.read(&mut buffer)?;
         if length == 0 {
             log_pipe = None;
         } else if let Console::Stream(on_log) = build.console {

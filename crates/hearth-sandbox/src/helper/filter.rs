@@ -215,22 +215,23 @@ impl Filter {
             return_action(ALLOW),
         ];
         let calls = 0..c_long::from(FIRST_UNKNOWN_CALL);
-        let stub_calls: Vec<_> = calls.filter(|call| is_stub_call(*call)).collect();
+        let stub_calls: Vec<_> = calls
+            .filter(|call| is_stub_call(*call, profile.is_version_2()))
+            .collect();
         self.add_rule(
             &stub_calls,
             [&allow_marked_call[..], &[return_action(TRACE)]].concat(),
         );
         self.add_unconditional(&[libc::SYS_flock, libc::SYS_mq_open], TRACE);
+        let signal_calls = [
+            libc::SYS_rt_sigtimedwait,
+            libc::SYS_signalfd,
+            libc::SYS_signalfd4,
+        ];
+        self.add_unconditional(&signal_calls, TRACE);
         if !profile.is_version_2() {
-            // The kernel does not restart the first three, and the last three receive signals.
-            let calls = [
-                libc::SYS_semop,
-                libc::SYS_semtimedop,
-                libc::SYS_rt_sigtimedwait,
-                libc::SYS_signalfd,
-                libc::SYS_signalfd4,
-            ];
-            self.add_unconditional(&calls, TRACE);
+            // The kernel does not restart these.
+            self.add_unconditional(&[libc::SYS_semop, libc::SYS_semtimedop], TRACE);
             self.add_unconditional(
                 &[libc::SYS_futimesat, libc::SYS_utime, libc::SYS_utimes],
                 TRACE,

@@ -17,6 +17,8 @@ mod filter;
 #[cfg(target_arch = "x86_64")]
 mod init;
 #[cfg(target_arch = "x86_64")]
+mod log_relay;
+#[cfg(target_arch = "x86_64")]
 mod monitor;
 #[cfg(target_arch = "x86_64")]
 mod mounts;

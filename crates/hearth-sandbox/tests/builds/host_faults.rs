@@ -1,6 +1,10 @@
-//! A pause and a concurrent build void a run whose result they may have changed.
+//! A pause, a disk error and a concurrent build void a run whose result they may have changed.
 
-use hearth_sandbox::{Console, HostError};
+use std::sync::Once;
+use std::time::{Duration, Instant};
+
+use hearth_core::SandboxProfile;
+use hearth_sandbox::{Console, HostError, Outcome, Resource};
 use rustix::process::{Signal, kill_process};
 
 use crate::signals::list_process_chain;
@@ -8,15 +12,25 @@ use crate::{Fixture, create_mount, list_profiles};
 
 #[test]
 fn pause_of_init_voids_the_run() {
+    assert_pause_voids_run(1, "echo; sleep 20");
+}
+
+#[test]
+fn pause_of_the_monitor_voids_the_run() {
+    assert_pause_voids_run(0, "echo; until [ -e resumed ]; do sleep 0.1; done");
+}
+
+fn assert_pause_voids_run(process_index: usize, script: &str) {
     for profile in list_profiles() {
         let fixture = Fixture::new(profile);
         fixture.read_log("kill -CONT 1");
-        let pause_init = |_: &[u8]| {
-            let init = list_process_chain()[1];
-            kill_process(init, Signal::STOP).unwrap();
-            kill_process(init, Signal::CONT).unwrap();
+        let pause_process = |_: &[u8]| {
+            let process = list_process_chain()[process_index];
+            kill_process(process, Signal::STOP).unwrap();
+            kill_process(process, Signal::CONT).unwrap();
+            std::fs::write(fixture.directory.join("scratch/build/resumed"), "").unwrap();
         };
-        let result = fixture.run_with_console("echo; sleep 20", Console::Stream(&pause_init));
+        let result = fixture.run_with_console(script, Console::Stream(&pause_process));
         assert!(matches!(result, Err(HostError::Disturbed(_))), "{result:?}");
     }
 }
@@ -38,4 +52,129 @@ fn lock_on_an_input_voids_the_run_unless_the_build_holds_it() {
             assert!(matches!(result, Err(HostError::Disturbed(_))), "{result:?}");
         }
     }
+}
+
+#[test]
+fn outside_lock_voids_the_run_after_a_kill_or_the_release_of_an_own_lock() {
+    for profile in list_profiles() {
+        let mut fixture = Fixture::new(profile);
+        let path = fixture.directory.join("input");
+        let input = std::fs::File::create(&path).unwrap();
+        fixture.sources.push(create_mount("input", &path));
+        let start_waiter = "flock /src/input true 9<&- &
+            until grep -q '^73 ' /proc/$!/syscall && grep -q ') S' /proc/$!/stat; do sleep 0.01; done";
+        let killing_script = format!("{start_waiter}; kill -9 $!; wait");
+        fixture.read_log(&format!("exec 9< /src/input; flock 9; {killing_script}"));
+        input.lock_shared().unwrap();
+        let releasing_script =
+            format!("exec 9< /src/input; flock -s 9; {start_waiter}; exec 9<&-; kill $!; wait");
+        for script in [killing_script, releasing_script] {
+            let result = fixture.run_script(&script);
+            assert!(
+                matches!(result, Err(HostError::Disturbed(_))),
+                "{script}: {result:?}"
+            );
+        }
+    }
+}
+
+/// Runs a script that prints `log_bytes`. The caller reads nothing until that is done or init has exited.
+fn run_with_paused_caller(log_bytes: usize) -> Result<Outcome, HostError> {
+    let fixture = Fixture::new(SandboxProfile::default());
+    let pause = Once::new();
+    let wait_for_script = |_: &[u8]| {
+        pause.call_once(|| {
+            let deadline = Instant::now() + Duration::from_secs(45);
+            while !fixture.directory.join("scratch/build/done").exists()
+                && crate::signals::list_processes().nth(1).is_some()
+                && Instant::now() < deadline
+            {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        })
+    };
+    let script = format!("timeout 40 head -c {log_bytes} /dev/zero; : > done");
+    fixture.run_with_console(&script, Console::Stream(&wait_for_script))
+}
+
+#[test]
+fn paused_caller_does_not_block_the_build() {
+    let Ok(Outcome::Success { log, .. }) = run_with_paused_caller(1_000_000) else {
+        panic!("the build did not succeed");
+    };
+    assert_eq!(log.len(), 1_000_000);
+}
+
+#[test]
+fn paused_caller_voids_the_run_once_the_log_buffer_is_full() {
+    let error = run_with_paused_caller(20_000_000).err();
+    assert!(matches!(error, Some(HostError::Disturbed(_))), "{error:?}");
+}
+
+fn run_with_error(profile: SandboxProfile, call: i64, error: i32) -> Result<Outcome, HostError> {
+    let script = format!("/src/inject {call} {error} {}", profile.get_name());
+    let mut fixture = Fixture::new(profile);
+    fixture.add_c_program("inject", include_str!("inject_error.c"), &["-w"]);
+    fixture.run_script(&script)
+}
+
+#[test]
+fn failed_read_or_lookup_voids_the_run() {
+    for profile in list_profiles() {
+        for (call, error) in [
+            (libc::SYS_read, libc::EIO),
+            (libc::SYS_pread64, libc::EIO),
+            (libc::SYS_write, libc::EIO),
+            (libc::SYS_execve, libc::EIO),
+            (libc::SYS_open, libc::EIO),
+            (libc::SYS_stat, libc::EUCLEAN),
+            (libc::SYS_access, libc::EBADMSG),
+        ] {
+            let result = run_with_error(profile.clone(), call, error);
+            assert!(
+                matches!(result, Err(HostError::Disturbed(_))),
+                "call {call}: {result:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn input_output_errors_that_the_build_causes_are_part_of_its_result() {
+    let code = r#"
+        #include <assert.h>
+        #include <errno.h>
+        #include <fcntl.h>
+        #include <stdlib.h>
+        #include <sys/mman.h>
+        #include <unistd.h>
+        int main(void) {
+          char byte;
+          int terminal = posix_openpt(O_RDWR | O_NOCTTY), file = open("file", O_CREAT | O_RDWR, 0644);
+          assert(open(ptsname(terminal), O_RDWR | O_NOCTTY) < 0 && errno == EIO);
+          unlockpt(terminal), close(open(ptsname(terminal), O_RDWR | O_NOCTTY));
+          assert(read(terminal, &byte, 1) < 0 && errno == EIO);
+          assert(read(open("/proc/self/mem", O_RDONLY), &byte, 1) < 0 && errno == EIO);
+          ftruncate(file, 8192);
+          return ((char *)mmap(0, 8192, PROT_READ, MAP_SHARED, file, 4096))[4096];
+        }"#;
+    for profile in list_profiles() {
+        let mut fixture = Fixture::new(profile);
+        fixture.add_c_program("fail", code, &["-w", "-D_GNU_SOURCE"]);
+        let log = fixture.read_log("/src/fail || echo $?");
+        assert!(log.ends_with("135\n"), "{log}");
+    }
+}
+
+fn assert_quota_voids_run(profile: SandboxProfile) {
+    let result = run_with_error(profile, libc::SYS_write, libc::EDQUOT);
+    assert!(
+        matches!(result, Err(HostError::Exhausted(Resource::Disk))),
+        "EDQUOT did not void the run: {result:?}"
+    );
+}
+
+#[test]
+fn exceeded_quota_voids_the_run() {
+    list_profiles().into_iter().for_each(assert_quota_voids_run);
 }

@@ -206,19 +206,30 @@ fn preallocation_request_is_unsupported() {
     }
 }
 
-/// A build can empty the pipe between the caller's `poll` and its `read`, which must then not block.
+/// A build can empty the pipe between the monitor's `poll` and its `read`, which must then not block.
 #[test]
 fn log_pipe_is_read_without_blocking() {
+    let fixture = Fixture::new(Default::default());
     let checked_count = std::sync::atomic::AtomicUsize::new(0);
     let check_pipe = |log: &[u8]| {
         let name = String::from_utf8_lossy(log);
-        for entry in std::fs::read_dir("/proc/self/fd").unwrap().flatten() {
+        let monitor = format!(
+            "/proc/{}",
+            crate::signals::list_processes()
+                .next()
+                .unwrap()
+                .as_raw_pid()
+        );
+        for entry in std::fs::read_dir(format!("{monitor}/fd"))
+            .unwrap()
+            .flatten()
+        {
             if entry
                 .path()
                 .read_link()
                 .is_ok_and(|target| target.as_os_str() == name.trim())
             {
-                let path = format!("/proc/self/fdinfo/{}", entry.file_name().display());
+                let path = format!("{monitor}/fdinfo/{}", entry.file_name().display());
                 let details = std::fs::read_to_string(path).unwrap();
                 let flags = details
                     .lines()
@@ -230,10 +241,11 @@ fn log_pipe_is_read_without_blocking() {
                 checked_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
             }
         }
+        std::fs::write(fixture.directory.join("scratch/build/checked"), "").unwrap();
     };
-    let fixture = Fixture::new(Default::default());
+    let script = "readlink /proc/self/fd/1; until [ -e checked ]; do sleep 0.1; done";
     fixture
-        .run_with_console("readlink /proc/self/fd/1", Console::Stream(&check_pipe))
+        .run_with_console(script, Console::Stream(&check_pipe))
         .unwrap();
     assert_eq!(checked_count.into_inner(), 1);
 }

@@ -8,13 +8,21 @@ use crate::{Fixture, list_profiles};
 
 /// Returns the chain of processes that the calling thread has started.
 pub(crate) fn list_process_chain() -> Vec<Pid> {
+    list_processes().collect()
+}
+
+/// Like [`list_process_chain`], but reads nothing of a process that the caller does not reach.
+pub(crate) fn list_processes() -> impl Iterator<Item = Pid> {
     let read_child = |task: &str| {
         let children = std::fs::read_to_string(format!("/proc/{task}/children")).unwrap();
         children.split_whitespace().next()?.parse::<i32>().ok()
     };
-    let find_child = |id: &i32| read_child(&format!("{id}/task/{id}"));
-    let chain = std::iter::successors(read_child("thread-self"), find_child);
-    chain.filter_map(Pid::from_raw).collect()
+    let mut task = "thread-self".to_owned();
+    std::iter::from_fn(move || {
+        let id = read_child(&task)?;
+        task = format!("{id}/task/{id}");
+        Pid::from_raw(id)
+    })
 }
 
 fn find_innermost_process() -> Pid {
@@ -58,6 +66,44 @@ fn blocked_outside_signal_voids_the_run_when_it_is_dequeued() {
         for script in ["/src/receive sigwait", "/src/receive signalfd"] {
             assert_signal_voids_run(profile.clone(), script, Signal::TERM);
         }
+    }
+}
+
+#[test]
+fn dequeued_outside_signal_voids_a_sealed_run_of_version_2() {
+    let profile = SandboxProfile::Isolated { version: 2 }.to_root_profile();
+    for script in ["/src/receive sigwait", "/src/receive signalfd"] {
+        assert_signal_voids_run(profile.clone(), script, Signal::TERM);
+    }
+}
+
+#[test]
+fn parent_death_signal_after_execve_in_a_second_thread_is_the_builds_own() {
+    let code = r#"
+        #include <pthread.h>
+        #include <signal.h>
+        #include <sys/prctl.h>
+        #include <sys/wait.h>
+        #include <unistd.h>
+        void *replace_program(void *path) { execl(path, path, "wait", NULL); }
+        int main(int argument_count, char **arguments) {
+          static volatile char data[1 << 24];
+          pthread_t thread;
+          if (argument_count > 1) return wait(0) < 0;
+          if (!fork()) {
+            prctl(PR_SET_PDEATHSIG, SIGKILL);
+            // With memory to free, the child usually exits after the parent's `execve`.
+            for (int offset = 0; getpid() % 2 && offset < sizeof data; offset += 1 << 16) data[offset] = 1;
+            raise(SIGSTOP);
+          }
+          waitpid(-1, 0, WUNTRACED);
+          pthread_create(&thread, 0, replace_program, arguments[0]);
+          pause();
+        }"#;
+    for profile in list_profiles() {
+        let mut fixture = Fixture::new(profile);
+        fixture.add_c_program("parent", code, &["-w"]);
+        fixture.read_log("for index in $(seq 40); do /src/parent; done");
     }
 }
 

@@ -14,13 +14,15 @@ use super::go_timers::install_breakpoints;
 use super::process::Process;
 use super::programs::Program;
 use super::stub::{
-    DEFAULT_REGIONS, LOW_TRAMPOLINES_OFFSET, PAGE_BYTES, StubVariant, WATCH_START_OFFSET,
-    classify_call, is_stub_call,
+    CallClass, DEFAULT_REGIONS, LOW_TRAMPOLINES_OFFSET, PAGE_BYTES, StubVariant,
+    WATCH_START_OFFSET, classify_call, is_stub_call,
 };
 use super::tracee::{CodeWriter, Registers, Tracee};
 use crate::error::Context;
 
 const SYSCALL_INSTRUCTION: [u8; 2] = [0x0f, 0x05];
+/// glibc's `read` with threads: mov rsi, [rsp + 16]; mov r8d, eax; mov edi, [rsp + 8]; xor eax, eax
+const THREADED_READ_CODE: &[u8] = b"\x48\x8b\x74\x24\x10\x41\x89\xc0\x8b\x7c\x24\x08\x31\xc0";
 /// The code before a return address that identifies a call site. It ends with the `syscall`.
 const CONTEXT_BYTES: usize = 32;
 /// The code before a return address that is decoded to find the boundaries of its instructions.
@@ -43,17 +45,25 @@ impl CallSite {
     /// Returns the instructions before the `syscall` that a jump can replace.
     fn get_displaced_code(&self, program: &Program) -> Option<&[u8]> {
         let code = self.context.strip_suffix(&SYSCALL_INSTRUCTION)?;
+        let is_version_2 = matches!(program.stub_variant, StubVariant::Version2);
         let length = match *code {
             // mov eax, NUMBER
             [.., 0xb8, low, high, 0, 0] => {
                 let call = u16::from_le_bytes([low, high]).into();
-                classify_call(call).filter(|_| is_stub_call(call) || program.is_go())?;
-                5
+                let is_runtime_wait = classify_call(call)? == CallClass::RuntimeWait;
+                (is_stub_call(call, is_version_2) || is_runtime_wait && program.is_go())
+                    .then_some(5)?
             }
             // mov edi, AT_FDCWD
             [.., 0xbf, 0x9c, 0xff, 0xff, 0xff] => 5,
             // mov rsi, rcx; mov rdi, rbx: the function through which Go makes most calls.
             [.., 0x48, 0x89, 0xce, 0x48, 0x89, 0xdf] if program.is_go() => 6,
+            _ if is_version_2 => return None,
+            // glibc's `read`. From 2.36: cmp byte [rip + N], 0; je; xor eax, eax
+            [.., 0x80, 0x3d, _, _, _, _, 0, 0x74, _, 0x31, 0xc0] => 11,
+            // Before: mov eax, fs:[0x18]; test eax, eax; jne
+            [.., 0x64, 0x8b, 4, 0x25, 0x18, 0, 0, 0, 0x85, 0xc0, 0x75, _] => 12,
+            _ if code.ends_with(THREADED_READ_CODE) => THREADED_READ_CODE.len(),
             _ => return None,
         };
         Some(&code[code.len() - length..])
@@ -173,7 +183,7 @@ impl AddressSpace {
         registers.rcx = 0;
         // A C library cancels a thread only if its handler finds it at the library's own `syscall`.
         if registers.rax as i64 == -ERESTARTSYS
-            && is_stub_call(registers.orig_rax as i64)
+            && is_stub_call(registers.orig_rax as i64, false)
             && let Some([_, r9, rip, eflags]) = tracee.read_words(registers.rsp)
         {
             let rsp = registers.rsp + STUB_FRAME_BYTES;
@@ -303,7 +313,7 @@ impl AddressSpace {
             site.return_address - (displaced_code.len() + SYSCALL_INSTRUCTION.len()) as u64;
         let range = (self.trampoline_ranges.iter_mut())
             .find(|range| encode_jump(jump_address, range.start).is_some())?;
-        let mut trampoline = displaced_code.to_vec();
+        let mut trampoline = relocate_code(displaced_code, jump_address, range.start)?;
         trampoline.extend([0x48, 0x8d, 0x0d]); // lea rcx, [rip + displacement]
         let next_address = range.start + trampoline.len() as u64 + 4;
         trampoline.extend(compute_displacement(next_address, site.return_address)?);
@@ -342,6 +352,34 @@ fn is_instruction_boundary(code: &[u8], offset: usize) -> bool {
         }
     }
     is_start[offset]
+}
+
+/// Returns instructions for `target_address` that have the effect of `code` at `address`.
+fn relocate_code(code: &[u8], address: u64, target_address: u64) -> Option<Vec<u8>> {
+    let mut decoder = Decoder::with_ip(64, code, address, DecoderOptions::NONE);
+    let mut result = Vec::new();
+    while decoder.can_decode() {
+        let (offset, instruction) = (decoder.position(), decoder.decode());
+        let mut bytes = code[offset..][..instruction.len()].to_vec();
+        let start = target_address + result.len() as u64;
+        if let [opcode @ 0x70..=0x7f, _] = bytes[..] {
+            // A short conditional jump becomes a near one.
+            bytes = vec![0x0f, opcode + 0x10];
+            bytes.extend(compute_displacement(
+                start + 6,
+                instruction.near_branch_target(),
+            )?);
+        } else if instruction.is_ip_rel_memory_operand() {
+            let end = start + bytes.len() as u64;
+            let displacement = compute_displacement(end, instruction.ip_rel_memory_address())?;
+            let index = decoder
+                .get_constant_offsets(&instruction)
+                .displacement_offset();
+            *bytes[index..].first_chunk_mut()? = displacement;
+        }
+        result.extend(bytes);
+    }
+    Some(result)
 }
 
 fn read_call_site(tracee: Tracee, return_address: u64) -> Option<CallSite> {

@@ -13,6 +13,7 @@ use std::os::fd::OwnedFd;
 use rustix::fs::{RawDir, SeekFrom, seek};
 use rustix::io::Errno;
 
+use super::disk_errors::DISK_ERRORS;
 use super::tracee::Tracee;
 use crate::error::Context;
 
@@ -115,9 +116,9 @@ impl DirectorySnapshots {
         let (id, mut index) = (offset >> INDEX_BITS, (offset & END_OFFSET) as usize);
         let entries = match self.take_entries(id, directory_id) {
             Some(entries) => entries,
-            None => match list_sorted_entries(&directory) {
-                Ok(entries) => entries,
-                Err(_) => return Ok(None),
+            None => match list_sorted_entries(&directory)? {
+                Some(entries) => entries,
+                None => return Ok(None),
             },
         };
         if entries.len() as u64 >= END_OFFSET {
@@ -178,7 +179,17 @@ impl DirectorySnapshots {
     }
 }
 
-pub(super) fn list_sorted_entries(directory: &OwnedFd) -> Result<Vec<Entry>, Errno> {
+/// Returns `None` if the kernel should report the caller's error.
+pub(super) fn list_sorted_entries(directory: &OwnedFd) -> io::Result<Option<Vec<Entry>>> {
+    match read_sorted_entries(directory) {
+        Err(error) if DISK_ERRORS.contains(&error.raw_os_error()) => {
+            Err(error).context("list a directory")
+        }
+        result => Ok(result.ok()),
+    }
+}
+
+fn read_sorted_entries(directory: &OwnedFd) -> Result<Vec<Entry>, Errno> {
     seek(directory, SeekFrom::Start(0))?;
     let mut buffer = [MaybeUninit::uninit(); 32 << 10];
     let mut reader = RawDir::new(directory, &mut buffer);

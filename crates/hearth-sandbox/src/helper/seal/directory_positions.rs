@@ -57,8 +57,8 @@ impl DirectoryListings {
             self.retained_entry_count -= listing.entries.len();
             (listing.directory_id == directory.id).then_some(listing.entries)
         });
-        let Ok(entries) = listing.map_or_else(|| list_sorted_entries(&directory.descriptor), Ok)
-        else {
+        let list_entries = || list_sorted_entries(&directory.descriptor);
+        let Some(entries) = listing.map_or_else(list_entries, |entries| Ok(Some(entries)))? else {
             return Ok(None);
         };
         let mut index = entries.partition_point(|entry| *entry.name <= *previous_name);

@@ -8,16 +8,20 @@ use rustix::fs::FileType;
 use super::Shared;
 use super::call_results::{add_signal_buffer, is_signal_descriptor};
 use super::directory::OpenDirectory;
+use super::disk_errors::find_failed_file_call;
 use super::file_clock::{MICROSECOND, SECOND};
 use super::process::Task;
+use super::receives::convert_receive;
 use super::restarts::{CallTimeout, INTERRUPTED_RESULT};
 use super::scheduling::is_process_absent;
 use super::socket_timeouts::{TIMEOUT_OPTIONS, read_socket_timeout};
 use super::stub::{self, NOTIFICATION_CALL, is_stub_call};
 use super::tracee::{Registers, Tracee, encode_words, rewind_call};
 use super::waits::Wait;
+use crate::Resource;
 use crate::helper::init::{DOMAIN_NAME, HOST_NAME};
 use crate::helper::procfs::{KERNEL_RELEASE, KERNEL_VERSION, MEMORY_BYTES};
+use crate::protocol::Report;
 
 /// The calls that always stop. The filter adds others for certain arguments.
 pub(in crate::helper) const EMULATED_CALLS: &[c_long] = &[
@@ -125,7 +129,8 @@ impl<'a, 'b> Call<'a, 'b> {
             return tracee.resume(0);
         }
         let (program, address) = (&process.program, self.registers.rip);
-        let needs_stub = is_stub_call(self.number) && !address_space.is_in_stub(address);
+        let needs_stub = is_stub_call(self.number, self.shared.is_version_2)
+            && !address_space.is_in_stub(address);
         if needs_stub {
             address_space.add_call_site(&mut self.shared.call_sites, tracee, program, address);
         }
@@ -371,10 +376,13 @@ impl<'a, 'b> Call<'a, 'b> {
             }
             libc::SYS_mq_open => Disposition::RunUntilExit(Completion::RestoreArguments),
             libc::SYS_flock => {
-                self.shared.call_results.record_lock_call(tracee, first);
+                self.shared
+                    .call_results
+                    .input_locks
+                    .record_call(tracee, first, second);
                 Disposition::RunUntilExit(Completion::RestoreArguments)
             }
-            libc::SYS_rt_sigtimedwait if !self.shared.is_version_2 => {
+            libc::SYS_rt_sigtimedwait => {
                 add_signal_buffer(&mut self.registers);
                 (self.start_wait())
                     .unwrap_or(Disposition::RunUntilExit(Completion::RestoreArguments))
@@ -419,10 +427,12 @@ impl<'a, 'b> Call<'a, 'b> {
     }
 
     fn start_transfer(&mut self) -> Disposition {
-        self.start_wait().unwrap_or(match self.shared.is_version_2 {
-            true => Disposition::Run,
-            false => Disposition::RunUntilExit(Completion::ContinueTransfer),
-        })
+        let wait = self.start_wait();
+        if self.shared.is_version_2 {
+            return wait.unwrap_or(Disposition::Run);
+        }
+        convert_receive(self.tracee, &mut self.registers);
+        wait.unwrap_or(Disposition::RunUntilExit(Completion::ContinueTransfer))
     }
 
     fn handle_notification(&mut self) -> io::Result<Disposition> {
@@ -455,9 +465,12 @@ impl<'a, 'b> Call<'a, 'b> {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
             // A character device is `/dev/full`.
-            stub::EVENT_NO_SPACE => {
-                self.shared.is_disk_full |=
-                    self.get_output_type() != Some(FileType::CharacterDevice);
+            stub::EVENT_NO_SPACE if self.get_output_type() != Some(FileType::CharacterDevice) => {
+                self.shared.disk_fault = Some(Report::Exhausted(Resource::Disk));
+            }
+            stub::EVENT_DISK_ERROR => {
+                self.shared.disk_fault =
+                    find_failed_file_call(self.tracee, self.number, &self.get_arguments());
             }
             _ => {}
         }

@@ -11,12 +11,14 @@ mod clock;
 mod detached;
 mod directory;
 mod directory_positions;
+mod disk_errors;
 mod emulate;
 mod exec;
 mod fault_mask;
 mod file_clock;
 mod go_symbols;
 mod go_timers;
+mod input_locks;
 mod paths;
 mod placement;
 mod process;
@@ -24,6 +26,7 @@ mod processor;
 mod programs;
 mod random;
 mod random_device;
+mod receives;
 mod restarts;
 mod scheduling;
 mod signal_target;
@@ -90,8 +93,8 @@ struct Shared<'a> {
     writes: WriteHistory,
     /// Some socket has been asked to attach timestamps to its messages.
     has_socket_timestamps: bool,
-    /// The host has refused a write for lack of space.
-    is_disk_full: bool,
+    /// The report for a call that the host's disk has failed.
+    disk_fault: Option<Report>,
     output_name: &'a str,
     /// The build has tried to rename a directory of a lower layer of its writable root.
     has_moved_lower_directory: bool,
@@ -144,7 +147,7 @@ impl<'a> Supervisor<'a> {
             mounts,
             writes: WriteHistory::default(),
             has_socket_timestamps: false,
-            is_disk_full: false,
+            disk_fault: None,
             output_name: &request.name,
             has_moved_lower_directory: false,
             own_kills: OwnKills::default(),
@@ -183,7 +186,11 @@ impl<'a> Supervisor<'a> {
             if let Some(signal) = own_kills.find_outside_signal(tracee, status, is_process) {
                 return Ok(Report::Signalled(signal));
             }
-            if let Some(report) = self.shared.call_results.find_host_fault(tracee, status) {
+            if let Some(report) = self.shared.call_results.find_host_fault(
+                tracee,
+                status,
+                &self.restarts.signal_targets,
+            ) {
                 return Ok(report);
             }
             if !libc::WIFSTOPPED(status) {
@@ -199,8 +206,8 @@ impl<'a> Supervisor<'a> {
                     return Err(error).context("seal the build");
                 }
             }
-            if self.shared.is_disk_full {
-                return Ok(Report::Exhausted(Resource::Disk));
+            if let Some(report) = self.shared.disk_fault.take() {
+                return Ok(report);
             }
             if self.shared.has_moved_lower_directory {
                 let cause = "overlayfs cannot rename a directory of a lower layer";

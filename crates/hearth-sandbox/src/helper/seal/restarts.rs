@@ -2,11 +2,11 @@
 //!
 //! Linux discards an ignored signal, but queues it for a traced thread. The kernel restarts most calls
 //! afterwards. For the others, the tracer repeats the call with the remaining data, interrupts it at the
-//! original deadline, and restores the registers at its exit. It never writes to the program's memory.
+//! original deadline, and restores the registers at its exit. It changes none of the program's data.
 //!
 //! A call ends early only if its own thread then handles a signal or stops, as on Linux.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -15,6 +15,7 @@ use libc::c_long;
 use rustix::time::Timespec;
 
 use super::call_results::add_signal_buffer;
+use super::receives::{convert_receive, finish_receive};
 use super::signal_target::SignalTargets;
 use super::socket_timeouts::{get_message_flags, read_socket_timeout};
 use super::tracee::{Registers, SYSCALL_STOP_SIGNAL, Tracee, rewind_call};
@@ -76,7 +77,9 @@ impl Restart {
 pub(super) struct Restarts {
     is_enabled: bool,
     calls: HashMap<Tracee, Restart>,
-    signal_targets: SignalTargets,
+    /// The threads whose latest call is a receive that is complete, whatever its length.
+    completed_receives: HashSet<Tracee>,
+    pub signal_targets: SignalTargets,
 }
 
 impl Restarts {
@@ -84,12 +87,14 @@ impl Restarts {
         Self {
             is_enabled: !profile.is_version_2(),
             calls: HashMap::new(),
+            completed_receives: HashSet::new(),
             signal_targets: SignalTargets::default(),
         }
     }
 
     pub(super) fn remove_thread(&mut self, tracee: Tracee) {
         self.calls.remove(&tracee);
+        self.completed_receives.remove(&tracee);
         self.signal_targets.requeue_signal(tracee);
     }
 
@@ -112,6 +117,15 @@ impl Restarts {
         if status >> 16 == libc::PTRACE_EVENT_EXEC {
             // Another thread may have taken over the id.
             self.remove_thread(tracee);
+        }
+        if self.is_enabled
+            && libc::WSTOPSIG(status) == SYSCALL_STOP_SIGNAL
+            && tracee.is_at_call_exit()?
+        {
+            match finish_receive(tracee)? {
+                true => self.completed_receives.insert(tracee),
+                false => self.completed_receives.remove(&tracee),
+            };
         }
         let Some(call) = (self.calls.get_mut(&tracee)).filter(|call| {
             call.phase == Phase::Running && libc::WSTOPSIG(status) == SYSCALL_STOP_SIGNAL
@@ -280,6 +294,9 @@ impl Restarts {
         registers: Registers,
         deadline: Option<Deadline>,
     ) -> io::Result<bool> {
+        if has_received_data(&registers) && self.completed_receives.contains(&tracee) {
+            return Ok(false);
+        }
         let mut remainder = registers;
         if registers.rax != INTERRUPTED_RESULT && !skip_transferred_bytes(tracee, &mut remainder) {
             return Ok(false);
@@ -287,6 +304,7 @@ impl Restarts {
         let buffer_end =
             (remainder.orig_rax != registers.orig_rax).then(|| registers.rax + remainder.rdx);
         add_signal_buffer(&mut remainder);
+        convert_receive(tracee, &mut remainder);
         rewind_call(&mut remainder);
         tracee.set_registers(&remainder)?;
         let call = Restart {
@@ -306,13 +324,12 @@ fn is_transfer_interrupted(tracee: Tracee, registers: &Registers) -> bool {
         && skip_transferred_bytes(tracee, &mut { *registers })
         && (is_blocking_stream(tracee, registers.rdi) || is_file_copy(tracee, registers))
         && read_timeout(tracee, registers).is_none()
-        && !is_single_threaded_receive(tracee, registers)
 }
 
-/// A control message ends a receive too. Without other threads, a signal always causes its own stop.
-fn is_single_threaded_receive(tracee: Tracee, registers: &Registers) -> bool {
+/// Returns whether the call in `registers` has received data from a socket.
+fn has_received_data(registers: &Registers) -> bool {
     [libc::SYS_recvfrom, libc::SYS_recvmsg].contains(&(registers.orig_rax as c_long))
-        && tracee.read_status_fields(["Threads:\t"], 10) == [Some(1)]
+        && registers.rax as i64 > 0
 }
 
 pub(super) fn is_signal_ignored(tracee: Tracee, signal: i32) -> bool {

@@ -6,8 +6,9 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::mem::offset_of;
 
-use libc::siginfo_t;
+use libc::{siginfo_t, signalfd_siginfo};
 
 use super::tracee::{Registers, Tracee};
 use crate::host::read_text;
@@ -21,6 +22,8 @@ pub(super) struct SignalTargets {
     parent_threads: HashMap<i32, Tracee>,
     /// The undelivered signal that was forwarded to each thread but a main thread, with its process id.
     pending_signals: HashMap<Tracee, (i32, siginfo_t)>,
+    /// The latest SIGCHLD that the kernel has queued when it was forwarded to each thread.
+    child_signals: HashMap<Tracee, siginfo_t>,
 }
 
 impl SignalTargets {
@@ -36,6 +39,7 @@ impl SignalTargets {
 
     /// Returns the undelivered signal of an exited thread to its process.
     pub(super) fn requeue_signal(&mut self, thread: Tracee) {
+        self.child_signals.remove(&thread);
         if let Some((process_id, signal)) = self.pending_signals.remove(&thread) {
             let (number, details) = (signal.si_signo, &raw const signal);
             // SAFETY: `details` is a valid `siginfo_t`. The call fails only if the process has exited.
@@ -56,12 +60,53 @@ impl SignalTargets {
         let Some((process_id, target)) = self.find_target(tracee, &signal) else {
             return Ok(false);
         };
+        if signal.si_signo == libc::SIGCHLD
+            && target.test_signal_sets(["SigPnd:\t"], libc::SIGCHLD) == [Some(false)]
+        {
+            self.child_signals.insert(target, signal);
+        }
         signal.si_errno = std::mem::replace(&mut signal.si_code, FORWARDED_CODE);
         let is_forwarded = target.queue_signal(process_id, &signal).is_ok();
         if is_forwarded && target.0 != process_id {
             self.pending_signals.insert(target, (process_id, signal));
         }
         Ok(is_forwarded)
+    }
+
+    /// Corrects the `signalfd_siginfo` at `address`. The kernel fills that of a forwarded signal as if
+    /// `sigqueue` had sent it.
+    pub(super) fn restore_record(&self, tracee: Tracee, address: u64) -> Option<()> {
+        let code = restore_signal_code(tracee, address)?;
+        let mut record: [u8; size_of::<signalfd_siginfo>()] =
+            *(tracee.read_memory(address, size_of::<signalfd_siginfo>())).first_chunk()?;
+        let is_child_signal = record.starts_with(&libc::SIGCHLD.to_ne_bytes());
+        let mut move_field = |source: usize, target: usize| {
+            record.copy_within(source..source + 4, target);
+            record[source..][..4].fill(0);
+        };
+        if code == libc::SI_TIMER {
+            move_field(
+                offset_of!(signalfd_siginfo, ssi_pid),
+                offset_of!(signalfd_siginfo, ssi_tid),
+            );
+            move_field(
+                offset_of!(signalfd_siginfo, ssi_uid),
+                offset_of!(signalfd_siginfo, ssi_overrun),
+            );
+        } else if is_child_signal && code > 0 {
+            move_field(
+                offset_of!(signalfd_siginfo, ssi_int),
+                offset_of!(signalfd_siginfo, ssi_status),
+            );
+            // `ssi_ptr`, `ssi_utime` and `ssi_stime`.
+            // SAFETY: the union holds only integers.
+            let words = (self.child_signals.get(&tracee)).map_or([0; 3], |signal| unsafe {
+                [0, signal.si_utime(), signal.si_stime()]
+            });
+            record[offset_of!(signalfd_siginfo, ssi_ptr)..][..size_of_val(&words)]
+                .copy_from_slice(words.map(i64::to_ne_bytes).as_flattened());
+        }
+        tracee.write_memory(address, &record).then_some(())
     }
 
     /// Returns the process and the thread that must handle `signal`, unless `tracee` may.
@@ -103,15 +148,14 @@ impl SignalTargets {
     }
 }
 
-/// Restores the code of a forwarded signal in the `siginfo_t` or `signalfd_siginfo` at `address`.
-pub(super) fn restore_signal_code(tracee: Tracee, address: u64) {
+/// Restores and returns the code of a forwarded signal in the `siginfo_t` or `signalfd_siginfo` at `address`.
+pub(super) fn restore_signal_code(tracee: Tracee, address: u64) -> Option<i32> {
     // Both begin with the 32-bit fields `signo`, `errno` and `code`.
-    if let Some([number_and_error, code]) = tracee.read_words(address)
-        && code as i32 == FORWARDED_CODE
-    {
-        // The kernel has just written to `address`.
-        let _ = tracee.write_memory(address + 4, &(number_and_error >> 32 << 32).to_ne_bytes());
-    }
+    let [number_and_error, code] = tracee.read_words(address)?;
+    let original_code = number_and_error >> 32;
+    (code as i32 == FORWARDED_CODE
+        && tracee.write_memory(address + 4, &(original_code << 32).to_ne_bytes()))
+    .then_some(original_code as i32)
 }
 
 /// Returns whether the timer signals no particular thread. One on a CPU clock signals the running one.

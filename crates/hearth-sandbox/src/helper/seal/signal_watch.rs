@@ -17,6 +17,7 @@ use rustix::process::Pid;
 
 use super::call_results::{CallResults, add_signal_buffer, remove_signal_buffer};
 use super::detached::DetachedProcesses;
+use super::receives::convert_receive;
 use super::restarts::Restarts;
 use super::signals::{OwnKills, SIGNAL_CALLS};
 use super::tracee::{SYSCALL_STOP_SIGNAL, Tracee};
@@ -214,7 +215,10 @@ impl SignalWatch {
         if let Some(signal) = (self.own_kills).find_outside_signal(tracee, status, is_process) {
             return Some(Report::Signalled(signal));
         }
-        if let Some(report) = self.call_results.find_host_fault(tracee, status) {
+        if let Some(report) =
+            self.call_results
+                .find_host_fault(tracee, status, &self.restarts.signal_targets)
+        {
             return Some(report);
         }
         if libc::WIFSTOPPED(status) {
@@ -267,6 +271,7 @@ impl SignalWatch {
             if self.processes.remove(&tracee) {
                 self.detached_processes.add_process(tracee);
             }
+            self.own_kills.remove_thread(tracee);
             tracee.detach(delivered_signal)
         } else if event == libc::PTRACE_EVENT_STOP && signal != libc::SIGTRAP {
             tracee.stay_in_group_stop()
@@ -281,8 +286,12 @@ impl SignalWatch {
         self.call_start_times.insert(tracee, Instant::now());
         let mut registers = tracee.get_registers()?;
         if registers.orig_rax as c_long == libc::SYS_flock {
-            self.call_results.record_lock_call(tracee, registers.rdi);
-        } else if add_signal_buffer(&mut registers) {
+            self.call_results
+                .input_locks
+                .record_call(tracee, registers.rdi, registers.rsi);
+        } else if add_signal_buffer(&mut registers)
+            || convert_receive(tracee, &mut registers).is_some()
+        {
             tracee.set_registers(&registers)?;
         }
         Ok(())

@@ -36,18 +36,59 @@ pub(super) struct OwnKills {
     group_kill_times: HashMap<Pid, Instant>,
     /// The threads at whose exit the kernel kills each process.
     fatal_threads: HashMap<i32, HashSet<Tracee>>,
+    /// The process of each traced thread that is no main thread.
+    thread_processes: HashMap<Tracee, Tracee>,
 }
 
 impl OwnKills {
     /// Returns the next wait status of any task.
     pub(super) fn wait_for_task(&mut self) -> io::Result<(Tracee, i32)> {
-        wait_with_flags(0, |task| self.inspect_killed_task(task))?
+        self.take_status(0)?
             .ok_or_else(|| io::Error::other("waitid returned no task"))
     }
 
     /// Returns `None` if no task has a wait status.
     pub(super) fn poll_task(&mut self) -> io::Result<Option<(Tracee, i32)>> {
-        wait_with_flags(libc::WNOHANG, |task| self.inspect_killed_task(task))
+        self.take_status(libc::WNOHANG)
+    }
+
+    fn take_status(&mut self, flags: i32) -> io::Result<Option<(Tracee, i32)>> {
+        let event = wait_with_flags(flags, |task| self.inspect_killed_task(task))?;
+        Ok(event.inspect(|&(task, status)| self.update_threads(task, status)))
+    }
+
+    fn update_threads(&mut self, task: Tracee, status: i32) {
+        match status >> 16 {
+            _ if !libc::WIFSTOPPED(status) => self.remove_thread(task),
+            // Every thread begins with this stop.
+            libc::PTRACE_EVENT_STOP if !task.is_process() => {
+                (self.thread_processes).extend(task.read_process_id().map(|id| (task, Tracee(id))));
+            }
+            libc::PTRACE_EVENT_EXEC if self.is_replaced_thread(task) => {
+                let entries = self
+                    .fatal_threads
+                    .iter()
+                    .filter(|entry| entry.1.contains(&task));
+                self.process_ids.extend(entries.map(|(id, _)| *id));
+                self.thread_processes.retain(|_, process| *process != task);
+            }
+            _ => {}
+        }
+    }
+
+    /// Call it when `thread` is no longer traced.
+    pub(super) fn remove_thread(&mut self, thread: Tracee) {
+        if self.thread_processes.remove(&thread).is_none() {
+            self.thread_processes
+                .retain(|_, process| *process != thread);
+        }
+    }
+
+    /// Returns whether another thread has taken over the id of `main_thread` in `execve`. Its own id
+    /// then disappears without a wait status.
+    fn is_replaced_thread(&self, main_thread: Tracee) -> bool {
+        (self.thread_processes.iter())
+            .any(|(thread, process)| *process == main_thread && get_group(*thread).is_none())
     }
 
     /// Returns whether the call is trapped for this purpose only.
@@ -119,7 +160,7 @@ impl OwnKills {
         };
         let mut fatal_threads = self.fatal_threads.get(&task.0).into_iter().flatten();
         if is_group_killed
-            || fatal_threads.any(|thread| thread.is_exiting())
+            || fatal_threads.any(|thread| thread.is_exiting() || self.is_replaced_thread(*thread))
             || has_reached_cpu_limit(task)
         {
             self.process_ids.insert(task.0);

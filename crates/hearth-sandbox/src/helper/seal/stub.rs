@@ -15,6 +15,7 @@ use std::sync::atomic::AtomicU64;
 use libc::c_long;
 
 use super::clock::READ_DURATION;
+use super::disk_errors::DISK_ERRORS;
 
 pub(super) const PAGE_BYTES: u64 = 4096;
 /// Within a 32-bit jump of a static executable, above its heap, and below the address sanitizer's
@@ -53,6 +54,8 @@ pub(super) const EVENT_NO_SPACE: u64 = 3;
 pub(super) const EVENT_ADDRESS_CONFLICT: u64 = 4;
 /// The call in the low 16 bits of r9 has returned EINTR or a short count, which is in the high half.
 pub(super) const EVENT_SHORT_WRITE: u64 = 5;
+/// The call in the low 16 bits of r9 failed with one of [`DISK_ERRORS`].
+pub(super) const EVENT_DISK_ERROR: u64 = 6;
 
 /// The stub's variables in one address space. All times are nanoseconds.
 #[repr(C)]
@@ -111,6 +114,8 @@ pub(super) enum CallClass {
     Replace,
     /// A wait of Go's scheduler, which is too frequent to stop for and is not the program's own.
     RuntimeWait,
+    /// Any other call that reads a file or looks up a path. Version 2 leaves it to the filter.
+    Read,
 }
 
 pub(super) fn classify_call(call: c_long) -> Option<CallClass> {
@@ -133,6 +138,24 @@ pub(super) fn classify_call(call: c_long) -> Option<CallClass> {
         | libc::SYS_rename
         | libc::SYS_renameat
         | libc::SYS_renameat2 => CallClass::Replace,
+        libc::SYS_read
+        | libc::SYS_readv
+        | libc::SYS_pread64
+        | libc::SYS_preadv
+        | libc::SYS_preadv2
+        | libc::SYS_execve
+        | libc::SYS_execveat
+        | libc::SYS_access
+        | libc::SYS_faccessat
+        | libc::SYS_faccessat2
+        | libc::SYS_readlink
+        | libc::SYS_readlinkat
+        | libc::SYS_chdir
+        | libc::SYS_chmod
+        | libc::SYS_fchmodat
+        | libc::SYS_unlink
+        | libc::SYS_unlinkat
+        | libc::SYS_rmdir => CallClass::Read,
         libc::SYS_futex | libc::SYS_nanosleep => CallClass::RuntimeWait,
         _ => return get_output_descriptor_index(call).map(|_| CallClass::Write),
     })
@@ -156,8 +179,12 @@ pub(super) fn get_output_descriptor_index(call: c_long) -> Option<usize> {
 }
 
 /// Returns whether every program must make `call` through the stub.
-pub(in crate::helper) fn is_stub_call(call: c_long) -> bool {
-    classify_call(call).is_some_and(|class| class != CallClass::RuntimeWait)
+pub(in crate::helper) fn is_stub_call(call: c_long, is_version_2: bool) -> bool {
+    match classify_call(call) {
+        None | Some(CallClass::RuntimeWait) => false,
+        Some(CallClass::Read) => !is_version_2,
+        Some(_) => true,
+    }
 }
 
 const fn get_shared_offset(offset: usize) -> u64 {
@@ -207,6 +234,11 @@ macro_rules! assemble_stub {
             eacces = const libc::EACCES,
             edquot = const libc::EDQUOT,
             enospc = const libc::ENOSPC,
+            disk_error_0 = const DISK_ERRORS[0],
+            disk_error_1 = const DISK_ERRORS[1],
+            disk_error_2 = const DISK_ERRORS[2],
+            event_disk_error = const EVENT_DISK_ERROR,
+            class_read = const CallClass::Read as u8,
             write_flags = const WRITE_FLAGS,
             event_write = const EVENT_WRITE,
             event_status = const EVENT_STATUS,

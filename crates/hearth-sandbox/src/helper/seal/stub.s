@@ -147,7 +147,7 @@ hearth_stub_{image}_start:
     .byte 0x90, 17, 0                   // its instruction pointer is stored 136 bytes below that
 .endif
     .long 16, 28
-    .long .L{image}_hearth_dispatch - ., .L{image}_hearth_return + 1 - .L{image}_hearth_dispatch, 0
+    .long .L{image}_hearth_dispatch - ., .L{image}_hearth_leave + 1 - .L{image}_hearth_dispatch, 0
     .long 0
 .L{image}_hearth_strings:
     .byte 0
@@ -301,6 +301,13 @@ hearth_stub_{image}_entry:
     cmp rax, {call_count}
     jae .L{image}_hearth_unmarked_call
     movzx ecx, byte ptr [{call_classes} + rax]
+.if {version} >= 3
+    cmp ecx, {class_read}
+    jne 2f
+    hearth_marked_syscall
+    jmp .L{image}_hearth_check_space
+2:
+.endif
     cmp ecx, {class_stat_at}
     je .L{image}_hearth_stat_at
     cmp ecx, {class_open_at}
@@ -428,6 +435,19 @@ hearth_stub_{image}_entry:
     hearth_notify_about_call {event_no_space}
     mov rax, -{enospc}                  // the supervisor returns only for "/dev/full"
 .L{image}_hearth_return:
+.if {version} >= 3
+    cmp rax, -{disk_error_0}
+    je 2f
+    cmp rax, -{disk_error_1}
+    je 2f
+    cmp rax, -{disk_error_2}
+    jne .L{image}_hearth_leave
+2:
+    mov [rsp - 8], rax
+    hearth_notify_about_call {event_disk_error}
+    mov rax, [rsp - 8]
+.endif
+.L{image}_hearth_leave:
     mov r9, [rsp + 8]
     mov rcx, [rsp + 16]
 .if {version} >= 3

@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use rustix::fs::{Mode, OFlags};
 
 pub(super) use self::disk::DiskMeter;
+pub(super) use self::pause::{MAX_SAMPLE_DELAY, block_continue_signal, detect_pause};
 use self::processes::ProcessUsage;
 use super::resources::get_process_ceiling;
 use crate::host::{FreeSpace, HostMemory, MAX_BYTES_PER_MILLISECOND, reread_text};

@@ -61,6 +61,16 @@ fn only_a_handled_signal_shortens_a_write_in_a_threaded_process() {
 }
 
 #[test]
+fn passed_descriptor_ends_a_receive_that_waits_for_all_data() {
+    check_signal_behavior("receive-boundary", &list_profiles());
+}
+
+#[test]
+fn signalfd_record_of_a_forwarded_signal_has_all_fields() {
+    check_signal_behavior("signal-records", &list_profiles());
+}
+
+#[test]
 fn handler_finds_a_blocked_thread_at_its_own_call_site() {
     check_signal_behavior("handler-context", &list_profiles());
 }

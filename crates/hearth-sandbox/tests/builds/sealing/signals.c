@@ -11,6 +11,7 @@
 #include <sys/mman.h>
 #include <sys/sem.h>
 #include <sys/sendfile.h>
+#include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <time.h>
@@ -116,6 +117,56 @@ static void check_threaded_write(void) {
   assert(length > 0 && length < sizeof data && handler_thread);
 }
 
+static void send_descriptor(int socket) {
+  struct { struct cmsghdr header; int descriptor; } control = {{CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS}, 1};
+  struct msghdr message = {.msg_iov = &(struct iovec){"12", 2}, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
+  assert(sendmsg(socket, &message, 0) == 2);
+}
+
+static void check_receive_boundary(void) {
+  int sockets[2];
+  char buffer[9];
+  struct msghdr message = {.msg_iov = (struct iovec[]){{buffer, 3}, {buffer + 3, 6}}, .msg_iovlen = 2};
+  struct sockaddr_storage address = {AF_UNIX}, sender_address = {0};
+  socklen_t length = sizeof address, sender_length = sizeof address;
+  socketpair(AF_UNIX, SOCK_STREAM, 0, sockets);
+  bind(sockets[0], (void *)&address, sizeof address.ss_family), getsockname(sockets[0], (void *)&address, &length);
+  alarm(60);
+  send_descriptor(sockets[0]);
+  assert(recvfrom(sockets[1], buffer, sizeof buffer, MSG_WAITALL, (void *)&sender_address, &sender_length) == 2);
+  assert(sender_length == length && !memcmp(&address, &sender_address, length));
+  start_signal_sender();
+  for (int index = 0; index < 6; index++) {
+    write(sockets[0], "0", 1);
+    if (!fork()) usleep(50000), send_descriptor(sockets[0]), _exit(0);
+    memset(buffer, 0, sizeof buffer);
+    assert((index % 2 ? recvmsg(sockets[1], &message, MSG_WAITALL) : recv(sockets[1], buffer, sizeof buffer, MSG_WAITALL)) == 3);
+    assert(!strcmp(buffer, "012"));
+  }
+}
+
+// The signal is not blocked, so the other thread can dequeue it first.
+static void check_signal_records(void) {
+  sigset_t signals;
+  sigemptyset(&signals), sigaddset(&signals, SIGCHLD);
+  sigaction(SIGCHLD, &(struct sigaction){.sa_sigaction = record_signal, .sa_flags = SA_SIGINFO}, 0);
+  int descriptor = signalfd(-1, &signals, 0), thread = gettid();
+  for (int index = 0; index < 100; index++) {
+    struct signalfd_siginfo record;
+    pid_t child = fork();
+    if (!child) {
+      for (int count = 0; count < 3; usleep(2000)) count = is_sleeping(thread) ? count + 1 : 0;
+      _exit(7);
+    }
+    // The alarm ends the read if the handler has taken the signal before it.
+    sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = record_signal, .sa_flags = SA_SIGINFO}, 0), ualarm(200000, 200000);
+    if (read(descriptor, &record, sizeof record) > 0)
+      assert(record.ssi_code == CLD_EXITED && record.ssi_status == 7 && !record.ssi_ptr);
+    ualarm(0, 0);
+    while (waitpid(child, 0, 0) < 0) {}
+  }
+}
+
 extern char write_instruction[];
 long write_byte(int descriptor);
 __asm__("write_byte: mov %rsp, %rsi; mov $1, %edx; mov $1, %eax; write_instruction: syscall; ret");
@@ -188,6 +239,12 @@ int main(int argument_count, char **arguments) {
     start_signal_sender();
     pthread_create(&thread, 0, create_files, 0);
     check_threaded_write();
+  } else if (!strcmp(mode, "receive-boundary")) {
+    pthread_create(&thread, 0, create_files, 0);
+    check_receive_boundary();
+  } else if (!strcmp(mode, "signal-records")) {
+    for (int index = 0; index < 4; index++) pthread_create(&thread, 0, create_files, 0);
+    check_signal_records();
   } else if (!strcmp(mode, "handler-context")) {
     check_handler_context();
   } else if (!strcmp(mode, "fault-handler")) {
