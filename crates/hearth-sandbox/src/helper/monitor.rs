@@ -87,7 +87,9 @@ fn supervise_build(control: &File) -> io::Result<Report> {
     waitpid(Some(init_pid), WaitOptions::empty()).context("wait for init")?;
     (log_relay.map_or(Ok(()), LogRelay::transfer_remainder)).context("pass on the log")?;
     Ok(match report? {
-        Report::Exited(_) | Report::Invalid(_) if let Err(error) = writeback.check_disk() => {
+        Report::Exited(_) | Report::Invalid(_) | Report::Disturbed(_)
+            if let Err(error) = writeback.check_disk() =>
+        {
             Report::Disturbed(format!("a write to the disk failed: {error}"))
         }
         Report::Exited(exit_code) => match disk_meter.advance_scan(usize::MAX) {

@@ -34,6 +34,12 @@ struct LockCall {
     has_own_contention: bool,
 }
 
+#[derive(PartialEq)]
+enum LockOwner {
+    Build,
+    OtherProgram,
+}
+
 impl InputLocks {
     /// Call it at the entry of `flock`.
     pub(super) fn record_call(&mut self, tracee: Tracee, descriptor: u64, operation: u64) {
@@ -42,12 +48,19 @@ impl InputLocks {
         };
         let path = format!("/proc/{}/fd/{}", tracee.0, descriptor as i32);
         let flags = OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
-        let call = LockCall {
+        let mut call = LockCall {
             file,
             descriptor: rustix::fs::open(path, flags, Mode::empty()).ok(),
             operation: operation as i32 & !libc::LOCK_NB,
-            has_own_contention: !self.locked_inputs.insert(file) && is_locked_by_build(file),
+            has_own_contention: false,
         };
+        if !self.locked_inputs.insert(file) {
+            call.has_own_contention = match operation as i32 & libc::LOCK_NB {
+                0 => is_locked_by_build(file),
+                // The call must not meet a lock that the build is releasing.
+                _ => self.find_lock_owner(&call) == Some(LockOwner::Build),
+            };
+        }
         self.pending_calls.insert(tracee, call);
     }
 
@@ -64,7 +77,7 @@ impl InputLocks {
         match result.map(is_refused) {
             Some(false) => false,
             Some(true) if !call.has_own_contention => !is_locked_by_build(call.file),
-            _ => self.probe_outside_lock(call),
+            _ => self.find_lock_owner(&call) == Some(LockOwner::OtherProgram),
         }
     }
 
@@ -74,26 +87,29 @@ impl InputLocks {
         }
     }
 
-    /// Returns whether the lock of `call` stays unavailable while the build holds none.
-    fn probe_outside_lock(&mut self, call: LockCall) -> bool {
-        let (descriptor, operation) = match (call.descriptor, call.operation) {
+    /// Returns `None` once the lock of `call` is available.
+    fn find_lock_owner(&mut self, call: &LockCall) -> Option<LockOwner> {
+        let (descriptor, operation) = match (&call.descriptor, call.operation) {
             (Some(file), libc::LOCK_SH) => (file, FlockOperation::NonBlockingLockShared),
             (Some(file), libc::LOCK_EX) => (file, FlockOperation::NonBlockingLockExclusive),
-            _ => return false,
+            _ => return None,
         };
         let deadline = Instant::now() + LOCK_RELEASE_TIMEOUT;
         let mut is_expired = false;
         while !is_locked_by_build(call.file) {
             if std::mem::replace(&mut is_expired, Instant::now() > deadline) {
-                return true;
+                return Some(LockOwner::OtherProgram);
             }
-            if flock(&descriptor, operation).is_ok() {
+            if flock(descriptor, operation)
+                .and_then(|()| flock(descriptor, FlockOperation::Unlock))
+                .is_ok()
+            {
                 self.record_contention(call.file);
-                break;
+                return None;
             }
             std::thread::sleep(Duration::from_millis(1));
         }
-        false
+        Some(LockOwner::Build)
     }
 }
 
