@@ -3,6 +3,8 @@
 //!
 //! A replica whose root differs from a majority's has a corrupt index, and rebuilds it.
 
+mod late_signers;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,9 +16,11 @@ use hearth_tlog::{
     Checkpoint, KeyType, MAX_NOTE_SIGNATURES, NoteKey, NoteSignature, SignedCheckpoint,
 };
 use hearth_verify::verify_cosigned_time;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+use self::late_signers::LateSigners;
 use super::peer::PeerRequest;
 use super::{Node, NodeError, cosigners};
 use crate::StoreError;
@@ -31,6 +35,10 @@ const UNPACED_LEAF_COUNT: u64 = 512;
 /// How long a checkpoint that has a majority waits for the other replicas. Later signatures are
 /// still added until the next checkpoint replaces it.
 const MINORITY_WAIT: Duration = Duration::from_millis(3);
+/// How long after its proposal a checkpoint still waits for overdue [`LateSigners`].
+const LATE_SIGNER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a checkpoint with such a signer stays the latest, so that a polling client sees it.
+const LATE_SIGNER_RETENTION: Duration = Duration::from_millis(400);
 /// How often an unchanged checkpoint is sent again, for replicas that restarted.
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 /// How often an idle log is cosigned again. Clients take a checkpoint as current for 30 s.
@@ -109,6 +117,7 @@ pub(super) async fn run_checkpointer(node: &Arc<Node>, charter: &Charter) -> Res
     // A leader that is still applying entries would propose less than was cosigned before.
     node.wait_for_barrier().await?;
     let proposal = watch::Sender::new(create_proposal(node, charter).await?);
+    let late_signers = Mutex::default();
     let peers = charter
         .replicas
         .iter()
@@ -116,14 +125,14 @@ pub(super) async fn run_checkpointer(node: &Arc<Node>, charter: &Charter) -> Res
     let requesters = join(
         join_all(peers.map(|replica| {
             join(
-                request_signatures(node, charter, replica, &proposal),
+                request_signatures(node, charter, replica, &proposal, &late_signers),
                 announce_checkpoints(node, replica),
             )
         })),
         cosigners::request_cosignatures(node, charter, &proposal),
     );
     tokio::select! {
-        result = publish_proposals(node, charter, &proposal) => result,
+        result = publish_proposals(node, charter, &proposal, &late_signers) => result,
         () = wait_until_superseded(node, &proposal) => {
             Err(NodeError::unavailable("a larger checkpoint than the proposal is already cosigned"))
         }
@@ -163,7 +172,9 @@ async fn publish_proposals(
     node: &Arc<Node>,
     charter: &Charter,
     proposal: &watch::Sender<Proposal>,
+    late_signers: &Mutex<LateSigners>,
 ) -> Result<(), NodeError> {
+    let mut published_size = None;
     let (mut updates, mut size) = (proposal.subscribe(), node.size.subscribe());
     loop {
         let start_time = Instant::now();
@@ -192,9 +203,19 @@ async fn publish_proposals(
             updates.wait_for(has_all_cosigners),
         )
         .await;
+        let has_grown = published_size.replace(proposed_size) != Some(proposed_size);
+        let retention = match has_grown {
+            true => wait_for_late_signers(charter, proposal, late_signers, start_time).await,
+            // Mirrors read an idle log's checkpoint again, with all of its signatures.
+            false => {
+                *late_signers.lock() = LateSigners::default();
+                Duration::ZERO
+            }
+        };
+        let min_next_time = (start_time + MIN_CHECKPOINT_INTERVAL).max(Instant::now() + retention);
         let mut next_is_due = std::pin::pin!(async {
             let paced_time = start_time + node.get_command_interval() * COMMANDS_PER_CHECKPOINT;
-            sleep_until(start_time + MIN_CHECKPOINT_INTERVAL).await;
+            sleep_until(min_next_time).await;
             let is_full = |size: &u64| *size >= proposed_size + UNPACED_LEAF_COUNT;
             let _ = timeout_at(paced_time, size.wait_for(is_full)).await;
             let has_grown = size.wait_for(|size| *size > proposed_size);
@@ -214,6 +235,37 @@ async fn publish_proposals(
             }
         }
         proposal.send_replace(create_proposal(node, charter).await?);
+    }
+}
+
+/// Waits for the overdue signers of the `proposal` made at `start_time`. Returns the shortest time
+/// for which it stays the latest checkpoint.
+async fn wait_for_late_signers(
+    charter: &Charter,
+    proposal: &watch::Sender<Proposal>,
+    late_signers: &Mutex<LateSigners>,
+    start_time: Instant,
+) -> Duration {
+    let overdue_ids = late_signers.lock().take_overdue_ids(Instant::now());
+    let is_complete = |proposal: &Proposal| {
+        overdue_ids
+            .iter()
+            .all(|id| proposal.responses.contains_key(id))
+    };
+    let mut updates = proposal.subscribe();
+    let _ = timeout_at(
+        start_time + LATE_SIGNER_TIMEOUT,
+        updates.wait_for(is_complete),
+    )
+    .await;
+    let mut missing_ids = Vec::from_iter(charter.replicas.iter().map(|replica| replica.id));
+    missing_ids.retain(|id| !proposal.borrow().responses.contains_key(id));
+    late_signers
+        .lock()
+        .record_publication(&missing_ids, Instant::now());
+    match overdue_ids.iter().all(|id| missing_ids.contains(id)) {
+        true => Duration::ZERO,
+        false => LATE_SIGNER_RETENTION,
     }
 }
 
@@ -247,6 +299,7 @@ async fn request_signatures(
     charter: &Charter,
     replica: &Replica,
     proposal: &watch::Sender<Proposal>,
+    late_signers: &Mutex<LateSigners>,
 ) {
     let mut updates = proposal.subscribe();
     let is_unsigned = |proposal: &Proposal| !proposal.responses.contains_key(&replica.id);
@@ -272,6 +325,7 @@ async fn request_signatures(
                     && signed.signatures.len() == 2
                     && is_signed_by(charter, replica, &signed) =>
             {
+                late_signers.lock().record_signature(replica.id);
                 record_response(signed)
             }
             Ok(Some(Err(other_root))) if other_root != root => record_response(SignedCheckpoint {
