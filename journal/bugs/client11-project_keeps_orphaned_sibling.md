@@ -7,7 +7,7 @@ clients10/sync_keeps_unwitnessed_sibling is the same bug.
 
 **Cause.** `sync` marks every root as pinned, and a pin keeps such a copy.
 
-**Fix.** Only the pins of the manifest that a change starts from count, and a sync starts from an empty one.
+**Fix.** A sync ignores pins; see clients12-sync_keeps_unused_diverging_sibling.md.
 
 **Cost.** That sync needs a source.
 

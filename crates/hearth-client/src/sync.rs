@@ -201,7 +201,7 @@ impl Client {
                 // A diverging sibling has the closure id of the accepted output, but other bytes.
                 let has_invalid_sibling = match profile.get_name() == own_profile.profile.get_name()
                 {
-                    true => manifest.has_orphaned_sibling(),
+                    true => manifest.has_separate_sibling(),
                     false => (manifest.packages.values()).any(|each| each.replaces_accepted_output),
                 };
                 if manifest.roots.len() == locked.len() && !has_invalid_sibling {

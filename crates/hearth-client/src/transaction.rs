@@ -389,7 +389,7 @@ impl<'a> Transaction<'a> {
             roots,
             installed: select_installed(self.operation, self.profile, &self.manifest),
             retained_ids: &retained_ids,
-            pinned_ids: &pinned_ids,
+            keeps_local_siblings: self.operation != Operation::Sync,
         };
         self.local_builder.build_outputs(&change, closure).await?;
         // The policy may still permit a variant that `query` excludes.

@@ -26,8 +26,9 @@ pub(crate) struct ProfileChange<'a> {
     pub(crate) installed: &'a Manifest,
     /// The closure of the profile's other roots, and the accepted outputs that pinned roots use.
     pub(crate) retained_ids: &'a BTreeSet<ClosureId>,
-    /// The closure of the roots that the user has pinned. A lock file pins no local bytes.
-    pub(crate) pinned_ids: &'a BTreeSet<ClosureId>,
+    /// Whether an accepted output may stay a local copy because `installed` has it so. In a project,
+    /// only the lock file decides that.
+    pub(crate) keeps_local_siblings: bool,
 }
 
 impl ProfileChange<'_> {
@@ -110,11 +111,15 @@ pub(super) fn plan_builds(
             change.retained_ids.contains(id) || closure.iter().any(|each| each.closure_id == *id)
         };
         // An accepted output that an earlier change took from the local run.
-        if !is_variant(package)
+        if change.keeps_local_siblings
+            && !is_variant(package)
             && local_ids.contains(&package.closure_id)
             && installed_actions.contains(&package.action)
             && !has_accepted_dependent(change.graph, closure, package)
-            && (change.pinned_ids.contains(&package.closure_id)
+            && (change
+                .installed
+                .list_pinned_closure()
+                .contains(&package.closure_id)
                 || !(change.installed).is_orphaned_sibling(
                     change.graph,
                     &package.closure_id,

@@ -10,18 +10,32 @@ use hearth_verify::{ClosurePackage, VerifiedGraph};
 
 use super::plan::{PlannedBuild, ProfileChange, get_content};
 use super::variants::select_local_build;
-use crate::Manifest;
+use crate::{InstalledPackage, Manifest};
 
 impl Manifest {
     /// Returns whether a local copy replaces an accepted output, and no local output of its run remains.
     pub(crate) fn has_orphaned_sibling(&self) -> bool {
-        let (siblings, local_outputs): (Vec<_>, Vec<_>) = (self.packages.values())
-            .filter(|each| each.local_run.is_some())
-            .partition(|each| each.replaces_accepted_output);
-        (siblings.iter()).any(|sibling| {
-            local_outputs
-                .iter()
-                .all(|each| each.action != sibling.action)
+        let mut siblings = (self.packages.values()).filter(|each| each.replaces_accepted_output);
+        siblings.any(|sibling| {
+            !(self.packages.values()).any(|each| is_local_output_of(each, sibling.action))
+        })
+    }
+
+    /// Returns whether a local copy replaces an accepted output that no package's closure has together
+    /// with a local output of its run.
+    pub(crate) fn has_separate_sibling(&self) -> bool {
+        let mut siblings = (self.packages.iter()).filter(|(_, each)| each.replaces_accepted_output);
+        siblings.any(|(sibling_id, sibling)| {
+            !self.roots.keys().any(|name| {
+                let ids = self.list_closure(
+                    self.list_roots_of(&name.package)
+                        .map(|(_, root)| root.closure_id),
+                );
+                ids.contains(sibling_id)
+                    && ids
+                        .iter()
+                        .any(|id| is_local_output_of(&self.packages[id], sibling.action))
+            })
         })
     }
 
@@ -51,6 +65,10 @@ impl Manifest {
                 .filter(|(_, each)| each.action == sibling.action && each.local_run.is_some())
                 .all(|(id, _)| is_accepted(id) || !is_retained(id))
     }
+}
+
+fn is_local_output_of(package: &InstalledPackage, action: ActionId) -> bool {
+    package.action == action && package.local_run.is_some() && !package.replaces_accepted_output
 }
 
 /// Returns the outputs that selected the profile's run of package `name`, and so select it again.
