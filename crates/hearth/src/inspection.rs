@@ -3,6 +3,7 @@
 use anyhow::anyhow;
 use hearth_client::{Client, Manifest};
 use hearth_core::{OutputRef, Platform};
+use hearth_evidence::Recency;
 use hearth_inspect::{ArtifactError, ResultGroup};
 use hearth_transfer::Fetcher;
 use hearth_verify::{Detail, OutputReport, PackageReport, Query, Status, VerifiedGraph};
@@ -116,7 +117,7 @@ impl Inspection {
             ..Query::new(channel, [])
         };
         let graph = client
-            .fetch_graph(query)
+            .fetch_graph_with_recency(query, Recency::RequireConfirmed)
             .await
             .map_err(convert_client_error)?;
         if let Some(refusal) = graph.find_refusal().filter(|each| !each.status.is_known()) {

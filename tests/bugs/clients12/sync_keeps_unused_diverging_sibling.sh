@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C9, V7.
 # Trigger: a project takes `tool` from the diverging local run of `tool:doc`. It drops `tool:doc`, which its package `viewer` still needs.
 # Expected: `tool` has the accepted bytes, as in a new project with the same lock file.

@@ -1,6 +1,6 @@
 use hearth_client::ClientError;
 use hearth_core::{ChannelName, Platform};
-use hearth_evidence::search_release;
+use hearth_evidence::{Recency, search_release};
 use hearth_verify::Query;
 
 use crate::client::{convert_client_error, open_client};
@@ -32,14 +32,22 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         .unwrap_or(&client.get_settings().channel);
     let text = arguments.text.as_deref().unwrap_or_default().trim();
     let (head, packages) = context.block_on(async {
-        let search = async {
-            let head = client.fetch_graph(Query::new(channel.clone(), [])).await?;
+        let search = async |recency| {
+            let head = client
+                .fetch_graph_with_recency(Query::new(channel.clone(), []), recency)
+                .await?;
             let (sources, platform) = (client.list_evidence_sources()?, Platform::get_host());
             let result =
                 search_release(client.get_http(), &sources, &head.release, &platform, text).await;
             Ok((head, result.map_err(ClientError::Evidence)?))
         };
-        search.await.map_err(convert_client_error)
+        let result = match search(Recency::PreferConfirmed).await {
+            Ok((head, packages)) if packages.is_empty() && !head.freshness.is_conclusive() => {
+                search(Recency::RequireConfirmed).await
+            }
+            result => result,
+        };
+        result.map_err(convert_client_error)
     })?;
     print_graph_freshness(&head, context);
     if packages.is_empty() {
