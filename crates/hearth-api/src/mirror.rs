@@ -3,7 +3,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{
-    ActionId, BlobId, BlobRef, PackageName, Platform, PublicKey, Signable, hash_in_domain,
+    ActionId, BlobId, BlobRef, NetworkId, PackageName, Platform, PublicKey, SecretKey, Signable,
+    Signed, decode, encode, hash_in_domain,
 };
 use serde::{Deserialize, Serialize};
 
@@ -83,6 +84,19 @@ pub const RESTORATION_HEADER: &str = "hearth-restoration";
 pub struct RestorationNotice {
     /// The charter URL of the recipient, which therefore cannot pass the notice on.
     pub mirror_url: String,
+}
+
+impl RestorationNotice {
+    /// Returns the value of [`RESTORATION_HEADER`].
+    pub fn sign_header(self, network: &NetworkId, key: &SecretKey) -> String {
+        hex::encode(encode(&Signed::new(network, key, self)))
+    }
+
+    /// Returns the notice in a value of [`RESTORATION_HEADER`], if its signature is valid.
+    pub fn verify_header(network: &NetworkId, value: &[u8]) -> Option<Signed<Self>> {
+        let notice: Signed<Self> = decode(&hex::decode(value).ok()?).ok()?;
+        notice.verify(network).is_ok().then_some(notice)
+    }
 }
 
 impl Signable for RestorationNotice {
@@ -167,4 +181,19 @@ impl Signable for RunLog {
 /// Names the log of `action` that the builder key `signer` uploads.
 pub fn compute_run_log_id(action: &ActionId, signer: &PublicKey) -> BlobId {
     BlobId(hash_in_domain("run-log-id", &(action, signer)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restoration_header_is_valid_only_in_its_network() {
+        let mirror_url = "https://mirror.example.org".into();
+        let (notice, network) = (RestorationNotice { mirror_url }, NetworkId([1; 32]));
+        let value = notice.clone().sign_header(&network, &SecretKey::generate());
+        let verify_header = |network| RestorationNotice::verify_header(&network, value.as_bytes());
+        assert_eq!(verify_header(network).unwrap().body, notice);
+        assert!(verify_header(NetworkId([2; 32])).is_none());
+    }
 }

@@ -189,14 +189,14 @@ async fn sync_blobs(
 
 /// Returns the signer of a valid notice for `mirror` in `headers`.
 fn verify_notice(mirror: &Mirror, headers: &HeaderMap) -> Option<PublicKey> {
-    let bytes = hex::decode(headers.get(RESTORATION_HEADER)?).ok()?;
-    let notice: Signed<RestorationNotice> = hearth_core::decode(&bytes).ok()?;
+    let value = headers.get(RESTORATION_HEADER)?.as_bytes();
+    let notice = RestorationNotice::verify_header(&mirror.network, value)?;
     let is_recipient = {
         let placement = mirror.placement.read();
         let urls = &placement.charter.services.mirror_urls;
         (placement.own_index).is_none_or(|index| urls[index] == notice.body.mirror_url)
     };
-    (is_recipient && notice.verify(&mirror.network).is_ok()).then_some(notice.signer)
+    is_recipient.then_some(notice.signer)
 }
 
 async fn list_missing_blobs(

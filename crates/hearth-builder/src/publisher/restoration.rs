@@ -10,8 +10,8 @@ use hearth_api::mirror::{
     MAX_MISSING_BLOB_COUNT, MISSING_BLOBS_PATH, MissingBlobsPage, RESTORATION_HEADER,
     RestorationNotice,
 };
-use hearth_core::{BlobRef, Signed};
-use hearth_io::wire::{encode, fetch_borsh};
+use hearth_core::BlobRef;
+use hearth_io::wire::fetch_borsh;
 use hearth_transfer::COPY_COUNT;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -74,8 +74,8 @@ impl Restorer {
         if !self.active_blobs.lock().is_empty() {
             let mirror_url = charter_url.clone();
             let notice = RestorationNotice { mirror_url };
-            let notice = Signed::new(&builder.network, &builder.options.key, notice);
-            request = request.header(RESTORATION_HEADER, hex::encode(encode(&notice)));
+            let value = notice.sign_header(&builder.network, &builder.options.key);
+            request = request.header(RESTORATION_HEADER, value);
         }
         let result = fetch_borsh(request.timeout(REQUEST_TIMEOUT), MAX_PAGE_BYTES).await;
         if let Ok(MissingBlobsPage {
