@@ -240,30 +240,41 @@ pub fn open_state(path: &Path, genesis: &Charter) -> Result<State<DiskStore>, St
     }
 }
 
+/// A size that is not applied after this long is compared with that of one more replica.
+const SIZE_HEDGE_DELAY: Duration = Duration::from_millis(200);
+
 impl LogClient {
     /// Returns whether, within `timeout`, a follower's `applied_size` covers every entry that was
     /// committed before the call.
     pub async fn wait_until_applied(
         &self,
-        applied_size: tokio::sync::watch::Receiver<u64>,
+        mut applied_size: tokio::sync::watch::Receiver<u64>,
         timeout: Duration,
     ) -> bool {
-        let wait_for_size = |log_size: Result<u64, LogError>| {
-            let mut applied_size = applied_size.clone();
-            async move {
-                let log_size = log_size.ok()?;
-                (applied_size.wait_for(|size| *size >= log_size).await)
-                    .ok()
-                    .map(drop)
-            }
-        };
+        // One replica may understate or overstate the size, so the second smallest counts.
+        let size_index = usize::from(self.get_charter().replicas.len() > 1);
         let wait = async {
-            // One replica may overstate the size.
-            let log_size = self.fetch_size().await.ok()?;
-            let other_size = tokio::time::sleep(timeout / 2).then(|()| self.fetch_other_size());
-            tokio::select! {
-                result = wait_for_size(Ok(log_size)) => result,
-                Some(()) = other_size.then(wait_for_size) => Some(()),
+            let (mut sizes, mut replica_ids) = (Vec::new(), Vec::new());
+            loop {
+                let required_size = sizes.get(size_index).copied();
+                let fetch = async {
+                    if required_size.is_some() {
+                        tokio::time::sleep(SIZE_HEDGE_DELAY).await;
+                    }
+                    self.fetch_other_size(&replica_ids).await
+                };
+                let is_applied = |size: &u64| Some(*size) >= required_size;
+                let applied = applied_size
+                    .wait_for(is_applied)
+                    .map(|result| result.ok().map(drop));
+                let (size, id) = tokio::select! {
+                    result = applied, if required_size.is_some() => return result,
+                    Some(response) = fetch => response,
+                    else => return None,
+                };
+                replica_ids.push(id);
+                sizes.push(size);
+                sizes.sort_unstable();
             }
         };
         tokio::time::timeout(timeout, wait).await == Ok(Some(())) && self.check_divergence().is_ok()

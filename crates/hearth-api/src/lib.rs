@@ -18,6 +18,7 @@ mod confirmation;
 mod follower;
 mod log_client;
 mod regressions;
+pub mod relay;
 mod release_report;
 mod replica_set;
 mod trust_file;

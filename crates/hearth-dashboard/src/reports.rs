@@ -57,7 +57,7 @@ pub(crate) struct MachinePresence {
 pub(crate) type Machines = HashMap<KeyIndex, MachinePresence>;
 
 pub(crate) struct Reports {
-    log_size: SharedRequests<(), u64>,
+    log_size: SharedRequests<(), ()>,
     release_availability: SharedRequests<ReportKey, Arc<MirrorReport>>,
     /// Apart from the slow requests about whole releases.
     package_availability: SharedRequests<ReportKey, Arc<MirrorReport>>,
@@ -82,21 +82,11 @@ impl Default for Reports {
 impl Dashboard {
     /// Returns whether the state holds every entry that was committed before the call.
     pub(crate) async fn catch_up_with_log(&self) -> bool {
-        let log = self.log.clone();
-        let request = async move { timeout(CATCH_UP_TIMEOUT, log.fetch_size()).await.ok()?.ok() };
-        let wait = async {
-            let log_size = (self
-                .reports
-                .log_size
-                .fetch_since(&(), Instant::now(), request))
-            .await?;
-            let mut applied_size = self.applied_size.subscribe();
-            applied_size
-                .wait_for(|size| *size >= log_size)
-                .await
-                .ok()
-                .map(drop)
+        let (log, applied_size) = (self.log.clone(), self.applied_size.subscribe());
+        let request = async move {
+            (log.wait_until_applied(applied_size, CATCH_UP_TIMEOUT).await).then_some(())
         };
+        let wait = (self.reports.log_size).fetch_since(&(), Instant::now(), request);
         timeout(CATCH_UP_TIMEOUT, wait).await == Ok(Some(()))
     }
 

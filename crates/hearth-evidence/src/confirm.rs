@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use hearth_api::Backoff;
 use hearth_api::log::{CONFIRM_PATH, MAX_BODY_BYTES};
+use hearth_api::relay::{RELAY_DELAY, fetch_relayed_response};
 use hearth_core::{Charter, NetworkId, Platform, Signed};
 use hearth_io::wire::{encode, fetch_bytes};
 use hearth_verify::{Confirmation, ConfirmationRequest, Confirmations, VerifiedGraph};
@@ -58,15 +59,49 @@ pub(crate) async fn fetch_confirmations(
     timeout: Duration,
     is_sufficient: impl Fn(&Confirmations) -> bool,
 ) -> Option<Confirmations> {
-    let body = encode(&request);
-    let mut responses: FuturesUnordered<_> = (charter.replicas.iter())
-        .map(|replica| fetch_confirmation(http, &replica.url, &body))
-        .collect();
+    let body = &encode(&request);
+    let ask_directly = |index: usize| async move {
+        (
+            index,
+            fetch_confirmation(http, &charter.replicas[index].url, body).await,
+        )
+    };
+    // Only the followers of the replica at `index` pass the request on.
+    let ask_followers = |index: usize, relay_indexes: Vec<usize>| async move {
+        tokio::time::sleep(RELAY_DELAY).await;
+        for relay_index in relay_indexes {
+            let (url, leader) = (&charter.replicas[relay_index].url, &charter.replicas[index]);
+            let response = fetch_relayed_response(http, &network, url, leader, CONFIRM_PATH, body);
+            if let Some(response) = response.await {
+                return (index, borsh::from_slice(&response).ok());
+            }
+        }
+        (index, None)
+    };
+    let (indexes, mut responder_indexes) = (0..charter.replicas.len(), Vec::new());
+    let mut responses = FuturesUnordered::from_iter(
+        indexes
+            .clone()
+            .map(|index| ask_directly(index).left_future()),
+    );
     let mut confirmations = Confirmations::new(request, network, charter);
     let mut deadline = Instant::now() + timeout;
     while !is_sufficient(&confirmations)
-        && let Ok(Some(response)) = timeout_at(deadline, responses.next()).await
+        && !indexes
+            .clone()
+            .all(|index| responder_indexes.contains(&index))
+        && let Ok(Some((index, response))) = timeout_at(deadline, responses.next()).await
     {
+        responder_indexes.extend(response.is_some().then_some(index));
+        // The leader's response may be the one that completes the majority.
+        if response.is_some() && responder_indexes.len() + 1 == charter.get_majority() {
+            let others = indexes
+                .clone()
+                .filter(|index| !responder_indexes.contains(index));
+            responses.extend(
+                others.map(|index| ask_followers(index, responder_indexes.clone()).right_future()),
+            );
+        }
         if let Some(Err(error)) = response.map(|signed| confirmations.add_response(signed)) {
             tracing::info!(%error, "ignoring a confirmation");
         }

@@ -24,6 +24,7 @@ use crate::log::{
     BUILD_COUNTS_PATH, MAX_BUILD_COUNT_QUERY_LENGTH, MAX_KEY_QUERY_LENGTH, MAX_PAGE_BYTES,
     MAX_RECORD_QUERY_LENGTH, NETWORK_HEADER, RECORDS_PATH, REVOKED_KEYS_PATH,
 };
+use crate::relay::{RELAY_DELAY, fetch_relayed_response};
 use crate::replica_set::ReplicaSet;
 
 /// While there is no agreement, a replica is asked again after this delay plus half the call's age.
@@ -57,8 +58,9 @@ impl LogClient {
             (self.http.post([url, path].concat()).body(body.clone()))
                 .header(NETWORK_HEADER, &network)
         };
-        let ask_replica = &|charter: Arc<Charter>, index: usize, delay: Duration| async move {
-            sleep(delay).await;
+        // The URL of each replica that has answered directly, by index.
+        let (responder_urls, body) = (&Mutex::new(BTreeMap::new()), &body);
+        let ask_directly = &|charter: Arc<Charter>, index: usize| async move {
             let endpoints = vec![self.list_endpoints(&charter).swap_remove(index)];
             let (set, preferred_index) = (ReplicaSet::default(), AtomicUsize::new(0));
             let options = self.create_read_options(Duration::ZERO);
@@ -71,7 +73,45 @@ impl LogClient {
                 create_request,
                 decode,
             );
-            (index, call.await)
+            let (value, responder) = call.await?;
+            responder_urls.lock().insert(index, responder.url.clone());
+            Ok::<_, LogError>((value, responder.url))
+        };
+        // Only the followers of the replica at `index` pass the query on.
+        let ask_followers = &|charter: Arc<Charter>, index: usize| async move {
+            let (leader, urls) = (&charter.replicas[index], responder_urls.lock().clone());
+            if urls.contains_key(&index) {
+                return None;
+            }
+            for url in urls.into_values() {
+                if let Some(body) = fetch_relayed_response(
+                    &self.http,
+                    &self.replicas.network,
+                    &url,
+                    leader,
+                    path,
+                    body,
+                )
+                .await
+                {
+                    return Some((decode(leader, body).ok()?, url));
+                }
+            }
+            None
+        };
+        let ask_replica = &|charter: Arc<Charter>, index: usize, delay: Duration| async move {
+            sleep(delay).await;
+            let mut direct_call = Box::pin(ask_directly(charter.clone(), index));
+            let relayed_call = Box::pin(ask_followers(charter, index));
+            let result = match timeout(RELAY_DELAY, &mut direct_call).await {
+                Ok(Err(error)) if !delay.is_zero() => relayed_call.await.ok_or(error),
+                Ok(result) => result,
+                Err(_) => tokio::select! {
+                    result = direct_call => result,
+                    Some(response) = relayed_call => Ok(response),
+                },
+            };
+            (index, result)
         };
         let collect = |charter: Arc<Charter>| async move {
             let (started_at, replica_count) = (Instant::now(), charter.replicas.len());
@@ -88,7 +128,7 @@ impl LogClient {
             let (mut error, mut max_wait) = (LogError::InvalidResponse, Duration::MAX);
             while let Ok(Some((index, result))) = timeout(max_wait, calls.next()).await {
                 match result {
-                    Ok((value, responder)) => {
+                    Ok((value, url)) => {
                         responses.is_round_complete |=
                             responses.latest.insert(index, value).is_some()
                                 || responses.latest.len() == replica_count;
@@ -99,7 +139,7 @@ impl LogClient {
                             let cause =
                                 io::Error::other("no majority of the replicas agrees with it");
                             error = LogError::Unavailable {
-                                url: responder.url,
+                                url,
                                 source: RequestError::Malformed(cause),
                             };
                         }

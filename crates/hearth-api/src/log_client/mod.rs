@@ -399,15 +399,33 @@ impl LogClient {
             .0)
     }
 
-    /// [`Self::fetch_size`] from another replica than the preferred one, if any answers.
-    pub(crate) async fn fetch_other_size(&self) -> Result<u64, LogError> {
-        let index = AtomicUsize::new(self.replicas.reader_index.load(Relaxed) + 1);
-        let create_request = |url: &str| self.http.get([url, SIZE_PATH].concat());
-        let options = self.create_read_options(Duration::ZERO);
-        Ok(self
-            .send(&index, options, &create_request, &decode_body)
-            .await?
-            .0)
+    /// [`Self::fetch_size`] from a replica outside `excluded_ids`, with that replica's id.
+    pub(crate) async fn fetch_other_size(&self, excluded_ids: &[u64]) -> Option<(u64, u64)> {
+        let network = self.replicas.network.to_string();
+        let create_request = &|url: &str| {
+            (self.http.get([url, SIZE_PATH].concat())).header(NETWORK_HEADER, &network)
+        };
+        let send = |charter: Arc<Charter>| async move {
+            let mut endpoints = self.list_endpoints(&charter);
+            endpoints.retain(|(id, _)| !excluded_ids.contains(id));
+            if endpoints.is_empty() {
+                return Ok::<_, LogError>(None);
+            }
+            let index = AtomicUsize::new(self.select_reader().load(Relaxed));
+            let options = self.create_read_options(Duration::ZERO);
+            let (size, responder) = (self.replicas.set)
+                .send(
+                    &self.http,
+                    endpoints,
+                    &index,
+                    options,
+                    create_request,
+                    decode_body,
+                )
+                .await?;
+            Ok(Some((size, responder.id)))
+        };
+        self.run_with_charter(Duration::ZERO, send).await.ok()?
     }
 
     /// Returns the heads as of the call or later, which a majority attests.

@@ -18,6 +18,7 @@ use super::{LogClient, LogError};
 use crate::Backoff;
 use crate::attestation::{ATTEST_PATH, Attestation, AttestationRequest, Claim, SubmissionRef};
 use crate::log::{AppendResult, NETWORK_HEADER, UNREACHABLE_HEADER};
+use crate::relay::RELAY_DELAY;
 use crate::replica_set::Responder;
 
 const MAX_ATTESTATION_BYTES: usize = 1024;
@@ -30,8 +31,6 @@ const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Once a majority has answered without agreeing, the other replicas get this long, plus the time
 /// that the majority took.
 const MINORITY_TIMEOUT: Duration = Duration::from_secs(1);
-/// A leader that is silent for this long is also asked through one of its followers.
-const RELAY_DELAY: Duration = Duration::from_millis(500);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 

@@ -31,7 +31,7 @@ async fn get_size(State(node): NodeState) -> Result<Response, NodeError> {
     Ok(([(header::CACHE_CONTROL, "no-store")], Borsh(size)).into_response())
 }
 
-async fn confirm_query(
+pub(super) async fn confirm_query(
     State(node): NodeState,
     Borsh(request): Borsh<ConfirmationRequest>,
 ) -> Result<Response, NodeError> {

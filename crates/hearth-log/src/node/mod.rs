@@ -22,6 +22,7 @@ mod pacer;
 mod peer;
 mod quota;
 mod reads;
+mod relay;
 mod release_status;
 mod round;
 mod routes;

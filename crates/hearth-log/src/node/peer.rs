@@ -41,6 +41,8 @@ pub(super) enum PeerRequest {
     Attest(AttestationRequest),
     /// To `Vec<Signed<CommitStatement>>`.
     ListCommitStatements,
+    /// A client's query, to `Signed<RelayResponse>`.
+    Relay(hearth_api::relay::RelayRequest),
 }
 
 impl Node {
@@ -88,6 +90,9 @@ pub(super) async fn handle_peer_request(
         }
         PeerRequest::Attest(request) => {
             encode(&super::attestations::sign_attestation(&node, request).await?)
+        }
+        PeerRequest::Relay(request) => {
+            encode(&super::relay::sign_relayed_response(&node, request).await?)
         }
         PeerRequest::ListCommitStatements => encode(
             &node

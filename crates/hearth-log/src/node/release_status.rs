@@ -57,7 +57,7 @@ pub(super) fn create_router() -> Router<Arc<Node>> {
         .route(RELEASE_PROGRESS_PATH, post(get_release_progress))
 }
 
-async fn sign_release_status(
+pub(super) async fn sign_release_status(
     State(node): State<Arc<Node>>,
     Borsh(request): Borsh<StatusRequest>,
 ) -> Result<Borsh<Signed<StatusResponse>>, NodeError> {

@@ -63,6 +63,10 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
         .route(AMENDMENTS_PATH, limit_unsent_bytes(get(get_amendments)))
         .route(REVOKED_KEYS_PATH, post(list_revoked_keys))
         .route(RECORDS_PATH, limit_unsent_bytes(post(list_records)))
+        .route(
+            hearth_api::relay::RELAY_PATH,
+            limit_unsent_bytes(post(super::relay::relay_query)),
+        )
         .merge(super::confirmations::create_router())
         .merge(super::release_status::create_router())
         .route(STATUS_PATH, get(get_status))
@@ -220,7 +224,7 @@ async fn get_amendments(State(node): NodeState) -> Result<Response, NodeError> {
     Ok(Borsh(node.run_query(read_amendments).await?).into_response())
 }
 
-async fn list_revoked_keys(
+pub(super) async fn list_revoked_keys(
     State(node): NodeState,
     Borsh(mut indexes): Borsh<Vec<KeyIndex>>,
 ) -> Result<Response, NodeError> {
@@ -279,7 +283,7 @@ async fn check_objects(
     Ok(Borsh(node.run_query(check).await?).into_response())
 }
 
-async fn list_build_counts(
+pub(super) async fn list_build_counts(
     State(node): NodeState,
     Borsh(packages): Borsh<Vec<(hearth_core::TrustDomain, hearth_core::TriePath)>>,
 ) -> Result<Response, NodeError> {
@@ -334,7 +338,7 @@ async fn list_subtrees(
     Ok(Borsh(node.run_query(read).await?).into_response())
 }
 
-async fn list_records(
+pub(super) async fn list_records(
     State(node): NodeState,
     Borsh(actions): Borsh<Vec<ActionId>>,
 ) -> Result<Response, NodeError> {

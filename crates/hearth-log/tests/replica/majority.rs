@@ -94,3 +94,31 @@ async fn one_replica_cannot_falsify_a_release_status() {
     }
     cluster.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_false_size_decides_no_wait_of_a_follower() {
+    let mut cluster = Cluster::start(3, Default::default()).await;
+    cluster.append_all(&cluster.network.create_setup(4)).await;
+    let create_client =
+        |overrides| LogClient::new(cluster.http.clone(), &cluster.network.genesis, overrides);
+    // The applied size of the second case covers the log.
+    for (false_size, applied_size, timeout_seconds, expected) in
+        [(0, 0, 1, false), (u64::MAX, 1 << 20, 20, true)]
+    {
+        let get_size = axum::routing::get(async move || Borsh(false_size));
+        let url = serve_router(axum::Router::new().route(hearth_api::log::SIZE_PATH, get_size));
+        let overrides = UrlOverrides([(cluster.urls[0].clone(), url)].into());
+        let applied_size = tokio::sync::watch::Sender::new(applied_size);
+        let timeout = std::time::Duration::from_secs(timeout_seconds);
+        let waits = (0..CLIENT_COUNT).map(async |_| {
+            let log = create_client(overrides.clone());
+            log.wait_until_applied(applied_size.subscribe(), timeout)
+                .await
+        });
+        assert_eq!(
+            futures::future::join_all(waits).await,
+            [expected; CLIENT_COUNT]
+        );
+    }
+    cluster.stop().await;
+}

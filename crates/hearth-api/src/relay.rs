@@ -1,0 +1,68 @@
+//! A query that a follower passes to its leader for a client that cannot reach the leader. The leader
+//! signs its response, so the follower cannot count twice toward a majority.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use hearth_core::{NetworkId, Replica, Signable, Signed, hash_in_domain};
+use hearth_io::wire::{encode, fetch_borsh};
+use hearth_tlog::Hash;
+
+use crate::log::{MAX_BODY_BYTES, NETWORK_HEADER};
+
+/// A leader that is silent for this long is also asked through one of its followers.
+pub const RELAY_DELAY: Duration = Duration::from_millis(500);
+const RELAY_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// `POST` a [`RelayRequest`] for a `Signed<RelayResponse>`.
+pub const RELAY_PATH: &str = "/v1/relay";
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct RelayRequest {
+    pub leader_id: u64,
+    pub nonce: [u8; 16],
+    pub path: String,
+    pub body: Vec<u8>,
+}
+
+impl RelayRequest {
+    pub fn compute_hash(&self) -> Hash {
+        hash_in_domain("relay-request", self)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RelayResponse {
+    pub request_hash: Hash,
+    pub body: Vec<u8>,
+}
+
+impl Signable for RelayResponse {
+    const DOMAIN: &'static str = "relay-response";
+}
+
+/// Returns the response of `leader` to a query, if the replica at `follower_url` relays it.
+pub async fn fetch_relayed_response(
+    http: &reqwest::Client,
+    network: &NetworkId,
+    follower_url: &str,
+    leader: &Replica,
+    path: &str,
+    body: &[u8],
+) -> Option<Bytes> {
+    let query = RelayRequest {
+        leader_id: leader.id,
+        nonce: rand::random(),
+        path: path.to_owned(),
+        body: body.to_vec(),
+    };
+    let request = (http.post([follower_url, RELAY_PATH].concat()))
+        .header(NETWORK_HEADER, network.to_string())
+        .body(encode(&query))
+        .timeout(RELAY_TIMEOUT);
+    let signed: Signed<RelayResponse> = fetch_borsh(request, MAX_BODY_BYTES).await.ok()?;
+    ((signed.signer, signed.body.request_hash) == (leader.key, query.compute_hash())
+        && signed.verify(network).is_ok())
+    .then(|| signed.body.body.into())
+}
