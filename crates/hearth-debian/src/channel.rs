@@ -12,7 +12,7 @@ use hearth_verify::{Query, VerifiedGraph};
 use tokio::time::{Instant, timeout_at};
 
 use crate::control::Control;
-use crate::dependents::{list_unsatisfied_builds, mark_replacers};
+use crate::dependents::{list_breaking_builds, list_unsatisfied_builds, mark_replacers};
 use crate::extract::fetch_output_file;
 use crate::index::split_stanzas;
 use crate::installed::InstalledBinaries;
@@ -125,13 +125,16 @@ impl ChannelIndex {
             .buffered(MAX_CONCURRENT_FETCHES)
             .try_concat()
             .await?;
-            let builds = list_unsatisfied_builds(&binaries, |package| {
+            let mut builds = list_unsatisfied_builds(&binaries, |package| {
                 let states = &searches[package].states;
                 (states
                     .iter()
                     .any(|state| !state.can_share_archive_version()))
                 .then(|| strip_recipe_suffixes(&states[0].recipe.version))
             });
+            if builds.is_empty() {
+                builds = list_breaking_builds(&binaries, installed);
+            }
             if builds.is_empty() || !reads_earlier_releases {
                 break binaries;
             }
@@ -208,7 +211,18 @@ struct PackageSearch<'a> {
 impl PackageSearch<'_> {
     /// Returns the blob of the binary `name`, or why it may not be offered.
     fn find_blob(&self, state: &PackageState, name: &OutputName) -> Result<BlobRef, String> {
-        let blob = state.find_installable_blob(name, self.head)?;
+        let (head, sequence) = (self.head, state.sequence);
+        let blob = state.find_installable_blob(name, head)?;
+        // That key may have been stolen.
+        if state.signer != self.states[0].signer
+            && !head
+                .charter
+                .is_publisher(&head.release.channel, &state.signer)
+        {
+            return Err(format!(
+                "release {sequence} was signed by a key that has since been replaced"
+            ));
+        }
         self.unsatisfied_builds
             .get(&blob.id)
             .cloned()

@@ -29,6 +29,7 @@ fn create_head() -> VerifiedGraph {
 fn create_state(sequence: u64, is_accepted: bool) -> PackageState {
     let blob = is_accepted.then(|| BlobRef::from_nar(&sequence.to_le_bytes()));
     PackageState {
+        signer: hearth_core::PublicKey([0; 32]),
         sequence,
         recipe: create_recipe("demo", &[]).into(),
         stanza_blob: None,

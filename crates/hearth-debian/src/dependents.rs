@@ -8,6 +8,7 @@ use hearth_core::{BlobId, PackageName};
 use crate::channel::Binary;
 use crate::control::Control;
 use crate::index::matches_version;
+use crate::installed::InstalledBinaries;
 use crate::siblings::list_versioned_relations;
 use crate::version::{ChannelHistory, REPLACES_MARKER, list_version_pairs, parse_version};
 
@@ -55,6 +56,57 @@ pub(crate) fn list_unsatisfied_builds<'a>(
         ))
     };
     binaries.iter().filter_map(check_binary).collect()
+}
+
+/// Returns each offered build whose patch has a version that would make apt remove an installed
+/// dependent, with the cause. Such a dependent has no build in the latest release.
+pub(crate) fn list_breaking_builds(
+    binaries: &[Binary],
+    installed: &InstalledBinaries,
+) -> Vec<(PackageName, BlobId, String)> {
+    let patched_builds: HashMap<_, _> = (binaries.iter())
+        .filter_map(|binary| {
+            let (name, build) = (binary.output.output.as_str(), binary.build.as_ref()?);
+            let (old, archive_version) =
+                (installed.controls.get(name)?, build.find_patched_version()?);
+            let new = Control::parse(&build.stanza).ok()?;
+            (new.get_source_version() != archive_version).then_some((name, (binary, build, old)))
+        })
+        .collect();
+    if patched_builds.is_empty() {
+        return Vec::new();
+    }
+    let outdated =
+        (binaries.iter().filter(|binary| binary.refusal.is_some())).filter_map(|binary| {
+            let control = installed.controls.get(binary.output.output.as_str())?;
+            Some((control, Some(&binary.output.package)))
+        });
+    let mut builds = Vec::new();
+    for (dependent, package) in
+        outdated.chain(installed.foreign_programs.iter().map(|each| (each, None)))
+    {
+        for (relation, is_required) in list_versioned_relations(dependent) {
+            let is_satisfied = |version| {
+                matches_version(&relation, parse_version(version).as_ref()) == is_required
+            };
+            if let Some((binary, build, old)) = patched_builds.get(&*relation.name)
+                && package.map_or(old.get_value("Multi-Arch") == "foreign", |each| {
+                    *each != binary.output.package
+                })
+                && is_satisfied(old.get_built_version())
+                && !is_satisfied(&build.built_version)
+            {
+                let [name, architecture] =
+                    ["Package", "Architecture"].map(|key| dependent.get_value(key));
+                let cause = format!(
+                    "{} {} would remove {name}:{architecture}",
+                    binary.output, build.built_version
+                );
+                builds.push((binary.output.package.clone(), build.blob_id, cause));
+            }
+        }
+    }
+    builds
 }
 
 /// Adds [`REPLACES_MARKER`] to the version of each offered build whose `Replaces` would miss a revision.

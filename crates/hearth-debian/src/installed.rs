@@ -16,6 +16,8 @@ pub(crate) struct InstalledBinaries {
     /// instance has that of another architecture here, since it gets the channel's versions too.
     pub controls: HashMap<String, Control>,
     pub foreign_instances: ForeignInstances,
+    /// The binaries of other architectures that are not `Multi-Arch: same`.
+    pub foreign_programs: Vec<Control>,
 }
 
 impl InstalledBinaries {
@@ -43,6 +45,8 @@ impl InstalledBinaries {
             } else if control.get_value("Multi-Arch") == "same" {
                 binaries.foreign_instances.add_instance(&control);
                 binaries.controls.entry(name).or_insert(control);
+            } else {
+                binaries.foreign_programs.push(control);
             }
         }
         binaries

@@ -24,6 +24,7 @@ const MAX_ABSENCE_QUERY_COUNT: usize = 64;
 /// A package in one release.
 pub(crate) struct PackageState {
     pub sequence: u64,
+    pub signer: hearth_core::PublicKey,
     pub recipe: Arc<Recipe>,
     /// The output `out`, which has the stanzas of all binaries.
     pub stanza_blob: Option<BlobRef>,
@@ -54,6 +55,7 @@ impl PackageState {
         Self {
             blob_ids: Vec::from_iter(outputs.filter_map(|each| Some(each.status.get_blob()?.id))),
             sequence: graph.release.sequence,
+            signer: graph.release_signer,
             recipe: recipe.clone(),
             stanza_blob: binaries.remove(&default_name).and_then(Result::ok),
             binaries,

@@ -503,6 +503,7 @@ mod tests {
                 )
             });
             PackageState {
+                signer: hearth_core::PublicKey([0; 32]),
                 sequence,
                 recipe: Recipe::new("demo".parse().unwrap(), &*version, job).into(),
                 stanza_blob: None,

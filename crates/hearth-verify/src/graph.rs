@@ -46,6 +46,7 @@ pub struct VerifiedGraph {
     pub amendments: Vec<MultiSigned<Amendment>>,
     pub roster: Roster,
     pub release: Release,
+    pub release_signer: hearth_core::PublicKey,
     /// The current yanks of any version of `packages` by leaf index, or of the whole channel if
     /// there is no package. It includes those that the client saw in earlier bundles.
     pub advisories: BTreeMap<u64, Advisory>,

@@ -50,7 +50,7 @@ pub(crate) struct LogView {
     pub(crate) charter: Charter,
     pub(crate) amendments: Vec<MultiSigned<Amendment>>,
     pub(crate) roster: Roster,
-    pub(crate) release: Option<Release>,
+    pub(crate) release: Option<Signed<Release>>,
     pub(crate) subscriptions: BTreeMap<OperatorId, Subscription>,
     pub(crate) revoked_keys: HashSet<PublicKey>,
     pub(crate) actions: HashMap<ActionId, ActionEntries>,
@@ -167,7 +167,7 @@ impl LogView {
                         "its release names another trust domain than that of channel {channel}"
                     )));
                 }
-                if self.release.replace(release.body).is_some() {
+                if self.release.replace(release).is_some() {
                     return Err(EvidenceError::Malformed(format!(
                         "entry {index} is a second release"
                     )));

@@ -198,7 +198,11 @@ impl Verifier {
             view.revoked_keys
                 .extend(view.get_key(*index).map(|builder| builder.key));
         }
-        let release = self.check_release(view.release.as_ref())?.clone();
+        let signed_release = view.release.as_ref();
+        let release = self
+            .check_release(signed_release.map(|each| &each.body))?
+            .clone();
+        let release_signer = signed_release.expect("check_release requires it").signer;
         self.verify_packages(bundle, &release)?;
         let known_results = self.state.get_results(&self.policy_hash);
         let (packages, package_indexes) = Resolver::new(
@@ -222,6 +226,7 @@ impl Verifier {
             amendments: view.amendments,
             roster: view.roster,
             release,
+            release_signer,
             subscriptions: view.subscriptions,
             roots: self.query.roots.clone(),
             packages,

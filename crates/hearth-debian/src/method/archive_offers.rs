@@ -7,7 +7,7 @@
 //! The channel's builds and these offers together keep three invariants, which `model_tests.rs` checks:
 //!
 //! 1. No version that came from the channel hides an update of the archive. The one exception is a
-//!    patch to a later upstream release, while the channel offers that binary.
+//!    patch to a later upstream release, while the channel offers that version.
 //! 2. The highest versions of all binaries can be installed together. Beside the patched build of a
 //!    dropped source, that holds only for the installed ones.
 //! 3. So `apt full-upgrade` removes nothing, on any architecture.
@@ -29,11 +29,16 @@ struct HighestBuild<'a> {
 }
 
 /// Whether an update of `archive_version` replaces the patch that gave the source `version`. A later
-/// upstream release stays while the binary `is_offered`.
+/// upstream release stays while it `is_offered`.
 fn yields_to_updates(version: &str, archive_version: &str, is_offered: bool) -> bool {
     let [upstream, archive_upstream] = [version, archive_version]
         .map(|text| text.rsplit_once('-').map_or(text, |(upstream, _)| upstream));
-    let suffix = version.strip_prefix(archive_version).unwrap_or("0");
+    // The native `1.2+deb13u1` is an update of the upstream release `1.2`.
+    let native_upstream =
+        (archive_version.split(['+', '~']).next()).filter(|_| archive_upstream == archive_version);
+    let suffix = (version.strip_prefix(archive_version))
+        .or_else(|| version.strip_prefix(native_upstream?))
+        .unwrap_or("0");
     // `1.2.1` is a later upstream release of the native `1.2`.
     let suffix = suffix.strip_prefix('.').unwrap_or(suffix);
     let is_later_upstream =
@@ -63,7 +68,7 @@ impl<'a> HighestBuild<'a> {
         let has_newer_source = |patched_version| {
             parse_version(patched_version) < parse_version(update.get_source_version())
         };
-        version < parse_version(self.shown_version)
+        version <= parse_version(self.shown_version)
             && (parse_version(self.built_version) < version
                 || self.patched_version.is_some_and(has_newer_source))
     }
@@ -95,7 +100,6 @@ impl<'a> ArchiveOffers<'a> {
             let Some(build) = builds.get_mut(name.as_str()) else {
                 continue;
             };
-            let is_offered = offered.contains_key(name.as_str());
             let recorded_version = (binary.find_version(build.shown_version)).and_then(|index| {
                 build.built_version = &binary.builds[index].built_version;
                 binary.builds[index].find_patched_version()
@@ -109,6 +113,8 @@ impl<'a> ArchiveOffers<'a> {
                     .and_then(|index| Control::parse(&binary.builds[index].stanza).ok());
                 let source_version =
                     (control.as_ref()).map_or(build.built_version, Control::get_source_version);
+                let is_offered = (offered.get(name.as_str()))
+                    .is_some_and(|offer| offer.built_version == build.built_version);
                 build.patched_version =
                     yields_to_updates(source_version, version, is_offered).then_some(version);
             }
@@ -173,6 +179,18 @@ impl<'a> ArchiveOffers<'a> {
         })
     }
 
+    /// Whether `name` is installed only for another architecture, under a revision that no native file has.
+    fn lacks_native_file(&self, name: &str, archive: &HashMap<String, Control>) -> bool {
+        (self.installed.get(name).zip(archive.get(name))).is_some_and(|(installed, file)| {
+            let [installed_version, archive_version] =
+                [installed, file].map(|each| each.get_value("Version"));
+            !self.offered.contains_key(name)
+                && installed.get_value("Architecture") != file.get_value("Architecture")
+                && installed_version != archive_version
+                && installed.get_built_version() == archive_version
+        })
+    }
+
     /// Returns the version under which to offer each file of `archive` that needs one.
     pub(super) fn select_versions(
         &self,
@@ -185,6 +203,8 @@ impl<'a> ArchiveOffers<'a> {
                 .is_some_and(|update| build.hides_update(update))
             {
                 versions.insert(name, format!("{}{ARCHIVE_REVISION}", build.shown_version));
+            } else if self.lacks_native_file(name, archive) {
+                versions.insert(name, build.shown_version.to_owned());
             }
         }
         for (name, control) in archive

@@ -194,6 +194,8 @@ fn split_policies(policies: &str) -> Vec<(String, String)> {
 struct VersionEntry<'a> {
     version: &'a str,
     priority: i32,
+    /// That of this index. The version has the highest of its indexes.
+    index_priority: Option<i32>,
     uri: &'a str,
     /// `SUITE/COMPONENT`, as apt's sources spell it.
     distribution: &'a str,
@@ -219,10 +221,11 @@ fn parse_version_table(policy: &str) -> Vec<VersionEntry<'_>> {
             [version, priority] if !priority.starts_with('/') => {
                 current_version = priority.parse().ok().map(|priority| (version, priority));
             }
-            [_, uri, ref location @ .., "Packages"] if !uri.starts_with("hearth:") => {
+            [index_priority, uri, ref location @ .., "Packages"] if !uri.starts_with("hearth:") => {
                 entries.extend(current_version.map(|(version, priority)| VersionEntry {
                     version,
                     priority,
+                    index_priority: index_priority.parse().ok(),
                     uri,
                     distribution: location.first().copied().unwrap_or_default(),
                 }));
@@ -240,12 +243,19 @@ fn list_archive_versions<'a>(policy: &'a str, index_table: &'a str) -> Vec<&'a s
     entries.retain(|entry| entry.priority >= MIN_PRIORITY);
     let max_priority = entries.iter().map(|entry| entry.priority).max();
     let is_preferred = |entry: &VersionEntry<'_>| Some(entry.priority) == max_priority;
+    let preferred_entries = entries.iter().filter(|entry| is_preferred(entry));
+    let max_index_priority = preferred_entries
+        .clone()
+        .map(|entry| entry.index_priority)
+        .max();
     let find_release =
         |entry: &VersionEntry<'a>| entry.find_codename(index_table).split(['-', '/']).next();
     let is_update = |entry: &VersionEntry<'a>| {
         (entry.distribution.contains("security") || entry.distribution.contains("updates"))
-            && (entries.iter())
-                .any(|other| is_preferred(other) && find_release(other) == find_release(entry))
+            && preferred_entries.clone().any(|other| {
+                Some(other.index_priority) == max_index_priority
+                    && find_release(other) == find_release(entry)
+            })
     };
     (entries.iter())
         .filter(|entry| is_preferred(entry) || is_update(entry))
