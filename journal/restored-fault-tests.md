@@ -15,7 +15,7 @@ compared the restored tests with f65d1ca and 2df6c76, and no full-scale run has 
 | `age`, workload.rs, single_faults.rs | Restored. `latency_ratio` compares medians of at least 21 probes, and the means have their own field. The test checks the caches' number, links and faults before it compares the rest. The exit status counts; 6 of 6 runs passed on a loaded machine. |
 | tests/promises | Restored. A failed `status --wait` needs a published release that is retired. Only lost outputs that no release uses may be missing in `fsck`. CI also runs seed 2 with `--partitions`, which now cuts connections by direction; 5 of 5 runs passed, and a release took at most 13 s during a cut in the three that were read. Seed 9112 is **open**; see below. |
 | Fixes without tests | All but ef55aaa and one part of d347f48; see below. |
-| tests/planted_bugs/run.sh | **Open.** It has not been run for real. |
+| tests/planted_bugs/run.sh | Run for real on a5dde89: the tests detected all 52 patches. That predates rules version 2 and the later fork checks. |
 
 ## Why the speculation test saw no poisoned run
 

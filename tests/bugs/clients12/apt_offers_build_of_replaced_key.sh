@@ -5,6 +5,7 @@
 # Expected: it gets no build that only the replaced key has released.
 # Seen: the method falls back to that build, and apt prefers it to the archive's file.
 # CONTROL=1 omits the stolen key's release.
+# CI: required
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$(readlink -f "$0")")/../clients7/lib.sh"
 operator_count=4

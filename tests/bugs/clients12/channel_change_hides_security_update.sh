@@ -5,6 +5,7 @@
 # Expected: apt installs the update, since no channel offers 1.3-1 any longer.
 # Seen: 1.3-1 hides it without a warning, because stable offers some build of that binary.
 # CONTROL=1 gives the patch the version 1.0-1+local1.
+# CI: required
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$(readlink -f "$0")")/../debian10/lib.sh"
 set_up_demo 'tool\nArchitecture: any'

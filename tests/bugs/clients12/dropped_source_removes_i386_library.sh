@@ -5,6 +5,7 @@
 # Expected: apt adds libdemo1:amd64 and removes nothing, as it does without the channel.
 # Seen: it removes libdemo1:i386 and its dependents, because no amd64 file has that version.
 # CONTROL=1 keeps the source in the channel.
+# CI: required
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$(readlink -f "$0")")/../debian10/lib.sh"
 set_up_demo 'libdemo1\nArchitecture: any\nMulti-Arch: same'

@@ -5,6 +5,7 @@
 # Expected: `apt-get full-upgrade` removes nothing.
 # Seen: it removes the i386 binary, and `apt-get update` gives no warning.
 # CONTROL=1 omits the patch's changelog entry.
+# CI: required
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$(readlink -f "$0")")/../debian10/lib.sh"
 set_up_demo 'common\nArchitecture: all\nMulti-Arch: foreign' 'tool\nArchitecture: any\nDepends: common (= ${source:Version})'

@@ -5,6 +5,7 @@
 # Expected: `apt-get full-upgrade` removes nothing, as when the two binaries have one source.
 # Seen: the library is offered as 1.0-1+local1 and `application` from release 1, so apt removes `application`.
 # CONTROL=1 lets the rebuild succeed.
+# CI: required
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$(readlink -f "$0")")/../debian10/lib.sh"
 set_up_demo 'libdemo1\nArchitecture: any' 'tool\nArchitecture: any\nDepends: libdemo1 (= ${binary:Version})'

@@ -7,6 +7,7 @@
 # Cause: post_to_majority in crates/hearth-api/src/log_client/majority.rs needs direct responses of a majority of current replicas.
 #   Unlike collect_attestations, it does not ask the leader through a follower.
 # CONTROL=1 cuts the leader from the two followers only.
+# CI: required
 import subprocess
 import time
 

@@ -326,6 +326,7 @@ mod tests {
         for (version, archive_version, is_offered) in [
             ("1-1+local1", "1-1+deb13u1", true),
             ("1-1.1", "1-1+deb13u1", true),
+            ("1-1+deb13u1", "1-1+deb13u1", true),
             ("1-1+local1", "1-1", false),
             ("1-1+local1", "1-1+b2\nSource: demo (1-1)", false),
             ("1-1+local1", "1-2", false),
@@ -348,6 +349,7 @@ mod tests {
             assert!(!yields_to_updates(version, archive_version, true));
             assert!(yields_to_updates(version, archive_version, false));
         }
+        assert!(yields_to_updates("1.2+local1", "1.2+deb13u1", true));
         for version in ["1-1+local1", "1-1.1"] {
             assert!(yields_to_updates(version, "1-1", true));
         }

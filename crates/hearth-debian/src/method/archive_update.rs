@@ -268,6 +268,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn shared_version_does_not_make_another_release_preferred() {
+        let policy = "tool:\n  Version table:
+     1+deb14u1 500\n        500 http://mirror.invalid forky-security/main amd64 Packages
+     1 990\n        990 http://mirror.invalid trixie/main amd64 Packages
+        500 http://mirror.invalid forky/main amd64 Packages\n";
+        assert!(!list_archive_versions(policy, "").contains(&"1+deb14u1"));
+    }
+
+    #[test]
     fn update_suite_counts_only_for_the_preferred_release_under_any_alias() {
         let policy = "tool:\n  Version table:
      2+deb14u1 500\n        500 http://mirror.invalid testing-security/main amd64 Packages
