@@ -19,7 +19,7 @@ const SECONDS_PER_DAY: u64 = 24 * 3600;
 /// Publish a directory of recipes as the next release of a channel.
 ///
 /// Unless packages are named, the release holds exactly those of the directory. Only what the log
-/// lacks is downloaded and uploaded, and publishing the same packages again changes nothing.
+/// lacks is downloaded and uploaded, and publishing the same packages again builds nothing.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The directory whose *.toml files define the packages.
