@@ -47,7 +47,15 @@ pub(super) fn fetch_archive_stanzas(
         return Ok(stanzas);
     }
     for text in split_stanzas(&query_cache("show", arguments)?) {
-        let control = Control::parse(text)?.remove_location_fields();
+        let control = Control::parse(text)?;
+        // An installed or offered build may have the same version. Only the archive's has a hash.
+        if ["SHA256", "SHA512"]
+            .iter()
+            .all(|key| control.get_value(key).is_empty())
+        {
+            continue;
+        }
+        let control = control.remove_location_fields();
         let name = match ["Package", "Architecture"].map(|key| control.get_value(key)) {
             [name, "all" | ARCHITECTURE] => name.to_owned(),
             parts => parts.join(":"),

@@ -208,7 +208,7 @@ impl<R: BufRead, W: Write> Worker<R, W> {
         file.write()?;
         self.warnings.extend(list_warnings(&index));
         let mut packages = String::new();
-        let mut builds = BTreeMap::new();
+        let (mut builds, mut build_stanzas) = (BTreeMap::new(), Vec::new());
         for Binary { output, build, .. } in &index.binaries {
             let OutputRef { package, output } = output;
             if let Some(build) = build {
@@ -218,13 +218,14 @@ impl<R: BufRead, W: Write> Worker<R, W> {
                 let instances = (self.installed.foreign_instances)
                     .list_archive_stanzas(output.as_str(), version)
                     .map_err(anyhow::Error::msg)?;
-                packages += &format_stanzas(
+                let text = format_stanzas(
                     channel,
                     Control::parse(&build.stanza)?,
                     stem,
                     &build.apt_version,
                     &instances,
                 )?;
+                build_stanzas.push((output.as_str(), &build.apt_version, text));
                 builds.insert(output.as_str(), build);
             }
         }
@@ -241,6 +242,10 @@ impl<R: BufRead, W: Write> Worker<R, W> {
                 .list_archive_stanzas(name, control.get_source_version())
             {
                 Ok(instances) => {
+                    // `apt-get download NAME=VERSION` would select the build instead of this file.
+                    build_stanzas.retain(|(other, version, _)| {
+                        *other != name || *version != archive_version
+                    });
                     let stem = format!("archive_{name}_{archive_version}");
                     packages +=
                         &format_stanzas(channel, control.clone(), stem, &version, &instances)?;
@@ -255,7 +260,7 @@ impl<R: BufRead, W: Write> Worker<R, W> {
                 )),
             }
         }
-        Ok(packages)
+        Ok(String::from_iter(build_stanzas.into_iter().map(|(.., text)| text)) + &packages)
     }
 
     fn query_archive<T: Default>(
