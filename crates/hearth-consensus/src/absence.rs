@@ -14,10 +14,10 @@ use hearth_io::fs::{ignore_not_found, read_limited, write_durable};
 
 use crate::Consensus;
 use crate::frame::{encode_checksummed, strip_checksum};
-use crate::recovery_rule::{Phase, Report};
+use crate::recovery_rule::{LossAcceptance, Phase, Report};
 
 const FILE_NAME: &str = "absences";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const MAX_FILE_BYTES: u64 = 1 << 20;
 
 /// One declaration. `nonce` distinguishes it from a later one about the same replica.
@@ -32,13 +32,13 @@ pub(crate) struct Absence {
 pub(crate) struct Absences {
     declared: BTreeSet<Absence>,
     ended: BTreeSet<Absence>,
-    /// The first term of the latest accepted loss. It is saved and sent with the declarations,
-    /// which could otherwise resume the log in the abandoned epoch.
-    pub min_term: u64,
+    /// The latest accepted loss. It is saved and sent with the declarations, which could otherwise
+    /// resume the log in the abandoned epoch. This copy covers no lost disk.
+    pub acceptance: LossAcceptance,
 }
 
 impl Absences {
-    pub(crate) fn from_ids(replica_ids: &BTreeSet<u64>, min_term: u64) -> Self {
+    pub(crate) fn from_ids(replica_ids: &BTreeSet<u64>, acceptance: LossAcceptance) -> Self {
         let declare = |&replica_id| Absence {
             replica_id,
             nonce: rand::random(),
@@ -46,7 +46,7 @@ impl Absences {
         Self {
             declared: replica_ids.iter().map(declare).collect(),
             ended: BTreeSet::new(),
-            min_term,
+            acceptance,
         }
     }
 
@@ -58,8 +58,9 @@ impl Absences {
             .and_then(|bytes| strip_checksum(0, bytes)?.split_first())
         {
             Some((&VERSION, content)) => borsh::from_slice(content),
-            // Version 1 lacks `min_term`.
-            Some((1, content)) => borsh::from_slice(&[content, &0_u64.to_le_bytes()].concat()),
+            // Version 1 lacks `acceptance`, and version 2 its `incarnations`.
+            Some((1, content)) => borsh::from_slice(&[content, &[0; 12]].concat()),
+            Some((2, content)) => borsh::from_slice(&[content, &[0; 4]].concat()),
             Some((version, _)) => Err(io::Error::other(format!(
                 "unsupported version {version} of `{FILE_NAME}`: this program reads version {VERSION}"
             ))),
@@ -94,12 +95,29 @@ impl Consensus {
     }
 
     /// Saves the union of this replica's absences and `other`, and returns it. No request of an
-    /// absent replica is in progress afterwards.
+    /// absent replica is in progress afterwards. A running replica that has missed the acceptance
+    /// of a loss recovers again.
     pub(crate) async fn merge_absences(&self, other: &Absences) -> io::Result<Absences> {
+        let (guard, ballot) = (&self.0.epoch_guard, other.acceptance.get_ballot());
+        if self.is_named_by(&other.acceptance) {
+            guard.allow_epoch(ballot.get_epoch());
+        }
+        let merged = self.save_absences(other).await?;
+        if self.get_raft().is_ok() {
+            guard.check_ballot(ballot).map_err(io::Error::other)?;
+        }
+        Ok(merged)
+    }
+
+    pub(crate) fn is_named_by(&self, acceptance: &LossAcceptance) -> bool {
+        acceptance.incarnations.get(&self.0.transport.config.id) == Some(&self.0.incarnation)
+    }
+
+    async fn save_absences(&self, other: &Absences) -> io::Result<Absences> {
         let merge = |own: &Absences| Absences {
             declared: &own.declared | &other.declared,
             ended: &own.ended | &other.ended,
-            min_term: own.min_term.max(other.min_term),
+            acceptance: (&own.acceptance).max(&other.acceptance).clone(),
         };
         let current = self.0.absences.read().await.clone();
         if merge(&current) == current {

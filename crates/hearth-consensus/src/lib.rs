@@ -10,6 +10,7 @@ mod authentication;
 mod commit_file;
 mod durable_count;
 mod election_backoff;
+mod epoch;
 mod frame;
 mod handover;
 mod membership;

@@ -9,7 +9,7 @@ use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHi
 
 use crate::absence::Absences;
 use crate::recovery_rule::{LossAcceptance, Report};
-use crate::types::{Entry, Position, Positions, RaftTypes, Vote};
+use crate::types::{Ballot, Entry, Position, Positions, RaftTypes, Vote};
 
 /// A random value that a replica replaces whenever a peer starts to recover. See `server.rs`.
 pub(crate) type Fence = u64;
@@ -44,6 +44,17 @@ pub(crate) enum Request {
     CountStalls,
     /// Answered by the total bytes of the sender's large requests that have arrived, even in part.
     CountReceivedBytes,
+}
+
+impl Request {
+    /// Returns the sender's ballot if this is an append or a vote request.
+    pub(crate) fn get_ballot(&self) -> Option<Ballot> {
+        match self {
+            Self::Append(append) | Self::PipelinedAppend(append) => Some(append.vote.ballot),
+            Self::PreVote { vote, .. } | Self::Vote { vote, .. } => Some(vote.ballot),
+            _ => None,
+        }
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -16,10 +16,11 @@ use openraft::raft::{self, AppendEntriesRequest, AppendResult, SnapshotResponse,
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 
+use crate::epoch::EpochGuard;
 use crate::messages::{AppendRequest, AppendResponse, Fence, Request, VoteResponse};
 use crate::pipeline::{compute_timeout, pipeline_requests};
 use crate::transport::Transport;
-use crate::types::{Ballot, Member, RaftTypes, RaftVote};
+use crate::types::{Ballot, Member, RaftTypes, RaftVote, Vote};
 
 /// A voter answers only after its disk has the vote.
 const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -48,13 +49,15 @@ impl Fences {
 #[derive(Clone)]
 pub(crate) struct Network {
     transport: Arc<Transport>,
+    epoch_guard: Arc<EpochGuard>,
     fences: Arc<Mutex<Fences>>,
 }
 
 impl Network {
-    pub(crate) fn new(transport: Arc<Transport>) -> Self {
+    pub(crate) fn new(transport: Arc<Transport>, epoch_guard: Arc<EpochGuard>) -> Self {
         Self {
             transport,
+            epoch_guard,
             fences: Arc::default(),
         }
     }
@@ -95,6 +98,19 @@ impl Link {
         result.map_err(|error| Unreachable::new(&error).into())
     }
 
+    fn check_peer_vote(&self, vote: Vote) -> Result<(), Unreachable<RaftTypes>> {
+        (self.network.epoch_guard.check_ballot(vote.ballot))
+            .map_err(|error| Unreachable::new(&error))
+    }
+
+    async fn send_append(&self, request: Request, timeout: Duration) -> RpcResult<AppendResponse> {
+        let response = self.call(request, timeout).await?;
+        if let AppendResponse::HigherVote(vote) = response {
+            self.check_peer_vote(vote)?;
+        }
+        Ok(response)
+    }
+
     async fn request_vote(&self, request: Request) -> RpcResult<raft::VoteResponse<RaftTypes>> {
         let response: VoteResponse = self.call(request, VOTE_TIMEOUT).await?;
         self.network
@@ -105,6 +121,7 @@ impl Link {
         let decision = response
             .decision
             .ok_or_else(|| Unreachable::new(&std::io::Error::other("stale fence")))?;
+        self.check_peer_vote(decision.vote)?;
         Ok(raft::VoteResponse::new(
             RaftVote::from(decision.vote),
             decision.last.map(Into::into),
@@ -123,7 +140,7 @@ impl RaftNetworkV2<RaftTypes> for Link {
     ) -> RpcResult<AppendResult<RaftTypes>> {
         let request = AppendRequest::from(rpc);
         let timeout = compute_timeout(request.count_bytes());
-        let response: AppendResponse = self.call(Request::Append(request), timeout).await?;
+        let response = self.send_append(Request::Append(request), timeout).await?;
         Ok(response.into())
     }
 
@@ -137,7 +154,7 @@ impl RaftNetworkV2<RaftTypes> for Link {
     {
         let link = &*self;
         let responses = pipeline_requests(input.map(Into::into), |request, timeout| {
-            link.call(request, timeout)
+            link.send_append(request, timeout)
         });
         Box::pin(std::future::ready(Ok(responses.map_ok(Into::into).boxed())))
     }

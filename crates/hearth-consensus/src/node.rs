@@ -14,11 +14,12 @@ use hearth_io::CancellationToken;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ServerState, SnapshotPolicy};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Semaphore, watch};
 
 use crate::absence::Absences;
 use crate::apply::{Applier, Progress, SharedStateMachine};
 use crate::election_backoff::ElectionBackoff;
+use crate::epoch::EpochGuard;
 use crate::handover::Activity;
 use crate::messages::Request;
 use crate::network::Network;
@@ -87,7 +88,7 @@ pub(crate) struct Shared {
     pub absences: Arc<tokio::sync::RwLock<Absences>>,
     /// Those that name `incarnation`. They are never saved.
     pub loss_acceptances: Mutex<BTreeSet<LossAcceptance>>,
-    pub history_abandoned: Notify,
+    pub epoch_guard: Arc<EpochGuard>,
     /// One bit for each recent sample, the newest lowest.
     pub stall_samples: AtomicU32,
     pub activity: Mutex<Activity>,
@@ -156,7 +157,7 @@ impl Consensus {
         Ok(Self(Arc::new(Shared {
             absences: Arc::new(Absences::read(&config.directory)?.into()),
             loss_acceptances: Mutex::default(),
-            history_abandoned: Notify::new(),
+            epoch_guard: Arc::new(EpochGuard::new(store.clone())),
             stall_samples: 0.into(),
             activity: Mutex::default(),
             received_bytes: Mutex::default(),
@@ -243,7 +244,7 @@ impl Consensus {
         let start = Raft::new(
             transport.config.id,
             Arc::new(create_raft_config().validate()?),
-            Network::new(transport.clone()),
+            Network::new(transport.clone(), self.0.epoch_guard.clone()),
             log,
             applier,
         );
@@ -257,7 +258,7 @@ impl Consensus {
             biased;
             () = shutdown.cancelled() => Ok(()),
             error = store.wait_for_failure() => Err(error),
-            () = self.0.history_abandoned.notified() => Err(RestartReason::HistoryAbandoned.into()),
+            () = self.0.epoch_guard.history_abandoned.notified() => Err(RestartReason::HistoryAbandoned.into()),
             error = self.publish_status(&raft, &last_contact) => Err(error),
             never = self.monitor_contact(&last_contact) => match never {},
             never = self.maintain_membership(&raft) => match never {},
@@ -390,6 +391,10 @@ impl Consensus {
     pub fn get_entry_epoch(&self, index: u64) -> u64 {
         let positions = &self.0.store.lock_state().positions;
         (positions.get(index).unwrap_or(positions.last).ballot).get_epoch()
+    }
+
+    pub fn get_last_index(&self) -> u64 {
+        self.0.store.lock_state().positions.last.index
     }
 
     /// The URL under which this replica reaches replica `id`.

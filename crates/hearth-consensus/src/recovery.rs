@@ -14,7 +14,8 @@ use crate::commit_file::read_committed;
 use crate::messages::{ProbeResponse, Request};
 use crate::override_file::take_override;
 use crate::recovery_rule::{
-    LossAcceptance, Phase, Plan, Report, Wait, list_incarnations, plan_from_all, plan_from_leader,
+    LossAcceptance, Phase, Plan, Report, Wait, check_epoch_start, list_incarnations, plan_from_all,
+    plan_from_leader,
 };
 use crate::segments::archive_tail;
 use crate::types::{Ballot, Entry, Positions};
@@ -42,7 +43,7 @@ pub enum RestartReason {
     #[error("the index derives from Raft entries that were lost")]
     DerivedStateLost,
     /// Open the directory again. The next recovery archives those entries.
-    #[error("the group has abandoned entries of this replica after an accepted loss of data")]
+    #[error("an accepted loss of data may have abandoned entries of this replica")]
     HistoryAbandoned,
 }
 
@@ -129,21 +130,21 @@ impl Consensus {
         let mut retry_delay = MIN_RETRY_DELAY;
         loop {
             let recovery_override = take_override(&config.directory).unwrap_or_default();
-            let mut min_term = 0;
+            let mut acceptance = LossAcceptance::default();
             if recovery_override.accept_data_loss {
                 let reports = self.probe_peers().await?.reports;
                 let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-                let acceptance = LossAcceptance::from_reports(&reports, unix_seconds);
-                min_term = acceptance.term;
-                self.0.loss_acceptances.lock().insert(acceptance);
+                acceptance = LossAcceptance::from_reports(&reports, unix_seconds);
+                self.0.loss_acceptances.lock().insert(acceptance.clone());
             }
             self.merge_absences(&Absences::from_ids(
                 &recovery_override.lost_replica_ids,
-                min_term,
+                acceptance,
             ))
             .await?;
             let is_listening = Instant::now() < listen_deadline;
             let round = self.probe_peers().await?;
+            let acceptance = self.0.absences.read().await.acceptance.clone();
             let decision = match plan_from_leader(config.id, &round.reports) {
                 Some(plan) => Ok(plan),
                 None => plan_from_all(
@@ -153,7 +154,10 @@ impl Consensus {
                     &round.absent_ids,
                     &self.0.loss_acceptances.lock(),
                 )
-                .and_then(|plan| (!is_listening).then_some(plan).ok_or(Wait::LaterMembers)),
+                .and_then(|plan| {
+                    check_epoch_start(&round.reports, &round.absent_ids, &acceptance)?;
+                    (!is_listening).then_some(plan).ok_or(Wait::LaterMembers)
+                }),
             };
             previous_incarnations = list_incarnations(&round.reports);
             match decision {
@@ -214,7 +218,11 @@ impl Consensus {
         let vote = state.vote_file.vote;
         let is_leader = vote.is_elected && vote.ballot.replica_id == self.0.transport.config.id;
         let min_ballot = Ballot {
-            term: if is_running { 0 } else { absences.min_term },
+            term: if is_running {
+                0
+            } else {
+                absences.acceptance.term
+            },
             replica_id: 0,
         };
         let report = Report {
@@ -274,11 +282,10 @@ impl Consensus {
                     );
                     absences.record_report(id, &response.report);
                     self.merge_absences(&response.absences).await?;
-                    let names_this_process = |acceptance: &&LossAcceptance| {
-                        acceptance.incarnations.get(&transport.config.id)
-                            == Some(&self.0.incarnation)
-                    };
-                    let acceptances = response.loss_acceptances.iter().filter(names_this_process);
+                    let acceptances = response
+                        .loss_acceptances
+                        .iter()
+                        .filter(|each| self.is_named_by(each));
                     self.0.loss_acceptances.lock().extend(acceptances.cloned());
                     round.insert(id, response);
                 }

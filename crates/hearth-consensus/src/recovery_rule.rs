@@ -56,7 +56,9 @@ impl Report {
 
 /// An operator's consent to continue although the lost disks could have held the only copies of
 /// acknowledged entries. It names the processes that were waiting, so it covers no later loss.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct LossAcceptance {
     /// The first term of the new epoch.
     pub term: u64,
@@ -72,6 +74,13 @@ impl LossAcceptance {
         Self {
             term: epoch.saturating_mul(TERMS_PER_EPOCH),
             incarnations: list_incarnations(reports),
+        }
+    }
+
+    pub(crate) fn get_ballot(&self) -> Ballot {
+        Ballot {
+            term: self.term,
+            replica_id: 0,
         }
     }
 
@@ -124,7 +133,7 @@ fn is_majority(voters: &BTreeSet<u64>, ids: &BTreeSet<u64>) -> bool {
 }
 
 /// The first rule: a leader, and a majority of recovered *peers* that knows no later ballot.
-/// `reports` includes the recovering replica's own.
+/// `reports` includes the recovering replica's own, and none of them may know a later epoch.
 pub fn plan_from_leader(own_id: u64, reports: &BTreeMap<u64, Report>) -> Option<Plan> {
     let leaders = reports
         .iter()
@@ -139,7 +148,8 @@ pub fn plan_from_leader(own_id: u64, reports: &BTreeMap<u64, Report>) -> Option<
         .voter_sets
         .iter()
         .all(|voters| is_majority(voters, &peer_ids));
-    has_majority.then(|| Plan {
+    let is_abandoned = leader.ballot.get_epoch() < find_highest_ballot(reports).get_epoch();
+    (has_majority && !is_abandoned).then(|| Plan {
         source_id: *leader_id,
         ballot: leader.ballot.max(reports[&own_id].ballot),
         peer_ids: peer_ids.into_iter().collect(),
@@ -209,10 +219,7 @@ pub fn plan_from_all(
     };
     // Restored disks look intact, so an acceptance starts an epoch even if `lost` is a minority.
     if let Some(acceptance) = acceptances.iter().rfind(covers_loss) {
-        ballot = ballot.max(Ballot {
-            term: acceptance.term,
-            replica_id: 0,
-        });
+        ballot = ballot.max(acceptance.get_ballot());
     } else if (has_no_entries && may_hide_entries)
         || (source.membership.voter_sets.iter()).any(|voters| is_majority(voters, &lost))
     {
@@ -226,6 +233,24 @@ pub fn plan_from_all(
         ballot,
         peer_ids: reports.keys().copied().filter(|id| *id != own_id).collect(),
     })
+}
+
+/// Completes the second rule. Unless a report holds an entry of the epoch of `acceptance`, every
+/// replica that it names must answer or be declared lost. The most advanced report could otherwise
+/// be an abandoned log, whose voters do not include those that have continued in that epoch.
+pub fn check_epoch_start(
+    reports: &BTreeMap<u64, Report>,
+    declared_ids: &BTreeSet<u64>,
+    acceptance: &LossAcceptance,
+) -> Result<(), Wait> {
+    let missing_ids: BTreeSet<u64> = (acceptance.incarnations.keys().copied())
+        .filter(|id| !reports.contains_key(id) && !declared_ids.contains(id))
+        .collect();
+    let has_started = (reports.values()).any(|report| report.last.ballot.term >= acceptance.term);
+    match has_started || missing_ids.is_empty() {
+        true => Ok(()),
+        false => Err(Wait::MissingReplicas(missing_ids)),
+    }
 }
 
 #[cfg(test)]

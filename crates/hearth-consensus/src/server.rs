@@ -159,10 +159,7 @@ impl Consensus {
                 })?;
         }
         let mut absences = None;
-        if let Request::Append(_)
-        | Request::PipelinedAppend(_)
-        | Request::PreVote { .. }
-        | Request::Vote { .. } = request
+        if request.get_ballot().is_some()
             && absences
                 .insert(self.0.absences.read().await)
                 .list_absent_ids()
@@ -171,6 +168,10 @@ impl Consensus {
             return Err(HttpError::unavailable(format!(
                 "replica {sender_id} is declared lost, and must first follow another leader"
             )));
+        }
+        if let Some(ballot) = request.get_ballot() {
+            self.get_raft_for_peer()?;
+            (self.0.epoch_guard.check_ballot(ballot)).map_err(HttpError::unavailable)?;
         }
         Ok(match request {
             Request::Append(request) | Request::PipelinedAppend(request) => {
@@ -241,7 +242,7 @@ impl Consensus {
     async fn append_entries(&self, request: AppendRequest) -> Result<Vec<u8>, HttpError> {
         let raft = self.get_raft_for_peer()?;
         if request.abandons_entries(&self.0.store.lock_state().positions) {
-            self.0.history_abandoned.notify_one();
+            self.0.epoch_guard.history_abandoned.notify_one();
             return Err(HttpError::unavailable(RestartReason::HistoryAbandoned));
         }
         self.0
