@@ -66,14 +66,17 @@ impl Node {
         statements
     }
 
-    /// Saves each statement of `peer_id` that covers more of the known chain than its signer's saved one.
+    /// Saves each statement of `peer_id` that has a later epoch than its signer's saved one, or
+    /// covers more of the known chain.
     async fn copy_commit_statements(
         self: &Arc<Self>,
         discovery: &Discovery,
         peer_id: u64,
     ) -> Result<(), NodeError> {
         let chain = discovery.get_chain();
-        if chain.amendments.is_empty() || peer_id == self.id {
+        if (chain.amendments.is_empty() && self.consensus.get_entry_epoch(u64::MAX) == 0)
+            || peer_id == self.id
+        {
             return Ok(());
         }
         let received: Vec<Signed<CommitStatement>> =
@@ -83,7 +86,7 @@ impl Node {
             let compute_rank = |signed: &Signed<CommitStatement>| {
                 let pairs = signed.body.amendment_hashes.iter().zip(&hashes);
                 let common_count = pairs.take_while(|(left, right)| left == right).count();
-                (common_count, signed.body.epoch)
+                (signed.body.epoch, common_count)
             };
             let mut saved = node.commit_statements.0.lock();
             let (mut merged, mut has_changed) = (saved.clone(), false);
@@ -120,13 +123,16 @@ impl Node {
     }
 }
 
-/// Asks each replica of the charter until its saved statement covers every applied amendment.
+/// Asks each replica of the charter until its saved statement covers the applied epoch and amendments.
 pub(super) async fn run_statement_fetcher(node: Arc<Node>, discovery: Arc<Discovery>) {
     let list_outdated_ids = |node: &Node| {
+        let epoch = node.get_applied_epoch();
         let (charter, saved) = (node.get_charter(), node.commit_statements.0.lock());
         let outdated = charter.replicas.iter().filter(|replica| {
-            (saved.get(&replica.key))
-                .is_none_or(|signed| signed.body.amendment_hashes.len() < charter.sequence as usize)
+            (saved.get(&replica.key)).is_none_or(|signed| {
+                signed.body.epoch < epoch
+                    || signed.body.amendment_hashes.len() < charter.sequence as usize
+            })
         });
         Ok(Vec::from_iter(outdated.map(|replica| replica.id)))
     };

@@ -4,8 +4,8 @@
 //! The chain only supplies keys and URLs. Its last amendment may be uncommitted.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::Router;
@@ -27,7 +27,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use super::{Node, decode_command};
+use super::{Node, NodeError, decode_command};
 use crate::Operation;
 
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
@@ -48,9 +48,21 @@ pub(super) struct Chain {
     pub charter: Charter,
 }
 
+impl Chain {
+    fn new(amendments: Vec<MultiSigned<Amendment>>, charter: Charter) -> Self {
+        Self {
+            encoded: encode(&amendments).into(),
+            amendments,
+            charter,
+        }
+    }
+}
+
 /// Outlives the rebuilds of the index.
 pub(super) struct Discovery {
     genesis: Charter,
+    /// The key of a replica that started without an id.
+    joining_key: OnceLock<PublicKey>,
     pub http: reqwest::Client,
     url_overrides: UrlOverrides,
     chain: Mutex<Arc<Chain>>,
@@ -63,19 +75,15 @@ pub(super) struct Discovery {
 
 impl Discovery {
     pub(super) fn new(genesis: &Charter, url_overrides: UrlOverrides) -> anyhow::Result<Arc<Self>> {
-        let amendments = Vec::new();
         Ok(Arc::new(Self {
             genesis: genesis.clone(),
+            joining_key: OnceLock::new(),
             http: build_client(&ClientOptions {
                 connect_timeout: CONNECT_TIMEOUT,
                 ..ClientOptions::default()
             })?,
             url_overrides,
-            chain: Mutex::new(Arc::new(Chain {
-                encoded: encode(&amendments).into(),
-                amendments,
-                charter: genesis.clone(),
-            })),
+            chain: Mutex::new(Arc::new(Chain::new(Vec::new(), genesis.clone()))),
             applied_amendments: Mutex::default(),
             is_waiting: true.into(),
             offers: Semaphore::new(MAX_CONCURRENT_OFFER_COUNT),
@@ -91,11 +99,7 @@ impl Discovery {
         let mut chain = self.chain.lock();
         *self.applied_amendments.lock() = amendments.to_vec();
         if !chain.amendments.starts_with(amendments) {
-            *chain = Arc::new(Chain {
-                amendments: amendments.to_vec(),
-                encoded: encode(&amendments).into(),
-                charter: charter.clone(),
-            });
+            *chain = Arc::new(Chain::new(amendments.to_vec(), charter.clone()));
         }
     }
 
@@ -109,23 +113,25 @@ impl Discovery {
                     .map(|amended| charter = amended)
                     .is_ok()
             });
-            Chain {
-                encoded: encode(&candidates).into(),
-                amendments: candidates,
-                charter,
-            }
+            Chain::new(candidates, charter)
         };
         run_blocking(verify).await
     }
 
-    /// Keeps the chain of `candidates` if it is longer.
+    /// Keeps the chain of `candidates` if it is longer. A chain that has listed `joining_key` outranks
+    /// any other, whose end may be uncommitted or abandoned.
     async fn merge_amendments(&self, candidates: Vec<MultiSigned<Amendment>>) {
-        if candidates.len() <= self.get_chain().amendments.len() {
+        let compute_rank = |amendments: &[MultiSigned<Amendment>]| {
+            let is_listed = (self.list_all_replicas(amendments))
+                .any(|each| Some(&each.key) == self.joining_key.get());
+            (is_listed, amendments.len())
+        };
+        if compute_rank(&candidates) <= compute_rank(&self.get_chain().amendments) {
             return;
         }
         let verified = self.verify_chain(candidates).await;
         let mut chain = self.chain.lock();
-        if verified.amendments.len() > chain.amendments.len()
+        if compute_rank(&verified.amendments) > compute_rank(&chain.amendments)
             && verified
                 .amendments
                 .starts_with(&self.applied_amendments.lock())
@@ -194,6 +200,7 @@ impl Discovery {
 
     /// Returns the id of `key`, once a signed amendment lists it.
     pub(super) async fn wait_for_id(&self, key: PublicKey) -> u64 {
+        self.joining_key.get_or_init(|| key);
         let mut ask_peers = std::pin::pin!(async {
             loop {
                 self.fetch_amendments(self.list_urls()).await;
@@ -268,6 +275,22 @@ async fn read_logged_amendments(node: &Arc<Node>) -> anyhow::Result<Vec<MultiSig
     Ok(amendments)
 }
 
+/// Drops the amendments at the end of the chain that the leader has not committed.
+async fn truncate_chain(node: &Arc<Node>, discovery: Arc<Discovery>) -> Result<(), NodeError> {
+    if discovery.get_chain().charter.sequence <= node.get_charter().sequence {
+        return Ok(());
+    }
+    node.wait_for_barrier().await?;
+    let truncate = move |node: &Node| {
+        let machine = node.machine.read();
+        let registry = machine.get_registry();
+        let charter = Charter::clone(registry.get_charter());
+        *discovery.chain.lock() = Arc::new(Chain::new(registry.get_amendments().to_vec(), charter));
+        Ok(())
+    };
+    node.run_blocking(truncate).await
+}
+
 async fn send_offer(node: Arc<Node>, discovery: Arc<Discovery>, url: String) {
     let request = (discovery.http.post([&url, KNOWN_AMENDMENTS_PATH].concat()))
         .body(discovery.get_chain().encoded.clone())
@@ -312,6 +335,8 @@ pub(super) async fn run_discovery(node: Arc<Node>, discovery: Arc<Discovery>, ke
                     urls.extend(node.consensus.get_peer_url(id));
                 }
                 discovery.fetch_amendments(urls).await;
+            } else if let Err(error) = truncate_chain(&node, discovery.clone()).await {
+                tracing::debug!(%error, "cannot confirm the known amendments");
             }
         }
     };

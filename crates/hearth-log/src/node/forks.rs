@@ -93,12 +93,29 @@ fn proves_missing_commit(node: &Node, summary: &HistorySummary, own: &OwnHistory
     let Some(hash) = summary.amendments.get(index).map(hash_amendment) else {
         return false;
     };
+    has_statement(node, summary, own, |statement| {
+        statement.epoch >= own.epoch && statement.amendment_hashes.get(index) == Some(&hash)
+    })
+}
+
+/// Whether a replica of `own.charter` has stated that a later epoch lacks one of `own.amendments`.
+fn proves_abandonment(node: &Node, summary: &HistorySummary, own: &OwnHistory) -> bool {
+    let hashes = Vec::from_iter(own.amendments.iter().map(hash_amendment));
+    has_statement(node, summary, own, |statement| {
+        statement.epoch > own.epoch && !statement.amendment_hashes.starts_with(&hashes)
+    })
+}
+
+/// Whether `summary` has a statement that satisfies `predicate`, by a replica of `own.charter`.
+fn has_statement(
+    node: &Node,
+    summary: &HistorySummary,
+    own: &OwnHistory,
+    predicate: impl Fn(&CommitStatement) -> bool,
+) -> bool {
     own.charter.replicas.iter().any(|replica| {
-        let statement = summary.statements.iter().find(|each| {
-            each.signer == replica.key
-                && each.body.epoch >= own.epoch
-                && each.body.amendment_hashes.get(index) == Some(&hash)
-        });
+        let statement = (summary.statements.iter())
+            .find(|each| each.signer == replica.key && predicate(&each.body));
         statement.is_some_and(|each| each.verify(&node.network).is_ok())
     })
 }
@@ -125,7 +142,7 @@ async fn check_summary(
     let own = node.read_own_history().await?;
     let is_abandoned = body.epoch > own.epoch
         && !body.amendments.starts_with(&own.amendments)
-        && has_replica(&own.charter, signer);
+        && proves_abandonment(node, &body, &own);
     if !is_abandoned && !is_ahead_of(&own) {
         return Ok(());
     }
@@ -198,12 +215,16 @@ impl Node {
     async fn read_own_history(self: &Arc<Self>) -> Result<OwnHistory, NodeError> {
         let read = |node: &Node| {
             let machine = node.machine.read();
-            Ok(OwnHistory {
+            let has_applied_entries =
+                node.applied_index.load(Relaxed) <= node.consensus.get_last_index();
+            Ok(has_applied_entries.then(|| OwnHistory {
                 amendments: machine.get_registry().get_amendments().to_vec(),
                 charter: machine.get_registry().get_charter().clone(),
                 epoch: node.consensus.get_entry_epoch(u64::MAX),
-            })
+            }))
         };
-        self.run_blocking(read).await
+        (self.run_blocking(read).await?).ok_or_else(|| {
+            NodeError::unavailable("the Raft log ends before the index, so its epoch is unknown")
+        })
     }
 }
