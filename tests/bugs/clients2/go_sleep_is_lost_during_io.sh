@@ -29,9 +29,9 @@ func main() {
 	if os.Args[1] == "exchange" {
 		requestWriter.Write([]byte{0})
 	}
-	start := time.Now().UnixMilli()
+	start := time.Now().UnixNano()/1e6
 	time.Sleep(3 * time.Second)
-	fmt.Println(time.Now().UnixMilli() - start)
+	fmt.Println(time.Now().UnixNano()/1e6 - start)
 }
 END
 mode=exchange; is_control && mode=idle

@@ -21,9 +21,9 @@ var buffer []byte
 
 // measureWait prints the wall clock time that wait takes, in tenths of a second.
 func measureWait(wait func()) {
-	start := time.Now().UnixMilli()
+	start := time.Now().UnixNano()/1e6
 	wait()
-	fmt.Print((time.Now().UnixMilli() - start + 50) / 100)
+	fmt.Print((time.Now().UnixNano()/1e6 - start + 50) / 100)
 }
 
 func main() {

@@ -2,12 +2,18 @@
 # X7 (a run to which the host refused anything is void).
 # Trigger: the disk corrupts a file of the build, so Btrfs fails each read with EIO, and the script continues.
 # Expected: the run is void. Got: an output. CONTROL=1 leaves the file intact. The script needs loop devices.
+# CI: required
 # shellcheck source=/dev/null disable=SC2317,SC2329,SC2154
 . "$(dirname "$0")/lib.sh"
 write_root_package mkfifo cat cksum
 compile_program map <<'END'
 #include <sys/mman.h>
-int main(void) { return !*(char *)mmap(0, 1, PROT_READ, MAP_SHARED, 0, 0); }
+#include <unistd.h>
+int main(int argument_count, char **arguments) {
+  volatile char *data = mmap(0, 1, PROT_READ, MAP_SHARED, 0, 0);
+  if (argument_count > 1) unlink(arguments[1]), close(0);
+  return !*data;
+}
 END
 mount_btrfs_home
 has_trigger=true; is_control && has_trigger=false
@@ -21,8 +27,9 @@ create_corrupt_file() {
   ! cat "$directory/data" >/dev/null 2>&1 || echo "set-up error: the file is readable, offset $offset" >&2
 }
 expected='may have changed the result'; is_control && expected=succeeded
+commands=('cat data' 'cksum data' ./data 'map <data'); (($# == 0)) || commands=("$@")
 for option in --keep-going --isolated; do
-  for command in 'cat data' 'cksum data' ./data 'map <data'; do
+  for command in "${commands[@]}"; do
     result=$(CONTROL='' build_during_fault "$command" create_corrupt_file : "$option")
     echo "$command with $option: expected '$expected', got '$result'"
     [[ $result == *"$expected"* ]] || status=1

@@ -1,5 +1,5 @@
 #!/bin/bash
-# X4, X5, and docs/sealing.md: "In a program from Go 1.18 or later, `time.Sleep` ... count as timeouts". It needs Go 1.26 or later in PATH.
+# X4, X5, and docs/sealing.md: "In a program from Go 1.14 or later, `time.Sleep` ... count as timeouts". It needs Go 1.26 or later in PATH.
 # Trigger: a program that imports "C" sleeps for 1 s while other goroutines use a pipe.
 # Expected: the wall clock advances by 1 s. Seen: by 0 s. CONTROL=1 omits the import.
 # Cause: seal/go_symbols.rs, `find_functions`. From Go 1.26 the table has no text address, and the fallback takes the entry point for

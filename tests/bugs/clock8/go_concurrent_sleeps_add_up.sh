@@ -20,14 +20,14 @@ import (
 
 func main() {
 	goroutineCount, _ := strconv.Atoi(os.Args[1])
-	start := time.Now().UnixMilli()
+	start := time.Now().UnixNano()/1e6
 	var group sync.WaitGroup
 	group.Add(goroutineCount)
 	for index := 0; index < goroutineCount; index++ {
 		go func() { time.Sleep(100 * time.Millisecond); group.Done() }()
 	}
 	group.Wait()
-	fmt.Println((time.Now().UnixMilli() - start) / 100)
+	fmt.Println((time.Now().UnixNano()/1e6 - start) / 100)
 }
 END
 goroutine_count=20000; is_control && goroutine_count=1

@@ -2,6 +2,7 @@
 # X5, and docs/sealing.md#the-clock. Trigger: a Go program sleeps for 2 s with `syscall.Nanosleep` between writing two files.
 # Expected: its wall clock and the file time advance by 2 s. Seen: neither advances. CONTROL=1 calls `time.Sleep`.
 # Cause: seal/stub.rs, `classify_call`, and seal/waits.rs, `is_go_runtime_wait`, attribute every `nanosleep` of a Go process to its scheduler.
+# CI: required
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../clients2/lib.sh"
 write_root_package

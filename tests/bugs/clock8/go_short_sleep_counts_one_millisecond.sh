@@ -1,8 +1,9 @@
 #!/bin/bash
-# X4, X5, and docs/sealing.md: "Waits below 1 ms count only once they add up to a second".
+# X4, X5.
 # Trigger: a Go program polls with `time.Sleep(time.Microsecond)` during 0.6 s, and then reads the wall clock.
 # Expected: less than a second has passed. Seen: several seconds, one millisecond for each iteration. CONTROL=1 polls without a sleep.
 # Cause: seal/go_timers.rs, `expire_timer`, rounds each duration up to 1 ms and omits the rule for short waits.
+# CI: required
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../clients2/lib.sh"
 write_root_package

@@ -2,6 +2,7 @@
 # X5, and docs/sealing.md#the-clock. Trigger: a Go program passes one function to `time.AfterFunc` twice, for 2 s and for an hour.
 # Expected: the wall clock has advanced by 2 s when the first timer expires. Seen: by 0 s. CONTROL=1 omits the second timer.
 # Cause: seal/go_timers.rs, `arm_timer`, keys a timer by its callback, so the second replaces the first, and `expire_timer` ignores the expiry.
+# CI: required
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../clients2/lib.sh"
 write_root_package

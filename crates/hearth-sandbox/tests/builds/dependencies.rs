@@ -9,7 +9,7 @@ const COMPILE_PROGRAM: &str = "printf '#include <foo.h>\\n#include <stdio.h>\\ni
     int main(void) { printf(\"%%d %%d\", VERSION, get_version()); }' > main.c; cc main.c -lfoo -o main";
 
 /// Runs `script`, and adds its output to the inputs as a declared build dependency.
-fn build_input<'a>(fixture: &'a mut Fixture, name: &str, script: &str) -> &'a mut Input {
+pub(crate) fn build_input<'a>(fixture: &'a mut Fixture, name: &str, script: &str) -> &'a mut Input {
     let outcome = fixture.run_script(script).unwrap();
     let Outcome::Success {
         output_directory, ..

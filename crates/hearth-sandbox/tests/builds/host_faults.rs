@@ -111,7 +111,11 @@ fn paused_caller_voids_the_run_once_the_log_buffer_is_full() {
     assert!(matches!(error, Some(HostError::Disturbed(_))), "{error:?}");
 }
 
-fn run_with_error(profile: SandboxProfile, call: i64, error: i32) -> Result<Outcome, HostError> {
+pub(crate) fn run_with_error(
+    profile: SandboxProfile,
+    call: i64,
+    error: i32,
+) -> Result<Outcome, HostError> {
     let script = format!("/src/inject {call} {error} {}", profile.get_name());
     let mut fixture = Fixture::new(profile);
     fixture.add_c_program("inject", include_str!("inject_error.c"), &["-w"]);
@@ -166,7 +170,7 @@ fn input_output_errors_that_the_build_causes_are_part_of_its_result() {
     }
 }
 
-fn assert_quota_voids_run(profile: SandboxProfile) {
+pub(crate) fn assert_quota_voids_run(profile: SandboxProfile) {
     let result = run_with_error(profile, libc::SYS_write, libc::EDQUOT);
     assert!(
         matches!(result, Err(HostError::Exhausted(Resource::Disk))),

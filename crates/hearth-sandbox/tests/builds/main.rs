@@ -4,6 +4,7 @@ mod dependencies;
 mod host_faults;
 mod isolation;
 mod limits;
+mod open_bugs;
 mod sealing;
 mod signals;
 

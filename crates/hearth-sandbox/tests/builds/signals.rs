@@ -30,7 +30,7 @@ fn find_innermost_process() -> Pid {
 }
 
 /// Sends `signal` once `script` has printed a line.
-fn assert_signal_voids_run(profile: SandboxProfile, script: &str, signal: Signal) {
+pub(crate) fn assert_signal_voids_run(profile: SandboxProfile, script: &str, signal: Signal) {
     let mut fixture = Fixture::new(profile);
     fixture.add_c_program("receive", include_str!("receive_signal.c"), &["-w"]);
     let is_sent = std::sync::Once::new();

@@ -233,6 +233,10 @@ impl<'a, 'b> Call<'a, 'b> {
         [rdi, rsi, rdx, r10, r8]
     }
 
+    pub(super) fn get_stack_pointer(&self) -> u64 {
+        self.registers.rsp
+    }
+
     pub(super) fn set_argument(&mut self, index: usize, value: u64) {
         let Registers {
             rdi,

@@ -11,17 +11,18 @@ use super::tracee::{Tracee, decode_words};
 
 const MAX_SECTION_NAME_BYTES: u64 = 1 << 20;
 const MAX_TABLE_BYTES: u64 = 256 << 20;
-/// The first bytes of the table in Go 1.18 and 1.19, and in later versions.
-const TABLE_SIGNATURES: [[u8; 8]; 2] = [
-    [0xf0, 0xff, 0xff, 0xff, 0, 0, 1, 8],
-    [0xf1, 0xff, 0xff, 0xff, 0, 0, 1, 8],
-];
+/// The fields of `moduledata` from `pcHeader` to `text`.
+const MODULE_WORD_COUNT: usize = 23;
+/// The first bytes of the table, after one that names its format.
+const TABLE_SIGNATURE: [u8; 7] = [0xff, 0xff, 0xff, 0, 0, 1, 8];
 
 /// The section of an executable that contains the table.
 pub(super) struct GoSymbolSection {
     /// The section's address minus that of the entry point.
     entry_offset: u64,
     byte_count: usize,
+    /// The same offset for the runtime's `moduledata`, which has a section from Go 1.26.
+    module_offset: Option<u64>,
 }
 
 impl GoSymbolSection {
@@ -56,6 +57,8 @@ impl GoSymbolSection {
         Some(Self {
             entry_offset: section.sh_addr.wrapping_sub(header.e_entry),
             byte_count: section.sh_size.min(MAX_TABLE_BYTES) as usize,
+            module_offset: find_section(".go.module")
+                .map(|module| module.sh_addr.wrapping_sub(header.e_entry)),
         })
     }
 
@@ -67,42 +70,45 @@ impl GoSymbolSection {
         entry_address: u64,
         classify: impl Fn(&[u8]) -> Option<T>,
     ) -> Option<Vec<(u64, T)>> {
-        let section = tracee.read_memory(
-            entry_address.wrapping_add(self.entry_offset),
-            self.byte_count,
-        );
-        let index =
-            (section.as_chunks().0.iter()).position(|word| TABLE_SIGNATURES.contains(word))?;
+        let section_address = entry_address.wrapping_add(self.entry_offset);
+        let section = tracee.read_memory(section_address, self.byte_count);
+        let index = (section.as_chunks::<8>().0.iter()).position(|word| {
+            matches!(word[0], 0xf0 | 0xf1 | 0xfa | 0xfb) && word[1..] == TABLE_SIGNATURE
+        })?;
         let table = &section[index * 8..];
-        let [
-            _,
-            function_count,
-            _,
-            text_address,
-            names_offset,
-            _,
-            _,
-            _,
-            functions_offset,
-        ] = decode_words(table.get(..72)?).try_into().ok()?;
+        let header = decode_words(table.get(..72)?);
+        // Each entry has two fields: the function's code, and its record, whose second field is its name.
+        let (field_bytes, text_address, names_offset, records_offset, entries_offset) =
+            match table[0] {
+                // From Go 1.2, 1.16, 1.26 and 1.18.
+                0xfb => (8, 0, 0, 0, 16),
+                0xfa => (8, 0, header[3], header[7], 0),
+                _ if header[3] == 0 => {
+                    let module_address = entry_address.wrapping_add(self.module_offset?);
+                    let [table_address, .., text_address] =
+                        tracee.read_words::<MODULE_WORD_COUNT>(module_address)?;
+                    if table_address != section_address.wrapping_add(index as u64 * 8) {
+                        return None;
+                    }
+                    (4, text_address, header[4], header[8], 0)
+                }
+                _ => (4, header[3], header[4], header[8], 0),
+            };
         let names = table.get(names_offset as usize..)?;
-        let entries = table.get(functions_offset as usize..)?;
-        let read_field =
-            |offset: usize| Some(u32::from_le_bytes(*entries.get(offset..)?.first_chunk()?));
-        // From Go 1.26 the field is 0.
-        let mut text_address = (text_address != 0).then_some(text_address);
+        let records = table.get(records_offset as usize..)?;
+        let read_field = |offset: usize, length: usize| {
+            let mut bytes = [0; 8];
+            bytes[..length].copy_from_slice(records.get(offset..)?.get(..length)?);
+            Some(usize::from_le_bytes(bytes))
+        };
         let mut functions = Vec::new();
-        for index in 0..function_count as usize {
-            let code_offset = u64::from(read_field(index * 8)?);
-            let name_offset = read_field(read_field(index * 8 + 4)? as usize + 4)?;
-            let name = get_string(names, name_offset as usize).unwrap_or_default();
-            if name == b"_rt0_amd64_linux" {
-                text_address.get_or_insert(entry_address.wrapping_sub(code_offset));
-            }
-            functions.extend(classify(name).map(|class| (code_offset, class)));
-        }
-        for (address, _) in &mut functions {
-            *address = address.wrapping_add(text_address?);
+        for index in 0..header[1] as usize {
+            let entry_offset = entries_offset + index * 2 * field_bytes;
+            let address = text_address.wrapping_add(read_field(entry_offset, field_bytes)? as u64);
+            let record_offset = read_field(entry_offset + field_bytes, field_bytes)?;
+            let name_offset = read_field(record_offset.checked_add(field_bytes)?, 4)?;
+            let name = get_string(names, name_offset).unwrap_or_default();
+            functions.extend(classify(name).map(|class| (address, class)));
         }
         Some(functions)
     }

@@ -359,6 +359,9 @@ impl<'a> Supervisor<'a> {
             } = &mut self.shared;
             writes.check_rewrites(file_clock, process.id)?;
             writes.remove_rewrites(process.id);
+            if process.has_forked && process.writer.has_concurrent_edits() {
+                file_clock.advance_to((file_clock.get_time() / SECOND + 1) * SECOND)?;
+            }
         }
         drop(process);
         // A parent that is killed inside `fork` never reports its child, which init then adopts.

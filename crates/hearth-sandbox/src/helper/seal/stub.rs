@@ -211,6 +211,7 @@ macro_rules! assemble_stub {
             is_relocated = const ($address == RELOCATED_PRIVATE_ADDRESS) as u8,
             segment_displacement = const $address + offset_of!(PrivateData, segment_displacement) as u64,
             mremap = const libc::SYS_mremap,
+            nanosleep = const libc::SYS_nanosleep,
             write = const libc::SYS_write,
             writev = const libc::SYS_writev,
             sendfile = const libc::SYS_sendfile,

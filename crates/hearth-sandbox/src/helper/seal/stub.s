@@ -322,6 +322,14 @@ hearth_stub_{image}_entry:
     je .L{image}_hearth_open
     cmp ecx, {class_replace}
     je .L{image}_hearth_announce_write
+.if {version} >= 3
+    cmp eax, {nanosleep}                // only Go's scheduler has its duration at the top of the stack
+    jne 2f
+    lea r11, [rsp + 160]
+    cmp r11, rdi
+    jne .L{image}_hearth_unmarked_call
+2:
+.endif
     cmp ecx, {class_runtime_wait}
     je .L{image}_hearth_run_write
 .L{image}_hearth_unmarked_call:                 // the filter decides, as for any other code

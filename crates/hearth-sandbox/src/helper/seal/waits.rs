@@ -204,7 +204,9 @@ impl Call<'_, '_> {
             libc::SYS_futex => {
                 self.get_arguments()[1] as i32 & libc::FUTEX_CMD_MASK == libc::FUTEX_WAIT
             }
-            number => matches!(number, libc::SYS_epoll_pwait | libc::SYS_nanosleep),
+            // `syscall.Nanosleep` has a return address there.
+            libc::SYS_nanosleep => self.get_arguments()[0] == self.get_stack_pointer(),
+            number => number == libc::SYS_epoll_pwait,
         };
         is_runtime_call && (self.task.process.borrow().program.get_go_breakpoints()).is_some()
     }

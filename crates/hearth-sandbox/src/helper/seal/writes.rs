@@ -52,6 +52,11 @@ impl WriterState {
         self.has_written
     }
 
+    /// Returns whether goroutines have edited files, and so left the clock at an arbitrary fraction.
+    pub(super) fn has_concurrent_edits(&self) -> bool {
+        !self.open_counts.is_empty()
+    }
+
     pub(super) fn end_batch(&mut self) {
         (self.batch_file_count, self.has_batch_edit) = (0, false);
     }
