@@ -1,15 +1,15 @@
-# Distant mirrors were reported as stalled (not reproduced)
+# Distant mirrors were reported as stalled
 
 **Found by.** The measurement in ../three-sites.md.
 
-**Symptom.** Each install warned that two healthy mirrors 80 ms away "stalled or was too slow".
+**Symptom.** Two healthy mirrors 80 ms away had the failure `slow`, "stalled or was too slow". The text warning was gone
+before 4ae497b, but `--json` still had it. The script passed four times and failed once under load.
 
-**Cause.** A source that another overtakes is recorded as slow, and the client warned of every recorded failure.
+**Cause.** A request that was abandoned for a faster source was recorded like one that had timed out.
 
-**Fix.** None was needed: `print_install_report` has omitted that warning since before 4ae497b. The JSON report still
-gives an overtaken source the kind `slow`.
+**Fix.** It raises `slow_count` and demotes the source as before, but sets no `failure`.
 
-**Cost.** None.
+**Cost.** A stalled source that is overtaken before its timeout shows only in `slow_count`.
 
-**Test.** The script makes six installs of 300 outputs (51 MB), with two of three mirrors behind proxies that add 80 ms.
-None reported a failure of a source, in text or in JSON.
+**Test.** `reports_no_failure_for_a_source_that_is_overtaken_before_its_timeout` in
+crates/hearth-transfer/tests/fetch.rs, and the script.

@@ -80,6 +80,7 @@ pub(crate) async fn fetch_batch(
         tokio::time::sleep(BUSY_PAUSE).await;
     }
     let mut entries = Vec::with_capacity(group.jobs.len());
+    let mut is_overtaken = false;
     let result = {
         let mut receive = pin!(receive_entries(
             context.clone(),
@@ -100,6 +101,7 @@ pub(crate) async fn fetch_batch(
                 && lease.state.source.role != SourceRole::Cache
                 && sources.has_healthy_source(is_other)
             {
+                is_overtaken = true;
                 break Err(Failure::Slow);
             }
         }
@@ -110,7 +112,10 @@ pub(crate) async fn fetch_batch(
         // An ordinary file server. The same source may still serve the blobs singly.
         Err(Failure::Missing) => source.lacks_batches.store(true, Relaxed),
         Err(failure) => {
-            source.record_failure(&failure);
+            match is_overtaken {
+                true => source.record_overtaking(),
+                false => source.record_failure(&failure),
+            }
             group.asked_indexes.push(lease.index);
         }
     }

@@ -41,8 +41,8 @@ pub struct SourceReport {
     pub corrupt_count: u64,
     pub slow_count: u64,
     pub unavailable_count: u64,
-    /// The latest corruption if there was one, or else the latest failure. Never `Missing`. A healthy
-    /// source is `Slow` if a nearer one overtakes it.
+    /// The latest corruption if there was one, or else the latest failure. Never `Missing`. A source
+    /// that another one overtakes has not failed, and only gains a `slow_count`.
     pub failure: Option<Failure>,
 }
 
@@ -164,6 +164,13 @@ impl SourceState {
         {
             (health.demoted_until, health.demotion_count) = (None, 0);
         }
+    }
+
+    /// Records that a request was abandoned for another source before its timeout.
+    pub(crate) fn record_overtaking(&self) {
+        let mut health = self.health.lock();
+        health.report.slow_count += 1;
+        health.demote(Instant::now());
     }
 
     pub(crate) fn record_failure(&self, failure: &Failure) {

@@ -180,7 +180,10 @@ impl Transfer {
                         .active_indexes
                         .iter()
                         .take_while(|&&index| index != source_index);
-                    overtaken.for_each(|&index| self.record_failure(index, Failure::Slow));
+                    for &index in overtaken {
+                        self.blob_context.sources.states[index].record_overtaking();
+                        self.failures.insert(index, Failure::Slow);
+                    }
                     return Ok(Some(frame));
                 }
                 Err(FrameError::Delta(failure)) => {

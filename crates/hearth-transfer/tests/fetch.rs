@@ -90,7 +90,8 @@ async fn bypasses_each_kind_of_bad_source_and_reports_it() {
             install_blobs(&fixture, &fetcher, blobs).await.unwrap();
             let reports = fetcher.get_source_reports();
             assert!(
-                reports[0].failure.is_some() || reports[0].missing_count > 0,
+                reports[0].failure.is_some()
+                    || reports[0].missing_count + reports[0].slow_count > 0,
                 "{fault:?}: {reports:?}"
             );
             assert!(
@@ -98,6 +99,29 @@ async fn bypasses_each_kind_of_bad_source_and_reports_it() {
                 "{fault:?}: {reports:?}"
             );
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_no_failure_for_a_source_that_is_overtaken_before_its_timeout() {
+    let fixture = Fixture::new();
+    let blobs = Vec::from_iter((1000..1020).map(|size| fixture.insert_blob(size)));
+    let options = FetchOptions {
+        min_hedge_delay: Duration::from_millis(50),
+        stall_timeout: Duration::from_secs(60),
+        ..FetchOptions::default()
+    };
+    for blobs in [&blobs[..1], &blobs] {
+        let fetcher = create_fetcher(
+            &fixture.start_servers(&[Fault::Stalls, Fault::None]),
+            options,
+        );
+        install_blobs(&fixture, &fetcher, blobs).await.unwrap();
+        let report = fetcher.get_source_reports().remove(0);
+        assert!(
+            report.slow_count > 0 && report.failure.is_none(),
+            "{report:?}"
+        );
     }
 }
 

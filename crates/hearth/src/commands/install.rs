@@ -141,7 +141,7 @@ fn print_install_report(report: &InstallReport, context: &Context) -> anyhow::Re
         context.print_progress(format_args!("Profile {} has no packages", report.profile));
     }
     for source in &report.sources {
-        // A healthy source is slow whenever a nearer one overtakes it.
+        // A healthy source times out too if the client's own link is slow.
         if let Some(failure) = &source.failure
             && *failure != hearth_transfer::Failure::Slow
         {
