@@ -1,15 +1,19 @@
-# Mostly reproducible packages end local on small rosters (open)
+# Mostly reproducible packages ended local on small rosters
 
 **Found by** an independent model-run test of the scheduler.
 
-**Symptom.** On five operators, about 3% of the packages whose runs agree 70% of the time become local.
+**Symptom.** On five operators, about 3% of the packages whose runs agree 70% of the time became local.
 
-**Cause.** Only an operator's first success at a level vouches. Fewer than three of five agree with probability 0.163, and at both levels with 0.027. Every operator has then voted, so no choice of the planner changes the verdict.
+**Cause.** An operator has one vote at each level. Fewer than three of five agree with probability 0.163, and at both levels with 0.027.
 
-**Design, not built.** It needs a new version of the judge's rules, in the log and in clients. If an output has a repeated value, the planner would ask each operator for further runs until the test of 3.75 standard deviations decides. The log would keep numbered repeats, and an operator would vouch for the output of a strict majority of a fixed odd number of its runs, so it still has one vote. With 9 runs each, an operator misses with probability 0.099, and an action with about 7 in 100,000. Old clients would refuse such bindings, since for them repeats never vouch.
+**A wrong proof.** This entry once called 2.66% a lower bound for any fix that released clients accept. That assumed that a vote is one run.
 
-**Tests.** tests/bugs/known/mostly_reproducible_ends_local.py still fails.
+**Fix.** On fewer than 18 operators, a builder repeats a serial build until two of its own agree, at most six times, and signs only the last.
+It misses the usual output with a probability below 0.011, and the action with 2e-6 (computed). The record is still one honest run, so the
+log and the clients do not change. A new field of the task would have stopped builders of 4ae497b; the list of final leases carries the request instead.
 
-**Lower bound.** While only first successes vouch, five operators have five votes at each of two levels, and no choice of
-the planner changes a run's output. Both levels then miss with probability 0.16308² = 2.66%, under any rules of the log.
-A fix must let repeats vouch or add a level. Released clients would refuse such a binding, although they build that package locally today.
+**Cost.** On such rosters, two serial builds for each vote, and six for the first action of a recipe that always differs. In two rounds, those made
+tests/bugs/scheduler/policy_change_during_escalation.sh miss its 100 s, so the level now starts one more operator at once.
+
+**Tests.** The script (5 of 300 local before, none after), `extra_runs_select_the_usual_output_of_a_mostly_reproducible_job` and
+`only_current_builders_of_a_small_roster_confirm_their_serial_outputs`.

@@ -109,6 +109,10 @@ pub enum RunResult {
     LocalInputFailed(String),
 }
 
+/// A final lease of the serial level builds up to this many times, until two builds have equal
+/// outputs. If 70% of all builds agree, it signs another output with a probability below 0.011.
+pub const MAX_FINAL_RUN_COUNT: usize = 6;
+
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PollResponse {
     /// An assignment may be repeated until a poll lists its lease. Assignments beyond the slot
@@ -121,7 +125,8 @@ pub struct PollResponse {
     pub redirect_url: Option<String>,
     /// The version of this node's [`crate::caches::CacheList`], once it has one.
     pub cache_list_version: Option<u64>,
-    /// The assignments for which the builder signs the failure of a local input as that of the action.
+    /// For these assignments, a run at the base level signs the failure of a local input as that of
+    /// the action. One at the serial level has up to [`MAX_FINAL_RUN_COUNT`] builds.
     /// It must be the last field: it has no length, so an empty list takes no bytes.
     #[borsh(
         serialize_with = "write_trailing_leases",

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 
-use hearth_api::scheduler::RunPhase;
+use hearth_api::scheduler::{MAX_FINAL_RUN_COUNT, RunPhase};
 use hearth_core::{BlobRef, Job, Outcome, Resources};
 use hearth_executor::{
     DerivedCache, DerivedTrees, Execution, JobOutcome, Options, Plan, TemporaryTree, VerifiedTree,
@@ -179,6 +179,30 @@ async fn confirm_outcome<F: Future<Output = anyhow::Result<JobOutcome>>>(
     }
 }
 
+/// Runs the job again until two of at most [`MAX_FINAL_RUN_COUNT`] runs have equal outputs. Returns
+/// the last success, or `outcome` if that is none.
+async fn run_until_outputs_repeat<F: Future<Output = anyhow::Result<JobOutcome>>>(
+    run: &Run,
+    run_job: impl Fn() -> F,
+    mut outcome: JobOutcome,
+) -> Result<JobOutcome, RunError> {
+    let mut earlier_outputs = Vec::new();
+    while let JobOutcome::Success { trees, .. } = &outcome
+        && earlier_outputs.len() + 1 < MAX_FINAL_RUN_COUNT
+        && !earlier_outputs.contains(&trees.get_outputs())
+        // Each run has its own sandbox limits, but all share `timeout_ms`.
+        && run.clock.read_progress().1 < run.assignment.timeout_ms / 3
+    {
+        earlier_outputs.push(trees.get_outputs());
+        match run_job().await.map_err(RunError::from) {
+            Ok(success @ JobOutcome::Success { .. }) => outcome = success,
+            Ok(_) | Err(RunError::LimitExceeded(_)) => break,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(outcome)
+}
+
 /// Returns the outcome of the job's alternative rules if only that has the outputs that the log has bound.
 /// Both outcomes are this machine's own, so the log's answer needs no verification.
 async fn reproduce_bound_outputs(
@@ -226,6 +250,9 @@ impl Executor for HostExecutor {
             (fetched.clone()).run_step(move |execution| execution.run_job(&job))
         };
         let mut outcome = confirm_outcome(run, run_job).await?;
+        if run.confirms_outputs {
+            outcome = run_until_outputs_repeat(run, run_job, outcome).await?;
+        }
         if fetched.plan.has_alternative() {
             outcome = reproduce_bound_outputs(run, fetched, outcome).await?;
         }
@@ -327,6 +354,30 @@ mod tests {
         assert_eq!(outcomes[0], outcomes[1]);
         assert_ne!(outcomes[1], outcomes[2]);
         assert_ne!(outcomes[2], outcomes[3]);
+    }
+
+    #[tokio::test]
+    async fn extra_runs_select_the_usual_output_of_a_mostly_reproducible_job() {
+        let ((executor, _directory), mut outcomes) = (create_executor(), Vec::new());
+        let (builder, mut assignment) = (create_builder("", None), create_assignment(0));
+        assignment.timeout_ms = 3_600_000;
+        let task = Arc::make_mut(&mut assignment.task);
+        Arc::make_mut(&mut task.build.recipe).job = Job::Synthetic(SyntheticJob {
+            output_bytes: 100,
+            nondeterminism_ppm: 300_000,
+            nondeterminism_kind: NondeterminismKind::Unique,
+            ..SyntheticJob::default()
+        });
+        for _ in 0..150 {
+            let mut run = Run::new(builder.clone(), assignment.clone());
+            run.confirms_outputs = true;
+            let outcome = executor.execute(&run).await.unwrap().outcome;
+            if !outcomes.contains(&outcome) {
+                outcomes.push(outcome);
+            }
+        }
+        // The mean is 2.4, and 46 with single runs. 18 or more have a probability below 1e-12.
+        assert!(outcomes.len() < 18, "{} distinct outcomes", outcomes.len());
     }
 
     #[tokio::test]

@@ -293,6 +293,7 @@ impl<E: Executor> Poller<E> {
         let mut run = Run::new(self.builder.clone(), assignment);
         // A failure at the serial level would make the action local.
         run.is_final = is_final && level == Level::Base;
+        run.confirms_outputs = is_final && level == Level::Serial;
         let (action, cancel, clock) = (run.action, run.cancel.clone(), run.clock.clone());
         self.leases.insert(
             lease,

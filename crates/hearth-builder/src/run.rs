@@ -116,6 +116,8 @@ pub struct Run {
     pub(crate) clock: BuildClock,
     /// Whether the failure of a local input is signed as that of the action.
     pub(crate) is_final: bool,
+    /// Whether the job is run until two of its runs have equal outputs.
+    pub(crate) confirms_outputs: bool,
     slot: Mutex<Option<OwnedSemaphorePermit>>,
 }
 
@@ -135,6 +137,7 @@ impl Run {
             builder,
             clock: BuildClock::default(),
             is_final: false,
+            confirms_outputs: false,
             slot: Mutex::default(),
         }
     }

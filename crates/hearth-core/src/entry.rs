@@ -15,7 +15,7 @@ use crate::{
 /// The maximum size of a leaf, set by the tlog-tiles entry bundle format.
 pub const MAX_ENTRY_BYTES: usize = 65_535;
 /// The highest [`Entry::Rules`] that this program implements.
-pub const LATEST_RULES_VERSION: u32 = 1;
+pub const LATEST_RULES_VERSION: u32 = 2;
 
 define_bytes!(
     /// An ECVRF-RISTRETTO255-SHA512 proof.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use hearth_core::{
     ActionId, CharterChange, ClosureId, Content, DrawPolicy, Entry, KeyIndex, OutputName,
-    OutputRef, PublicKey, Recipe, Signed, resolve_action,
+    OutputRef, PublicKey, Recipe, Signed, VoteStatus, resolve_action,
 };
 use hearth_tlog::{MultiProof, compute_root, hash_leaf, prove_consistency, verify_consistency};
 use hearth_verify::{
@@ -17,7 +17,8 @@ use crate::objects::IdentifiedPackage;
 use crate::snapshot::DecodedLeaf;
 use crate::{LookupError, ReadError, Snapshot};
 
-/// The most records besides the votes that a bundle shows for one action.
+/// Past this many records of an action besides its votes, a bundle shows only those that a dispute
+/// proof may need.
 const MAX_OTHER_RECORD_COUNT: usize = 256;
 
 impl Snapshot {
@@ -297,11 +298,17 @@ impl Selection<'_> {
             };
             records.extend(votes.into_iter().filter(is_pinned));
         }
-        // On the smallest rosters, repeated runs are part of a dispute proof.
+        // On small rosters, repeated runs are part of a dispute proof.
         let keys = Vec::from_iter(self.voted_actions.iter().copied().map(Key::OtherRecords));
-        let locations = self.snapshot.find_locations(&keys)?.into_iter();
-        let locations = locations.flat_map(|all| all.into_iter().take(MAX_OTHER_RECORD_COUNT));
-        records.extend(self.snapshot.read_leaves(locations)?);
+        let mut first_locations = Vec::new();
+        for mut locations in self.snapshot.find_locations(&keys)? {
+            if locations.len() > MAX_OTHER_RECORD_COUNT {
+                let excess = locations.split_off(MAX_OTHER_RECORD_COUNT);
+                records.extend(select_distinct_repeats(self.snapshot.read_leaves(excess)?));
+            }
+            first_locations.extend(locations);
+        }
+        records.extend(self.snapshot.read_leaves(first_locations)?);
         self.select_draws(&records)?;
         self.key_indexes
             .extend(records.iter().filter_map(get_key_index));
@@ -381,6 +388,30 @@ fn read_delegations(
             .map(Key::Delegation)
             .collect::<Vec<_>>(),
     )
+}
+
+/// Returns those of an action's `records` that give the same dispute proofs as all of them: each
+/// operator's first repeated success at a level, and the first that differs from it in each output.
+/// Two contents make an operator a dissenter from every value.
+fn select_distinct_repeats(mut records: Vec<DecodedLeaf>) -> Vec<DecodedLeaf> {
+    let (mut first_runs, mut differences) = (BTreeMap::new(), BTreeSet::new());
+    records.retain(|(_, entry)| {
+        let Entry::Record(logged) = entry else {
+            return false;
+        };
+        let run = logged.record.outcome.get_outputs();
+        let Some(run) = run.filter(|_| logged.vote_status == VoteStatus::Repeated) else {
+            return false;
+        };
+        let previous_count = first_runs.len() + differences.len();
+        let key = (logged.operator, logged.record.level);
+        let first_run = first_runs.entry(key).or_insert_with(|| run.clone());
+        let names = (run.keys().chain(first_run.keys()))
+            .filter(|name| run.get_content(name) != first_run.get_content(name));
+        differences.extend(names.map(|name| (key, name.clone())));
+        first_runs.len() + differences.len() > previous_count
+    });
+    records
 }
 
 fn get_key_index((_, entry): &DecodedLeaf) -> Option<KeyIndex> {

@@ -263,16 +263,20 @@ impl<S: Store> State<S> {
 
     /// Returns the draw under the charter and the rosters of the first `log_size` leaves.
     pub fn get_draw_at(&self, id: &ActionId, action: &Action, log_size: u64) -> Option<Draw> {
-        let (_, seed) = action.seed.filter(|(index, _)| *index < log_size)?;
+        let (seed_index, seed) = action.seed.filter(|(index, _)| *index < log_size)?;
         let charter = self.registry.get_charter_at(log_size);
         let (_, version) = self.registry.get_rules_version_at(log_size);
+        let format = action.get_format();
+        let draw_clause =
+            (self.registry).select_draw_clause(format, action.schedule_index, seed_index, charter);
         let get_rule = |sequence| {
             (self.registry).get_rule(
                 charter,
                 sequence,
                 &action.platform,
-                action.get_format(),
+                format,
                 version,
+                draw_clause,
             )
         };
         let rule = get_rule(action.roster_sequence);

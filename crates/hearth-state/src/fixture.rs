@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hearth_core::{
-    ChannelName, Charter, Delegation, DrawPolicy, Entry, Format, KeyIndex, LoggedRecord,
-    MultiSigned, Object, ObjectBatch, Operator, OperatorId, Package, Platform, PublicKey, Quorum,
-    Record, Release, RosterHash, RosterUpdate, Schedule, SecretKey, Seed, SeedEntry, Services,
-    Signature, Signed, build_trie, hash_in_domain,
+    Amendment, ChannelName, Charter, CharterChange, Delegation, DrawPolicy, Entry, Format,
+    KeyIndex, LoggedRecord, MultiSigned, Object, ObjectBatch, Operator, OperatorId, Package,
+    Platform, PublicKey, Quorum, Record, Release, Replica, RosterHash, RosterUpdate, Schedule,
+    SecretKey, Seed, SeedEntry, Services, Signature, Signed, build_trie, hash_in_domain,
 };
 use hearth_store::{MemoryStore, StoreError};
 
@@ -21,6 +21,29 @@ pub fn wrap_unsigned<T>(body: T) -> Signed<T> {
         signer: PublicKey([0; 32]),
         signature: NO_SIGNATURE,
     }
+}
+
+/// Returns at most five replicas, with ids from 1.
+pub fn create_replicas(count: usize) -> Vec<Replica> {
+    // The first multiples of the generator, from RFC 9496.
+    let vrf_keys = [
+        "e2f2ae0a6abc4e71a884a961c500515f58e30b6aa582dd8db6a65945e08d2d76",
+        "6a493210f7499cd17fecb510ae0cea23a110e8d5b901f8acadd3095c73a3b919",
+        "94741f5d5d52755ece4f23f044ee27d5d1ea1e2bd196b462166b16152a9d0259",
+        "da80862773358b466ffadfe0b3293ab3d9fd53c5ea6c955358f568322daf6a57",
+        "e882b131016b52c1d3337080187cf768423efccbb517bb495ab812c4160ff44e",
+    ];
+    let create_replica = |(id, vrf_key): (u64, &&str)| {
+        let derive_key = |domain| SecretKey::from_seed(hash_in_domain(domain, &id)).public_key();
+        Replica {
+            id,
+            url: format!("http://127.0.0.{id}"),
+            key: derive_key("replica"),
+            cosigner_key: derive_key("cosigner"),
+            vrf_key: vrf_key.parse().expect("the key is valid"),
+        }
+    };
+    (1..).zip(&vrf_keys[..count]).map(create_replica).collect()
 }
 
 /// Derives bindings as the replicas do, and checks no admission rule. Each method that appends
@@ -92,6 +115,37 @@ impl UnsignedLog {
             })?;
         }
         Ok(log)
+    }
+
+    /// Replays the log on a genesis that passes validation, as an amended charter must.
+    pub fn set_genesis_replicas(&mut self, replica_count: usize) -> Result<(), StoreError> {
+        let genesis = &mut self.genesis;
+        genesis.replicas = create_replicas(replica_count);
+        genesis.curators = Quorum {
+            threshold: 1,
+            keys: [SecretKey::from_seed([1; 32]).public_key()].into(),
+        };
+        self.state = State::open(genesis, MemoryStore::default())?;
+        self.entries[0] = Entry::Genesis(Box::new(genesis.clone()));
+        (self.entries.iter()).try_for_each(|entry| self.state.apply_entry(entry).map(drop))
+    }
+
+    /// Call [`Self::set_genesis_replicas`] first.
+    pub fn append_amendment(&mut self, change: CharterChange) -> Result<Vec<Event>, StoreError> {
+        let previous = self.state.get_registry().get_charter().compute_hash();
+        self.append(Entry::Amendment(MultiSigned {
+            body: Amendment { previous, change },
+            signatures: BTreeMap::new(),
+        }))
+    }
+
+    pub fn amend_target_policy(
+        &mut self,
+        edit_policy: impl FnOnce(&mut DrawPolicy),
+    ) -> Result<Vec<Event>, StoreError> {
+        let mut services = self.state.get_registry().get_charter().services.clone();
+        edit_policy(&mut services.target_policy);
+        self.append_amendment(CharterChange::Services(services))
     }
 
     /// Appends `entry` and the bindings that follow from it.

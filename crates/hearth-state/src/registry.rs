@@ -32,8 +32,20 @@ impl BuilderKey {
     }
 }
 
-/// A charter's sequence, a roster's sequence, a platform, an action's format and a version of the rules.
-type RuleKey = (u32, u32, Platform, Format, u32);
+/// A charter's sequence, a roster's sequence, a platform, an action's format, a version of the rules
+/// and the action's draw clause.
+type RuleKey = (u32, u32, Platform, Format, u32, DrawClause);
+
+/// The share of the target policy's risk that an action's order of operators may carry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum DrawClause {
+    /// For a seed that precedes version 2 of the rules, and for formats 1 and 2.
+    WholeRisk,
+    /// [`Charter::to_single_seed`] of the charter with this sequence.
+    SingleSeed(u32),
+    /// Only the count clause applies.
+    Disabled,
+}
 
 pub struct Registry {
     /// Each charter, with the index of the leaf that made it current.
@@ -141,7 +153,37 @@ impl Registry {
             platform,
             Format::LATEST,
             self.get_rules_version_at(u64::MAX).1,
+            self.select_draw_clause(Format::LATEST, u64::MAX, u64::MAX, self.get_charter()),
         )
+    }
+
+    /// Returns the draw clause, under `charter`, of an action with these leaves. Other replicas offer
+    /// further seeds, and a policy that weighs votes otherwise is a further test of the same order.
+    /// Either would add to the risk. Policies that differ only in their bounds add none.
+    pub(crate) fn select_draw_clause(
+        &self,
+        format: Format,
+        schedule_index: u64,
+        seed_index: u64,
+        charter: &Charter,
+    ) -> DrawClause {
+        if format < Format::V3 || self.get_rules_version_at(seed_index).1 < 2 {
+            return DrawClause::WholeRisk;
+        }
+        let [scheduled, seeded] =
+            [schedule_index, seed_index].map(|size| self.get_charter_at(size));
+        let list_keys = |charter: &Charter| {
+            BTreeMap::from_iter(charter.replicas.iter().map(|each| (each.id, each.vrf_key)))
+        };
+        let [first, current] = [scheduled, charter].map(|each| each.services.target_policy);
+        if (scheduled.sequence == seeded.sequence || list_keys(scheduled) == list_keys(seeded))
+            && first.max_colluding_fraction == current.max_colluding_fraction
+            && first.threshold == current.threshold
+        {
+            DrawClause::SingleSeed(scheduled.sequence)
+        } else {
+            DrawClause::Disabled
+        }
     }
 
     /// Returns the target policy of `charter` applied to an existing roster.
@@ -152,6 +194,7 @@ impl Registry {
         platform: &Platform,
         format: Format,
         version: u32,
+        draw_clause: DrawClause,
     ) -> Arc<DrawRule> {
         let key = (
             charter.sequence,
@@ -159,6 +202,7 @@ impl Registry {
             platform.clone(),
             format,
             version,
+            draw_clause,
         );
         self.rules.get(&key).unwrap_or_else(|| {
             let updates = self.roster_updates.iter().take(roster_sequence as usize);
@@ -167,9 +211,16 @@ impl Registry {
                 .collect();
             let weights = (operators.values())
                 .map(|operator| operator.weights.get(platform).copied().unwrap_or(0));
-            let policy = &charter.services.target_policy;
-            let rule =
-                Arc::new(DrawRule::new(weights.collect(), policy, format).with_version(version));
+            let policy = charter.services.target_policy;
+            let create_rule = |policy| DrawRule::new(weights.collect(), &policy, format);
+            let rule = match draw_clause {
+                DrawClause::WholeRisk => create_rule(policy),
+                DrawClause::SingleSeed(sequence) => {
+                    create_rule(self.charters[sequence as usize].1.to_single_seed(policy))
+                }
+                DrawClause::Disabled => create_rule(policy).without_draw_clause(),
+            };
+            let rule = Arc::new(rule.with_version(version));
             self.rules.insert(key, rule.clone());
             rule
         })

@@ -81,11 +81,18 @@ impl DrawRule {
             rule.forgery_risk = model.compute_risk(rule.threshold);
         } else if !rule.can_pass_below_count() {
             // This accepts the same sets, and is simpler to explain.
-            rule.threshold = rule.count_threshold() as u32;
-            (rule.has_odds, rule.forgery_risk) = (false, 0.0);
+            return rule.without_draw_clause();
         }
         rule.quorum_size = rule.estimate_quorum_size();
         rule
+    }
+
+    /// Returns the rule that only sets which satisfy the count clause pass.
+    #[must_use]
+    pub fn without_draw_clause(mut self) -> Self {
+        self.threshold = self.count_threshold() as u32;
+        (self.has_odds, self.forgery_risk, self.quorum_size) = (false, 0.0, self.threshold);
+        self
     }
 
     /// Returns the rule by which the log judges under `version` of its rules. [`Self::new`] gives
@@ -202,9 +209,13 @@ impl DrawRule {
     }
 
     /// Whether the roster is so small that one run of each operator can leave neither an acceptance
-    /// nor a dispute proof, while further runs can give a proof.
+    /// nor a dispute proof, while further runs can give a proof. From version 2 on, it is enough that
+    /// one run of half of the operators can, unless a quorum needs all of them.
     pub fn counts_repeated_runs(&self) -> bool {
+        let deciding_vote_count = 2 * self.count_threshold() - 1;
+        let roster_sizes = self.count_threshold() + 1..2 * deciding_vote_count;
         self.get_dissent_threshold() < self.count_threshold()
+            || self.version >= 2 && roster_sizes.contains(&self.table.operator_count())
     }
 
     /// Returns the state of the draw clause before the first operator of an order.

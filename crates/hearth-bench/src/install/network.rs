@@ -138,7 +138,7 @@ impl Witnesses {
         let roster = devnet.admit_operators(&operators).await?;
         let rule = DrawRule::new(
             roster.get_weights(&Platform::get_host()),
-            &DrawPolicy::DEFAULT,
+            &devnet.genesis.to_single_seed(DrawPolicy::DEFAULT),
             Format::LATEST,
         );
         let http = hearth_io::build_client(&Default::default())?;

@@ -96,7 +96,8 @@ impl RecordGenerator {
         for result in cluster.log.append_batch(&delegations).await? {
             anyhow::ensure!(!result?.is_duplicate, "the replicas are not fresh");
         }
-        let rule = DrawRule::new(weights, &DrawPolicy::DEFAULT, Format::LATEST);
+        let policy = cluster.genesis.to_single_seed(DrawPolicy::DEFAULT);
+        let rule = DrawRule::new(weights, &policy, Format::LATEST);
         Ok(Self {
             log: cluster.log.clone(),
             publisher: cluster.create_publisher(seed)?,

@@ -40,7 +40,7 @@ fn describe_closure(graph: &VerifiedGraph) -> Vec<String> {
         .collect()
 }
 
-fn publish_recipes(operator_count: u32, recipes: &[Recipe]) -> TestLog {
+pub(crate) fn publish_recipes(operator_count: u32, recipes: &[Recipe]) -> TestLog {
     let mut log = TestLog::new(operator_count, DrawPolicy::DEFAULT);
     log.publish_release(recipes);
     log
@@ -455,4 +455,46 @@ fn a_laxer_client_accepts_the_repeated_runs_that_a_stricter_target_needs() {
         log.add_record(KeyIndex(operator), action, Some(variant));
     }
     assert!(is_accepted(&log, &Policy::default(), "racy"));
+}
+
+#[test]
+fn a_flood_of_other_records_hides_no_repeated_run_of_a_dispute_proof() {
+    let recipes = [create_recipe("racy", &[])];
+    let mut log = TestLog::new(3, DrawPolicy::DEFAULT);
+    log.publish_release(&recipes);
+    let action = log.schedule_recipe(&recipes[0]);
+    for operator in 0..3 {
+        let outputs = compute_output(&action, 2).into();
+        let record = Record::new(action, Level::Serial, Outcome::Success { outputs });
+        log.append_record(KeyIndex(operator), record);
+        log.add_record(KeyIndex(operator), action, Some(operator / 2));
+    }
+    for variant in 10..310 {
+        log.add_record(KeyIndex(2), action, Some(variant));
+    }
+    for variant in [None, Some(0), Some(0), Some(1)] {
+        log.add_record(KeyIndex(0), action, variant);
+    }
+    assert!(is_accepted(&log, &Policy::default(), "racy"));
+}
+
+#[test]
+#[should_panic(expected = "as a proof of the dispute")]
+fn the_default_policy_accepts_a_version_0_proof_of_a_stricter_target() {
+    let recipes = [create_recipe("racy", &[])];
+    let target_policy = DrawPolicy {
+        min_operators: 5,
+        ..DrawPolicy::DEFAULT
+    };
+    let mut log = TestLog::new(6, target_policy);
+    log.publish_release(&recipes);
+    let action = log.schedule_recipe(&recipes[0]);
+    for operator in 0..6 {
+        let outputs = compute_output(&action, 2).into();
+        let record = Record::new(action, Level::Serial, Outcome::Success { outputs });
+        log.append_record(KeyIndex(operator), record);
+        log.add_record(KeyIndex(operator), action, Some(operator / 4));
+    }
+    let status = get_status(&log, &Policy::default(), "racy");
+    assert!(status.is_usable(), "{status:?}");
 }

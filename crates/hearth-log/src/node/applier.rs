@@ -155,6 +155,8 @@ impl Node {
         self.charter.send_if_modified(|current| {
             !Arc::ptr_eq(&std::mem::replace(current, charter.clone()), charter)
         });
+        let (_, rules_version) = machine.get_registry().get_rules_version_at(u64::MAX);
+        self.rules_version.store(rules_version, Relaxed);
         self.pending_seeds.send_if_modified(|current| {
             let is_changed = current != machine.get_pending_seeds();
             if is_changed {

@@ -257,6 +257,11 @@ async fn open_node(
         files: machine.get_store().get_files().clone(),
         size: watch::Sender::new(size),
         charter: watch::Sender::new(charter),
+        rules_version: machine
+            .get_registry()
+            .get_rules_version_at(u64::MAX)
+            .1
+            .into(),
         pending_seeds: watch::Sender::new(machine.get_pending_seeds().clone()),
         applied_index: machine.get_store().read_applied_index()?.into(),
         expected_root: ExpectedRoot::read(&config.data_directory)?.into(),

@@ -31,7 +31,7 @@ mod state_thread;
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 pub(crate) use applier::{apply_command, decode_command, verify_commands};
@@ -83,6 +83,7 @@ struct Node {
     /// `pending_seeds`.
     size: watch::Sender<u64>,
     charter: watch::Sender<Arc<Charter>>,
+    rules_version: AtomicU32,
     pending_seeds: watch::Sender<BTreeMap<u64, SeedInput>>,
     /// The newest checkpoint that a majority has signed. It never exceeds `size`.
     checkpoint: watch::Sender<Option<Arc<SignedCheckpoint>>>,

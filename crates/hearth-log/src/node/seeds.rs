@@ -3,11 +3,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hearth_core::{Replica, VrfProof};
+use hearth_core::{LATEST_RULES_VERSION, Replica, VrfProof};
 use rayon::prelude::*;
 
 use super::peer::PeerRequest;
@@ -51,6 +52,9 @@ pub(super) async fn run_seeder(node: &Arc<Node>) {
 }
 
 async fn append_seeds(node: &Arc<Node>, batch: &[(u64, SeedInput)]) -> Result<(), NodeError> {
+    if !node.has_latest_rules() {
+        (node.queue_seeds([Operation::Rules(LATEST_RULES_VERSION)])).await?;
+    }
     let charter = node.get_charter();
     let indexes: Vec<u64> = batch.iter().map(|(index, _)| *index).collect();
     // Spawned, so that the slower replicas' requests finish and their connections are reused.
@@ -115,6 +119,10 @@ fn verify_shares(
 }
 
 impl Node {
+    fn has_latest_rules(&self) -> bool {
+        self.rules_version.load(Ordering::Relaxed) == LATEST_RULES_VERSION
+    }
+
     /// Releases this replica's shares, only for schedules that it has applied: until then the
     /// entry could still be replaced by one that someone who knows the seed prefers.
     pub(super) async fn prove_shares(
@@ -130,6 +138,12 @@ impl Node {
             NodeError::unavailable(format!("expected 1 to {MAX_SHARE_COUNT} schedules"))
         })?;
         self.wait_for_size(last_index.saturating_add(1)).await?;
+        // Older rules do not account for the leader's choice among the shares.
+        if !self.has_latest_rules() {
+            return Err(NodeError::unavailable(format!(
+                "a seed needs version {LATEST_RULES_VERSION} of the rules"
+            )));
+        }
         let inputs: Option<Vec<SeedInput>> = {
             let pending_seeds = self.pending_seeds.borrow();
             indexes

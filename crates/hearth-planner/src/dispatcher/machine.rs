@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hearth_api::scheduler::{Assignment, LeaseId, POLL_WAIT_MS, PollResponse, RunPhase, Task};
-use hearth_core::{KeyIndex, OperatorId};
+use hearth_core::{KeyIndex, Level, OperatorId};
 
 use super::failures::Failures;
 use super::placement::RecentBlobs;
@@ -122,9 +122,13 @@ impl Machine {
             match &lease.undelivered {
                 _ if lease.is_cancelled => response.cancelled_leases.push(lease.id),
                 Some((task, timeout_ms)) if node_count < MAX_RESPONSE_NODE_COUNT => {
-                    response
-                        .final_leases
-                        .extend(lease.is_final.then_some(lease.id));
+                    // A builder that predates version 3 of the sandbox cannot decode the list.
+                    if lease.is_final
+                        && (lease.job.level == Level::Base
+                            || (self.offer.profiles.iter()).any(|each| each.get_version() >= 3))
+                    {
+                        response.final_leases.push(lease.id);
+                    }
                     node_count += task.closure.len();
                     response.assignments.push(Assignment {
                         lease: lease.id,

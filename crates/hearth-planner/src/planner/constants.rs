@@ -74,6 +74,9 @@ pub(super) const DISPUTE_DEVIATIONS: f32 = 3.75;
 /// Operators that differ without a dispute proof each repeat this many runs before the action is
 /// inconclusive. If 30% of the runs differ, three operators miss the proof once in a million times.
 pub(super) const MAX_REPEAT_COUNT: u32 = 20;
+/// Split votes wait this long for an absent operator before the others repeat their runs. It covers
+/// the restart of a builder.
+pub(super) const ABSENCE_TIMEOUT_MS: Millis = 30_000;
 /// The repeats end when this many operators have done so: all of the smallest network.
 pub(super) const REPEATING_OPERATOR_COUNT: usize = 3;
 /// The serial level waits this long for the only capable machine of an operator that is online with

@@ -263,6 +263,10 @@ impl Selector<'_> {
         extra_count += usize::from(
             job.hedging.answer_count > 0 && overdue_count >= HEDGES_PER_DOUBLING as usize,
         );
+        // A dispute proof takes one vote more than a quorum, and a second round would take several builds.
+        if job.confirms_outputs && job.hedging.answer_count == 0 {
+            extra_count = extra_count.max(1);
+        }
         if extra_count > 0 {
             goal.margin += extra_count;
             goal.count_threshold += extra_count;

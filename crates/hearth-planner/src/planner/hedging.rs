@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use hearth_api::scheduler::{POLL_WAIT_MS, Task};
+use hearth_api::scheduler::{MAX_FINAL_RUN_COUNT, POLL_WAIT_MS, Task};
 use hearth_core::Level;
 use hearth_state::{Action, Draw, RecordSummary};
 
@@ -224,7 +224,11 @@ impl Job {
             review_at = review_at.min(if time > now { time } else { Millis::MAX });
             time <= now
         };
-        let work_ms = self.get_expected_work(estimates);
+        let mut work_ms = self.get_expected_work(estimates);
+        if self.confirms_outputs {
+            // A finished run had at least two builds.
+            work_ms *= MAX_FINAL_RUN_COUNT as f32 / self.measure_work().map_or(1.0, |_| 2.0);
+        }
         let min_limit_ms = Millis::from(!self.has_known_duration(estimates)) * limits.min_lease_ms;
         let (started_count, answer_count) =
             (self.count_runs(Run::is_started), self.hedging.answer_count);

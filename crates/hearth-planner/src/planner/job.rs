@@ -88,8 +88,12 @@ pub(super) struct Job {
     pub is_voting: bool,
     /// Whether it needed [`hearth_state::Draw::needs_repeats`] instead.
     pub is_repeating: bool,
-    /// Whether that selection found no quorum. Overdue runs do not count toward one.
+    /// From when the voters repeat their runs, if absent operators block the level.
+    pub repeat_at: Option<Millis>,
+    /// Whether the last selection found no quorum. Overdue runs do not count toward one.
     pub is_short_of_operators: bool,
+    /// Whether each run has up to [`hearth_api::scheduler::MAX_FINAL_RUN_COUNT`] builds.
+    pub confirms_outputs: bool,
     pub has_new_vote: bool,
     /// When a run was queued that has since been withdrawn from an offline operator.
     pub stranded_queued_at: Option<Millis>,
@@ -141,7 +145,9 @@ impl Job {
             missing_input_since: None,
             is_voting: false,
             is_repeating: false,
+            repeat_at: None,
             is_short_of_operators: false,
+            confirms_outputs: false,
             has_new_vote: false,
             stranded_queued_at: None,
             is_inherited: false,

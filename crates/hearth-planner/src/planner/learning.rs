@@ -34,7 +34,7 @@ impl Job {
                 .iter_mut()
                 .find(|run| run.operator == vote.operator)
             {
-                if run.get_state() != RunState::Recorded {
+                if run.get_state() != RunState::Recorded && !run.is_repeat {
                     if let RunState::Completed(completed_at) | RunState::Unlisted(completed_at) =
                         run.get_state()
                     {

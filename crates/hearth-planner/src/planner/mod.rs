@@ -22,6 +22,7 @@ mod plan;
 mod pool;
 mod preemption;
 mod priority;
+mod repeats;
 mod reports;
 mod reservation;
 mod restoration;

@@ -16,7 +16,7 @@ use super::priority::Priority;
 use super::run::{Run, RunState};
 use super::selection::Quorum;
 use super::storage::{Replication, Waiter};
-use super::tally::{Tally, has_local_output, list_operators, list_votes};
+use super::tally::{Tally, has_local_output, has_too_few_votes, list_operators, list_votes};
 use super::task::{Needs, compute_requirements, list_local_inputs};
 use super::tickets::TicketIssuer;
 use super::{Planner, Result};
@@ -42,6 +42,9 @@ impl Planner {
                 job.reselect_at = Millis::MAX;
                 if let Some(draw) = state.get_draw(&id.action, &action) {
                     is_open = self.select_runs(now, state, &mut job, &action, &draw)?;
+                }
+                if let Some(repeat_at) = job.repeat_at.filter(|time| *time > now) {
+                    job.reselect_at = job.reselect_at.min(repeat_at);
                 }
             }
             if job.has_rival_outputs(&action, &self.estimates)
@@ -147,6 +150,7 @@ impl Planner {
         if std::mem::replace(&mut job.is_repeating, needs_repeats) && !needs_repeats {
             job.record_votes(now, action, &mut self.estimates, &mut self.fleet);
         }
+        job.update_repeats(now, action, draw, &mut self.fleet);
         let tally = (self.count_votes(job, action, draw)).filter(|_| !needs_repeats);
         if tally.is_none() {
             self.finish_level(now, state, job, action)?;
@@ -181,6 +185,10 @@ impl Planner {
         }
         job.reservation.is_expected_to_finish = job.is_expected_to_finish(&self.estimates);
         job.is_voting = tally.is_some();
+        job.confirms_outputs = job.is_voting
+            && job.id.level == Level::Serial
+            && job.prior.agreement != Agreement::Unreproducible
+            && has_too_few_votes(draw);
         let priority = Priority::compute(now, job, &self.graph, &self.fleet, &self.estimates);
         self.admission.assign_flow(job, &priority, &self.fleet);
         if !self.admission.request_admission(now, job, &priority) {
@@ -232,6 +240,8 @@ impl Planner {
         job.expected_finish_at = quorum
             .is_sufficient
             .then(|| now.saturating_add(quorum.finish_ms as Millis));
+        let repeats = job.runs.iter().filter(|run| run.is_repeat);
+        (quorum.members).extend(repeats.map(|run| (run.operator, job.work_ms)));
         if !quorum.members.is_empty() {
             job.reselect_at =
                 now + (quorum.finish_ms as Millis / 2).clamp(REVIEW_INTERVAL_MS, MAX_BACKOFF_MS);

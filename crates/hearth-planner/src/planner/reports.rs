@@ -272,7 +272,9 @@ impl Reconciler<'_> {
                 self.estimates
                     .add_exposure(now - run.times.leased_at, false);
                 // The log appends nothing for a repeated record, as when a lost output is rebuilt.
-                if !job.is_voting {
+                if run.is_repeat {
+                    job.reselect_at = 0;
+                } else if !job.is_voting {
                     (self.restoration).count_outcome(now, job, operator, outcome, self.fleet);
                     job.reselect_at = 0;
                 }

@@ -52,6 +52,10 @@ pub(super) struct Run {
     pub is_demoted: bool,
     /// Whether the attempt has its job's reservation.
     pub is_reserved: bool,
+    /// Whether the operator has voted, and builds again because others are absent.
+    pub is_repeat: bool,
+    /// The number of such attempts that finished.
+    pub repeat_count: u32,
     /// When the run last preempted another for its resources.
     pub last_preemption_at: Millis,
     /// The machine of the latest attempt that failed.
@@ -105,6 +109,8 @@ impl Run {
             is_credible: false,
             is_demoted: false,
             is_reserved: false,
+            is_repeat: false,
+            repeat_count: 0,
             last_preemption_at: 0,
             failed_machine: None,
             protected_ms: 0,
@@ -272,6 +278,7 @@ impl Run {
 
     pub(super) fn record(&mut self, fleet: &mut Fleet) {
         self.stop(fleet);
+        self.is_repeat = false;
         self.set_state(fleet, RunState::Recorded);
     }
 }

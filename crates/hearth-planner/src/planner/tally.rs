@@ -49,6 +49,11 @@ fn count_required_votes(support: usize) -> usize {
         .ceil() as usize
 }
 
+/// Whether one run of each operator cannot tell a mostly reproducible package from one that always differs.
+pub(super) fn has_too_few_votes(draw: &Draw) -> bool {
+    draw.latest_rule.table().operator_count() < count_required_votes(1)
+}
+
 #[derive(Debug, PartialEq)]
 enum Statement {
     /// The contents of the outputs that are still to be decided.

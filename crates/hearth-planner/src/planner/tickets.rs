@@ -1,6 +1,6 @@
 //! Turns a job's quorum into orders for the dispatchers.
 
-use hearth_core::OperatorId;
+use hearth_core::{Level, OperatorId};
 
 use super::constants::GRACE_MS;
 use super::cost::Selector;
@@ -104,10 +104,11 @@ impl TicketIssuer<'_> {
                 self.fleet.send_order(group[0].0, order);
             }
         }
-        for (node, ticket) in tickets
-            .iter()
-            .filter(|_| job.hedging.is_local_failure_final)
-        {
+        let is_final = match job.id.level {
+            Level::Base => job.hedging.is_local_failure_final,
+            Level::Serial => job.confirms_outputs,
+        };
+        for (node, ticket) in tickets.iter().filter(|_| is_final) {
             let (job, operator) = (job.id, ticket.operator);
             self.fleet
                 .send_order(*node, Order::MarkFinal { job, operator });

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hearth_core::{
-    CommandJob, DependencyKind, DrawPolicy, Entry, Job, Level, OperatorId, Package, hash_in_domain,
+    CommandJob, DependencyKind, DrawPolicy, Job, Level, OperatorId, Package, SandboxProfile,
+    hash_in_domain,
 };
 use hearth_planner::WaitKind;
 use hearth_state::PackageStatus::{Failed, Inconclusive, Installable, NeedsLocalBuild};
@@ -416,7 +417,6 @@ fn the_serial_level_is_not_abandoned_while_suspensions_leave_no_quorum() {
             (_, Level::Serial) => Ending::Output(0),
         })
     });
-    network.log.append(Entry::Rules(1)).unwrap();
     network.builders[4].is_online = false;
     network.publish("stable", [create_package("library", &[])]);
     network.advance(60_000);
@@ -760,4 +760,36 @@ fn a_failing_local_input_fails_no_dependent_whose_successes_can_pass() {
     });
     network.publish("stable", create_dependents("program", 1));
     network.wait_for_status("stable", "program-0", NeedsLocalBuild, 1_800_000);
+}
+
+#[test]
+fn only_current_builders_of_a_small_roster_confirm_their_serial_outputs() {
+    for (operator_count, expected) in [(3, &[1, 2][..]), (20, &[])] {
+        let mut network = create_network(operator_count, &[Level::Base]);
+        network.builders[0].poll.profiles = SandboxProfile::list_executable();
+        (network.builders[0].poll.profiles).retain(SandboxProfile::is_version_2);
+        network.publish("stable", [create_package("library", &[])]);
+        network.wait_for_status("stable", "library", Installable, 15_000);
+        network.final_lease_builders.sort_unstable();
+        assert_eq!(network.final_lease_builders, expected);
+    }
+}
+
+#[test]
+fn an_action_that_loses_its_draw_clause_ends_by_the_count_clause() {
+    let cases: [(&[_], _); 3] = [
+        (&[], Installable),
+        (&[Level::Base], Installable),
+        (&[Level::Base, Level::Serial], NeedsLocalBuild),
+    ];
+    for (levels, expected) in cases {
+        let mut network = create_network(400, levels);
+        network.enable_amendments();
+        network.publish("stable", [create_package("library", &[])]);
+        network.advance(300);
+        let events = (network.log).amend_target_policy(|policy| *policy = DrawPolicy::DEFAULT);
+        network.deliver_events(events.unwrap());
+        network.wait_for_status("stable", "library", expected, 60_000);
+        assert!(network.count_started("library") >= 41);
+    }
 }

@@ -1,6 +1,7 @@
 //! The planner and a dispatcher with scripted builders, in virtual time. `hearth-bench` has the tests
 //! that need generated workloads or several nodes.
 
+mod absent_operators;
 mod channels;
 mod contention;
 mod disputes;

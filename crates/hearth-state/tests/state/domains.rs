@@ -215,3 +215,17 @@ fn a_blob_keeps_its_first_producer_and_is_shared_once_another_domain_builds_it()
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "adopted another channel's binding")]
+fn a_version_2_release_adopts_no_binding_of_another_channel() {
+    let mut network = Network::new(10);
+    let packages = [convert_to_v2(create_package("openssl", 1, &[]))];
+    network.channel = "community".parse().unwrap();
+    network.publish(&packages);
+    network.build_package("openssl", 666);
+    network.channel = "stable".parse().unwrap();
+    network.publish(&packages);
+    let outputs = &network.get_derivation("openssl").outputs;
+    assert!(outputs.is_empty(), "adopted another channel's binding");
+}

@@ -6,4 +6,5 @@ mod network;
 mod redraws;
 mod releases;
 mod rules;
+mod seed_choices;
 mod stages;

@@ -134,3 +134,31 @@ fn an_unknown_version_is_an_error() {
         .append(Entry::Rules(LATEST_RULES_VERSION + 1));
     assert!(result.unwrap_err().to_string().contains("upgrade"));
 }
+
+#[test]
+fn four_of_five_operators_prove_a_dispute_by_repeated_runs() {
+    for (version, expected) in [(0, Base), (1, Base), (LATEST_RULES_VERSION, Serial)] {
+        let (mut network, action) = schedule_library(5, 3, version);
+        network.append_votes(action, Base, 0..4, |operator| {
+            Some((operator % 2, operator))
+        });
+        network.append_votes(action, Base, 0..1, |_| Some((1, 0)));
+        network.append_schedule(Schedule {
+            abandoned_escalations: vec![action],
+            ..Schedule::default()
+        });
+        assert_eq!(network.get_action(action).status, Building(Base));
+        network.append_votes(action, Base, 1..2, |_| Some((0, 0)));
+        assert_eq!(network.get_action(action).status, Building(expected));
+    }
+}
+
+#[test]
+fn the_repeated_runs_of_two_of_five_operators_prove_nothing() {
+    let (mut network, action) = schedule_library(5, 3, LATEST_RULES_VERSION);
+    network.append_votes(action, Base, 2..4, |_| Some((0, 0)));
+    for variant in (0..4).rev() {
+        network.append_votes(action, Base, 0..2, |_| Some((variant, variant)));
+    }
+    assert_eq!(network.get_action(action).status, Building(Base));
+}

@@ -157,7 +157,7 @@ async fn review_collection(arguments: &Arguments, context: &Context) -> anyhow::
         )?;
         separate_old_failures(&arguments.build, &mut report, context).await?;
     }
-    let policy = &charter.services.target_policy;
+    let policy = &charter.to_single_seed(charter.services.target_policy);
     let witness_count = DrawRule::new(
         roster.get_weights(&Platform::get_host()),
         policy,

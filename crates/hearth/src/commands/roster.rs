@@ -55,7 +55,7 @@ fn propose_update(
 ) -> anyhow::Result<()> {
     let roster_file = RosterFile::read(file)?;
     let network = context.block_on(NetworkState::fetch(network, context))?;
-    let policy = &network.charter.services.target_policy;
+    let policy = &(network.charter).to_single_seed(network.charter.services.target_policy);
     let (update, plans, deferred_count) = roster_file.create_update(&network.roster, policy)?;
     for plan in plans {
         context.print_progress(format_args!(

@@ -1,0 +1,58 @@
+//! What clients accept from a log that divides the risk among a leader's seeds.
+
+use hearth_core::{CharterChange, Entry, LATEST_RULES_VERSION};
+use hearth_evidence::fixture::derive_key;
+
+use crate::policies::parse_policy;
+use crate::stages::publish_recipes;
+use crate::*;
+
+fn schedule_library() -> (TestLog, Recipe, hearth_core::ActionId) {
+    let recipe = create_recipe("library", &[]);
+    let mut log = publish_recipes(400, std::slice::from_ref(&recipe));
+    log.append_entry(&Entry::Rules(LATEST_RULES_VERSION));
+    let action = log.schedule_recipe(&recipe);
+    (log, recipe, action)
+}
+
+#[test]
+fn eight_votes_that_pass_the_default_policy_are_not_accepted_without_a_binding() {
+    let (mut log, _, action) = schedule_library();
+    for (vote_count, key) in (1..).zip(log.list_drawn_keys(&action, 9)) {
+        log.add_record(key, action, Some(0));
+        let is_accepted = is_accepted(&log, &Policy::default(), "library");
+        assert_eq!(is_accepted, vote_count == 9);
+    }
+}
+
+#[test]
+fn the_default_policy_accepts_the_proof_and_the_binding_of_the_count_clause() {
+    let (mut log, recipe, _) = schedule_library();
+    let mut services = log.charter.services.clone();
+    services.target_policy.threshold = Some(3);
+    log.amend_charter(&[derive_key("curator")], CharterChange::Services(services));
+    log.build_recipe_with(&recipe, |level, _, operator| match level {
+        Level::Base => operator.0,
+        Level::Serial => 1000,
+    });
+    assert!(is_accepted(&log, &Policy::default(), "library"));
+}
+
+#[test]
+#[should_panic(expected = "a risk of 1e-7 is accepted")]
+fn a_stricter_policy_divides_its_own_risk_among_the_seeds() {
+    let (mut log, recipe, _) = schedule_library();
+    log.build_recipe(&recipe);
+    let policy = parse_policy("[draw]\nmax_forgery_risk = 1e-8");
+    let is_accepted = is_accepted(&log, &policy, "library");
+    assert!(!is_accepted, "a risk of 1e-7 is accepted");
+}
+
+#[test]
+#[should_panic(expected = "BelowPolicy")]
+fn a_fixed_threshold_above_the_quorum_is_reached() {
+    let (mut log, recipe, _) = schedule_library();
+    log.build_recipe(&recipe);
+    let status = get_status(&log, &parse_policy("[draw]\nthreshold = 12"), "library");
+    assert!(status.is_usable(), "{status:?}");
+}

@@ -1,0 +1,1 @@
+../charter3/lib.py
