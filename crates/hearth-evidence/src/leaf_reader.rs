@@ -63,7 +63,7 @@ impl EvidenceService {
 
 impl Snapshot {
     /// Returns leaves that match their stored hashes, and the offset after them.
-    fn read_frames(&mut self, offset: u64) -> Result<(Vec<Vec<u8>>, u64), ReadError> {
+    pub fn read_frames(&mut self, offset: u64) -> Result<(Vec<Vec<u8>>, u64), ReadError> {
         let end = self.head.leaf_file_size.min(offset + MAX_PAGE_BYTES);
         let bytes = self
             .read_ranges(&[(FileName::Leaves, offset..end)])?

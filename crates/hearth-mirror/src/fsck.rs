@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use hearth_blob::{BlobDirectory, BlobError};
@@ -10,8 +10,12 @@ use hearth_core::{BlobId, Charter};
 use rayon::prelude::*;
 use serde::Serialize;
 
+use crate::Config;
+use crate::follower::{STATE_FILE, replay_evidence};
 use crate::placement::Placement;
-use crate::store::{BLOBS, DATABASE_FILE, Database, IS_COMPLETE, Retention, is_damage};
+use crate::store::{
+    BLOBS, BlobStore, DATABASE_FILE, Database, IS_COMPLETE, Limits, Retention, is_damage,
+};
 
 /// A running mirror may change the table while it is copied.
 const MAX_COPY_ATTEMPTS: u32 = 5;
@@ -59,6 +63,7 @@ pub fn check_directory(data_directory: &Path, should_repair: bool) -> io::Result
 /// file for, or one for its table of blobs. With `should_repair` it deletes a damaged table.
 pub fn check_table(
     data_directory: &Path,
+    genesis: &Charter,
     charter: Charter,
     own_url: Option<&str>,
     should_repair: bool,
@@ -67,10 +72,17 @@ pub fn check_table(
     let path = data_directory.join(DATABASE_FILE);
     let temporary = tempfile::tempdir()?;
     let list_lasting_ids = || {
-        let mut ids = list_missing_ids(data_directory, temporary.path(), &placement)?;
+        // 8aa4b1e wrote neither file, and evicted no bound blob.
+        let table_path = match path.exists() || data_directory.join(STATE_FILE).exists() {
+            true => path.clone(),
+            false => derive_table(data_directory, genesis, &temporary.path().join("derived"))?,
+        };
+        let list_ids =
+            || list_missing_ids(data_directory, &table_path, temporary.path(), &placement);
+        let mut ids = list_ids()?;
         if !ids.is_empty() {
             std::thread::sleep(RECHECK_DELAY);
-            ids = &ids & &list_missing_ids(data_directory, temporary.path(), &placement)?;
+            ids = &ids & &list_ids()?;
         }
         io::Result::Ok(ids)
     };
@@ -102,23 +114,37 @@ pub fn check_table(
     }
 }
 
+/// Writes the table that the evidence implies to `output_directory`, and returns its path.
+fn derive_table(
+    data_directory: &Path,
+    genesis: &Charter,
+    output_directory: &Path,
+) -> io::Result<PathBuf> {
+    fs_err::create_dir(output_directory)?;
+    let config = Config::new(([0; 4], 0).into(), output_directory.into(), PathBuf::new());
+    let store = BlobStore::open(output_directory, Limits::from_config(&config)?)?;
+    replay_evidence(data_directory, genesis, &store)?;
+    store.database.flush()?;
+    Ok(output_directory.join(DATABASE_FILE))
+}
+
 /// Reads a copy of the table, since a running mirror locks it.
 fn list_missing_ids(
     data_directory: &Path,
+    path: &Path,
     temporary_directory: &Path,
     placement: &Placement,
 ) -> io::Result<BTreeSet<BlobId>> {
-    let path = data_directory.join(DATABASE_FILE);
     let directory = BlobDirectory::open_read_only(data_directory);
     for _ in 0..MAX_COPY_ATTEMPTS {
-        let modified_at = fs_err::metadata(&path)?.modified()?;
+        let modified_at = fs_err::metadata(path)?.modified()?;
         let copy_path = temporary_directory.join(DATABASE_FILE);
         // The copy must be writable, whatever the mode of the original.
         io::copy(
-            &mut fs_err::File::open(&path)?,
+            &mut fs_err::File::open(path)?,
             &mut fs_err::File::create(&copy_path)?,
         )?;
-        let has_changed = fs_err::metadata(&path)?.modified()? != modified_at;
+        let has_changed = fs_err::metadata(path)?.modified()? != modified_at;
         let database = Database::open_verified(copy_path);
         if has_changed && database.as_ref().is_err_and(is_damage) {
             continue;

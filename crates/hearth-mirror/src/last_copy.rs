@@ -256,8 +256,8 @@ impl Mirror {
         drop(self.evicting_ids.lock());
         let mut ids = self.store.list_delegated_outputs(start, PAGE_LENGTH)?;
         let last_id = ids.last().copied();
-        // A mirror without `url` may be a listed one.
-        ids.retain(|&id| self.config.url.is_none() || self.placement.read().is_listed_holder(id));
+        // A mirror whose `url` is absent, misspelled or outdated may be a listed one.
+        ids.retain(|&id| self.placement.read().is_holder(id));
         Ok(last_id.map(|id| (id, ids)))
     }
 

@@ -369,6 +369,8 @@ impl Mirror {
             problems.push(format!(
                 "waiting for blobs from other mirrors: {awaited_urls}"
             ));
+        } else if let count @ 1.. = self.scan_requests.deferred_count.load(Relaxed) {
+            problems.push(format!("evicted outputs with too few copies: {count}"));
         } else if is_checking {
             problems.push("checking the blob files".into());
         }

@@ -10,11 +10,11 @@ use axum::extract::{Query, RawQuery, State};
 use axum::http::HeaderMap;
 use axum::routing::{get, post};
 use hearth_api::mirror::{
-    AVAILABILITY_PATH, BLOB_STATES_PATH, BlobState, DISPUTES_PATH, HANDOVER_PATH, HAS_BLOBS_PATH,
-    HandoverProgress, LOST_OUTPUTS_PATH, LostOutput, MAX_QUERIED_BLOB_COUNT, MAX_SYNCED_BLOB_COUNT,
-    MISSING_BLOBS_PATH, MissingBlobsPage, MissingBlobsQuery, PRIMARY_BLOBS_PATH,
-    RESTORATION_HEADER, RestorationNotice, SYNC_BLOBS_PATH, SyncRequest, UNCHECKED_FILES_QUERY,
-    WITHIN_BUDGET_PATH,
+    AVAILABILITY_PATH, BLOB_STATES_PATH, BlobState, DISPUTES_PATH, HANDOVER_PATH,
+    HANDOVER_WAIT_PATH, HAS_BLOBS_PATH, HandoverProgress, LOST_OUTPUTS_PATH, LostOutput,
+    MAX_QUERIED_BLOB_COUNT, MAX_SYNCED_BLOB_COUNT, MISSING_BLOBS_PATH, MissingBlobsPage,
+    MissingBlobsQuery, PRIMARY_BLOBS_PATH, RESTORATION_HEADER, RestorationNotice, SYNC_BLOBS_PATH,
+    SyncRequest, UNCHECKED_FILES_QUERY, WITHIN_BUDGET_PATH,
 };
 use hearth_blob::MAX_BLOB_BYTES;
 use hearth_core::{BlobId, PublicKey, Signed};
@@ -39,6 +39,7 @@ pub(crate) fn create_repair_router() -> Router<Arc<Mirror>> {
         .route(SYNC_BLOBS_PATH, post(sync_blobs))
         .route(MISSING_BLOBS_PATH, get(list_missing_blobs))
         .route(LOST_OUTPUTS_PATH, get(list_lost_outputs))
+        .route(HANDOVER_WAIT_PATH, get(check_handover_wait))
 }
 
 pub(crate) fn create_query_router() -> Router<Arc<Mirror>> {
@@ -63,6 +64,10 @@ async fn get_handover_progress(
 ) -> Result<Borsh<HandoverProgress>, HttpError> {
     let step = mirror.state_queries[0].run_step(&mirror, Mirror::read_handover_progress);
     step.await?.map(Borsh).map_err(HttpError::unavailable)
+}
+
+async fn check_handover_wait(State(mirror): State<Arc<Mirror>>) -> Borsh<bool> {
+    Borsh(!mirror.scan_requests.awaited_urls.lock().is_empty())
 }
 
 fn check_blob_count(count: usize, max_count: usize) -> Result<(), HttpError> {

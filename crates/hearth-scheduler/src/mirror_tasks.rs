@@ -8,8 +8,8 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use hearth_api::mirror::{
-    HAS_BLOBS_PATH, LOST_OUTPUTS_PATH, LostOutput, MAX_LOST_OUTPUT_COUNT, SYNC_BLOBS_PATH,
-    SyncRequest,
+    HANDOVER_WAIT_PATH, HAS_BLOBS_PATH, LOST_OUTPUTS_PATH, LostOutput, MAX_LOST_OUTPUT_COUNT,
+    SYNC_BLOBS_PATH, SyncRequest,
 };
 use hearth_core::{BlobId, BlobRef, Signed};
 use hearth_io::wire::{encode, fetch_borsh};
@@ -179,7 +179,8 @@ struct LostOutputs {
     ids: Vec<BlobId>,
     /// Those that no mirror claims to hold.
     unavailable_ids: BTreeSet<BlobId>,
-    /// Those that a mirror claims to hold, or that are placed on one which did not answer.
+    /// Those that a mirror claims to hold, or that are placed on one which did not answer or waits for
+    /// another.
     unconfirmed_ids: BTreeSet<BlobId>,
 }
 
@@ -196,11 +197,20 @@ async fn list_lost_outputs(node: &Node) -> Option<LostOutputs> {
             blobs => query_mirror(node, url, blobs, false).await,
         }
     };
-    let answers = join_all(urls.iter().zip(&lists).map(check_blobs)).await;
+    // A removed mirror that a holder waits for may store the output.
+    let check_handover = async |url: &String| {
+        let request = node.http.get([url, HANDOVER_WAIT_PATH].concat());
+        let answer = fetch_borsh(request.timeout(REQUEST_TIMEOUT), size_of::<bool>());
+        !listed_blobs.is_empty() && answer.await.unwrap_or(true)
+    };
+    let (answers, is_waiting) = tokio::join!(
+        join_all(urls.iter().zip(&lists).map(check_blobs)),
+        join_all(urls.iter().map(check_handover))
+    );
     let stored_blobs: HashSet<_> = answers.iter().flatten().flatten().copied().collect();
     let has_silent_holder = |id| {
         (rank_mirrors(id, &charter_urls).into_iter().take(COPY_COUNT))
-            .any(|index| answers[index].is_none())
+            .any(|index| answers[index].is_none() || is_waiting[index])
     };
     let mut outputs = Vec::new();
     for list in lists.iter().flatten() {

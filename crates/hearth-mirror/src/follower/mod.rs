@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{Charter, NetworkId, OperatorId, PublicKey, decode};
-use hearth_evidence::LeafPage;
+use hearth_evidence::{LeafPage, Snapshot};
 use hearth_io::HttpError;
 use hearth_io::fs::ignore_not_found;
 use hearth_state::State;
@@ -24,12 +24,12 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Mirror;
 use crate::repair::Cause;
-use crate::store::Table;
+use crate::store::{BlobStore, Table};
 pub(crate) use releases::list_members;
 use retention::Change;
 pub(crate) use retention::{find_recomputable_output, list_signers};
 
-const STATE_FILE: &str = "state.redb";
+pub(crate) const STATE_FILE: &str = "state.redb";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How long an upload by an unknown key waits for its delegation to arrive from the log.
 const DELEGATION_WAIT: Duration = Duration::from_secs(2);
@@ -121,6 +121,40 @@ impl StateFile {
             }
         }
     }
+}
+
+/// Applies the evidence of the mirror in `data_directory` to the empty `store`. It blocks.
+pub(crate) fn replay_evidence(
+    data_directory: &Path,
+    genesis: &Charter,
+    store: &BlobStore,
+) -> io::Result<()> {
+    let log_size =
+        hearth_evidence::check_directory(data_directory, genesis).map_err(io::Error::other)?;
+    let mut snapshot = Snapshot::open(data_directory).map_err(io::Error::other)?;
+    let (file, mut offset) = (
+        StateFile::new(store.directory.get_root(), genesis.clone()),
+        0,
+    );
+    file.ensure_open()?;
+    while file.read(|state| Ok(state.get_size()))? < log_size {
+        let leaves;
+        (leaves, offset) = snapshot.read_frames(offset).map_err(io::Error::other)?;
+        let mut changes = Vec::new();
+        file.write(|state| {
+            for leaf in &leaves {
+                let (index, entry) = (state.get_size(), decode(leaf).map_err(io::Error::other)?);
+                let events = state.apply_entry(&entry)?;
+                retention::derive_changes(state, (index, &entry), &mut changes)?;
+                (events.into_iter()).try_for_each(|event| releases::apply_event(state, event))?;
+            }
+            state.save().flush().map(drop)
+        })?;
+        store.update(|update| {
+            (changes.into_iter()).try_for_each(|change| change.apply(update, |_| 0).map(drop))
+        })?;
+    }
+    store.mark_complete()
 }
 
 fn create_closed_error() -> io::Error {

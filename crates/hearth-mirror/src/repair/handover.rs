@@ -23,7 +23,7 @@ use super::shared_copies::{Deferrals, Escalation, Stage};
 use super::{Cause, MAX_QUERY_LENGTH, QUERY_TIMEOUT};
 use crate::Mirror;
 use crate::placement::MIN_COPY_COUNT;
-use crate::store::{IS_COMPLETE, Table};
+use crate::store::{IS_COMPLETE, Reader, Table};
 
 /// How often the other mirrors are asked for the blobs that this mirror has stopped expecting.
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(3600);
@@ -34,6 +34,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const RETRY_PAUSE_FACTOR: u32 = 2;
 
 const PROGRESS: Table<(), HandoverProgress> = Table::new(b'P');
+/// The `url` for which `own_sequence` holds. A copy of the table may serve another mirror.
+const PROGRESS_URL: Table<(), Option<String>> = Table::new(b'O');
 /// The removed mirrors whose handover had ended, in a table of a version without [`PROGRESS`].
 const RETIRED_URLS: Table<(), Vec<String>> = Table::new(b'R');
 /// The number of log entries that a version without handovers applied to the table.
@@ -85,14 +87,34 @@ impl Locations {
 impl Mirror {
     pub(super) async fn run_handovers(self: &Arc<Self>) {
         let requests = &self.scan_requests;
+        let (mut silent_urls, mut pause) = (Vec::new(), RETRY_DELAY);
         loop {
-            let _ = timeout(HANDOVER_INTERVAL, requests.scanned.notified()).await;
-            let scanned_count = requests.scanned_count.load(SeqCst);
-            while let Err(error) = self.run_handover().await {
-                self.report_disk_error(&error);
-                sleep(RETRY_DELAY).await;
+            tokio::select! {
+                _ = timeout(HANDOVER_INTERVAL, requests.scanned.notified()) => {}
+                () = self.wait_for_answer(&silent_urls, pause), if !silent_urls.is_empty() => {}
             }
+            let scanned_count = requests.scanned_count.load(SeqCst);
+            let started_at = Instant::now();
+            silent_urls = loop {
+                match self.run_handover().await {
+                    Ok(urls) => break urls,
+                    Err(error) => self.report_disk_error(&error),
+                }
+                sleep(RETRY_DELAY).await;
+            };
+            pause = RETRY_DELAY.max(started_at.elapsed() * RETRY_PAUSE_FACTOR);
             requests.completed_count.store(scanned_count, SeqCst);
+        }
+    }
+
+    /// Returns once `pause` has passed and one of the mirrors at `urls` answers a query.
+    async fn wait_for_answer(&self, urls: &[String], pause: Duration) {
+        sleep(pause).await;
+        while !(self.fetch_states(urls, &[BlobId([0; 32])]))
+            .any(|(_, answer)| std::future::ready(answer.is_ok()))
+            .await
+        {
+            sleep(RETRY_DELAY).await;
         }
     }
 
@@ -112,13 +134,21 @@ impl Mirror {
 
     /// It blocks.
     pub(crate) fn read_handover_progress(&self) -> io::Result<HandoverProgress> {
-        (self.store.database).read(|reader| Ok(reader.get(PROGRESS, &())?.unwrap_or_default()))
+        (self.store.database).read(|reader| self.read_progress_row(reader))
+    }
+
+    fn read_progress_row(&self, reader: &Reader) -> io::Result<HandoverProgress> {
+        let mut progress = reader.get(PROGRESS, &())?.unwrap_or_default();
+        if reader.get(PROGRESS_URL, &())?.as_ref() != Some(&self.config.url) {
+            progress.own_sequence = None;
+        }
+        Ok(progress)
     }
 
     /// Raises each stored sequence to that of `progress`, durably. It blocks.
     fn record_handover_progress(&self, progress: HandoverProgress) -> io::Result<()> {
         let has_changed = self.store.database.write(|writer| {
-            let previous = writer.get(PROGRESS, &())?.unwrap_or_default();
+            let previous = self.read_progress_row(writer)?;
             let progress = HandoverProgress {
                 own_sequence: previous.own_sequence.max(progress.own_sequence),
                 common_sequence: previous.common_sequence.max(progress.common_sequence),
@@ -127,6 +157,7 @@ impl Mirror {
             if progress == previous || writer.get(IS_COMPLETE, &())?.is_none() {
                 return Ok(false);
             }
+            writer.insert(PROGRESS_URL, &(), &self.config.url)?;
             writer.insert(PROGRESS, &(), &progress).map(|()| true)
         })?;
         match has_changed {
@@ -232,7 +263,8 @@ impl Mirror {
         }
     }
 
-    async fn run_handover(self: &Arc<Self>) -> io::Result<()> {
+    /// Returns the mirrors whose answers a repeated check needed, and did not await.
+    async fn run_handover(self: &Arc<Self>) -> io::Result<Vec<String>> {
         let requests = &self.scan_requests;
         let scanned_count = requests.scanned_count.load(SeqCst);
         let list_sequence = self.placement.read().list_sequence;
@@ -250,13 +282,20 @@ impl Mirror {
             self.query_missing_blobs(&mut attempt).await?;
             let deferred_count = attempt.deferrals.output_count;
             (self.deferred_bytes).store(attempt.deferrals.assigned_bytes, SeqCst);
+            (requests.deferred_count).store(deferred_count as u64, SeqCst);
             escalation.record_attempt(Instant::now(), deferred_count);
             // The next scan may queue further blobs, and another handover follows it.
             if requests.requested_count.load(SeqCst) > scanned_count
                 || self.check_caught_up().is_err()
-                || (is_repeat && deferred_count == 0)
             {
-                return Ok(());
+                return Ok(Vec::new());
+            } else if is_repeat && deferred_count == 0 {
+                return Ok(Vec::from_iter(
+                    attempt
+                        .awaited_urls
+                        .into_iter()
+                        .filter(|url| attempt.failed_urls.contains(url)),
+                ));
             }
             attempt.awaited_urls.retain(|_| !is_repeat);
             let (awaited_urls, unretired_urls) = (&attempt.awaited_urls, &attempt.unretired_urls);
@@ -274,7 +313,7 @@ impl Mirror {
         if has_found_copies {
             // The queue takes a limited number of variants and failure logs from one scan.
             requests.request_scan();
-            return Ok(());
+            return Ok(Vec::new());
         }
         let progress = HandoverProgress {
             own_sequence: Some(list_sequence),
@@ -284,7 +323,7 @@ impl Mirror {
         if needs_progress {
             self.sync_handover_progress().await?;
         }
-        Ok(())
+        Ok(Vec::new())
     }
 
     async fn query_missing_blobs(self: &Arc<Self>, attempt: &mut Attempt) -> io::Result<()> {
@@ -438,9 +477,11 @@ impl Mirror {
                 let lacks_copy = |url: &&String| !source_urls.contains(url);
                 copy_count + preceding_urls.filter(lacks_copy).count() < MIN_COPY_COUNT
             });
+            // Such a mirror has probably been removed, so the listed holders copy first.
+            let is_unlisted = placement.own_index.is_none() && self.config.url.is_some();
             Locations {
                 copy_count,
-                is_assigned,
+                is_assigned: is_assigned.or(is_unlisted.then_some(false)),
                 source_urls,
                 silent_holder_urls,
                 silent_former_urls,

@@ -91,3 +91,29 @@ async fn a_failure_log_that_an_earlier_version_skipped_is_retained_once() {
         assert_eq!(mirror.store.find_row(id).unwrap().is_some(), expected);
     }
 }
+
+#[tokio::test]
+async fn a_table_from_another_mirror_needs_its_own_handover() {
+    let (mirror, _root) = open_mirror().await;
+    let progress = HandoverProgress {
+        own_sequence: Some(1),
+        common_sequence: 0,
+    };
+    mirror.record_handover_progress(progress).unwrap();
+    let other_url = Some("http://127.0.0.1:1".to_owned());
+    for (url, expected) in [(mirror.config.url.clone(), Some(1)), (other_url, None)] {
+        let (copy, name) = (tempfile::tempdir().unwrap(), crate::store::DATABASE_FILE);
+        std::fs::copy(
+            mirror.config.data_directory.join(name),
+            copy.path().join(name),
+        )
+        .unwrap();
+        let config = Config {
+            url,
+            data_directory: copy.path().into(),
+            ..mirror.config.clone()
+        };
+        let progress = Mirror::open(config).unwrap().read_handover_progress();
+        assert_eq!(progress.unwrap().own_sequence, expected);
+    }
+}

@@ -44,6 +44,8 @@ pub(crate) struct ScanRequests {
     /// The requests that wait only for their handover, or are complete.
     pub(super) scanned_count: AtomicU64,
     pub(super) completed_count: AtomicU64,
+    /// The evicted outputs that have too few copies, and that this mirror does not expect yet.
+    pub(crate) deferred_count: AtomicU64,
     added: Notify,
     pub(super) scanned: Notify,
     /// The mirrors that hold a missing blob, or may hold one and have not answered.

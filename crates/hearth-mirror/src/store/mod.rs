@@ -20,7 +20,7 @@ use hearth_io::fs::ignore_not_found;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 
-pub(crate) use database::{Database, Table, Writer, is_damage};
+pub(crate) use database::{Database, Reader, Table, Writer, is_damage};
 pub(crate) use limits::Limits;
 pub(crate) use quota::{Item, Owner, Pool};
 use rows::{ABANDONED_BLOBS, DELEGATED_OUTPUTS, Fingerprint, GROUP_ACTIONS};

@@ -384,8 +384,10 @@ async fn fsck_finds_a_deleted_blob_and_a_damaged_table() {
     let network = Network::start(1, AMPLE_BYTES).await;
     let output = store_outputs(&network, [100]).await[0];
     let root = network.directories[0].get_root();
-    let list_problems =
-        || hearth_mirror::check_table(root, network.charter.clone(), None, true).unwrap();
+    let list_problems = || {
+        hearth_mirror::check_table(root, &network.charter, network.charter.clone(), None, true)
+            .unwrap()
+    };
     wait_until(async || list_problems().is_empty()).await;
     network.stop_mirror(0);
     network.directories[0].remove(output.id).unwrap();
@@ -393,6 +395,14 @@ async fn fsck_finds_a_deleted_blob_and_a_damaged_table() {
     std::fs::write(root.join("blobs.redb"), [1; 4096]).unwrap();
     assert_eq!(list_problems().len(), 1);
     assert!(!root.join("blobs.redb").exists());
+
+    // 8aa4b1e wrote neither table.
+    std::fs::remove_file(root.join("state.redb")).unwrap();
+    assert_eq!(list_problems(), [format!("blob {} is missing", output.id)]);
+    network.directories[0]
+        .insert_nar(&create_nar(100).1)
+        .unwrap();
+    assert_eq!(list_problems(), [""; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -223,7 +223,13 @@ async fn the_row_of_a_confirmed_copy_is_on_disk() {
         tempfile::tempdir().unwrap(),
     );
     std::fs::copy(root.join("blobs.redb"), copy.path().join("blobs.redb")).unwrap();
-    let problems = hearth_mirror::check_table(copy.path(), network.charter.clone(), None, false);
+    let problems = hearth_mirror::check_table(
+        copy.path(),
+        &network.charter,
+        network.charter.clone(),
+        None,
+        false,
+    );
     assert_eq!(
         problems.unwrap(),
         [format!("blob {} is missing", output.id)]
@@ -378,4 +384,31 @@ async fn a_new_table_learns_from_a_removed_mirror_that_an_earlier_one_is_retired
     amend_mirrors(&network, &[0]).await;
     restart_without_output(&network, 0, output);
     wait_for_health(&network, 0, "ok").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_with_a_misspelled_url_takes_over_the_last_copies() {
+    let mut network = Network::start_with(3, |config| config.max_bound_bytes = Some(1)).await;
+    let [_, output] = supersede_commands(&network, SandboxProfile::default()).await;
+    let index = rank_mirrors(output.id, &network.charter.services.mirror_urls)[2];
+    network.stop_mirror(index);
+    network.configs[index].url = Some(network.get_url(index, "").replace("127.0.0.1", "localhost"));
+    network.start_mirror(index);
+    amend_mirrors(&network, &[index]).await;
+    wait_for_health(&network, index, "ok").await;
+    assert_eq!(check_blobs(&network, index, &[output]).await, [true]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_check_that_a_holder_did_not_answer_is_repeated_when_it_answers() {
+    let mut network = Network::start_with(3, |config| config.max_bound_bytes = Some(1)).await;
+    let [_, output] = supersede_commands(&network, SandboxProfile::default()).await;
+    let ranks = rank_mirrors(output.id, &network.charter.services.mirror_urls);
+    wait_for_health(&network, ranks[2], "ok").await;
+    (ranks[1..].iter()).for_each(|&index| network.stop_mirror(index));
+    network.start_mirror(ranks[2]);
+    wait_for_health(&network, ranks[2], "ok").await;
+    network.configs[ranks[1]].min_free_bytes = Some(1 << 60);
+    restart_without_output(&network, ranks[1], output);
+    wait_until(async || network.directories[ranks[2]].contains(output.id)).await;
 }

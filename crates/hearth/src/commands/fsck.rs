@@ -121,7 +121,7 @@ fn check_mirror(
                 let charter = hearth_evidence::Snapshot::read_charter(&directory, &genesis)?;
                 let url = paths.url.as_deref();
                 problems.extend(hearth_mirror::check_table(
-                    &directory, charter, url, repair,
+                    &directory, &genesis, charter, url, repair,
                 )?);
             }
             Err(error) => problems.push(format!("evidence: {:#}", anyhow!(error))),
