@@ -12,3 +12,8 @@ commit in turn. No run had a violation.
 | Visibility, p99 | 79 to 88 ms | 105 to 127 ms |
 
 The likely cause is that a majority attests every receipt (`attestations.md`). No run isolated that change. The fixes stay.
+
+## `noop`, `log` and a cold install at 8d86f03
+
+docs/performance.md has the ranges. By the medians, `noop` lost 23% of its rate and the log 36%. The install is unchanged on a tmpfs, where
+flushing is free.
