@@ -39,3 +39,8 @@ fail correct packages, such as those with debug data or recorded compiler flags,
 
 `clock12/ignored_signal_extends_write_timeout`. The supervisor does not know when a call without a stop began. Any descriptor can be a socket on which another process has set a timeout,
 or a random device, so an exact fix needs a further system call before each read and write, and a stop after each short one. That was not built.
+
+## Some failed reads return no disk error
+
+`sandbox13/partly_failed_read_is_signed` and `clock12/failed_read_of_removed_file`. A read that reaches a bad page after some data returns a short count, as at the end of every file, and a `write` from a
+bad mapping returns EFAULT. Only a program that does not read again is affected by the first. A fix needs a check after each short read, and was not attempted.

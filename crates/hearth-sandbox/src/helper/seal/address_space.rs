@@ -29,6 +29,9 @@ const CONTEXT_BYTES: usize = 32;
 const DECODED_BYTES: usize = 128;
 /// The red zone, and the four words that the stub of version 3 pushes at its entry.
 const STUB_FRAME_BYTES: u64 = 160;
+/// SIGCANCEL of glibc and of musl.
+const CANCELLATION_SIGNALS: [i32; 2] = [32, 33];
+const JUMP_BYTES: u64 = 5;
 const MAX_INSTRUCTION_BYTES: usize = 15;
 const MAX_CACHED_SITES_PER_PROGRAM: usize = 32;
 const MAX_CACHED_PROGRAMS: usize = 4096;
@@ -95,6 +98,8 @@ pub(super) struct AddressSpace {
     is_version_2: bool,
     /// Unused space for trampolines: near the libraries, and near a static executable.
     trampoline_ranges: [Range<u64>; 2],
+    /// The address of each instruction of a trampoline, and the equivalent one in the program.
+    original_addresses: Vec<(u64, u64)>,
     /// Another thread could execute a half-written instruction, so such a process is not patched.
     is_multithreaded: bool,
     /// Cached call sites whose library was not mapped yet at the last stop.
@@ -194,6 +199,36 @@ impl AddressSpace {
                 rsp,
                 ..registers
             };
+        }
+        tracee.set_registers(&registers)
+    }
+
+    /// Moves a thread that `signal` may cancel out of the code that has no unwind data: back to the
+    /// program's own call, or to its end.
+    pub(super) fn prepare_for_cancellation(&self, tracee: Tracee, signal: i32) -> io::Result<()> {
+        if self.is_version_2 || !self.has_stub() || !CANCELLATION_SIGNALS.contains(&signal) {
+            return Ok(());
+        }
+        let (mut registers, image) = (tracee.get_registers()?, self.stub_variant.get_image());
+        let Registers { rip, rsp, rcx, .. } = registers;
+        // Each entry has an instruction's offset from the label, and the size of the frame before it.
+        let find_frame_bytes = |label_offset: u64, entries: &[(u64, u64)]| {
+            let label = self.stub_address + label_offset;
+            (entries.iter()).find_map(|&(offset, bytes)| (label + offset == rip).then_some(bytes))
+        };
+        let prologue = [(0, 0), (5, 128), (6, 136), (7, 144), (9, 152)];
+        let epilogue = [(0, 160), (5, 160), (10, 160), (14, 168), (15, 160), (23, 0)];
+        if let Some(pair) = self.original_addresses.iter().find(|pair| pair.0 == rip) {
+            registers.rip = pair.1;
+        } else if let Some(bytes) = find_frame_bytes(image.entry_offset, &prologue) {
+            (registers.rip, registers.rsp) = (rcx - SYSCALL_INSTRUCTION.len() as u64, rsp + bytes);
+        } else if let Some(bytes) = find_frame_bytes(image.leave_offset, &epilogue) {
+            (registers.rip, registers.rsp) = (rcx, rsp + bytes);
+            if bytes != 0
+                && let Some(frame) = tracee.read_words(registers.rsp - STUB_FRAME_BYTES)
+            {
+                [_, registers.r9, registers.rip, registers.eflags] = frame;
+            }
         }
         tracee.set_registers(&registers)
     }
@@ -330,6 +365,12 @@ impl AddressSpace {
         let address = range.start;
         range.start = Some(address + trampoline.len() as u64).filter(|end| *end <= range.end)?;
         writer.write_code(address, &trampoline).ok()?;
+        let call_address = site.return_address - SYSCALL_INSTRUCTION.len() as u64;
+        let originals =
+            list_addresses(displaced_code, jump_address).chain(std::iter::repeat(call_address));
+        let pairs = list_addresses(&trampoline, address).zip(originals);
+        let overwritten_range = jump_address + 1..jump_address + JUMP_BYTES;
+        (self.original_addresses).extend(pairs.filter(|pair| !overwritten_range.contains(&pair.1)));
         (writer.write_code(jump_address, &encode_jump(jump_address, address)?)).ok()
     }
 }
@@ -352,6 +393,11 @@ fn is_instruction_boundary(code: &[u8], offset: usize) -> bool {
         }
     }
     is_start[offset]
+}
+
+/// Returns the address of each instruction of `code`, which is at `address`.
+fn list_addresses(code: &[u8], address: u64) -> impl Iterator<Item = u64> {
+    (Decoder::with_ip(64, code, address, DecoderOptions::NONE).into_iter()).map(|each| each.ip())
 }
 
 /// Returns instructions for `target_address` that have the effect of `code` at `address`.
@@ -392,7 +438,13 @@ fn read_call_site(tracee: Tracee, return_address: u64) -> Option<CallSite> {
 }
 
 fn encode_jump(address: u64, target: u64) -> Option<Vec<u8>> {
-    Some([&[0xe9][..], &compute_displacement(address + 5, target)?].concat())
+    Some(
+        [
+            &[0xe9][..],
+            &compute_displacement(address + JUMP_BYTES, target)?,
+        ]
+        .concat(),
+    )
 }
 
 fn compute_displacement(origin: u64, target: u64) -> Option<[u8; 4]> {

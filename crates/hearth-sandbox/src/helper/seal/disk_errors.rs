@@ -1,9 +1,17 @@
 //! Tells the errors of the host's disk from those that the build causes on any machine.
 
+use std::ffi::OsStr;
+use std::io::Read;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::path::{Path, PathBuf};
 
+use goblin::container::{Ctx, Endian};
+use goblin::elf::program_header::PT_INTERP;
+use goblin::elf::{Elf, ProgramHeader};
+use goblin::elf64::header::SIZEOF_EHDR;
 use libc::c_long;
-use rustix::fs::{FileType, PROC_SUPER_MAGIC, fstat, fstatfs};
+use rustix::fs::{FileType, Mode, OFlags, PROC_SUPER_MAGIC, fstat, fstatfs};
 
 use super::stub::{get_output_descriptor_index, is_stub_call};
 use super::tracee::Tracee;
@@ -12,6 +20,9 @@ use crate::protocol::Report;
 
 /// A failed read, corrupt metadata and a wrong checksum.
 pub(super) const DISK_ERRORS: [i32; 3] = [libc::EIO, libc::EUCLEAN, libc::EBADMSG];
+/// Linux follows this many `#!` lines.
+const MAX_SCRIPT_DEPTH: usize = 5;
+const MAX_HEADER_BYTES: u64 = 1 << 20;
 
 /// Call it after the call `number` has failed with one of [`DISK_ERRORS`].
 pub(super) fn find_failed_file_call(
@@ -30,21 +41,72 @@ pub(super) fn find_failed_file_call(
         libc::SYS_sendfile => Some(1),
         _ => None,
     };
-    // Terminals and `/proc/PID/mem` return EIO without a fault.
-    let is_device = |directory: i32, address: u64| {
-        (tracee.read_process_id())
-            .and_then(|id| tracee.read_path(id, directory, address)?.metadata().ok())
-            .is_some_and(|status| status.file_type().is_char_device())
+    // Terminals, truncated programs and `/proc/PID/mem` return EIO without a fault.
+    let read_path = |directory: u64, address: u64| {
+        tracee.read_path(tracee.read_process_id()?, directory as i32, address)
     };
+    let is_intact = |path: PathBuf| has_truncated_interpreter(tracee, &path) != Some(true);
+    let current = libc::AT_FDCWD as u64;
     let uses_only_disk = match number {
-        libc::SYS_open => !is_device(libc::AT_FDCWD, arguments[0]),
-        libc::SYS_openat => !is_device(arguments[0] as i32, arguments[1]),
+        libc::SYS_open | libc::SYS_creat => {
+            read_path(current, arguments[0]).is_none_or(is_disk_path)
+        }
+        libc::SYS_openat => read_path(arguments[0], arguments[1]).is_none_or(is_disk_path),
+        libc::SYS_execve => read_path(current, arguments[0]).is_none_or(is_intact),
+        libc::SYS_execveat => read_path(arguments[0], arguments[1]).is_none_or(is_intact),
         _ => !(input_index.into_iter())
             .chain(get_output_descriptor_index(number))
             .any(|index| is_kernel_file(tracee, arguments[index])),
     };
     (uses_only_disk && is_stub_call(number, false))
         .then(|| Report::Disturbed(format!("system call {number} failed with a disk error")))
+}
+
+/// The tracer cannot follow a path such as `/dev/stdin`, which leads through `/proc/self`.
+fn is_disk_path(path: PathBuf) -> bool {
+    let is_in_kernel =
+        path.starts_with("/proc") || path.starts_with("/dev") && !path.starts_with("/dev/shm");
+    !is_in_kernel && !(path.metadata()).is_ok_and(|status| status.file_type().is_char_device())
+}
+
+/// Returns whether the program at `path` ends within the name of its ELF interpreter, or that
+/// interpreter within its header.
+fn has_truncated_interpreter(tracee: Tracee, path: &Path) -> Option<bool> {
+    let resolve_name = |text: &[u8], delimiters: &[u8]| {
+        let name = (text.split(|byte| delimiters.contains(byte))).find(|name| !name.is_empty())?;
+        Some(Path::new(&format!("/proc/{}/cwd", tracee.0)).join(OsStr::from_bytes(name)))
+    };
+    // `fexecve` adds a slash.
+    let mut bytes = read_file_start(path.components().as_path())?;
+    for _ in 0..MAX_SCRIPT_DEPTH {
+        if let Some(line) = bytes.strip_prefix(b"#!") {
+            bytes = read_file_start(&resolve_name(line, b" \t\n")?)?;
+        }
+    }
+    let header = Elf::parse_header(&bytes).ok()?;
+    let context = Ctx::new(header.container().ok()?, Endian::Little);
+    let segments = ProgramHeader::parse(
+        &bytes,
+        header.e_phoff as usize,
+        header.e_phnum.into(),
+        context,
+    )
+    .ok()?;
+    let segment = segments
+        .iter()
+        .find(|segment| segment.p_type == PT_INTERP)?;
+    Some(match bytes.get(segment.file_range()) {
+        Some(name) => read_file_start(&resolve_name(name, b"\0")?)?.len() < SIZEOF_EHDR,
+        None => (bytes.len() as u64) < MAX_HEADER_BYTES,
+    })
+}
+
+fn read_file_start(path: &Path) -> Option<Vec<u8>> {
+    let flags = OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+    let file = std::fs::File::from(rustix::fs::open(path, flags, Mode::empty()).ok()?);
+    let mut bytes = Vec::new();
+    file.take(MAX_HEADER_BYTES).read_to_end(&mut bytes).ok()?;
+    Some(bytes)
 }
 
 /// Returns whether `descriptor` is a character device or in procfs.

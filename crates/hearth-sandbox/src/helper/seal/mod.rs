@@ -311,6 +311,8 @@ impl<'a> Supervisor<'a> {
                 )? => {}
             _ => {
                 (task.process.borrow().address_space.borrow()).mark_interrupted_call(tracee)?;
+                (task.process.borrow().address_space.borrow())
+                    .prepare_for_cancellation(tracee, signal)?;
                 if task.waits.has_uncounted_wait() && !is_signal_ignored(tracee, signal) {
                     task.count_interrupted_wait();
                 }

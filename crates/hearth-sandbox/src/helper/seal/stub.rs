@@ -196,6 +196,7 @@ pub(super) struct StubImage {
     pub bytes: &'static [u8],
     pub bootstrap_offset: u64,
     pub entry_offset: u64,
+    pub leave_offset: u64,
     /// The build's path of the file that answers a redirected open.
     pub substitute_path_offset: u64,
 }
@@ -278,6 +279,8 @@ macro_rules! assemble_stub {
                 static hearth_stub_bootstrap: u8;
                 #[link_name = concat!("hearth_stub_", $image, "_entry")]
                 static hearth_stub_entry: u8;
+                #[link_name = concat!("hearth_stub_", $image, "_leave")]
+                static hearth_stub_leave: u8;
                 #[link_name = concat!("hearth_stub_", $image, "_path")]
                 static hearth_stub_path: u8;
                 #[link_name = concat!("hearth_stub_", $image, "_end")]
@@ -291,6 +294,7 @@ macro_rules! assemble_stub {
                 bytes: unsafe { std::slice::from_raw_parts(start, length) },
                 bootstrap_offset: get_offset(&raw const hearth_stub_bootstrap),
                 entry_offset: get_offset(&raw const hearth_stub_entry),
+                leave_offset: get_offset(&raw const hearth_stub_leave),
                 substitute_path_offset: get_offset(&raw const hearth_stub_path),
             }
         }

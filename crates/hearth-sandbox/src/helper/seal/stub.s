@@ -96,8 +96,8 @@
 .endm
 
 .pushsection .rodata.hearth_stub, "a"
-.globl hearth_stub_{image}_start, hearth_stub_{image}_bootstrap, hearth_stub_{image}_entry, hearth_stub_{image}_path, hearth_stub_{image}_end
-.hidden hearth_stub_{image}_start, hearth_stub_{image}_bootstrap, hearth_stub_{image}_entry, hearth_stub_{image}_path, hearth_stub_{image}_end
+.globl hearth_stub_{image}_start, hearth_stub_{image}_bootstrap, hearth_stub_{image}_entry, hearth_stub_{image}_leave, hearth_stub_{image}_path, hearth_stub_{image}_end
+.hidden hearth_stub_{image}_start, hearth_stub_{image}_bootstrap, hearth_stub_{image}_entry, hearth_stub_{image}_leave, hearth_stub_{image}_path, hearth_stub_{image}_end
 .balign 16
 hearth_stub_{image}_start:
     .byte 0x7f, 0x45, 0x4c, 0x46, 2, 1, 1, 0
@@ -289,6 +289,7 @@ hearth_stub_{image}_bootstrap:
 
 // Runs in place of a `syscall` instruction. rax holds the call's number, and rcx the address at
 // which to continue. As with a real system call, only rax, rcx and r11 change.
+// `AddressSpace::prepare_for_cancellation` has the offsets of the instructions here and at the end.
 hearth_stub_{image}_entry:
     lea rsp, [rsp - 128]                // skip the caller's red zone
 .if {version} >= 3
@@ -456,6 +457,7 @@ hearth_stub_{image}_entry:
     mov rax, [rsp - 8]
 .endif
 .L{image}_hearth_leave:
+hearth_stub_{image}_leave:
     mov r9, [rsp + 8]
     mov rcx, [rsp + 16]
 .if {version} >= 3
