@@ -8,6 +8,7 @@ mod absence;
 mod apply;
 mod authentication;
 mod commit_file;
+mod comparison;
 mod durable_count;
 mod election_backoff;
 mod epoch;

@@ -18,6 +18,7 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::absence::Absences;
 use crate::apply::{Applier, Progress, SharedStateMachine};
+use crate::comparison::Comparison;
 use crate::election_backoff::ElectionBackoff;
 use crate::epoch::EpochGuard;
 use crate::handover::Activity;
@@ -89,6 +90,7 @@ pub(crate) struct Shared {
     /// Those that name `incarnation`. They are never saved.
     pub loss_acceptances: Mutex<BTreeSet<LossAcceptance>>,
     pub epoch_guard: Arc<EpochGuard>,
+    pub comparison: Comparison,
     /// One bit for each recent sample, the newest lowest.
     pub stall_samples: AtomicU32,
     pub activity: Mutex<Activity>,
@@ -158,6 +160,7 @@ impl Consensus {
             absences: Arc::new(Absences::read(&config.directory)?.into()),
             loss_acceptances: Mutex::default(),
             epoch_guard: Arc::new(EpochGuard::new(store.clone())),
+            comparison: Comparison::default(),
             stall_samples: 0.into(),
             activity: Mutex::default(),
             received_bytes: Mutex::default(),
@@ -226,6 +229,7 @@ impl Consensus {
                 is_elected: false,
             })
             .await?;
+        self.0.comparison.state.lock().leader_ballot = recovered.ballot;
         let applier = Applier {
             state_machine,
             store: store.clone(),
@@ -263,6 +267,7 @@ impl Consensus {
             never = self.monitor_contact(&last_contact) => match never {},
             never = self.maintain_membership(&raft) => match never {},
             never = self.discover_members(&raft) => match never {},
+            never = self.run_comparisons() => match never {},
             never = self.monitor_stalls(&raft) => match never {},
             never = self.campaign_after_start(&raft) => match never {},
             never = self.save_committed_periodically() => match never {},

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 
@@ -42,8 +42,8 @@ pub enum RestartReason {
     /// Delete the derived state, and call [`Consensus::recover`] again. The log is unchanged.
     #[error("the index derives from Raft entries that were lost")]
     DerivedStateLost,
-    /// Open the directory again. The next recovery archives those entries.
-    #[error("an accepted loss of data may have abandoned entries of this replica")]
+    /// Open the directory again. The next recovery archives abandoned entries, or names the fork.
+    #[error("the log of this replica may be a fork, or abandoned by an accepted loss of data")]
     HistoryAbandoned,
 }
 
@@ -94,11 +94,11 @@ impl Round {
     }
 }
 
-fn describe_fork(index: u64) -> String {
-    format!(
-        "it contradicts the committed entry {index}, so one of the two replicas holds a fork; move that one's data directory away"
-    )
-}
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "it contradicts the committed entry {0}, so one of the two replicas holds a fork; move that one's data directory away"
+)]
+pub(crate) struct ForkError(u64);
 
 impl Consensus {
     /// Waits until the recovery rule applies, and restores the log. Meanwhile the status says what
@@ -300,6 +300,31 @@ impl Consensus {
         Ok(round)
     }
 
+    /// Fails unless replica `peer_id` holds the applied entries of this running replica, and the
+    /// same entries at their common positions.
+    pub(crate) async fn compare_with_peer(&self, peer_id: u64) -> anyhow::Result<()> {
+        let absences = self.0.absences.read().await.clone();
+        let own = self.describe_replica(absences.clone());
+        let request = Request::Probe {
+            incarnation: self.0.incarnation,
+            absences,
+        };
+        let peer: ProbeResponse = (self.0.transport.call(peer_id, &request, PROBE_TIMEOUT)).await?;
+        let common_index = own.positions.find_last_common_index(&peer.positions);
+        if common_index < own.applied_index {
+            ensure!(
+                peer.report.last < own.report.last,
+                ForkError(common_index + 1)
+            );
+            bail!("it lacks the applied entry {}", own.applied_index);
+        }
+        let mut round = Round::default();
+        round.insert(self.0.transport.config.id, own);
+        round.insert(peer_id, peer);
+        self.compare_entries(&round, peer_id, &mut BTreeMap::new())
+            .await
+    }
+
     /// Fails if the source holds another entry than this replica at one of their common positions.
     /// `compared_indexes` keeps the progress for each incarnation of a source.
     async fn compare_entries(
@@ -321,7 +346,7 @@ impl Consensus {
                 .iter()
                 .zip(self.0.store.read_entries(start, end).await?)
             {
-                ensure!(*entry == own, describe_fork(*index + 1));
+                ensure!(*entry == own, ForkError(*index + 1));
                 *index += 1;
             }
             self.set_waiting_for(format!("a comparison with the log of replica {source_id}"));
@@ -371,7 +396,7 @@ impl Consensus {
                 committed.index <= last_index
                     || own.get(committed.index) != Some(committed)
                     || committed.ballot.get_epoch() < source.last.ballot.get_epoch(),
-                describe_fork(last_index + 1)
+                ForkError(last_index + 1)
             );
         }
         // Checked first, because after a crash nothing would show that the log had changed.

@@ -297,6 +297,32 @@ mod tests {
     }
 
     #[test]
+    fn a_leader_of_an_earlier_epoch_is_no_source() {
+        let mut reports = create_reports(&[2, 1, 1]);
+        reports.get_mut(&1).unwrap().phase = Phase::Leading;
+        reports.get_mut(&2).unwrap().phase = Phase::Running;
+        assert!(plan_from_leader(0, &reports).is_some());
+        reports.get_mut(&0).unwrap().ballot.term = TERMS_PER_EPOCH;
+        assert_eq!(plan_from_leader(0, &reports), None);
+    }
+
+    #[test]
+    fn an_earlier_log_starts_an_epoch_only_with_the_replicas_of_its_acceptance() {
+        let acceptance = LossAcceptance::from_reports(&create_reports(&[0, 0, 0]), 0);
+        let reports = create_reports(&[0, 1]);
+        assert_eq!(
+            check_epoch_start(&reports, &[].into(), &acceptance),
+            Err(Wait::MissingReplicas([2].into()))
+        );
+        assert_eq!(
+            check_epoch_start(&reports, &[2].into(), &acceptance),
+            Ok(())
+        );
+        let reports = create_reports(&[0, acceptance.term + 1]);
+        assert_eq!(check_epoch_start(&reports, &[].into(), &acceptance), Ok(()));
+    }
+
+    #[test]
     fn a_founding_marker_hides_no_lost_disk_once_the_log_has_entries() {
         let reports = create_reports(&[0, 0, 1]);
         let plan = plan_from_all(

@@ -110,9 +110,9 @@ impl Consensus {
             let body = (key.open(Purpose::Request(&credential), &body)).ok_or_else(|| {
                 HttpError::forbidden("the credential does not cover the request body")
             })?;
-            let request = borsh::from_slice(&body).map_err(HttpError::bad_request)?;
+            let (membership, request) = borsh::from_slice(&body).map_err(HttpError::bad_request)?;
             let response = consensus
-                .handle_request(sender_id, request, handler)
+                .handle_request(sender_id, membership, request, handler)
                 .await?;
             Ok::<_, HttpError>(key.seal(Purpose::Response(&credential), response))
         };
@@ -140,6 +140,7 @@ impl Consensus {
     async fn handle_request<F>(
         &self,
         sender_id: u64,
+        membership: Position,
         request: Request,
         handler: impl Fn(u64, Bytes) -> F,
     ) -> Result<Vec<u8>, HttpError>
@@ -172,6 +173,8 @@ impl Consensus {
         if let Some(ballot) = request.get_ballot() {
             self.get_raft_for_peer()?;
             (self.0.epoch_guard.check_ballot(ballot)).map_err(HttpError::unavailable)?;
+            (self.check_common_history(sender_id, membership, &request))
+                .map_err(HttpError::unavailable)?;
         }
         Ok(match request {
             Request::Append(request) | Request::PipelinedAppend(request) => {

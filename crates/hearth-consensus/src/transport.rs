@@ -184,6 +184,12 @@ impl Transport {
         result
     }
 
+    /// Prefixes `request` with the position of this replica's last membership entry.
+    fn encode_request(&self, request: &Request) -> Vec<u8> {
+        let membership = self.store.lock_state().get_membership(u64::MAX).0;
+        hearth_io::wire::encode(&(membership, request))
+    }
+
     async fn send_until_stalled<T: BorshDeserialize>(
         &self,
         id: u64,
@@ -192,7 +198,7 @@ impl Transport {
         request: &Request,
         timeout: Duration,
     ) -> Result<T, PeerError> {
-        let (body, has_response_grown) = (hearth_io::wire::encode(request), AtomicBool::new(false));
+        let (body, has_response_grown) = (self.encode_request(request), AtomicBool::new(false));
         let is_large = body.len() > LARGE_REQUEST_BYTES;
         let wait_for_stall = async {
             let mut received_bytes: Option<u64> = None;
@@ -204,7 +210,7 @@ impl Transport {
                     return;
                 }
                 // Socket buffers and proxies hide a request's progress from its sender.
-                let query = hearth_io::wire::encode(&Request::CountReceivedBytes);
+                let query = self.encode_request(&Request::CountReceivedBytes);
                 let answer = Box::pin(self.send_request(id, url, key, query, |_| {}));
                 let answer = tokio::time::timeout(timeout, answer)
                     .await

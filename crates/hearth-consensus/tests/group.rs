@@ -599,6 +599,62 @@ async fn a_recovery_keeps_committed_entries_that_a_fork_of_the_same_epoch_lacks(
     wait_for_reason(&group, 2, "holds a fork").await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_that_abandoned_entries_added_do_not_continue_them_in_the_new_epoch() {
+    let mut group = start_with_command(3).await;
+    (3..5).for_each(|id| group.start_replica(id));
+    for ids in [[0, 1, 3], [0, 3, 4]] {
+        change_voters(&group, &ids).await;
+    }
+    let added = [3, 4].map(|id| group.replicas.remove(&id).unwrap());
+    group.restart_replicas(&[0, 1, 2], &[0, 1, 2]).await;
+    wait_for_reason(&group, 0, "--accept-data-loss").await;
+    group.declare_lost(0, &[], true);
+    group.commit("b").await;
+    group.assert_commands(&["b"]).await;
+    (group.replicas[&0].consensus).set_discovered_members(group.members.clone());
+    wait_until("an added replica must recover again", async || {
+        added.iter().any(|replica| replica.task.is_finished())
+    })
+    .await;
+    let term = group.replicas[&0].consensus.get_status().term;
+    for replica in &added {
+        assert!(replica.consensus.get_status().term >> 32 < term >> 32);
+        assert!(replica.consensus.wait_for_read_barrier().await.is_err());
+    }
+    group.assert_commands(&["b"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_missed_a_replacement_elects_the_new_member_without_a_recovery() {
+    let mut group = start_with_command(3).await;
+    let leader_id = group.wait_for_leader().await;
+    let (lagging_id, replaced_id) = ((leader_id + 1) % 3, (leader_id + 2) % 3);
+    let lagging = group.replicas.remove(&lagging_id).unwrap();
+    lagging.is_unreachable.store(true, Relaxed);
+    group.start_replica(3);
+    change_voters(&group, &[leader_id as u8, lagging_id as u8, 3]).await;
+    group.commit("b").await;
+    for id in [leader_id, replaced_id] {
+        group.stop_replica(id).await.unwrap();
+    }
+    (lagging.consensus).set_discovered_members(group.members.clone());
+    lagging.is_unreachable.store(false, Relaxed);
+    group.replicas.insert(lagging_id, lagging);
+    group.assert_commands(&["a", "b"]).await;
+}
+
+/// Waits until the last of `ids` has them as its voters.
+async fn change_voters(group: &Group, ids: &[u8]) {
+    group.commit([MEMBERS_PREFIX, ids].concat()).await;
+    let voter_ids = ids.iter().copied().map(u64::from).collect();
+    let consensus = &group.replicas[&ids[ids.len() - 1].into()].consensus;
+    wait_until("the voters change", async || {
+        consensus.get_status().voter_ids == voter_ids
+    })
+    .await;
+}
+
 async fn wait_for_other_leader(group: &Group, leader_id: u64) {
     wait_until("another replica leads", async || {
         group.wait_for_leader().await != leader_id

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 # Promise: O6, L10; docs/recovery.md#forks: only the replicas on a fork stop.
 # Trigger: a log has had an `--accept-data-loss` at some time. Later replica 6 replaces replica 5 while replica 4 is down.
 #   All replicas restart, and one bit of the first segment of replica 6 is flipped.

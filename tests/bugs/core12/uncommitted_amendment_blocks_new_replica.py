@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 # Promise: O8; docs/recovery.md#replacing-a-replica.
 # Trigger: in an outage, a replacement reaches only the leader's disk and is never committed. That replica restarts and recovers.
 #   The operator repeats the documented replacement with another machine.

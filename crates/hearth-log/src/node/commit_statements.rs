@@ -123,23 +123,31 @@ impl Node {
     }
 }
 
-/// Asks each replica of the charter until its saved statement covers the applied epoch and amendments.
+/// Asks each peer until its saved statement covers the applied epoch and amendments. An amendment
+/// starts the requests at once, because a replica that it removes soon stops being a peer.
 pub(super) async fn run_statement_fetcher(node: Arc<Node>, discovery: Arc<Discovery>) {
     let list_outdated_ids = |node: &Node| {
-        let epoch = node.get_applied_epoch();
+        let (epoch, mut peer_ids) = (node.get_applied_epoch(), node.consensus.list_peer_ids());
         let (charter, saved) = (node.get_charter(), node.commit_statements.0.lock());
-        let outdated = charter.replicas.iter().filter(|replica| {
-            (saved.get(&replica.key)).is_none_or(|signed| {
-                signed.body.epoch < epoch
-                    || signed.body.amendment_hashes.len() < charter.sequence as usize
-            })
-        });
-        Ok(Vec::from_iter(outdated.map(|replica| replica.id)))
+        for replica in &charter.replicas {
+            if let Some(Signed { body, .. }) = saved.get(&replica.key)
+                && body.epoch >= epoch
+                && body.amendment_hashes.len() >= charter.sequence as usize
+            {
+                peer_ids.remove(&replica.id);
+            }
+        }
+        Ok(Vec::from_iter(peer_ids))
     };
+    let (mut statuses, mut charters) = (node.consensus.watch_status(), node.charter.subscribe());
     while let Ok(peer_ids) = node.run_blocking(list_outdated_ids).await {
         if node.consensus.get_status().waiting_for.is_none() {
             node.fetch_commit_statements(&discovery, &peer_ids).await;
         }
-        tokio::time::sleep(FETCH_INTERVAL).await;
+        tokio::select! {
+            _ = statuses.changed() => {}
+            _ = charters.changed() => {}
+            () = tokio::time::sleep(FETCH_INTERVAL) => {}
+        }
     }
 }
