@@ -31,6 +31,8 @@ struct Server {
     max_received_bytes: AtomicU64,
     delay_ms: AtomicU64,
     max_body_bytes: AtomicU64,
+    /// A chunk at a later offset ends the upload, as a full disk does.
+    max_offset: AtomicU64,
     /// Replaces every response.
     fixed_response: Option<ChunkResponse>,
     _root: tempfile::TempDir,
@@ -49,6 +51,7 @@ impl Server {
             max_received_bytes: u64::MAX.into(),
             delay_ms: 0.into(),
             max_body_bytes: u64::MAX.into(),
+            max_offset: u64::MAX.into(),
             fixed_response,
             _root: root,
         });
@@ -101,6 +104,13 @@ async fn patch_blob(
     let (blob, signer) = (authorization.get_blob(), authorization.get_signer());
     let uploader_id = u64::from_le_bytes(*signer.0.first_chunk().unwrap());
     let request = ChunkRequest::from_headers(&headers)?;
+    if request.offset > server.max_offset.load(Relaxed) {
+        server.receiver.cancel_uploads(id);
+        return Err(HttpError::new(
+            StatusCode::INSUFFICIENT_STORAGE,
+            "no storage space",
+        ));
+    }
     server
         .receive_chunk(blob, uploader_id, request, body)
         .await
@@ -305,6 +315,15 @@ async fn chunks_shrink_to_the_body_limit_of_a_proxy() {
         output.upload_to(&[&server], 0).await.unwrap();
         output.assert_stored(&server);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_fills_during_each_attempt_is_reported_as_full() {
+    let (server, output) = (Server::start(None), Output::new(8));
+    server.max_offset.store(6 * FRAME_SIZE, Relaxed);
+    server.max_body_bytes.store(FRAME_SIZE, Relaxed);
+    let error = output.upload_to(&[&server], 1).await.unwrap_err();
+    assert!(error.to_string().contains("no storage space"), "{error}");
 }
 
 #[tokio::test]

@@ -7,8 +7,8 @@ use std::time::Duration;
 use hearth_api::Backoff;
 use hearth_blob::{FRAME_BYTES, get_blob_path};
 use hearth_core::BlobRef;
-use hearth_io::RequestError;
 use hearth_io::wire::{fetch_borsh, fetch_bytes};
+use hearth_io::{HttpError, RequestError};
 use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder, StatusCode, header};
 use tokio::time::Instant;
@@ -91,6 +91,8 @@ struct Progress {
     sent_bytes: u64,
     /// This upload's part of [`Server::queued_bytes`].
     queued_bytes: u64,
+    /// The last response with status 507, after which the server discards what it has received.
+    storage_error: Option<HttpError>,
 }
 
 impl Progress {
@@ -331,14 +333,20 @@ impl<'a> Sender<'a> {
         if timer.deficit > STALL_TIMEOUT + progress.get_resume_timeout()
             || progress.sent_bytes > MAX_COPY_COUNT * self.upload.encoded.encoding.stored_size
         {
-            return Err(SendError::Slow);
+            let cause = progress.storage_error.clone().map(RequestError::Status);
+            return Err(cause.map_or(SendError::Slow, SendError::Request));
         }
         Ok(())
     }
 
     /// Returns `error` unless waiting for this server costs less than starting over at another.
     fn check_resumable(&self, error: SendError) -> Result<(), SendError> {
-        let progress = self.progress.lock();
+        let mut progress = self.progress.lock();
+        if let SendError::Request(RequestError::Status(response)) = &error
+            && response.status == StatusCode::INSUFFICIENT_STORAGE
+        {
+            progress.storage_error = Some(response.clone());
+        }
         let timeout = MAX_RETRY_DELAY + progress.get_resume_timeout();
         if matches!(error, SendError::Request(RequestError::Transport(_))) {
             self.server.record_failure();
