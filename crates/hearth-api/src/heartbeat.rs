@@ -20,7 +20,7 @@ pub struct Heartbeat {
     /// One bit for each duty that makes no progress. A more important duty has a higher bit.
     /// The upper four bits count the further mirrors that must answer for every blob to have a reachable holder.
     pub stalled_duties: u8,
-    /// The machines that the node's planner knows to be online.
+    /// The machines that the node's planner knows to be online, and at least 1 if a builder has recently reached the node.
     pub machine_count: u64,
 }
 

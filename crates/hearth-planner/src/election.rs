@@ -7,7 +7,7 @@
 //!   sends the heartbeat to the other nodes, directly and through the log's replicas.
 //! - It passes each heartbeat that it receives, its own included, to [`Election::handle_heartbeat`].
 //! - It exercises each [`Duty`] in any role, at least once a second, and reports each success.
-//! - It reports each answer in its session with a planner, and each heartbeat that a peer sends directly.
+//! - It reports each answer in its session with a planner, each poll, and each heartbeat that a peer sends directly.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -27,6 +27,8 @@ pub const STALL_TIMEOUT_MS: Millis = 4_000;
 const HANDOVER_DELAY_MS: Millis = 2_000;
 /// A dispatcher releases its builders after this long without an answer from a live planner.
 const SESSION_SILENCE_TIMEOUT_MS: Millis = 3_000;
+/// A builder that no node serves spends at most this long on each before it tries the next.
+const POLL_ATTEMPT_MS: Millis = 6_000;
 
 /// The lowest bit of [`Heartbeat::stalled_duties`]: peers are alive, and none reaches the node. It ranks
 /// below each [`Duty`], because the fault may be that of peers that reach nothing.
@@ -85,6 +87,7 @@ pub struct Election {
     mirror_deficit: u8,
     /// When a peer last reached this node, or no peer was alive.
     inbound_contact_at: Millis,
+    last_poll_at: Option<Millis>,
     /// Since when another node has had fewer stalled duties.
     outranked_since: Option<Millis>,
     /// When the role changed, or the planner last answered in the session.
@@ -106,6 +109,7 @@ impl Election {
             progress_times: [now; Duty::ALL.len()],
             mirror_deficit: 0,
             inbound_contact_at: now,
+            last_poll_at: None,
             outranked_since: None,
             session_contact_at: now,
             tick_at: now,
@@ -131,6 +135,11 @@ impl Election {
     /// Notes that a peer sent its heartbeat to this node directly, and receives the responses.
     pub fn record_inbound_contact(&mut self, now: Millis) {
         self.inbound_contact_at = now;
+    }
+
+    /// Notes that a builder reached this node, whether or not it is served.
+    pub fn record_poll(&mut self, now: Millis) {
+        self.last_poll_at = Some(now);
     }
 
     /// Notes that the planner answered this node's dispatcher.
@@ -174,8 +183,15 @@ impl Election {
             self.inbound_contact_at = now;
         }
         let stalled_duties = self.get_stalled_bits(now);
-        let is_outranked = (peers.iter())
-            .any(|(_, peer)| compute_rank(peer.stalled_duties) < compute_rank(stalled_duties));
+        let has_polls = (self.last_poll_at)
+            .is_some_and(|time| now < time + POLL_ATTEMPT_MS * self.node_count as Millis);
+        let machine_count = machine_count.max(has_polls.into());
+        // Of the nodes that no peer reaches, only those that builders reach can serve any.
+        let is_unused = stalled_duties & UNREACHABLE_BIT != 0 && machine_count == 0;
+        let is_outranked = peers.iter().any(|(_, peer)| {
+            (compute_rank(peer.stalled_duties), peer.machine_count == 0)
+                < (compute_rank(stalled_duties), is_unused)
+        });
         self.outranked_since = is_outranked.then(|| self.outranked_since.unwrap_or(now));
         self.sequence = self.sequence.saturating_add(1);
         let mut heartbeat = Heartbeat {
@@ -378,6 +394,16 @@ mod tests {
         assert!(group.elections[0].is_unreachable(group.now));
         assert_eq!(group.elections[2].list_unreachable_peers(group.now), [0]);
         assert_eq!((group.run_for(60_000), group.takeover_count), (vec![1], 2));
+    }
+
+    #[test]
+    fn a_planner_that_nobody_reaches_hands_over_to_a_node_that_only_builders_reach() {
+        let mut group = Group::start();
+        (group.unreachable_nodes, group.machine_counts) = (vec![0, 1, 2], [0; 3]);
+        for _ in 0..10 {
+            group.elections[2].record_poll(group.now);
+            assert_eq!((group.run_for(10_000), group.takeover_count), (vec![2], 2));
+        }
     }
 
     #[test]

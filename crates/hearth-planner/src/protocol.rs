@@ -147,6 +147,8 @@ pub enum Order {
     },
     /// Makes the queued run one of [`hearth_api::scheduler::PollResponse::final_leases`].
     MarkFinal { job: JobId, operator: OperatorId },
+    /// Counts a run that gave no record in time as an error of its machine.
+    RecordTimeout { job: JobId, machine: KeyIndex },
 }
 
 /// Orders the states of one machine across nodes: the sequence of its latest poll, and the number of

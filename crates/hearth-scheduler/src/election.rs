@@ -71,6 +71,10 @@ impl SharedElection {
         self.with_candidate(|candidate, now| candidate.election.record_session_contact(now));
     }
 
+    pub(crate) fn record_poll(&self) {
+        self.with_candidate(|candidate, now| candidate.election.record_poll(now));
+    }
+
     pub(crate) fn check_planner_link(&self) -> Result<(), &'static str> {
         match self.with_candidate(|candidate, now| candidate.election.is_cut_from_planner(now)) {
             Some(true) => Err("this node cannot reach the planner"),

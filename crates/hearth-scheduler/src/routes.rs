@@ -108,6 +108,7 @@ async fn answer_poll(
     poll: Signed<Poll>,
     body_permit: Option<OwnedSemaphorePermit>,
 ) -> Result<PollResponse, HttpError> {
+    node.election.record_poll();
     (node.election.check_planner_link()).map_err(HttpError::unavailable)?;
     (node.election.check_isolation()).map_err(HttpError::unavailable)?;
     let limiter = node.poll_limiter.clone();

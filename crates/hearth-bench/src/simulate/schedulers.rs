@@ -102,7 +102,10 @@ impl World<'_> {
         let (now, operator) = (self.now, self.builders[key.0 as usize].operator);
         let Node {
             fault, election, ..
-        } = &self.nodes[usize::from(node)];
+        } = &mut self.nodes[usize::from(node)];
+        if fault.is_none() {
+            election.record_poll(now);
+        }
         if fault.is_some() || election.is_cut_from_planner(now) || election.is_isolated(now) {
             return self.fail_poll(node, key);
         }

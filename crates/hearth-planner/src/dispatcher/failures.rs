@@ -7,6 +7,8 @@ use crate::protocol::JobId;
 
 /// How long a job waits for a busy machine after its first, second and further errors on an idle one.
 const EXCLUSION_DURATIONS_MS: [Millis; 3] = [5_000, 40_000, 320_000];
+/// They are this many times as long after a timeout, because another attempt there would cost a longer one.
+const TIMEOUT_EXCLUSION_FACTOR: Millis = 8;
 /// After an error, a machine gets other jobs only if no other is idle, for this long or until a success.
 const PENALTY_DURATION_MS: Millis = 60_000;
 /// A job's errors are forgotten this long after the last.
@@ -16,32 +18,32 @@ const MAX_JOB_COUNT: usize = 1_024;
 
 #[derive(Debug, Default)]
 pub(super) struct Failures {
-    /// The time of each job's last error, and the number of its errors.
-    jobs: HashMap<JobId, (Millis, usize)>,
+    /// The time of each job's last error, the number of its errors, and whether the last was a timeout.
+    jobs: HashMap<JobId, (Millis, usize, bool)>,
     penalized_until: Millis,
 }
 
 impl Failures {
-    pub(super) fn record_error(&mut self, now: Millis, job: JobId) {
+    pub(super) fn record_error(&mut self, now: Millis, job: JobId, is_timeout: bool) {
         self.penalized_until = now + PENALTY_DURATION_MS;
         self.jobs
-            .insert(job, (now, self.count_errors(now, &job) + 1));
+            .insert(job, (now, self.count_errors(now, &job) + 1, is_timeout));
         if self.jobs.len() > MAX_JOB_COUNT {
             let mut entries = Vec::from_iter(self.jobs.drain());
-            entries.sort_unstable_by_key(|&(job, (failed_at, _))| (failed_at, job));
+            entries.sort_unstable_by_key(|&(job, (failed_at, ..))| (failed_at, job));
             self.jobs.extend(entries.drain(MAX_JOB_COUNT / 2..));
         }
     }
 
-    pub(super) fn record_success(&mut self, job: &JobId) {
+    /// The errors of the job stay, because its record may never reach the log.
+    pub(super) fn record_success(&mut self) {
         self.penalized_until = 0;
-        self.jobs.remove(job);
     }
 
     pub(super) fn count_errors(&self, now: Millis, job: &JobId) -> usize {
         let entry = self.jobs.get(job);
-        (entry.filter(|(failed_at, _)| now < failed_at + FAILURE_LIFETIME_MS))
-            .map_or(0, |(_, count)| *count)
+        (entry.filter(|(failed_at, ..)| now < failed_at + FAILURE_LIFETIME_MS))
+            .map_or(0, |(_, count, _)| *count)
     }
 
     /// Of the idle machines, only those of the lowest rank get `job`.
@@ -51,8 +53,18 @@ impl Failures {
 
     /// Whether `job` waits for a busy machine with fewer errors instead of starting here.
     pub(super) fn is_excluded(&self, now: Millis, job: &JobId) -> bool {
-        self.jobs.get(job).is_some_and(|&(failed_at, count)| {
-            now < failed_at + EXCLUSION_DURATIONS_MS[count.min(EXCLUSION_DURATIONS_MS.len()) - 1]
-        })
+        self.jobs
+            .get(job)
+            .is_some_and(|&(failed_at, count, is_timeout)| {
+                let duration_ms =
+                    EXCLUSION_DURATIONS_MS[count.min(EXCLUSION_DURATIONS_MS.len()) - 1];
+                now < failed_at
+                    + duration_ms
+                        * if is_timeout {
+                            TIMEOUT_EXCLUSION_FACTOR
+                        } else {
+                            1
+                        }
+            })
     }
 }

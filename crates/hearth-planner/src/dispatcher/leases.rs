@@ -3,7 +3,6 @@
 use hearth_api::scheduler::{ActiveRun, MAX_FINISHED_RUN_COUNT, Poll, RunPhase, RunResult};
 use hearth_core::KeyIndex;
 
-use super::failures::FAILURE_LIFETIME_MS;
 use super::machine::{Lease, Machine};
 use super::{MAX_SLOT_COUNT, Operator};
 use crate::Millis;
@@ -55,17 +54,11 @@ pub(super) fn reconcile_leases(
             }
             Some(RunResult::Completed(outcome)) => {
                 machine.recent_blobs.extend(outcome.list_blobs());
-                machine.failures.record_success(&lease.job);
+                machine.failures.record_success();
             }
-            Some(
-                RunResult::HostError(_)
-                | RunResult::InputUnavailable(_)
-                | RunResult::LocalInputFailed(_),
-            ) => {
-                machine.failures.record_error(now, lease.job);
-                operator.failures_expire_at = now + FAILURE_LIFETIME_MS;
-            }
-            _ => {}
+            Some(RunResult::LimitExceeded(_)) => {}
+            // The run failed, or the builder dropped it without an order.
+            _ => operator.record_error(now, &mut machine.failures, lease.job, false),
         }
         operator.leased_jobs.remove(&lease.job);
         false

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use hearth_api::scheduler::{LeaseId, Poll, PollResponse, RunPhase};
 use hearth_core::{KeyIndex, OperatorId};
 
-use self::failures::Failures;
+use self::failures::{FAILURE_LIFETIME_MS, Failures};
 use self::leases::reconcile_leases;
 use self::machine::{Lease, Machine, OFFLINE_TIMEOUT_MS};
 use self::placement::{RecentBlobs, choose_machine, list_largest_inputs};
@@ -48,6 +48,14 @@ struct Operator {
     home_node: Option<NodeIndex>,
     /// From then on, none of its machines has [`Failures`] that count.
     failures_expire_at: Millis,
+}
+
+impl Operator {
+    /// `failures` are those of one of its machines.
+    fn record_error(&mut self, now: Millis, failures: &mut Failures, job: JobId, is_timeout: bool) {
+        failures.record_error(now, job, is_timeout);
+        self.failures_expire_at = now + FAILURE_LIFETIME_MS;
+    }
 }
 
 #[derive(Debug)]
@@ -228,6 +236,12 @@ impl Dispatcher {
                     .or_default()
                     .queue
                     .mark_final(&job);
+            }
+            Order::RecordTimeout { job, machine } => {
+                if let Some(machine) = self.machines.get_mut(&machine) {
+                    let state = self.operators.entry(machine.operator).or_default();
+                    state.record_error(now, &mut machine.failures, job, true);
+                }
             }
             Order::Cancel { machine, lease } => drop(self.cancel_lease(machine, lease)),
             Order::SetSpeed(machine, speed) => self.set_speed(machine, speed),

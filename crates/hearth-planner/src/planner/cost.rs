@@ -141,6 +141,7 @@ impl Selector<'_> {
             class,
             work_ms: job.work_ms + local.work_ms,
             requirements: &*job.get_requirements(self.fleet, operator)?,
+            failed_machines: &job.failed_machines,
             max_queue_ms,
             mean_work_ms: self.estimates.get_mean_work(),
             can_preempt_young_runs: class == Class::Express
@@ -148,9 +149,12 @@ impl Selector<'_> {
         };
         let mut timing = pool.estimate_timing(&self.fleet.machines, &request)?;
         let preemptor = job.create_preemptor(class, queued_at, self.estimates);
-        if let Some(victim) =
-            pool.find_blocking_run(&self.fleet.machines, request.requirements, &preemptor)
-        {
+        if let Some(victim) = pool.find_blocking_run(
+            &self.fleet.machines,
+            request.requirements,
+            &job.failed_machines,
+            &preemptor,
+        ) {
             let gain_ms = (timing.wait_ms - victim.preempt_at.saturating_sub(now) as f32).max(0.0);
             (timing.wait_ms, timing.finish_ms) =
                 (timing.wait_ms - gain_ms, timing.finish_ms - gain_ms);

@@ -344,8 +344,13 @@ impl Fleet {
     }
 
     pub(super) fn cancel_lease(&mut self, machine: KeyIndex, lease: LeaseId) {
+        self.send_machine_order(machine, Order::Cancel { machine, lease });
+    }
+
+    /// Sends `order` to the node that `machine` polls, if it is online.
+    pub(super) fn send_machine_order(&mut self, machine: KeyIndex, order: Order) {
         if let Some(&Machine { node, .. }) = self.get_machine(machine) {
-            self.send_order(node, Order::Cancel { machine, lease });
+            self.send_order(node, order);
         }
     }
 }

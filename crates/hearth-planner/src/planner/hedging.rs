@@ -20,6 +20,7 @@ use super::fleet::Fleet;
 use super::job::Job;
 use super::run::{Run, RunState};
 use super::tally::{Tally, list_votes};
+use crate::protocol::Order;
 use crate::{Limits, Millis};
 
 #[derive(Debug, Default)]
@@ -30,7 +31,9 @@ pub(super) struct Hedging {
     fetch_allowance_ms: Millis,
     /// The number of successful votes that predict the outcome.
     pub answer_count: usize,
-    /// The host errors since the last of those votes.
+    /// The number of all successful votes, including those that nobody timed.
+    pub success_count: usize,
+    /// The host errors since the last vote that counts in `answer_count`.
     pub host_error_count: u32,
     /// Whether they have repeated so often that no machine seems able to finish the job.
     pub is_failing: bool,
@@ -198,7 +201,8 @@ impl Job {
             .get_pool(self.platform, run.operator)
             .filter(|pool| pool.idle_slot_count > 0)?;
         let requirements = self.get_requirements(fleet, run.operator)?;
-        let machines = pool.list_capable_machines(&fleet.machines, &requirements);
+        let machines =
+            pool.list_preferred_machines(&fleet.machines, &requirements, &self.failed_machines);
         let idle_since = (machines.filter(|machine| machine.node == entry.node))
             .filter_map(|machine| machine.idle_since)
             .min()?;
@@ -208,7 +212,7 @@ impl Job {
             .expected_start_at
             .max(pool.last_start_at)
             .max(idle_since);
-        Some(waiting_since.saturating_add(double_duration(timeout_ms, run.failure_count)))
+        Some(waiting_since.saturating_add(double_duration(timeout_ms, run.timeout_count)))
     }
 
     /// Marks overdue runs, cancels useless ones and ends backoffs. Returns when to look again.
@@ -247,7 +251,7 @@ impl Job {
             if run.is_started() {
                 let limit_ms = OVERDUE_FACTOR * work_ms / run.speed.min(1.0) + GRACE_MS as f32;
                 let limit_ms = min_limit_ms.max(limit_ms as Millis);
-                let limit_ms = double_duration(limit_ms, run.attempt_index);
+                let limit_ms = double_duration(limit_ms, run.timeout_count);
                 let origin = self.get_age_origin(&run);
                 let is_in_doubt = answer_count < started_count;
                 let doubling_count =
@@ -266,12 +270,25 @@ impl Job {
                 }
                 // A restart helps only if no other operator can. It waits longer the fewer runs
                 // show that the build is shorter.
-                let can_restart =
-                    self.is_short_of_operators && answer_count > 0 && run.is_running();
+                let has_other_machine = (fleet.get_pool(self.platform, run.operator))
+                    .is_some_and(|pool| pool.machines.len() > 1);
+                let is_unpublished = matches!(run.get_state(), RunState::Completed(_));
+                let can_restart = self.is_short_of_operators
+                    && (answer_count > 0 || self.hedging.success_count > started_count)
+                    && (run.is_running() || (is_unpublished && has_other_machine));
                 let lease_ms = limit_ms
                     .saturating_mul(2 * started_count.div_ceil(answer_count.max(1)) as Millis);
-                let lease_ms =
-                    lease_ms.max(double_duration(limits.min_lease_ms, run.failure_count));
+                let min_lease_ms = double_duration(limits.min_lease_ms, run.timeout_count);
+                let restart_at = match run.get_state() {
+                    // Its record is waited for as long as another run would take.
+                    RunState::Completed(time) => {
+                        time.saturating_add(min_lease_ms.max(double_duration(
+                            record_timeout_ms.saturating_add(work_ms as Millis),
+                            run.timeout_count,
+                        )))
+                    }
+                    _ => origin.saturating_add(min_lease_ms.max(lease_ms)),
+                };
                 // If the build is merely long, the oldest runs make the quorum.
                 let is_surplus = || {
                     let is_older = |other: &Run| {
@@ -284,20 +301,30 @@ impl Job {
                 };
                 if run.is_overdue
                     && !run.is_reserved
-                    && (is_surplus() || (can_restart && is_due(origin.saturating_add(lease_ms))))
+                    && (is_surplus() || (can_restart && is_due(restart_at)))
                 {
-                    run.fail(now, fleet);
+                    run.fail_with_timeout(now, fleet);
+                    if let Some(machine) = run.get_machine().filter(|_| can_restart) {
+                        fleet.send_machine_order(
+                            machine,
+                            Order::RecordTimeout {
+                                job: self.id,
+                                machine,
+                            },
+                        );
+                    }
                     self.last_error = Some("a run was overdue".into());
                 }
             }
             if (self.get_queue_deadline(&run, fleet)).is_some_and(&mut is_due) {
-                run.fail(now, fleet);
+                run.fail_with_timeout(now, fleet);
                 self.last_error = Some("a builder with an idle slot did not start its run".into());
             }
             if matches!(run.get_state(), RunState::Unlisted(time) if is_due(time + record_timeout_ms))
             {
                 run.reset(fleet);
                 run.failure_count += 1;
+                run.failed_machine = run.get_machine();
                 self.last_error = Some("a builder dropped its run".into());
             }
             if matches!(run.get_state(), RunState::Backoff(until) if is_due(until)) {

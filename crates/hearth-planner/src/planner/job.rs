@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hearth_api::scheduler::Task;
-use hearth_core::{DerivationId, OperatorId, Recipe, Resources};
+use hearth_core::{DerivationId, KeyIndex, OperatorId, Recipe, Resources};
 
 use super::admission::Charge;
 use super::estimates::Prior;
@@ -73,6 +73,8 @@ pub(super) struct Job {
     /// The capacities that a quorum has shown to be too small.
     pub exceeded_capacities: Vec<Resources>,
     pub needs: Needs,
+    /// The machines on which an attempt failed before the latest ticket, the most recent last.
+    pub failed_machines: Vec<KeyIndex>,
     /// Whether its releases are past the default budget of local builds. It then uses idle slots.
     /// With a configured budget, whether it is superseded and waits for the budget of such actions.
     pub is_over_budget: bool,
@@ -138,6 +140,7 @@ impl Job {
             requirements: None,
             exceeded_capacities: Vec::new(),
             needs: Needs::Largest,
+            failed_machines: Vec::new(),
             is_over_budget: false,
             has_admission: false,
             reference_operators: Vec::new(),

@@ -40,6 +40,7 @@ fn create_fleet() -> Fleet {
         is_accepting_runs: true,
     };
     let machine = Machine {
+        key: KeyIndex(0),
         operator: OperatorId(0),
         offer,
         node: 0,

@@ -26,9 +26,11 @@ impl Job {
         });
         let (mut planned_outcome, mut is_as_planned) = (None, true);
         let (mut answer_count, mut unassigned_count) = (0, 0);
+        self.hedging.success_count = 0;
         for vote in list_votes(action, self.id.level) {
-            let is_credible = action.get_outcome(vote).get_outputs().is_some()
-                && !estimates.is_suspected(vote.operator);
+            let is_success = action.get_outcome(vote).get_outputs().is_some();
+            self.hedging.success_count += usize::from(is_success);
+            let is_credible = is_success && !estimates.is_suspected(vote.operator);
             if let Some(run) = self
                 .runs
                 .iter_mut()

@@ -251,7 +251,12 @@ impl Planner {
         }
         self.get_ticket_issuer()
             .update_runs(now, job, &quorum, &priority);
-        if job.is_short_of_operators {
+        // An operator that keeps failing may only claim to meet the largest needs.
+        if job.is_short_of_operators
+            || job.has_run(|run| {
+                run.failure_count >= HEDGES_PER_DOUBLING && quorum.contains(run.operator)
+            })
+        {
             self.relax_needs(job, self.fleet.list_operators());
         }
         if !job.has_run(Run::is_active) {

@@ -58,6 +58,7 @@ pub(super) struct Occupant {
 
 #[derive(Debug)]
 pub(super) struct Machine {
+    pub key: KeyIndex,
     pub operator: OperatorId,
     pub offer: Offer,
     pub node: NodeIndex,
@@ -128,6 +129,7 @@ pub(super) struct Request<'a> {
     pub class: Class,
     pub work_ms: f32,
     pub requirements: &'a Requirements,
+    pub failed_machines: &'a [KeyIndex],
     /// The most queued work that is ahead of it. It is finite for a run that is queued already.
     pub max_queue_ms: f32,
     pub mean_work_ms: f32,
@@ -162,12 +164,29 @@ impl Pool {
         &'a self,
         machines: &'a [Option<Machine>],
         requirements: &'a Requirements,
-    ) -> impl Iterator<Item = &'a Machine> {
+    ) -> impl Iterator<Item = &'a Machine> + Clone {
         (self
             .machines
             .iter()
             .filter_map(|key| machines[key.0 as usize].as_ref()))
         .filter(|machine| machine.offer.meets(requirements))
+    }
+
+    /// Returns the capable machines that are not in `failed_machines`. If none of them takes runs,
+    /// it adds the first failed one that does. A dispatcher makes a run wait for those.
+    pub(super) fn list_preferred_machines<'a>(
+        &'a self,
+        machines: &'a [Option<Machine>],
+        requirements: &'a Requirements,
+        failed_machines: &'a [KeyIndex],
+    ) -> impl Iterator<Item = &'a Machine> + Clone {
+        let capable = self.list_capable_machines(machines, requirements);
+        let find_index =
+            |machine: &Machine| failed_machines.iter().position(|key| *key == machine.key);
+        let min_index = (capable.clone())
+            .filter(|each| each.offer.is_accepting_runs && each.offer.slot_count > 0)
+            .try_fold(usize::MAX, |index, each| Some(index.min(find_index(each)?)));
+        capable.filter(move |machine| find_index(machine) <= min_index)
     }
 
     /// Returns the queued and running runs per capable slot, for each node that a capable machine polls.
@@ -201,7 +220,11 @@ impl Pool {
         request: &Request,
     ) -> Option<Timing> {
         let (queued_count, queued_ms) = self.backlog.sum_through(request.class);
-        let has_free_slot = queued_count < self.idle_slot_count;
+        let preferred =
+            self.list_preferred_machines(machines, request.requirements, request.failed_machines);
+        let has_free_slot = queued_count < self.idle_slot_count
+            && (request.failed_machines.is_empty()
+                || preferred.clone().any(|each| each.count_idle_slots() > 0));
         let waiting_count = (queued_count + 1).saturating_sub(self.idle_slot_count);
         let waiting_share = (waiting_count as f32 / queued_count.max(1) as f32).min(1.0);
         let queue_ms = (queued_ms * waiting_share / self.total_speed).min(request.max_queue_ms);
@@ -212,10 +235,7 @@ impl Pool {
                 (best.finish_ms, best.victim) = (wait_ms + request.work_ms / speed, victim);
             }
         };
-        for (index, machine) in self
-            .list_capable_machines(machines, request.requirements)
-            .enumerate()
-        {
+        for (index, machine) in preferred.enumerate() {
             if !machine.offer.is_accepting_runs {
                 consider_slot(queue_ms + MAX_BACKOFF_MS as f32, machine.speed, None);
                 continue;

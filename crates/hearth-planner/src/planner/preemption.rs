@@ -176,14 +176,16 @@ impl Preemptor {
 }
 
 impl Pool {
-    /// If no capable slot is idle, returns the run whose slot `preemptor` may take first.
+    /// If no slot of a preferred machine is idle, returns the run whose slot `preemptor` may take first.
     pub(super) fn find_blocking_run(
         &self,
         machines: &[Option<Machine>],
         requirements: &Requirements,
+        failed_machines: &[KeyIndex],
         preemptor: &Preemptor,
     ) -> Option<Victim> {
-        let list_machines = || self.list_capable_machines(machines, requirements);
+        let preferred = self.list_preferred_machines(machines, requirements, failed_machines);
+        let list_machines = || preferred.clone();
         let inactive_runs = (list_machines().take(MAX_SCANNED_MACHINE_COUNT)).flat_map(|machine| {
             machine.occupants.iter().filter_map(|occupant| {
                 (preemptor.check_waiting_run(machine, occupant))

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use hearth_api::scheduler::{POLL_WAIT_MS, RunResult};
+use hearth_api::scheduler::{LeaseId, POLL_WAIT_MS, RunResult};
 use hearth_core::{KeyIndex, OperatorId};
 use hearth_state::Registry;
 
@@ -24,6 +24,7 @@ use crate::{Millis, TICK_INTERVAL_MS};
 struct LastReport {
     version: Version,
     jobs: Vec<JobId>,
+    finished_leases: Vec<LeaseId>,
     /// It advances by one interval at each review, so a pause of the planner expires no machine.
     age_ms: Millis,
 }
@@ -169,6 +170,7 @@ impl Reconciler<'_> {
         let speed = known.map_or_else(|| self.estimates.get_speed(key), |known| known.speed);
         if known.is_none_or(|known| known.node != node || known.offer != *reported.offer) {
             let machine = Machine {
+                key,
                 operator,
                 offer: (*reported.offer).clone(),
                 node,
@@ -185,10 +187,17 @@ impl Reconciler<'_> {
         let report = LastReport {
             version: reported.version,
             jobs: reported.runs.iter().map(|run| run.job).collect(),
+            finished_leases: (reported.runs.iter())
+                .filter_map(|run| run.result.as_ref().map(|_| run.lease))
+                .collect(),
             age_ms: 0,
         };
-        let previous = self.reports.machines.insert(key, report);
-        for id in previous.unwrap_or_default().jobs {
+        let previous = self
+            .reports
+            .machines
+            .insert(key, report)
+            .unwrap_or_default();
+        for id in previous.jobs {
             let is_listed = |run: &Run| reported.runs.iter().any(|each| run.is_attempt(each));
             let job = self.jobs.get_job(&id);
             if job
@@ -201,8 +210,16 @@ impl Reconciler<'_> {
         }
         for listed in &reported.runs {
             let listing = self.jobs.get_job(&listed.job).map(|job| {
-                (job.find_run(operator))
-                    .map_or(Listing::Changed, |run| run.classify_listing(key, listed))
+                (job.find_run(operator)).map_or(Listing::Changed, |run| {
+                    // A machine that cannot publish its records keeps listing the attempts that timed out.
+                    match run.timeout_count > 0
+                        && !run.is_attempt(listed)
+                        && previous.finished_leases.contains(&listed.lease)
+                    {
+                        true => Listing::Obsolete,
+                        false => run.classify_listing(key, listed),
+                    }
+                })
             });
             if listing.is_none() && self.is_state_outdated {
                 continue;

@@ -68,8 +68,9 @@ pub(super) struct Run {
     ended_lease: Option<LeaseId>,
     /// Whether the planner issued a ticket for which no error has been reported.
     pub has_ticket: bool,
-    /// The value of `failure_count` when `times` started. The attempt's timeout doubles that often.
-    pub attempt_index: u32,
+    /// The number of attempts that the planner ended after a timeout. Each doubles the timeouts. An error
+    /// does not, or a builder could buy any timeout with instant errors.
+    pub timeout_count: u32,
     /// When the attempt was first listed as completed.
     completed_at: Option<Millis>,
     /// The capacity of the machine of the latest attempt.
@@ -117,7 +118,7 @@ impl Run {
             lease: None,
             ended_lease: None,
             has_ticket: false,
-            attempt_index: 0,
+            timeout_count: 0,
             completed_at: None,
             capacity: Resources::default(),
             speed: 1.0,
@@ -223,7 +224,6 @@ impl Run {
                 ..StartTimes::default()
             };
             (self.is_overdue, self.completed_at) = (false, None);
-            self.attempt_index = self.failure_count;
         }
         let started_at = started_at.map(|time| time.max(self.times.leased_at));
         self.times.build_started_at = self.times.build_started_at.or(started_at);
@@ -274,6 +274,11 @@ impl Run {
         let backoff_ms = compute_backoff_ms(self.failure_count);
         self.failure_count += 1;
         self.set_state(fleet, RunState::Backoff(now + backoff_ms));
+    }
+
+    pub(super) fn fail_with_timeout(&mut self, now: Millis, fleet: &mut Fleet) {
+        self.fail(now, fleet);
+        self.timeout_count += 1;
     }
 
     pub(super) fn record(&mut self, fleet: &mut Fleet) {

@@ -154,6 +154,10 @@ impl TicketIssuer<'_> {
         queued_at: Millis,
     ) -> Option<(NodeIndex, Ticket)> {
         let run = *job.find_run(operator)?;
+        if let Some(key) = run.failed_machine {
+            job.failed_machines.retain(|other| *other != key);
+            job.failed_machines.push(key);
+        }
         let is_paused = now < job.hedging.paused_until;
         let previous = match run.get_state() {
             RunState::Queued(entry) => Some(entry),
@@ -182,7 +186,12 @@ impl TicketIssuer<'_> {
         let mut preemptor = job.create_preemptor(class, queued_at, self.estimates);
         preemptor.release.take_if(|_| run.is_reserved);
         let mut victim = None;
-        match pool.find_blocking_run(&self.fleet.machines, &requirements, &preemptor) {
+        match pool.find_blocking_run(
+            &self.fleet.machines,
+            &requirements,
+            &job.failed_machines,
+            &preemptor,
+        ) {
             Some(blocker) if blocker.preempt_at <= now => {
                 (class, victim) = (Class::Reserved, Some(blocker.job))
             }

@@ -5,7 +5,7 @@ use hearth_core::{ActionId, BlobRef, DrawPolicy, KeyIndex, Level, OperatorId, Ou
 use hearth_planner::{Dispatcher, TICK_INTERVAL_MS};
 use hearth_state::PackageStatus::Installable;
 
-use crate::network::{Network, Script, create_package, create_poll};
+use crate::network::{Ending, GIB, Network, Script, create_package, create_poll};
 
 /// Publishes a release, and asserts that it is installable within 90 s. A tenth of the operators
 /// build nothing, and send the polls that `edit_poll` makes from the open actions.
@@ -129,4 +129,53 @@ fn a_long_error_is_truncated_before_it_is_reported() {
     dispatcher.handle_poll(0, KeyIndex(0), OperatorId(0), &poll);
     let byte_count = borsh::object_length(&dispatcher.take_reports()).unwrap();
     assert!((2_000..3_000).contains(&byte_count), "{byte_count} bytes");
+}
+
+#[test]
+fn instant_errors_do_not_lengthen_the_timeout_of_a_hung_run() {
+    let mut attempt_count = 0;
+    let mut network = Network::new(3, move |index, _| {
+        attempt_count += u32::from(index == 0);
+        match (index, attempt_count) {
+            (0, ..8) => Script::with_ending(Ending::HostError),
+            (0, 8) => Script::with_ending(Ending::Hang),
+            _ => Script::QUICK,
+        }
+    });
+    network.publish("stable", [create_package("program", &[])]);
+    network.wait_for_status("stable", "program", Installable, 150_000);
+}
+
+#[test]
+fn a_hung_run_is_restarted_although_the_other_votes_were_implausibly_fast() {
+    let mut network = Network::new(3, |_, _| Script::with_build_ms(20_000));
+    let mut package = create_package("program", &[]);
+    network.publish("stable", [package.clone()]);
+    network.wait_for_status("stable", "program", Installable, 30_000);
+    let mut has_hung = false;
+    network.choose_script = Box::new(move |_, _| match std::mem::replace(&mut has_hung, true) {
+        false => Script::with_ending(Ending::Hang),
+        true => Script::QUICK,
+    });
+    network.advance(1_000);
+    std::sync::Arc::make_mut(&mut package.recipe).version = "2".into();
+    network.publish("stable", [package]);
+    network.wait_for_status("stable", "program", Installable, 300_000);
+}
+
+#[test]
+fn a_false_offer_does_not_keep_the_needs_that_another_channel_declares() {
+    let mut network = Network::new(9, |_, _| Script::QUICK);
+    for builder in &mut network.builders[..3] {
+        builder.poll.capacity.memory_bytes = 1_000 * GIB;
+    }
+    let mut package = create_package("program", &[]);
+    network.publish("stable", [package.clone()]);
+    package.metadata.resources.memory_bytes = 900 * GIB;
+    network.publish("staging", [package]);
+    for _ in 0..200 {
+        network.advance(300);
+        network.builders[0].drop_runs();
+    }
+    assert_eq!(network.get_status("stable", "program"), Installable);
 }

@@ -3,7 +3,7 @@
 use hearth_planner::Dispatcher;
 use hearth_state::PackageStatus::Installable;
 
-use crate::network::{Ending, GIB, Network, Script, create_package};
+use crate::network::{Ending, GIB, Network, Script, create_package, get_name};
 
 const OPERATORS: [u32; 4] = [0, 0, 1, 2];
 
@@ -57,4 +57,76 @@ fn machines_on_different_nodes_share_the_runs_of_their_operator() {
     network.builders[0].poll.capacity.memory_bytes *= 2;
     network.wait_until_idle(57_000);
     assert_eq!(network.started_runs.len(), 120);
+}
+
+#[track_caller]
+fn assert_retry_on_other_machine(ending: Ending) {
+    for broken_index in [0, 1] {
+        let mut network =
+            Network::with_builders(&OPERATORS, move |index, _| match index == broken_index {
+                true => Script::with_ending(ending),
+                false => Script::QUICK,
+            });
+        network.publish("stable", [create_package("program", &[])]);
+        network.wait_for_status("stable", "program", Installable, 30_000);
+    }
+}
+
+#[test]
+fn a_hung_run_is_restarted_on_another_machine_of_its_operator() {
+    assert_retry_on_other_machine(Ending::Hang);
+}
+
+#[test]
+fn a_dropped_run_is_retried_on_another_machine_of_its_operator() {
+    assert_retry_on_other_machine(Ending::Cancellation);
+}
+
+#[test]
+fn a_run_whose_machine_cannot_reach_the_log_is_repeated_on_another_machine_of_its_operator() {
+    for broken_index in [0, 1] {
+        let mut network = Network::with_builders(&OPERATORS, |_, _| Script::QUICK);
+        network.builders[broken_index].reaches_log = false;
+        network.publish("stable", [create_package("program", &[])]);
+        network.wait_for_status("stable", "program", Installable, 30_000);
+    }
+}
+
+#[test]
+fn an_idle_broken_machine_does_not_protect_a_hung_run_on_the_other_machine() {
+    let mut network =
+        Network::with_builders(&OPERATORS, |index, task| match (index, get_name(task)) {
+            (0, _) => Script::with_ending(Ending::HostError),
+            (_, "hung") => Script::with_ending(Ending::Hang),
+            _ => Script::QUICK,
+        });
+    network.publish("staging", [create_package("hung", &[])]);
+    network.advance(60_000);
+    network.publish("stable", [create_package("program", &[])]);
+    network.wait_for_status("stable", "program", Installable, 30_000);
+}
+
+#[test]
+fn a_failed_run_returns_to_its_machine_if_the_other_is_busy_or_takes_no_runs() {
+    for (slot_count, is_accepting_runs) in [(1, true), (0, true), (1, false)] {
+        let mut has_failed = false;
+        let mut network =
+            Network::with_builders(&OPERATORS, move |index, task| match get_name(task) {
+                "long" => Script::with_build_ms(100_000),
+                _ if index == 0 && !std::mem::replace(&mut has_failed, true) => {
+                    Script::with_ending(Ending::HostError)
+                }
+                _ => Script::QUICK,
+            });
+        (network.builders[2..].iter_mut()).for_each(|builder| builder.poll.slot_count = 2);
+        network.builders[0].poll.is_accepting_runs = false;
+        let poll = &mut network.builders[1].poll;
+        (poll.slot_count, poll.is_accepting_runs) = (slot_count, is_accepting_runs);
+        network.publish("stable", [create_package("long", &[])]);
+        network.advance(2_000);
+        network.builders[0].poll.is_accepting_runs = true;
+        network.advance(500);
+        network.publish("staging", [create_package("program", &[])]);
+        network.wait_for_status("staging", "program", Installable, 8_000);
+    }
 }

@@ -146,7 +146,11 @@ impl Trial<'_> {
             let keys = self.list_machines(operator);
             if keys.len() > 1 && self.rng.random() {
                 let (key, error) = (self.draw_item(&keys), self.draw_error());
-                self.break_machine(key, error, NEVER);
+                match self.rng.random_range(0..8) {
+                    0 => self.cut_link([Endpoint::Machine(key), Endpoint::Log], NEVER),
+                    1 => self.cut_link([Endpoint::Machine(key), Endpoint::Mirrors], NEVER),
+                    _ => self.break_machine(key, error, NEVER),
+                }
             }
         }
     }

@@ -77,7 +77,7 @@ impl Trial<'_> {
         link
     }
 
-    fn cut_link(&mut self, [from, to]: [Endpoint; 2], until: Millis) {
+    pub(super) fn cut_link(&mut self, [from, to]: [Endpoint; 2], until: Millis) {
         self.trace_step(format_args!("cut {from:?} to {to:?} until {until}"));
         self.world.network.cut_link(Some(from), Some(to), until);
     }
