@@ -9,3 +9,6 @@
 **Fix and cost.** Such a preemption in the first minute demotes nothing, and protects the next attempt for two minutes. A hung first build can therefore keep its resources for two minutes once. A first build of over two minutes still needs reservations until one run has finished: protecting it further would protect a hung one too. Only doubling the interval, without the jump to two minutes, took 133 s in the script.
 
 **Tests.** `small_releases_do_not_keep_restarting_a_first_build_for_its_resources`. `a_hung_first_build_keeps_its_resources_for_at_most_half_of_the_time` guards the other side.
+
+**A regression.** An independent model-run test found that the hung build kept those two minutes after its correction had superseded it. A suspended job is now
+protected only by a reservation (`a_hung_first_build_loses_its_protection_once_it_is_superseded`).

@@ -1,15 +1,18 @@
 //! Finds the regressions of a promotion that the log cannot see: accepted outputs that no mirror serves.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt};
 use hearth_api::LogError;
 use hearth_api::status::{LoggedStatus, PackageStatus, Regressions, ReleaseQuery, StatusClient};
 use hearth_core::{ChannelName, PackageName, Platform};
+use tokio::time::{Instant, timeout_at};
 
 /// How long a promotion waits for the rebuild of an evicted output.
 const RESTORATION_TIMEOUT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CONCURRENT_NAME_COUNT: usize = 4;
 
 /// Returns the packages of `source` on `platforms` that no mirror serves, and that are installable in
 /// the latest release of `target`. It waits for those that builders may restore.
@@ -25,14 +28,15 @@ pub(crate) async fn list_lost_regressions(
     else {
         return Ok(Regressions::default());
     };
-    let started_at = Instant::now();
+    let deadline = Instant::now() + RESTORATION_TIMEOUT;
     loop {
-        let packages = list_unserved_packages(client, source, &baseline, platforms).await?;
+        let packages =
+            list_unserved_packages(client, source, &baseline, platforms, deadline).await?;
         if packages.is_empty()
             || packages
                 .iter()
                 .any(|(.., status)| *status == PackageStatus::Lost)
-            || started_at.elapsed() >= RESTORATION_TIMEOUT
+            || Instant::now() >= deadline
             || client.fetch_slot_count().await.is_none()
         {
             let count = packages.len();
@@ -47,6 +51,7 @@ async fn list_unserved_packages(
     source: &LoggedStatus,
     baseline: &LoggedStatus,
     platforms: &BTreeSet<Platform>,
+    deadline: Instant,
 ) -> Result<Vec<(PackageName, Platform, PackageStatus)>, LogError> {
     let query = ReleaseQuery {
         sequence: Some(source.status.sequence),
@@ -70,62 +75,90 @@ async fn list_unserved_packages(
     .map(|name| (name, PackageStatus::Accepted));
     let lost =
         (planned.iter().flat_map(|each| &each.lost)).map(|each| (&each.name, PackageStatus::Lost));
-    let mut packages = Vec::new();
-    for (name, status) in BTreeMap::from_iter(unserved.chain(lost)) {
-        let [is_served, is_served_in_baseline] =
-            [&availability, &baseline_availability].map(|each| each.as_ref()?.is_served(name));
-        if is_served == Some(true) {
-            continue;
-        }
-        // A release's report names no platform, and a package's report covers only `out`.
-        let mut states = Vec::new();
-        for platform in platforms {
+    let mut statuses = BTreeMap::from_iter(unserved.chain(lost));
+    statuses.retain(|name, _| {
+        availability.as_ref().and_then(|each| each.is_served(name)) != Some(true)
+    });
+    let comparisons = Vec::from_iter(statuses.into_iter().map(|(name, status)| {
+        let was_served = baseline_availability
+            .as_ref()
+            .and_then(|each| each.is_served(name))
+            != Some(false);
+        async move {
             let (current, previous) = futures::try_join!(
-                check_default_output(client, source, name, platform),
-                check_default_output(client, baseline, name, platform)
+                fetch_accepted_packages(client, source, name, platforms),
+                fetch_accepted_packages(client, baseline, name, platforms)
             )?;
-            states.extend(current.map(|is_served| (platform, is_served, previous)));
-        }
-        let is_out_unserved = states.iter().any(|(_, is_served, _)| !is_served);
-        for (platform, is_served, previous) in states {
-            let is_regression = previous == Some(true)
-                && match is_out_unserved {
-                    true => !is_served,
-                    false => is_served_in_baseline != Some(false),
+            // A release's report names no platform, and a package's report covers only `out`.
+            let mut unserved_platforms = BTreeSet::new();
+            if current.len() > 1 {
+                for (platform, package) in &current {
+                    if check_default_output(client, package, deadline).await == Some(false) {
+                        unserved_platforms.insert(platform);
+                    }
+                }
+            }
+            let is_located = !unserved_platforms.is_empty() && Instant::now() < deadline;
+            let mut packages = Vec::new();
+            for (platform, package) in previous {
+                let is_regression = match is_located {
+                    true => {
+                        unserved_platforms.contains(&platform)
+                            && (was_served
+                                || check_default_output(client, &package, deadline).await
+                                    != Some(false))
+                    }
+                    false => current.contains_key(&platform) && was_served,
                 };
-            packages.extend(is_regression.then(|| (name.clone(), platform.clone(), status)));
+                packages.extend(is_regression.then(|| (name.clone(), platform, status)));
+            }
+            Ok(packages)
+        }
+    }));
+    futures::stream::iter(comparisons)
+        .buffered(MAX_CONCURRENT_NAME_COUNT)
+        .try_concat()
+        .await
+}
+
+/// A query for one package, and the log's answer.
+type LoggedPackage = (ReleaseQuery, LoggedStatus);
+
+/// Returns the packages named `name` on `platforms` that `release` has accepted.
+async fn fetch_accepted_packages(
+    client: &StatusClient,
+    release: &LoggedStatus,
+    name: &PackageName,
+    platforms: &BTreeSet<Platform>,
+) -> Result<BTreeMap<Platform, LoggedPackage>, LogError> {
+    let mut packages = BTreeMap::new();
+    for platform in platforms {
+        let query = ReleaseQuery {
+            sequence: Some(release.status.sequence),
+            package: Some(name.clone()),
+            platform: Some(platform.clone()),
+        };
+        if let Ok(logged) = client
+            .fetch_logged_status(&release.status.channel, &query)
+            .await?
+            && let Some(package) = &logged.status.package
+            && matches!(
+                package.status,
+                PackageStatus::Installable | PackageStatus::NeedsLocalBuild
+            )
+        {
+            packages.insert(platform.clone(), (query, logged));
         }
     }
     Ok(packages)
 }
 
-/// If `release` has accepted the package, returns false if a mirror reports its `out` as unserved.
+/// Returns whether the mirrors serve the package's `out`, if one answers before `deadline`.
 async fn check_default_output(
     client: &StatusClient,
-    release: &LoggedStatus,
-    name: &PackageName,
-    platform: &Platform,
-) -> Result<Option<bool>, LogError> {
-    let query = ReleaseQuery {
-        sequence: Some(release.status.sequence),
-        package: Some(name.clone()),
-        platform: Some(platform.clone()),
-    };
-    let Ok(logged) = client
-        .fetch_logged_status(&release.status.channel, &query)
-        .await?
-    else {
-        return Ok(None);
-    };
-    let status = logged.status.package.as_ref().map(|package| package.status);
-    if !matches!(
-        status,
-        Some(PackageStatus::Installable | PackageStatus::NeedsLocalBuild)
-    ) {
-        return Ok(None);
-    }
-    let availability = client.fetch_availability(&logged, &query).await;
-    Ok(Some(
-        availability.is_none_or(|each| each.is_served(name) != Some(false)),
-    ))
+    (query, logged): &LoggedPackage,
+    deadline: Instant,
+) -> Option<bool> {
+    let availability = timeout_at(deadline, client.fetch_availability(logged, query)).await;
+    Some(availability.ok()??.is_served(query.package.as_ref()?) != Some(false))
 }

@@ -302,10 +302,17 @@ impl Publisher {
                 return Err(PublishError::InvalidRelease(cause));
             }
             let platforms = &head.platforms | &[Platform::get_host()].into();
-            let regressions = match logged.regressions.count {
+            let mut regressions = match logged.regressions.count {
                 0 => list_lost_regressions(&client, &logged, &options.channel, &platforms).await?,
                 _ => logged.regressions,
             };
+            if regressions.count == 0 {
+                // A yank may have been logged during the wait for the mirrors.
+                regressions = client
+                    .compare_release(source, &options.channel)
+                    .await?
+                    .regressions;
+            }
             if regressions.count > 0 {
                 return Err(PublishError::Regressed {
                     channel: options.channel.clone(),

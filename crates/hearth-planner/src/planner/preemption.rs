@@ -393,14 +393,17 @@ impl Job {
     pub(super) fn update_occupant(&self, run: &Run, fleet: &mut Fleet) {
         if let Some(machine) = run.get_machine().filter(|_| run.is_running()) {
             let is_overdue = run.is_overdue || self.is_stalled();
-            let min_duration_ms = run.protected_ms * Millis::from(is_overdue);
+            // The release for which the attempt was protected may have been superseded since.
+            let protected_ms =
+                run.protected_ms * Millis::from(run.is_reserved || !self.is_suspended());
+            let min_duration_ms = protected_ms * Millis::from(is_overdue);
             let occupant = Occupant {
                 job: self.id,
                 class: run.class,
                 times: run.times,
                 expected_ms: (self.work_ms / run.speed).max(min_duration_ms as f32),
                 tenure: Tenure {
-                    protected_until: run.get_protected_until(),
+                    protected_until: run.times.leased_at.saturating_add(protected_ms),
                     is_overdue,
                     is_suspended: self.is_suspended(),
                     missing_input_since: (self.missing_input_since)

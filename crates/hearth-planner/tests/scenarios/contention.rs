@@ -271,3 +271,13 @@ fn small_releases_waste_less_than_a_sixth_of_the_slots_of_a_rebuild_with_known_b
     let wasted_share = network.cancelled_build_ms as f64 / (5 * DURATION_MS) as f64;
     assert!(wasted_share < 1.0 / 6.0, "wasted_share = {wasted_share}");
 }
+
+#[test]
+fn a_hung_first_build_loses_its_protection_once_it_is_superseded() {
+    let mut network = publish_beside_large_build(Script::with_ending(Ending::Hang), 1);
+    network.advance(50_000);
+    assert_eq!(network.count_running("large"), 3);
+    network.choose_script = Box::new(|_, _| Script::QUICK);
+    network.publish("staging", [create_package_version("large", 2, 4)]);
+    network.wait_for_status("staging", "large", Installable, 10_000);
+}
