@@ -10,6 +10,6 @@ repeated zip name.
 **Fix.** Those fields, entry types, device numbers, comments and the gzip header are compared too. A tar is read past
 its end marker. A zip with a repeated name is compared as bytes, because the library exposes only the last such member.
 
-**Cost.** A tar that is followed by other data is compared as bytes too.
+**Cost.** It caused sandbox13-diff_does_not_open_valid_tar.md.
 
 **Test.** The script, which CI requires.

@@ -11,6 +11,7 @@ use object::{Object, ObjectSection};
 pub(super) const MAX_EXPANDED_BYTES: u64 = 256 << 20;
 /// What a member is charged besides its name and its contents.
 const MEMBER_OVERHEAD_BYTES: u64 = 256;
+const TAR_BLOCK_BYTES: usize = 512;
 const ZIP_CENTRAL_HEADER_BYTES: usize = 46;
 const DECOMPRESSED_NAME: &str = "(decompressed)";
 /// A pseudo-member that lists the names, so that a different order shows.
@@ -116,15 +117,25 @@ impl Collector<'_> {
     }
 
     fn add_tar(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let mut archive = tar::Archive::new(bytes);
-        archive.set_ignore_zeros(true);
-        for entry in archive.entries()? {
-            let (mut entry, mut pax_records) = (entry?, Vec::new());
-            for record in entry.pax_extensions()?.into_iter().flatten() {
-                let record = record?;
-                pax_records
-                    .extend([record.key_bytes(), b"=", record.value_bytes(), b"\n"].concat());
+        let mut end_offset = 0;
+        for entry in tar::Archive::new(bytes).entries()? {
+            let mut entry = entry?;
+            // The library cannot parse a pax value that has a newline.
+            let extension_range =
+                end_offset + TAR_BLOCK_BYTES..entry.raw_header_position() as usize;
+            let mut pax_records =
+                (entry.pax_extensions()?.and(bytes.get(extension_range))).unwrap_or_default();
+            while let [records @ .., 0] = pax_records {
+                pax_records = records;
             }
+            // The size of a sparse file includes its holes.
+            let stored_size = match entry.header().entry_type().is_gnu_sparse() {
+                true => entry.header().entry_size()?,
+                false => entry.size(),
+            };
+            let data_end = entry.raw_file_position().saturating_add(stored_size);
+            end_offset =
+                (data_end.min(bytes.len() as u64) as usize).next_multiple_of(TAR_BLOCK_BYTES);
             let (name, header) = (entry.path_bytes().into_owned(), entry.header());
             let mut attributes = format_attributes(
                 [
@@ -158,9 +169,13 @@ impl Collector<'_> {
                 attributes += &format!(", device {major}:{minor}");
             }
             self.add_member(&name, attributes, entry)?;
-            self.add_metadata(&name, "pax header", &pax_records)?;
+            self.add_metadata(&name, "pax header", pax_records)?;
         }
-        Ok(())
+        let mut trailer = bytes.get(end_offset..).unwrap_or_default();
+        while let [0, remainder @ ..] = trailer {
+            trailer = remainder;
+        }
+        self.add_metadata(b"", "after the end marker", trailer)
     }
 
     fn add_ar(&mut self, bytes: &[u8]) -> io::Result<()> {
