@@ -14,3 +14,7 @@ release can still be false by as much as honest replicas differ, or freely if no
 ms. The progress bar stays unsigned.
 
 **Test.** crates/hearth-log/tests/replica/majority.rs.
+
+**Open.** Two different reports from two of three replicas do not show which is false. Requiring equal counts would fail `status`
+during a rollout whenever one replica is down. A fix needs reports at a common log size, which was not attempted.
+`one_of_two_responders_cannot_falsify_unfinished_counts` is expected to fail.

@@ -51,6 +51,54 @@ async fn one_replica_hides_no_record_or_revocation() {
     cluster.stop().await;
 }
 
+/// Returns the URL of a server that signs `forged` as the first replica.
+fn serve_forged_status(
+    network: hearth_core::NetworkId,
+    forged: &Result<hearth_api::status::LoggedStatus, &str>,
+) -> String {
+    let json = serde_json::to_string(forged).unwrap();
+    let answer = async move |Borsh(request): Borsh<StatusRequest>| {
+        Borsh(Signed::new(
+            &network,
+            &create_key("replica", 0),
+            StatusResponse { request, json },
+        ))
+    };
+    serve_router(axum::Router::new().route(RELEASE_STATUS_PATH, post(answer)))
+}
+
+/// An open bug; see journal/bugs/governance-one_replica_falsifies_reports.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the forged counts are shown")]
+async fn one_of_two_responders_cannot_falsify_unfinished_counts() {
+    let mut cluster = Cluster::start(3, Default::default()).await;
+    cluster
+        .append_all(&cluster.network.create_setup_with_packages(4, 5))
+        .await;
+    let mut charter = cluster.network.genesis.clone();
+    let fetch_status = async |charter: &hearth_core::Charter| {
+        let client = StatusClient::new(cluster.http.clone(), &cluster.network.genesis, charter);
+        let result = client
+            .fetch_logged_status(&get_channel(), &ReleaseQuery::default())
+            .await;
+        result.unwrap().unwrap()
+    };
+    let mut forged = fetch_status(&charter).await;
+    let expected = forged.status.progress;
+    forged.status.progress.building_count += 1;
+    charter.sequence += 1;
+    charter.replicas[0].url = serve_forged_status(cluster.network.id, &Ok(forged));
+    // A leader would still answer through its follower, so each replica is left out in turn.
+    let mut actual = Vec::new();
+    for index in [1, 2] {
+        let mut charter = charter.clone();
+        charter.replicas[index].url = serve_router(axum::Router::new());
+        actual.push(fetch_status(&charter).await.status.progress);
+    }
+    cluster.stop().await;
+    assert_eq!(actual, [expected; 2], "the forged counts are shown");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn one_replica_cannot_falsify_a_release_status() {
     let mut cluster = Cluster::start(3, Default::default()).await;
@@ -76,18 +124,9 @@ async fn one_replica_cannot_falsify_a_release_status() {
         .into_iter()
         .chain([Err("no such release")])
     {
-        let json = serde_json::to_string(&forged).unwrap();
-        let answer = async move |Borsh(request): Borsh<StatusRequest>| {
-            Borsh(Signed::new(
-                &network,
-                &create_key("replica", 0),
-                StatusResponse { request, json },
-            ))
-        };
         let mut charter = genesis.clone();
         charter.sequence += 1;
-        charter.replicas[0].url =
-            serve_router(axum::Router::new().route(RELEASE_STATUS_PATH, post(answer)));
+        charter.replicas[0].url = serve_forged_status(network, &forged);
         for _ in 0..CLIENT_COUNT {
             assert_eq!(fetch_status(&charter).await, expected);
         }
