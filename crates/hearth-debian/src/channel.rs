@@ -356,7 +356,16 @@ impl PackageSearch<'_> {
                     recipe_version: state.recipe.version.clone(),
                     foreign_architectures,
                 };
-                history.offer_build(state.binaries[name].as_ref().ok()?.id, offer, installed)
+                let mut build = history.offer_build(
+                    state.binaries[name].as_ref().ok()?.id,
+                    offer,
+                    installed,
+                )?;
+                let version = build.apt_version.clone();
+                if (self.installed.foreign_instances).has_hidden_rebuild(name.as_str(), &version) {
+                    history.raise_build(&mut build, &version);
+                }
+                Some(build)
             });
             history.remove_old_builds(build.as_ref(), installed);
             history.searched_sequences = searched_sequences.clone();

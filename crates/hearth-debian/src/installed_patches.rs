@@ -28,16 +28,20 @@ pub(crate) struct PatchSearch {
     pub next_sequence: u64,
     /// The version of the archive's source, if a patch of it has produced `built_version`.
     pub patched_version: Option<String>,
+    /// The last release that has that patch.
+    #[serde(default)]
+    pub found_sequence: Option<u64>,
 }
 
 /// Records a [`PatchSearch`] in `history` for each of `installed` that it does not have as an offer.
-/// It keeps the progress after an error too.
+/// It keeps the progress after an error too. Returns whether it has found a patch of a binary with
+/// a recorded build, whose offer may depend on that.
 pub(crate) async fn search_installed_patches(
     client: &Client,
     head: &VerifiedGraph,
     installed: impl Iterator<Item = &Control>,
     history: &mut ChannelHistory,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<bool> {
     let mut searches = Vec::from_iter(installed.filter_map(|control| {
         let source: PackageName = control.get_source_name().parse().ok()?;
         let name: OutputName = control.get_value("Package").parse().ok()?;
@@ -54,19 +58,23 @@ pub(crate) async fn search_installed_patches(
                 built_version: control.get_built_version().to_owned(),
                 next_sequence: head.release.sequence,
                 patched_version: None,
+                found_sequence: None,
             });
         (search.next_sequence > 0).then_some((source, name, search))
     }));
     if searches.is_empty() {
-        return Ok(());
+        return Ok(false);
     }
     let result =
         tokio::time::timeout(SEARCH_TIMEOUT, read_releases(client, head, &mut searches)).await;
+    let mut may_change_offers = false;
     for (source, name, search) in searches {
-        let binaries = history.entry(source).or_default();
-        binaries.entry(name).or_default().patch_search = Some(search);
+        let binary = history.entry(source).or_default().entry(name).or_default();
+        may_change_offers |= search.found_sequence.is_some() && !binary.builds.is_empty();
+        binary.patch_search = Some(search);
     }
-    result.context("the search of earlier releases continues in the next `apt update`")?
+    result.context("the search of earlier releases continues in the next `apt update`")??;
+    Ok(may_change_offers)
 }
 
 async fn read_releases(
@@ -99,7 +107,7 @@ async fn read_releases(
                     == search.built_version
             {
                 search.patched_version = Some(strip_recipe_suffixes(&state.recipe.version).into());
-                search.next_sequence = 0;
+                (search.found_sequence, search.next_sequence) = (Some(sequence), 0);
             } else {
                 search.next_sequence -= 1;
             }

@@ -217,11 +217,18 @@ impl BinaryHistory {
         let sequence = split_revision(&build.apt_version)
             .1
             .unwrap_or(build.sequence);
+        let patch_sequence = (self.patch_search.as_ref())
+            .filter(|search| {
+                search.built_version == installed.get_built_version()
+                    && search.built_version != build.built_version
+            })
+            .and_then(|search| search.found_sequence);
         let (is_installed, is_newer) = match self.find_version(installed_version) {
             Some(installed_index) => (
                 self.builds[installed_index].blob_id == build.blob_id,
                 installed_index < index,
             ),
+            None if patch_sequence.is_some_and(|each| each < build.sequence) => (false, true),
             // It is from another channel, from the archive, or from a history that was lost.
             None => (
                 installed_revision? == sequence

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C15 (`search` and `diff` report an absence that the log confirms).
 # Trigger: three of five replicas pause for the first 1.3 s of the command.
 # Expected: exit 0.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: D6 (apt sees a higher version exactly when the content changes).
 # Trigger: a machine installs 1.0-1+local1. The channel drops the source, the machine loses HOME/apt, and the source returns with a
 # corrected patch that has no changelog entry.

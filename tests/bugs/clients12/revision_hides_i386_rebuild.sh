@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: D6, and "No installed revision, raised version or patch's version hides an update from the archive, on any architecture".
 # Trigger: libdemo1:i386 is installed under the patch's version 1.0-1+local1. Debian rebuilds it for i386 alone, as 1.0-1+b1.
 # Expected: apt installs the rebuilt i386 file.
@@ -27,4 +28,7 @@ apt-cache policy libdemo1:i386
 content=$(cat "$apt_root/usr/lib/i386/library")
 [ "$content" = rebuilt ] ||
   report_failure "libdemo1:i386 $(get_installed_version libdemo1:i386) is $content, and apt-get update gave $(grep -c '^W:' update.log) warnings"
+version=$(get_installed_version libdemo1:i386)
+upgrade_packages
+[ "$(get_installed_version libdemo1:i386)" = "$version" ] || report_failure "the next upgrade replaced $version again"
 report_pass "libdemo1:i386 $(get_installed_version libdemo1:i386) has the rebuild"

@@ -96,6 +96,7 @@ impl<'a> ArchiveOffers<'a> {
             };
             (name.as_str(), build)
         }));
+        let (mut kept_patches, mut yielding_sources) = (Vec::new(), BTreeSet::new());
         for (name, binary) in history.values().flatten() {
             let Some(build) = builds.get_mut(name.as_str()) else {
                 continue;
@@ -115,8 +116,24 @@ impl<'a> ArchiveOffers<'a> {
                     (control.as_ref()).map_or(build.built_version, Control::get_source_version);
                 let is_offered = (offered.get(name.as_str()))
                     .is_some_and(|offer| offer.built_version == build.built_version);
-                build.patched_version =
-                    yields_to_updates(source_version, version, is_offered).then_some(version);
+                let source = (
+                    installed[name.as_str()].get_source_name(),
+                    source_version.to_owned(),
+                );
+                if yields_to_updates(source_version, version, is_offered) {
+                    build.patched_version = Some(version);
+                    yielding_sources.insert(source);
+                } else {
+                    kept_patches.push((name.as_str(), source, version));
+                }
+            }
+        }
+        // The binaries of one upstream release return to the archive's together.
+        for (name, source, version) in kept_patches {
+            if yielding_sources.contains(&source) {
+                builds
+                    .entry(name)
+                    .and_modify(|build| build.patched_version = Some(version));
             }
         }
         for (name, build) in offered {

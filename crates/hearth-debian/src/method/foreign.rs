@@ -10,18 +10,29 @@ use anyhow::bail;
 use hearth_core::OutputRef;
 
 use crate::control::Control;
-use crate::version::Build;
+use crate::version::{Build, parse_version};
 
-/// The other architectures of each name, each with the archive's stanza if that is known.
+/// The other architectures of each name.
 #[derive(Default)]
-pub(crate) struct ForeignInstances(HashMap<String, BTreeMap<String, Option<Control>>>);
+pub(crate) struct ForeignInstances(HashMap<String, BTreeMap<String, Instance>>);
+
+struct Instance {
+    installed: Control,
+    archive_stanza: Option<Control>,
+}
 
 impl ForeignInstances {
     /// `control` describes an installed `Multi-Arch: same` binary of another architecture.
     pub(crate) fn add_instance(&mut self, control: &Control) {
         let [name, architecture] =
             ["Package", "Architecture"].map(|key| control.get_value(key).to_owned());
-        self.0.entry(name).or_default().insert(architecture, None);
+        self.0.entry(name).or_default().insert(
+            architecture,
+            Instance {
+                installed: control.clone(),
+                archive_stanza: None,
+            },
+        );
     }
 
     /// Returns `NAME:ARCHITECTURE` of each instance.
@@ -35,8 +46,8 @@ impl ForeignInstances {
 
     pub(super) fn set_archive_stanzas(&mut self, mut stanzas: HashMap<String, Control>) {
         for (name, instances) in &mut self.0 {
-            for (architecture, stanza) in instances {
-                *stanza = stanzas.remove(&format!("{name}:{architecture}"));
+            for (architecture, instance) in instances {
+                instance.archive_stanza = stanzas.remove(&format!("{name}:{architecture}"));
             }
         }
     }
@@ -59,11 +70,26 @@ impl ForeignInstances {
         source_version: &str,
     ) -> Result<Vec<&Control>, String> {
         (self.0.get(name).into_iter().flatten())
-            .map(|(architecture, stanza)| {
-                (stanza.as_ref().filter(|each| each.get_source_version() == source_version))
+            .map(|(architecture, instance)| {
+                (instance.archive_stanza.as_ref().filter(|each| each.get_source_version() == source_version))
                     .ok_or_else(|| format!("would remove {name}:{architecture}, of which the archive has no build of {source_version}"))
             })
             .collect()
+    }
+
+    /// Whether an instance of `name` is installed as `version`, which hides a different file of the
+    /// archive. See [`Control::adopt_versions`].
+    pub(crate) fn has_hidden_rebuild(&self, name: &str, version: &str) -> bool {
+        (self.0.get(name).into_iter().flat_map(BTreeMap::values)).any(|instance| {
+            instance.archive_stanza.as_ref().is_some_and(|stanza| {
+                let archive_version = stanza.get_value("Version");
+                let relation = format!("{name} (= {archive_version})");
+                instance.installed.get_value("Version") == version
+                    && parse_version(archive_version) < parse_version(version)
+                    && (instance.installed.get_value("Provides").split(','))
+                        .all(|each| each.trim() != relation)
+            })
+        })
     }
 
     /// Fails if `binary` has an instance that apt was not offered together with `build`.

@@ -189,7 +189,7 @@ impl<R: BufRead, W: Write> Worker<R, W> {
         self.installed
             .foreign_instances
             .set_archive_stanzas(stanzas);
-        let index = ChannelIndex::fetch_with_history(
+        let mut index = ChannelIndex::fetch_with_history(
             client,
             channel.clone(),
             None,
@@ -204,7 +204,17 @@ impl<R: BufRead, W: Write> Worker<R, W> {
             .filter_map(|name| self.installed.controls.get(name));
         let result =
             search_installed_patches(client, &index.head, unlisted, &mut file.history).await;
-        self.warn_on_error(result);
+        if self.warn_on_error(result) {
+            let history = Some(&mut file.history);
+            index = ChannelIndex::fetch_with_history(
+                client,
+                channel.clone(),
+                None,
+                &self.installed,
+                history,
+            )
+            .await?;
+        }
         file.write()?;
         self.warnings.extend(list_warnings(&index));
         let mut packages = String::new();
