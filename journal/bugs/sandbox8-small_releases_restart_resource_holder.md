@@ -12,3 +12,5 @@
 
 **A regression.** An independent model-run test found that the hung build kept those two minutes after its correction had superseded it. A suspended job is now
 protected only by a reservation (`a_hung_first_build_loses_its_protection_once_it_is_superseded`).
+
+**Open.** For longer builds, `small_releases_at_most_triple_a_long_first_build_that_holds_their_resources` is an expected failure.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promise: U4, and docs/maintainers.md: `promote` "waits up to 20 s" for a rebuild.
 
 Trigger: no mirror has a library of `staging` with 100 dependents, the builders are down, and one mirror of three is paused.

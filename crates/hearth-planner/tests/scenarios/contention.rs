@@ -251,13 +251,13 @@ fn a_hung_first_build_keeps_its_resources_for_at_most_half_of_the_time() {
     assert!(built_count >= 170, "{built_count} of 360 were built");
 }
 
-#[test]
-fn small_releases_waste_less_than_a_sixth_of_the_slots_of_a_rebuild_with_known_build_times() {
+/// Publishes each of `versions` of 60 packages, and a small release every second during the last.
+fn assert_wasted_share(versions: &[u32]) {
     const DURATION_MS: u64 = 600_000;
     let mut network = Network::new(5, |_, task| {
         Script::with_build_ms(20_000 * u64::from(get_name(task).starts_with("bulk")))
     });
-    for version in [1, 2] {
+    for &version in versions {
         network.wait_until_idle(2_000_000);
         let packages =
             (0..60).map(|index| create_package_version(&format!("bulk-{index}"), version, 0));
@@ -269,7 +269,34 @@ fn small_releases_waste_less_than_a_sixth_of_the_slots_of_a_rebuild_with_known_b
         network.advance(1_000);
     }
     let wasted_share = network.cancelled_build_ms as f64 / (5 * DURATION_MS) as f64;
-    assert!(wasted_share < 1.0 / 6.0, "wasted_share = {wasted_share}");
+    assert!(
+        wasted_share < 1.0 / 8.0,
+        "wasted_share exceeds an eighth: {wasted_share}"
+    );
+}
+
+#[test]
+fn small_releases_waste_less_than_an_eighth_of_a_rebuild_with_known_build_times() {
+    assert_wasted_share(&[1, 2]);
+}
+
+/// An expected failure: first builds are soon overdue, and no limit covers the preemption of those.
+#[test]
+#[should_panic(expected = "wasted_share exceeds an eighth")]
+fn small_releases_waste_less_than_an_eighth_of_a_release_of_first_builds() {
+    assert_wasted_share(&[1]);
+}
+
+/// An expected failure: after two minutes a first build counts as hung, and needs reservations.
+#[test]
+#[should_panic(expected = "a build of 300 s is unfinished after 900 s")]
+fn small_releases_at_most_triple_a_long_first_build_that_holds_their_resources() {
+    let network = publish_beside_large_build(Script::with_build_ms(300_000), 90);
+    let status = network.get_status("staging", "large");
+    assert_eq!(
+        status, Installable,
+        "a build of 300 s is unfinished after 900 s"
+    );
 }
 
 #[test]
