@@ -369,7 +369,8 @@ impl<'a> Supervisor<'a> {
         // A parent that is killed inside `fork` never reports its child, which init then adopts.
         if libc::WIFSIGNALED(status) {
             for orphan in tracee::list_adopted_processes() {
-                if !self.tasks.contains_key(&orphan) {
+                // Init gets the status of an adopted zombie a second time, as its parent.
+                if !self.tasks.contains_key(&orphan) && !orphan.is_exiting() {
                     let orphan_task =
                         task.create_child(orphan, 0, self.shared.file_clock.get_time());
                     self.add_task(orphan, orphan_task);
