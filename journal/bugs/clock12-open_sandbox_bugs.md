@@ -42,7 +42,7 @@ or a random device, so an exact fix needs a further system call before each read
 
 ## Some failed reads return no disk error
 
-`sandbox13/partly_failed_read_is_signed` and `clock12/failed_read_of_removed_file`. A read that reaches a bad page after some data returns a short count, as at the end of every file, and a `write` from a
+`sandbox13/partly_failed_read_is_signed`. A read that reaches a bad page after some data returns a short count, as at the end of every file, and a `write` from a
 bad mapping returns EFAULT. Only a program that does not read again is affected by the first. A fix needs a check after each short read, and was not attempted.
 
 ## An ignored signal shortens a receive that has a timeout

@@ -8,12 +8,7 @@
 write_root_package mkfifo cat cksum
 compile_program map <<'END'
 #include <sys/mman.h>
-#include <unistd.h>
-int main(int argument_count, char **arguments) {
-  volatile char *data = mmap(0, 1, PROT_READ, MAP_SHARED, 0, 0);
-  if (argument_count > 1) unlink(arguments[1]), close(0);
-  return !*data;
-}
+int main(void) { return !*(char *)mmap(0, 1, PROT_READ, MAP_SHARED, 0, 0); }
 END
 mount_btrfs_home
 has_trigger=true; is_control && has_trigger=false
@@ -27,9 +22,8 @@ create_corrupt_file() {
   ! cat "$directory/data" >/dev/null 2>&1 || echo "set-up error: the file is readable, offset $offset" >&2
 }
 expected='may have changed the result'; is_control && expected=succeeded
-commands=('cat data' 'cksum data' ./data 'map <data'); (($# == 0)) || commands=("$@")
 for option in --keep-going --isolated; do
-  for command in "${commands[@]}"; do
+  for command in 'cat data' 'cksum data' ./data 'map <data'; do
     result=$(CONTROL='' build_during_fault "$command" create_corrupt_file : "$option")
     echo "$command with $option: expected '$expected', got '$result'"
     [[ $result == *"$expected"* ]] || status=1
