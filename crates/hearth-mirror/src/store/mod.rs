@@ -247,11 +247,13 @@ impl BlobStore {
     }
 
     /// Records a file that was just verified and inserted. If it is unbound, `owner` is charged.
-    /// Returns false if that charge evicted it.
+    /// Returns false if that charge, or a concurrent pass, evicted it.
     pub(crate) fn record_insertion(&self, blob: BlobRef, owner: Owner) -> io::Result<bool> {
         self.update(|update| {
-            let metadata = fs_err::metadata(self.directory.get_path(blob.id))?;
-            update.record_file(blob, Fingerprint::from(&metadata), vec![owner])?;
+            let Some(file) = self.read_fingerprint(blob.id)? else {
+                return Ok(false);
+            };
+            update.record_file(blob, file, vec![owner])?;
             Ok(!update.evicted.contains(&Item::Blob(blob.id)))
         })
     }
@@ -372,5 +374,16 @@ mod tests {
             store.find_row(blob.id).unwrap().unwrap().retention,
             retention
         );
+    }
+
+    #[test]
+    fn a_file_that_is_evicted_before_it_is_recorded_is_no_disk_error() {
+        let root = tempfile::tempdir().unwrap();
+        let config = Config::new(([127, 0, 0, 1], 0).into(), root.path().into(), "".into());
+        let store = BlobStore::open(root.path(), Limits::from_config(&config).unwrap()).unwrap();
+        let nar = hearth_blob::Tree::from_contents(b"output".to_vec()).to_nar();
+        let blob = store.directory.insert_nar(&nar).unwrap();
+        (store.update(|update| update.evict_output(blob.id, true))).unwrap();
+        assert!(!store.record_insertion(blob, None).unwrap());
     }
 }
