@@ -161,23 +161,37 @@ fn dependents_of_a_nondeterministic_core_library_are_built_on_local_copies() {
     }
 }
 
+/// Returns the runs of an action that always differs, with one subscriber.
+fn count_hopeless_runs(operator_count: usize, mut options: SimulateOptions) -> u32 {
+    let mut workload = create_plain_workload(Shape::Deep, operator_count, 4);
+    let core = &mut workload.packages[0];
+    (core.nondeterminism_kind, core.nondeterminism_probability) = (NondeterminismKind::Unique, 1.0);
+    options.subscriber_count = 1;
+    let report = simulate_with(&workload, &options);
+    report.details.max_action_run_count
+}
+
+/// An expected failure: dividing the risk among ten seeds takes one more vote at each level.
+#[test]
+#[should_panic(expected = "max_action_run_count exceeds 20")]
+fn a_hopeless_action_takes_at_most_20_runs_with_five_replicas() {
+    let options = SimulateOptions {
+        replica_count: Some(5),
+        exact_durations: true,
+        ..SimulateOptions::default()
+    };
+    let run_count = count_hopeless_runs(400, options);
+    assert!(
+        run_count <= 20,
+        "max_action_run_count exceeds 20: {run_count}"
+    );
+}
+
 /// An expected failure: with noise, a large fleet skips slow machines at the cost of further runs.
 #[test]
 #[should_panic(expected = "max_action_run_count exceeds 20")]
 fn a_hopeless_action_takes_at_most_20_runs_on_a_large_fleet_with_noise() {
-    let run_counts = [100, 400].map(|operator_count| {
-        let mut workload = create_plain_workload(Shape::Deep, operator_count, 4);
-        let core = &mut workload.packages[0];
-        (core.nondeterminism_kind, core.nondeterminism_probability) =
-            (NondeterminismKind::Unique, 1.0);
-        let options = SimulateOptions {
-            subscriber_count: 1,
-            ..SimulateOptions::default()
-        };
-        simulate_with(&workload, &options)
-            .details
-            .max_action_run_count
-    });
+    let run_counts = [100, 400].map(|count| count_hopeless_runs(count, SimulateOptions::default()));
     assert!(
         run_counts.iter().all(|count| *count <= 20),
         "max_action_run_count exceeds 20: {run_counts:?}"

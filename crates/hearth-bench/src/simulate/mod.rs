@@ -41,6 +41,9 @@ pub struct SimulateOptions {
     pub seed: u64,
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
     pub scheduler_count: u16,
+    /// Judge by the latest rules, with this many replicas. Without it, the rules have version 0.
+    #[arg(long, conflicts_with = "setup_file", value_parser = clap::value_parser!(u8).range(1..=5))]
+    pub replica_count: Option<u8>,
     /// Multiplies build times in the untimed setup phase.
     #[arg(long, default_value_t = 0.1)]
     pub setup_time_factor: f64,

@@ -211,6 +211,10 @@ impl<'a> World<'a> {
             estimates: Estimates::default(),
             observer: Observer::new(workload, options.policy),
         };
+        if let Some(replica_count) = options.replica_count {
+            world.log.set_genesis_replicas(replica_count.into())?;
+            (world.log).append(hearth_core::Entry::Rules(hearth_core::LATEST_RULES_VERSION))?;
+        }
         world.log.reference_operator = world.subscribers.first().copied();
         world.nodes =
             Vec::from_iter((0..options.scheduler_count).map(|index| world.create_node(index)));
