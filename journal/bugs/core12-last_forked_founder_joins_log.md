@@ -7,6 +7,9 @@ Found by an independent model-run test of the log. The last running founder of a
 **Fix.** Every peer request carries the position of its sender's last membership entry. A running replica that lacks this entry refuses votes and a
 new leader's appends until it has compared their common entries (comparison.rs). At a difference it recovers again, and names the fork.
 
+The script then failed in 1 of 3 runs for another cause. A wiped founder served a correct prefix of one leaf, because it replayed only what its
+source had applied, and that source was recovering too. It now replays what any replica with its source's log has applied.
+
 **Considered.** Recovering without a comparison: a replica that only missed a replacement would then wait for a leader that has crashed. Refusing only
 discovered members: the new leader can be a founder that has recovered.
 

@@ -198,7 +198,8 @@ impl Consensus {
         }
     }
 
-    /// Returns the last index of the recovered log that this replica or its source has applied.
+    /// Returns the last index of the recovered log that this replica, or one with the log of its
+    /// source, has applied. The source itself may still be recovering.
     fn find_committed_index(&self, round: &Round, source_id: u64) -> u64 {
         let saved = read_committed(&self.0.transport.config.directory);
         let own = &self.0.store.lock_state().positions;
@@ -206,7 +207,11 @@ impl Consensus {
             .filter(|saved| own.get(saved.index) == Some(*saved))
             .map_or(0, |saved| saved.index);
         let common_index = own.find_last_common_index(&round.positions[&source_id]);
-        saved_index.max(common_index.min(round.applied_indexes[&source_id]))
+        let source = &round.reports[&source_id];
+        (round.reports.iter())
+            .filter(|(_, report)| report.last == source.last && !report.may_be_fork_of(source))
+            .map(|(id, _)| common_index.min(round.applied_indexes[id]))
+            .fold(saved_index, u64::max)
     }
 
     pub(crate) fn describe_replica(&self, absences: Absences) -> ProbeResponse {

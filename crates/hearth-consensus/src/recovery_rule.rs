@@ -323,6 +323,27 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "two disjoint majorities can start the epoch")]
+    fn abandoned_voters_wait_for_the_first_entry_of_an_epoch() {
+        let acceptance = LossAcceptance::from_reports(&create_reports(&[1, 1]), 0);
+        let mut reports = create_reports(&[1, 1, 2, 2, 2]);
+        for (id, report) in &mut reports {
+            report.ballot = acceptance.get_ballot();
+            match acceptance.incarnations.contains_key(id) {
+                true => report.phase = Phase::Running,
+                false => report.membership.voter_sets = vec![(0..5).collect()],
+            }
+        }
+        let incarnations = list_incarnations(&reports);
+        let result = plan_from_all(2, &reports, &incarnations, &[].into(), &[].into())
+            .and_then(|_| check_epoch_start(&reports, &[].into(), &acceptance));
+        assert!(
+            result.is_err(),
+            "two disjoint majorities can start the epoch"
+        );
+    }
+
+    #[test]
     fn a_founding_marker_hides_no_lost_disk_once_the_log_has_entries() {
         let reports = create_reports(&[0, 0, 1]);
         let plan = plan_from_all(
