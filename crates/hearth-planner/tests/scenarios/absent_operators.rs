@@ -16,6 +16,7 @@ fn publish_split(operator_count: u32, differing_run: u64, is_hanging: bool) -> N
             _ => Ending::Output((index as u64 + u64::from(*run_count >= differing_run)) % 2),
         })
     });
+    network.enable_latest_rules();
     network.builders[0].is_online = is_hanging;
     network.advance(10_000);
     network.publish("stable", [create_package("library", &[])]);

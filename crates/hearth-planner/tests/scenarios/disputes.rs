@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hearth_core::{
-    CommandJob, DependencyKind, DrawPolicy, Job, Level, OperatorId, Package, SandboxProfile,
+    CommandJob, DependencyKind, DrawPolicy, Entry, Job, Level, OperatorId, Package, SandboxProfile,
     hash_in_domain,
 };
 use hearth_planner::WaitKind;
@@ -417,6 +417,7 @@ fn the_serial_level_is_not_abandoned_while_suspensions_leave_no_quorum() {
             (_, Level::Serial) => Ending::Output(0),
         })
     });
+    network.log.append(Entry::Rules(1)).unwrap();
     network.builders[4].is_online = false;
     network.publish("stable", [create_package("library", &[])]);
     network.advance(60_000);
@@ -784,6 +785,7 @@ fn an_action_that_loses_its_draw_clause_ends_by_the_count_clause() {
     ];
     for (levels, expected) in cases {
         let mut network = create_network(400, levels);
+        network.enable_latest_rules();
         network.enable_amendments();
         network.publish("stable", [create_package("library", &[])]);
         network.advance(300);
