@@ -436,6 +436,8 @@ impl ServerHooks for RepairHooks {
         _: Option<hearth_transfer::PlacementKey>,
     ) -> BoxFuture<'_, Fill> {
         let request_blob = move |mirror: &Mirror| {
+            // An eviction deletes the file before it commits the removal of the row.
+            drop(mirror.evicting_ids.lock());
             // After a failure the reader gets a 404, and the follower reports the cause.
             let _ = mirror.restore_output(id, Requester::Reader);
             if let Ok(Some(row)) = mirror.store.find_row(id)
