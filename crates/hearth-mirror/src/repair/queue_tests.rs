@@ -301,7 +301,11 @@ fn a_claim_that_no_signer_corroborates_expires_within_a_minute() {
     queue.add_blob(now, output, Cause::Damage);
     queue.add_blob(now, variant, Cause::Damage);
     queue.add_keys(vec![(get_key(1), (KeyIndex(1), OperatorId(1)))]);
-    for _ in 0..75 {
+    for second in 0..75 {
+        if second == 5 || second >= 15 {
+            let page = queue.list_missing_blobs(Some(get_key(0)), 0);
+            assert_eq!(page.blobs.contains(&output.blob), second >= 15);
+        }
         queue.record_notice(now, &get_key(1));
         fail_queries(&mut queue, &mut now, SECOND, Failure::PeerReceiving);
     }
