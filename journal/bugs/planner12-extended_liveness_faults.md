@@ -20,3 +20,19 @@
 
 **Cost.** Earlier schedulers cannot decode the new order, so all are upgraded together, as before. After a third timeout on one machine, a run can wait 43 minutes
 for its operator's other, busy machine.
+
+## Results, and what is open
+
+| Code | Mode | Seeds | Violations |
+|---|---|---|---|
+| a98d2121, before these fixes | plain | 100,000 from 12,000,001 | 0 |
+| These fixes, without the change to estimates | extended | 1 to 10,000, which were used to find them | 0 |
+| These fixes and 05fb7e6a | plain | 48,000 from 14,000,001 | 1 |
+| These fixes and 05fb7e6a | extended | 10,000 from 20,001 | 6 |
+
+No fix was tried for the following, which tests/bugs/planner12/liveness_seeds_miss_bound.sh runs. The causes are read from the planner's state at the bound.
+
+- 20869, 22656, 24461, 27103 and 27108 wait at the serial level on three or four operators, four of them for a hung run. 05fb7e6a makes those timeouts three to six times as long,
+  for confirming builds that the simulator and its bound do not model. The first three pass without that commit, and the others were not tried.
+- 23945: host errors of one broken machine marked a superseded job as failing, so it shares its reservations with hung builds.
+- 14021891, plain: no vote of a superseded job was credible, so it counts as hung. The seed passes at a98d2121, and fails with these fixes.
