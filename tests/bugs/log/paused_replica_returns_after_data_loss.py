@@ -3,7 +3,7 @@
 # Promise: O7 (declare-lost "is safe if the replica returns").
 # Trigger: replicas 1 to 3 acknowledge a release. Then 3 is paused, 1 and 2 lose their disks, and the operator runs
 #   `declare-lost 3 --accept-data-loss`. The log accepts another release, and replica 3 continues.
-# Expected: replica 3 archives the abandoned entries and serves the same leaves as the others.
+# Expected: replica 3 archives the abandoned entries and serves the same leaves as the others, which keep their indexes.
 # CONTROL=1 restarts replica 3 with an empty disk instead.
 import os
 import shutil
@@ -37,7 +37,9 @@ def check_promise(devnet):
         absent.start_process()
     has_archive = IS_CONTROL or bool(wait_until(lambda: list(absent.data_directory.glob("raft/abandoned-*/*.segment")), 30))
     has_recovered = bool(wait_until(lambda: absent.is_healthy() and absent.read_leaves() == others[0].read_leaves(), 20))
-    return has_archive and has_recovered, f"replica 3 has an archive: {has_archive}; it serves the same leaves: {has_recovered}"
+    has_rebuilt = any("rebuilding the index" in replica.read_log_tail(500) for replica in others)
+    observation = f"replica 3 has an archive: {has_archive}; it serves the same leaves: {has_recovered}; another rebuilt its index: {has_rebuilt}"
+    return has_archive and has_recovered and not has_rebuilt, observation
 
 
 run_case(check_promise)

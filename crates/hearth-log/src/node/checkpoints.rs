@@ -337,7 +337,7 @@ async fn request_signatures(
                 signatures: Vec::new(),
             }),
             Ok(Some(Ok(signed))) if signed.checkpoint.size > size => {
-                let _ = node.adopt_checkpoint(signed).await;
+                let _ = node.adopt_checkpoint(replica.id, signed).await;
                 let is_replaced = |proposal: &Proposal| proposal.checkpoint.size > size;
                 let _ = timeout(RETRY_DELAY, updates.wait_for(is_replaced)).await;
             }
@@ -436,8 +436,14 @@ impl Node {
     /// Serves the leader's checkpoint once its signatures and its root are confirmed here.
     pub(super) async fn adopt_checkpoint(
         self: &Arc<Self>,
+        sender_id: u64,
         signed: SignedCheckpoint,
     ) -> Result<(), NodeError> {
+        if self.consensus.list_absent_ids().await.contains(&sender_id) {
+            return Err(NodeError::unavailable(format!(
+                "replica {sender_id} is declared lost, so its checkpoint may be abandoned"
+            )));
+        }
         if self.checkpoint.borrow().as_deref() == Some(&signed) {
             return Ok(());
         }

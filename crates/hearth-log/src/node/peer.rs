@@ -73,7 +73,7 @@ pub(super) async fn handle_peer_request(
         } => {
             node.check_recovered()?;
             if let Some(published) = published {
-                node.adopt_checkpoint(published).await?;
+                node.adopt_checkpoint(sender_id, published).await?;
             }
             encode(&match proposed {
                 Some((size, root)) => Some(node.answer_proposal(size, root).await?),
