@@ -1,7 +1,7 @@
 # Restored fault tests
 
-A model-run review of 4ae497b listed ten groups of fault tests that had become weaker. No one but their author has yet
-compared the restored tests with f65d1ca and 2df6c76, and no full-scale run has been repeated with them.
+A model-run review of 4ae497b listed ten groups of fault tests that had become weaker. fault-test-comparison.md
+compares the restored tests with f65d1ca and 2df6c76. No full-scale run has been repeated with them.
 
 | Group | State |
 |---|---|

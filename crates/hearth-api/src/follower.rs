@@ -251,6 +251,17 @@ impl LogClient {
         mut applied_size: tokio::sync::watch::Receiver<u64>,
         timeout: Duration,
     ) -> bool {
+        // A follower relays the leader's attestation if only that follower can be reached.
+        let mut receiver = applied_size.clone();
+        let wait_for_attested_size = async move {
+            tokio::time::sleep(SIZE_HEDGE_DELAY).await;
+            let log_size = self.fetch_attested_size().await?;
+            receiver
+                .wait_for(|size| *size >= log_size)
+                .await
+                .ok()
+                .map(drop)
+        };
         // One replica may understate or overstate the size, so the second smallest counts.
         let size_index = usize::from(self.get_charter().replicas.len() > 1);
         let wait = async {
@@ -275,6 +286,13 @@ impl LogClient {
                 replica_ids.push(id);
                 sizes.push(size);
                 sizes.sort_unstable();
+            }
+        };
+        let wait = async {
+            tokio::select! {
+                Some(()) = wait => Some(()),
+                Some(()) = wait_for_attested_size => Some(()),
+                else => None,
             }
         };
         tokio::time::timeout(timeout, wait).await == Ok(Some(())) && self.check_divergence().is_ok()

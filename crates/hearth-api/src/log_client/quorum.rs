@@ -191,6 +191,21 @@ impl LogClient {
             .is_some())
     }
 
+    /// Returns the largest size that the first majority to answer has during the call.
+    pub(crate) async fn fetch_attested_size(&self) -> Option<u64> {
+        let hash = crate::attestation::hash_amendments(&[]);
+        let claim = &Claim::Amendments { count: 0, hash };
+        let collect = |charter: Arc<Charter>| async move {
+            self.collect_attestations(&charter, 0, claim, |_, _| true)
+                .await
+        };
+        let attestations = self
+            .run_with_charter(Duration::ZERO, collect)
+            .await
+            .ok()??;
+        attestations.iter().map(|each| each.log_size).max()
+    }
+
     /// Whether a majority holds each submission that has a receipt. Some rules are the leader's
     /// alone, so a rejection counts if a majority follows `responder`, or relays the rejection too.
     pub(super) async fn check_results(
