@@ -140,9 +140,8 @@ async fn check_summary(
         outranks && proves_missing_commit(node, &body, own)
     };
     let own = node.read_own_history().await?;
-    let is_abandoned = body.epoch > own.epoch
-        && !body.amendments.starts_with(&own.amendments)
-        && proves_abandonment(node, &body, &own);
+    let is_abandoned =
+        !body.amendments.starts_with(&own.amendments) && proves_abandonment(node, &body, &own);
     if !is_abandoned && !is_ahead_of(&own) {
         return Ok(());
     }
@@ -152,11 +151,13 @@ async fn check_summary(
     }
     let own_key = node.keys.get_public_key();
     let cause = if is_abandoned {
-        // The leader of the later epoch makes its own members recover.
-        if has_replica(&chain.charter, own_key) {
+        // The leader of the later epoch makes its own members recover, if they accept its requests.
+        if has_replica(&chain.charter, own_key) && has_replica(&own.charter, signer) {
             return Ok(());
         }
-        format!("replica {signer} has accepted the loss of the amendment that added this replica")
+        format!(
+            "replica {signer} has accepted the loss of an amendment that this replica has applied"
+        )
     } else {
         // If neither chain has listed the other replica, the conflict does not identify the fork.
         if !has_ever_listed(&body.amendments, own_key)
