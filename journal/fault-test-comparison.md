@@ -49,3 +49,5 @@ Eight are no weaker, apart from the justified differences below. Two are incompl
 3. In `a_claim_that_no_signer_corroborates_expires_within_a_minute`, assert after the 15th iteration that
    `queue.list_missing_blobs(Some(get_key(0)), 0).blobs.contains(&output.blob)`.
 4. In `inject_permanent_extended_faults`, draw and apply the two cuts only under a new option, and run the seeds both ways.
+
+The authors changed the tests that this review found weaker afterwards. Those changes have had no second review.

@@ -79,13 +79,21 @@ pub(crate) fn list_breaking_builds(
     let outdated =
         (binaries.iter().filter(|binary| binary.refusal.is_some())).filter_map(|binary| {
             let control = installed.controls.get(binary.output.output.as_str())?;
-            Some((control, Some(&binary.output.package)))
+            let fallback =
+                (binary.build.as_ref()).and_then(|build| Control::parse(&build.stanza).ok());
+            Some((
+                fallback.unwrap_or_else(|| control.clone()),
+                Some(&binary.output.package),
+            ))
         });
     let mut builds = Vec::new();
-    for (dependent, package) in
-        outdated.chain(installed.foreign_programs.iter().map(|each| (each, None)))
-    {
-        for (relation, is_required) in list_versioned_relations(dependent) {
+    for (dependent, package) in outdated.chain(
+        installed
+            .foreign_programs
+            .iter()
+            .map(|each| (each.clone(), None)),
+    ) {
+        for (relation, is_required) in list_versioned_relations(&dependent) {
             let is_satisfied = |version| {
                 matches_version(&relation, parse_version(version).as_ref()) == is_required
             };

@@ -228,6 +228,15 @@ impl BinaryHistory {
                 self.builds[installed_index].blob_id == build.blob_id,
                 installed_index < index,
             ),
+            // Debian's update may have the version of the patch that it replaced.
+            None if installed_version.ends_with(ARCHIVE_REVISION) => {
+                let [old, new] =
+                    [installed.get_built_version(), &build.built_version].map(parse_version);
+                let lacks_update = build.find_patched_version().is_some_and(|version| {
+                    parse_version(version) < parse_version(installed.get_source_version())
+                });
+                (false, old < new || old == new && !lacks_update)
+            }
             None if patch_sequence.is_some_and(|each| each < build.sequence) => (false, true),
             // It is from another channel, from the archive, or from a history that was lost.
             None => (

@@ -2,8 +2,8 @@
 # Promise: D6, and "a hook updates the channel a second time, so that these offers are current" in docs/debian.md.
 # Trigger: a patch has the version of Debian's next upload. The machine runs one `apt-get update` and then upgrades.
 # Expected: apt installs Debian's update.
-# Seen: the upgrade fails.
-# CONTROL=1 gives the patch the version 1.0-1+local1. SOURCES_DIRECTORY=1 lists the archive in sources.list.d.
+# Seen: with the archive in sources.list.d, the upgrade fails with "Hash Sum mismatch".
+# CONTROL=1 gives the patch the version 1.0-1+local1.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$(readlink -f "$0")")/../debian10/lib.sh"
 set_up_demo 'tool\nArchitecture: any'
@@ -13,7 +13,7 @@ version=1.0-1+deb13u1
 add_changelog_entry b demo $version
 publish_patch
 create_apt_root
-[ -z "${SOURCES_DIRECTORY:-}" ] || mv "$apt_root/etc/apt/sources.list" "$apt_root/etc/apt/sources.list.d/debian.list"
+mv "$apt_root/etc/apt/sources.list" "$apt_root/etc/apt/sources.list.d/debian.list"
 update_apt_lists
 install_packages tool
 echo "echo secured >files/tool/content" >sources/demo/build.sh

@@ -4,6 +4,7 @@
 # Expected: further upgrades install nothing.
 # Seen: each one installs the same file again, with one more `+~r0`.
 # CONTROL=1 gives the patch the version 1.0-1+local1. SOURCES_DIRECTORY=1 lists the archive in sources.list.d.
+# CI: required
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$(readlink -f "$0")")/../debian10/lib.sh"
 set_up_demo 'tool\nArchitecture: any'

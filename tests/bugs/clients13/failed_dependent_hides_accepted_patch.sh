@@ -5,6 +5,7 @@
 # Expected: it gets the patched library and `application` of release 2.
 # Seen: the patch is held back because of the installed `application`, which release 2 would replace.
 # CONTROL=1 omits release 3.
+# CI: required
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$(readlink -f "$0")")/../debian10/lib.sh"
 set_up_demo 'libdemo1\nArchitecture: any'

@@ -34,8 +34,10 @@ fn yields_to_updates(version: &str, archive_version: &str, is_offered: bool) -> 
     let [upstream, archive_upstream] = [version, archive_version]
         .map(|text| text.rsplit_once('-').map_or(text, |(upstream, _)| upstream));
     // The native `1.2+deb13u1` is an update of the upstream release `1.2`.
-    let native_upstream =
-        (archive_version.split(['+', '~']).next()).filter(|_| archive_upstream == archive_version);
+    let native_upstream = (["+deb", "~deb", "+nmu"].into_iter())
+        .filter_map(|marker| Some(archive_version.split_once(marker)?.0))
+        .min()
+        .filter(|_| archive_upstream == archive_version);
     let suffix = (version.strip_prefix(archive_version))
         .or_else(|| version.strip_prefix(native_upstream?))
         .unwrap_or("0");
@@ -107,6 +109,7 @@ impl<'a> ArchiveOffers<'a> {
             });
             let searched_version = (binary.patch_search.as_ref())
                 .filter(|search| search.built_version == build.built_version)
+                .filter(|_| !build.shown_version.ends_with(ARCHIVE_REVISION))
                 .and_then(|search| search.patched_version.as_deref());
             if let Some(version) = recorded_version.or(searched_version) {
                 // The instance of another architecture has the archive's version in `Source`.
@@ -366,6 +369,7 @@ mod tests {
             assert!(!yields_to_updates(version, archive_version, true));
             assert!(yields_to_updates(version, archive_version, false));
         }
+        assert!(!yields_to_updates("0~20240101", "0~20230101", true));
         assert!(yields_to_updates("1.2+local1", "1.2+deb13u1", true));
         for version in ["1-1+local1", "1-1.1"] {
             assert!(yields_to_updates(version, "1-1", true));

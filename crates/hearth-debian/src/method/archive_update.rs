@@ -48,7 +48,7 @@ pub(super) fn fetch_archive_stanzas(
     }
     for text in split_stanzas(&query_cache("show", arguments)?) {
         let control = Control::parse(text)?;
-        // An installed or offered build may have the same version. Only the archive's has a hash.
+        // The installed build may have the same version. Its stanza has no hash.
         if ["SHA256", "SHA512"]
             .iter()
             .all(|key| control.get_value(key).is_empty())
