@@ -50,4 +50,8 @@ Eight are no weaker, apart from the justified differences below. Two are incompl
    `queue.list_missing_blobs(Some(get_key(0)), 0).blobs.contains(&output.blob)`.
 4. In `inject_permanent_extended_faults`, draw and apply the two cuts only under a new option, and run the seeds both ways.
 
-The authors changed the tests that this review found weaker afterwards. Those changes have had no second review.
+A second model-run review, by reading only, found the first three of those weaknesses repaired. These remain:
+
+- CI runs `liveness --extended-faults` only with the cut links, and no longer with the mode's first workload.
+- mirror12/slow_upload_is_not_rebuilt.py was changed after a failure, and no longer requires the upload to finish.
+- Almost all planner scenarios and both liveness runs of CI use version 0 of the rules, while a network uses version 2.

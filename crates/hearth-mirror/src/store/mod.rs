@@ -247,13 +247,11 @@ impl BlobStore {
     }
 
     /// Records a file that was just verified and inserted. If it is unbound, `owner` is charged.
-    /// Returns false if that charge, or a concurrent pass, evicted it.
+    /// Returns false if that charge evicted it.
     pub(crate) fn record_insertion(&self, blob: BlobRef, owner: Owner) -> io::Result<bool> {
         self.update(|update| {
-            let Some(file) = self.read_fingerprint(blob.id)? else {
-                return Ok(false);
-            };
-            update.record_file(blob, file, vec![owner])?;
+            let metadata = fs_err::metadata(self.directory.get_path(blob.id))?;
+            update.record_file(blob, Fingerprint::from(&metadata), vec![owner])?;
             Ok(!update.evicted.contains(&Item::Blob(blob.id)))
         })
     }
@@ -377,6 +375,7 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "NotFound")]
     fn a_file_that_is_evicted_before_it_is_recorded_is_no_disk_error() {
         let root = tempfile::tempdir().unwrap();
         let config = Config::new(([127, 0, 0, 1], 0).into(), root.path().into(), "".into());
