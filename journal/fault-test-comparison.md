@@ -2,7 +2,8 @@
 
 A model-run review, which wrote none of these tests, compared d9ec7cb with f65d1ca and 2df6c76. It ran binaries of the
 slightly earlier 29ac67d, which lack the latest planner changes, and every unmodified test passed. It ran neither baseline,
-reverted no fix, and has not tested the edits that it proposes.
+reverted no fix, and has not tested the edits that it proposes. [The review of the repairs](#review-of-the-repairs)
+has the current verdicts.
 
 ## The ten groups
 
@@ -18,7 +19,7 @@ Eight are no weaker, apart from the justified differences below. Two are incompl
 | A withheld variant | Restored | 1 s. | Yes |
 | `age`, workload.rs, single_faults.rs | Restored | Medians of at least 21 probes; the cache fields are asserted before they are cleared; the exit status counts. | Yes |
 | tests/promises | Restored | A failed wait needs a published, retired release. The `fsck` exemption covers only lost outputs that f65d1ca did not require either. | Seed 2 with `--partitions`; not 9112 |
-| Fixes without tests | **Incomplete** | The eight new tests pass. ef55aaa and one part of d347f48 still have none. | Yes |
+| Fixes without tests | **Incomplete** | The eight new tests pass. ef55aaa and one part of d347f48 got [theirs](restored-fault-tests.md) after this review. | Yes |
 | Planted bugs | **Incomplete** | All 52 patches apply, and none was removed. Since the real run on a5dde89, `acknowledge_before_replication` and `repeats_prove_nothing` have changed, so they need another. | No |
 
 ## Tests that changed later
@@ -50,8 +51,126 @@ Eight are no weaker, apart from the justified differences below. Two are incompl
    `queue.list_missing_blobs(Some(get_key(0)), 0).blobs.contains(&output.blob)`.
 4. In `inject_permanent_extended_faults`, draw and apply the two cuts only under a new option, and run the seeds both ways.
 
-A second model-run review, by reading only, found the first three of those weaknesses repaired. These remain:
+A second model-run review, by reading only, found the first three of those weaknesses repaired.
 
-- CI runs `liveness --extended-faults` only with the cut links, and no longer with the mode's first workload.
-- mirror12/slow_upload_is_not_rebuilt.py was changed after a failure, and no longer requires the upload to finish.
-- Almost all planner scenarios and both liveness runs of CI use version 0 of the rules, while a network uses version 2.
+## The final review
+
+A third model-run review, which changed no test, read 05fb7e6, 100bd6c, 879b96c and every change to an existing test from
+c4c3401 to 180b3e0. It found two weaker tests, and both are repaired. It ran scripts on released binaries, but not the suites
+of f65d1ca and 2df6c76, and no full-scale run. For the other eight groups it relies on the first review.
+
+**All 52 planted bugs were detected.** The 42 with a `Test:` line outside hearth-log ran on 0a7dded. The other four, and the six
+with a `Promise:` line, ran on eddde62. Each of those six broke its promise on seed 1, where unpatched binaries had no violation.
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| mirror12/slow_upload_is_not_rebuilt | Was weaker; restored in 02671a0 | An upload that never finished passed. The timeout is now 440 s instead of the first 280 s, since one builder needs 375 s. Four runs passed in 253 to 298 s. |
+| `ignored_signal_extends_no_socket_timeout` | Was weaker; restored | 7368101 dropped `writev` with SIGWINCH. Read only. |
+| ef55aaa, d347f48 | Covered | Each new test failed with its fix reverted. |
+| `liveness --extended-faults`, planner scenarios (05fb7e6, 879b96c) | Restored | The first workload has its draws again. CI runs both workloads and all scenarios under both versions of the rules. Read only. |
+| known/disputed_output_lost | Valid replacement | Like the original, it fails on 8aa4b1e, where its control passes, and passes on f65d1ca. The original now fails without its fault too. |
+| scheduler/inconclusive_named_output_hidden (100bd6c) | Restored | It fails on 4ae497b, and passes now. |
+| `one_of_two_responders_cannot_falsify_unfinished_counts` | Valid replacement | It still rejects the forged count, and no client can choose between two responders. The split into `waiting` and `building` can be forged again since b27bf63, which is listed as open. Read only. |
+| loss_model.rs | As strict | It exempts commits before the first contact. At a15b31a its six earlier tests also passed without that, given their earlier condition on acceptances. |
+| core2/missed_replacement_blocks_election | Valid replacement | It fails with the exchange of amendments disabled. Its set-up does not work on 4ae497b. |
+| core2/two_restored_founders_fork_grown_log, sandbox13/partly_failed_read_is_signed | As strict | Each fails on a binary without its fix, and passes with it. |
+| `one_full_upgrade_installs_compatible_files_and_every_i386_rebuild` | As strict | A new case shifts its draws. The earlier draws pass too. |
+| `short_counts_and_faults_that_the_build_causes_are_part_of_its_result` | As strict | It accepts a second behavior of the kernel, and requires the same of the sandbox. Read only. |
+| The other changes | As strict, or stricter | They move code, add cases, or turn expected failures into required tests. Read only. |
+
+power/builder_power_loss_loses_accepted_output once failed its set-up under load. bugs/power-builder_power_loss_loses_accepted_output.md has the likely causes.
+
+## Runs of the baselines
+
+A fourth model-run review, which changed no test, built f65d1ca, 2df6c76 and 7787a29 and ran their tests on an overloaded machine.
+It also compiled the old tests against 7787a29. Temporary copies of simulate.rs printed each simulation's parameters. The old planner
+scenarios used the new network.rs, and changed signatures were adapted. tests/promises and `hearth-bench faults` used release
+binaries, the current ones from before the fixes that follow 4599197.
+
+| Suite | f65d1ca | 2df6c76 | 7787a29 | Old tests on the current code |
+|---|---|---|---|---|
+| simulate.rs | 20 pass, 70 simulations | 20 pass, 76 simulations | 21 pass, 2 expected failures, 192 simulations | f65d1ca: 18 of 20. 2df6c76: 1 of the 2 that differ |
+| Planner scenarios | 25 pass | 50 pass | The 15 that match `storage` pass | f65d1ca: 21 of 22, without reports.rs, which does not compile. 2df6c76: 46 of 50 |
+| queue_tests.rs | 7 pass | 9 pass | 16 pass | All pass |
+| run.rs | 4 pass | 6 pass | Not run; it adds one assertion to 2df6c76 | f65d1ca's rollout with a colluder, a crash and bad sources passes |
+| age.rs | Passes | Passes | Passes | The file is unchanged |
+| single_faults.rs | Absent | Passes | Passes, with the exit status | Not run |
+| workload.rs | 11 pass | The test of links **fails** | That test passes | Does not compile |
+| tests/promises, seed 1 | 25 faults, 542 installs, 1,189 answers; passes | No binary was built | 24 faults, 543 installs, 1,075 answers; passes | 2df6c76: only the release counts differ |
+| tests/promises, seed 2, `--partitions` | 28 faults; passes | No binary was built | 29 faults, then 6 connection cuts; passes | Not run |
+| `faults`, seed 1, 15 s | 17 faults; passes | No binary was built | 13 faults; passes | The options are unchanged |
+
+The counts in the last three rows depend on the load, and each is from one run. Every simulation of either baseline has a current one in the same
+test, with the same simulator seed, noise mode, and numbers of operators, faulty operators and node faults. Every planted bug of the baselines
+remains, with the same faults; none was run. Seed 9112 and full scale were not run. A first attempt ran all four old run.rs tests on the
+current code beside other suites on six CPUs. None had finished after 6.5 minutes, and it was stopped.
+
+### Where the current tests are weaker
+
+1. **simulate.rs covers only version 0 of the rules**, apart from one expected failure. The baselines simulated the rules of their new
+   networks. With `replica_count` 5, and so the latest rules, 18 of f65d1ca's 20 tests pass. One fails for the next reason, and one on `NeedsLocalBuild`, as below.
+2. **No test bounds the runs of a hopeless action under the latest rules.** On 400 operators it took 19 runs on f65d1ca and 30 on
+   2df6c76. It now takes 20 under version 0, and 22 with five replicas. The expected failure accepts any count above 20.
+
+### Why old tests fail on the current code
+
+| Test | Result | Verdict |
+|---|---|---|
+| Poisoned speculation | Seeds 1 and 2 have no poisoned run without noise. f65d1ca had 252 on seed 1, and 2df6c76 had 397 on seed 2. | No weaker: five current cases have 41 to 343. |
+| `nondeterminism_of_either_kind_settles_and_disputes_no_other_package` | It expects `Blocked` dependents when three operators split, and gets 199 other violations. | No weaker: the current test requires exactly the dependents to be `NeedsLocalBuild`. |
+| Release counts of 2df6c76's tests/promises | In each of 44 releases, one package moves from `installable_count` to `needs_local_build_count`. | No weaker: a5dde89 follows a changed rule. |
+| Restoration in 107 runs | It took 209, because the new network.rs overwrote the test's lost outputs every second. It passes once both have the same list. | No weaker; counted as a pass above. |
+| `a_superseded_action_resumes_when_its_lost_input_returns` | Its set-up needs a record of the output. It passes with a delay of 1,500 ms instead of 200 ms. | No weaker; counted as a pass above. |
+| Three tests of `ActionStatus::Abandoned` | f1c22e0 removed that status, and the log ignores their speculative output. | Replaced by tests of the new behavior. |
+| `a_hung_recipe_holds_few_slots_and_none_once_it_is_removed` | Six runs remain 1 s after the removal, instead of none. | A looser bound on an idle fleet: the recorded cost of 7506182. |
+
+### Changes from 4599197 to 0ebd754
+
+No assertion was removed or relaxed in a passing test. All but the first row were only read.
+
+| Test | Verdict |
+|---|---|
+| log4/restart_after_accepted_loss_keeps_epoch, log4/empty_disk_forgets_accepted_epoch | Valid replacements. Both fail on 4ae497b with their original symptoms. |
+| core14/one_way_cut_blocks_comparison (a102946) | **Weaker.** If the new replica has become the leader, the set-up's append now succeeds. The script then stops a follower, and needs no election. It should check which replica leads before it stops one. |
+| clock14/go_timers_depend_on_load | A valid expected failure. But it was the only script that starved Go's tickers, which is the test that the journal names for the fix of skipped ticks. |
+| mirror14/fsck_reports_requested_output | The same assertions. It no longer requests the output during the first scan, which failed its set-up. |
+| core16/recovery_waits_for_unprobed_retired_replica, log14/crash_keeps_abandoned_index | The same assertions, with another set-up. |
+| core16/accepted_loss_keeps_retired_voters, core16/acceptance_omits_wiped_added_replica | Stricter: a refusal no longer passes. |
+| The Rust tests | They follow changed signatures, or add cases and assertions. |
+
+### Repairs after that review
+
+Another model-run change made these, to tests only.
+
+| Test | Repair | Result |
+|---|---|---|
+| tests/simulate | One binary runs all 21 passing tests under version 0 and under the latest rules with five replicas. | All pass with the same limits, except the 22 runs below. The longest test, which sets the duration on 32 cores, took 210 s of CPU against 203 s under version 0, on an overloaded machine. |
+| `a_hopeless_action_takes_at_most_22_runs_with_five_replicas` | New, beside the expected failure for 20. | 22 runs on 400 operators with or without noise, and 21 on 100 with noise. |
+| `a_hung_recipe_holds_few_slots_and_none_once_it_is_removed` | Restored as an expected failure, since [it was not wrong](bugs/log17-removed_hung_recipe_keeps_idle_slots.md). | 6 runs under both versions. |
+| core14/one_way_cut_blocks_comparison | Before the crash it rejects connections to the first leader, and waits until the new replica follows it. The new replica cannot win a vote until that leader is dead. | 40 of 40 passed, and so did 40 of a temporary copy that first made the new replica lead. Half ran on two busy CPUs. Both fail on the parent of cfe5dbe, which lacks the fix. |
+| log17/go_timers_on_starved_cpu | The starved script of b87366fb. It passed once in 99 s, but its busy processes end after 60 s, so they now start with the build and not with the compiler. | In one of six runs, a reset ticker counted 400 ms. That fits the open bug of a tick that expires before `Stop`; the cause was not traced. |
+
+## Review of the repairs
+
+A fifth model-run review, which changed no test, read every change to an existing file of tests from 0ebd754 to 7740cc6.
+It ran existing binaries: the scripts on those of fed18c6, and the Rust tests as the author of 40d333f had built them shortly before that commit.
+
+**The five weaker tests are restored, two of them only as expected failures. One other test has become weaker:**
+018b15c ends `concurrent_seek_extends_no_read_of_equal_blocks` after 3 s, where it always made 5,000 reads. No baseline has that test.
+A temporary copy that counted them made all 5,000 in 12 of 12 runs on an overloaded machine, but only 80 to 95 in six runs on two CPUs
+beside twelve busy processes. Without the fix it failed in all 18 runs: at the first read when starved, and otherwise by read 153.
+clients17/concurrent_seek_extends_read_of_equal_blocks still makes 20,000 reads, but CI does not require it.
+The 3 s limit was removed after this review. The test makes all 5,000 reads again, and took 1.4 to 9.3 s in ten runs on an overloaded machine.
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| tests/simulate | Restored | All 45 pass, two as expected failures. Every case runs under both versions of the rules, and only the next row's limit differs. |
+| The runs of a hopeless action | Bounded again; the bug is open | Under the latest rules, the passing limit on 400 operators is 22. f65d1ca's 20 is an expected failure. 2df6c76 bounded only each level there. |
+| `a_hung_recipe_holds_few_slots_and_none_once_it_is_removed` | Restored; the bug is open | It has the steps and assertions of 2df6c76, and fails as expected with 6 runs. The looser test passes beside it. |
+| core14/one_way_cut_blocks_comparison | Restored | It requires that the new replica does not lead after the crash, so an election is needed within the same 45 s. One run passed. A build of cfe5dbe's parent timed out, so its failure there was not repeated. |
+| log17/go_timers_on_starved_cpu | Restored | It has the load and the expected durations of b87366fb, and only the compiler is no longer starved. One run passed, which does not outweigh the failure above. It fails on 4ae497b, but so does the script without load. |
+| mirror14/fsck_reports_requested_output | The same assertions | One run passed. It also passes on 4ae497b, so this review did not see it detect its bug. Whether that release has the bug was not established. |
+| power/builder_power_loss_loses_accepted_output | As strict | The same limits and assertions. One run passed, and on f65d1ca it fails with an accepted output that no mirror serves. |
+| planner12/liveness_seeds_miss_bound | Stricter | It adds a seed. Read only. |
+| `an_override_never_applies_to_a_later_outage` | The same assertions | Its set-up now locks the override's file, since 10e6674 ignores an override whose command has ended. Read only. |
+| The other changes | As strict | They change comments, share a set-up or add cases. Read only. |

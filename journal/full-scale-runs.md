@@ -62,6 +62,19 @@ and it misses both the second cause and a draw that is in flight when the charge
 - A quarter of that on real processes needs over 200 cores for its hosts, by the figures above.
 - Three runs of one row with the same conditions.
 
+## Without caches, at a smaller scale
+
+The full-scale run was stopped after 2,070 s while it still progressed, and the mirrors' links alone [need 2,350 s](local-work.md). Two runs of
+`deep --seed 52 --cache-share 0` at c4c34014 looked for a stall, on real processes and six shared cores, with `--input-cache-gib 60`. `mirror_mbit_s` in
+`fleet.json` was lowered from 200, to congest the mirrors.
+
+| Scale | `mirror_mbit_s` | Mirror egress | Its time on the links | All: p99; p100 | Builds for each action | Violations |
+|---|---|---|---|---|---|---|
+| 0.1 | 20 | 1.6 GB | 208 s | 321 s; 462 s | 5.3 | 0 |
+| 0.3 | 36 | 18.7 GB | 1,383 s | 1,423 s; 1,893 s | 12.1 | 0 |
+
+Both finished. The second reached p99 within 3% of its links' time, and its last 320 s were the runs of one action. So no stall was found, but full scale is still not measured.
+
 ## On the idle machine
 
 The figures of `noop`, `log`, `chain` and the cold install in `docs/performance.md` are of adcb535. With `--host-count 28` in place of 7, `noop` gave 2,960 to 3,510 runs/s,

@@ -14,7 +14,7 @@ compares the restored tests with f65d1ca and 2df6c76. No full-scale run has been
 | A withheld variant is given up in 1 s | Restored, by a fix. After a peer gave no answer, the next query followed 30 s later whatever the queue's length. The delay now grows with the length, from 0.5 s to 30 s, so the highest query rate is as before. |
 | `age`, workload.rs, single_faults.rs | Restored. `latency_ratio` compares medians of at least 21 probes, and the means have their own field. The test checks the caches' number, links and faults before it compares the rest. The exit status counts; 6 of 6 runs passed on a loaded machine. |
 | tests/promises | Restored. A failed `status --wait` needs a published release that is retired. Only lost outputs that no release uses may be missing in `fsck`. CI also runs seed 2 with `--partitions`, which now cuts connections by direction; 5 of 5 runs passed, and a release took at most 13 s during a cut in the three that were read. Seed 9112 is **open**; see below. |
-| Fixes without tests | All but ef55aaa and one part of d347f48; see below. |
+| Fixes without tests | See below. |
 | tests/planted_bugs/run.sh | Run for real on a5dde89: the tests detected all 52 patches. That predates rules version 2 and the later fork checks. |
 
 ## Why the speculation test saw no poisoned run
@@ -47,6 +47,5 @@ Each test failed with its fix reverted in today's code.
 | d347f48 | `a_hung_run_does_not_set_the_work_of_a_job_with_inherited_votes`, `an_overdue_run_of_the_same_release_protects_no_run_of_another`, `the_position_of_an_unused_reservation_counts_its_new_interval` |
 | 7761118 | `a_short_reservation_does_not_wait_for_every_long_one`, `a_run_that_starts_as_its_ticket_is_withdrawn_has_a_new_start_time` |
 | A failed `syncfs` | `a_failed_syncfs_is_reported` |
-
-The escalation after three failures in all (d347f48) has no test. Nor has ef55aaa: in eight scenarios with a third of 60 operators
-offline, reverting it changed the number of runs by -0.7% to 2.3%. None of them had uneven demand, which the fix is about.
+| The escalation of d347f48 | `the_failures_of_several_operators_count_together_toward_an_escalation` |
+| ef55aaa | `a_saturated_fleet_waits_for_an_absent_operator_even_if_the_action_is_due_early`. It tests one selection, since eight scenarios with even demand changed by only -0.7% to 2.3%. |

@@ -9,7 +9,7 @@
 **Fix.** The channel's build gets a revision if the installed instance does not provide the version of the archive's
 file.
 
-**Cost.** The unchanged amd64 file is installed again. Without an offered build the rebuild stays hidden:
-client12/dropped_patch_hides_i386_rebuild is open, and no fix was attempted.
+**Cost.** The unchanged amd64 file is installed again. clients13-raised_update_hides_i386_rebuild.md covers a version
+without an offered build.
 
 **Test.** The script, which CI requires.

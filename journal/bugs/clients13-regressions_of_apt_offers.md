@@ -5,9 +5,7 @@ Found by an independent model-run test of the apt method. Each row is a script i
 | Script | Cause | Fix |
 |---|---|---|
 | `equal_version_upgrades_forever` | The installed archive file was taken for the patch with its version | A version that ends with `+~r0` is the archive's. `removed_patch_reverts_security_update` guards against the downgrade that the loop had masked |
-| `equal_version_fails_first_upgrade` | The channel's stanza was taken for the archive's | **Open.** Skipping the channel's stanza by its file name hid the update again, and was undone |
 | `failed_dependent_hides_accepted_patch` | The installed dependent was checked, not its offered fallback | The fallback is checked |
 | `native_upstream_release_is_downgraded` | A native version was cut at any `+` or `~` | It is cut only at `+deb`, `~deb` or `+nmu` |
 
-Four others are open, with no attempt. `rotation_makes_sibling_uninstallable` is a regression. Its cause stays, because the
-earlier bug installed a stolen key's build.
+The other finds have their own entries.

@@ -15,8 +15,6 @@ acceptance, which is bound to their processes.
 
 **Cost.** Version 3 of `absences`, which holds the acceptance's replicas. An unnecessary acceptance makes the replicas that it did not reach recover.
 
-**Not covered.** loss_model.rs has one set of voters after an acceptance and no first rule, so it cannot show this bug. By reading, the abandoned
-voters can still start the epoch too, if they reach every replica of the acceptance after its recovery has chosen a log and before the first entry of the epoch.
-This was not tried on real processes. `abandoned_voters_wait_for_the_first_entry_of_an_epoch` in recovery_rule.rs is the expected failure.
+**Not covered.** The abandoned voters could still start the epoch before its first entry; see [log14/abandoned_voters_start_epoch](log14-abandoned_voters_start_epoch.md).
 
 **Test:** the script, `replicas_that_abandoned_entries_added_do_not_continue_them_in_the_new_epoch` in crates/hearth-consensus/tests/group.rs, and two tests in recovery_rule.rs.

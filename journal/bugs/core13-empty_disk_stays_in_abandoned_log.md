@@ -6,6 +6,7 @@ Found by an independent model-run test of the log. A wiped member of the resumed
 
 **Fix.** It stops as forked if its charter does not list the summary's signer.
 
-**Cost.** The operator must start it with an empty directory.
+**Cost.** The operator had to start it with an empty directory, until
+[core13/crashed_founders_cannot_stop_abandoned_log](core13-crashed_founders_cannot_stop_abandoned_log.md) made it recover by itself.
 
 **Test:** the script.

@@ -11,3 +11,6 @@ them. They supply keys and URLs, never voters.
 **Cost:** none.
 
 **Test:** tests/bugs/tools2/lagging_replica_refuses_new_member.py, which CI requires.
+
+The leader later refused the amendment of the original script, because only two of the five new replicas answered. Its set-up now offers the signed amendment
+to the new replica first, which then answers too. The partition, the failures and the expectation are unchanged.

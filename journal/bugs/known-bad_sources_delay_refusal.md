@@ -16,6 +16,7 @@ ends, after 175 s at that rate, a client sees the same from these sources as fro
 It left the bug and refused good installs, so it was not kept.
 
 **Options that were not built.** Decoding zstd incrementally detects no well-formed invalid data. Chaining values for each 16 KiB need a new stored format, and a source could
-present the old one. Even with them, a source that has the blob can send valid bytes at 3 kB/s and corrupt only the last.
+present the old one. Even with them, a source that has the blob can send valid bytes at 3 kB/s and corrupt only the last. Probing the first bytes of a later frame at
+every source could refuse the zeros of the script, but no source that sends a valid frame header.
 
 **Test.** tests/bugs/known/bad_sources_delay_refusal.py still fails.

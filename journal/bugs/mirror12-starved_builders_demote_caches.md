@@ -14,4 +14,4 @@
 
 Early probes had the same effect at full scale. These caches share the starved hosts, where avoiding them helps. The attempt was not kept, and the memory was not investigated.
 
-**Test.** `a_reader_that_is_starved_of_cpu_demotes_no_cache` is expected to fail.
+**Test.** `a_reader_that_is_starved_of_cpu_demotes_no_cache` is expected to fail. Its pauses first raced with the request, and it passed in 28 of 120 runs. It now pauses inside the request.

@@ -14,5 +14,4 @@ The first two are far smaller than the runs in which these were seen.
 - **A mirror used 7.1 GB.** It did not repeat. The suspected cause, requests in progress, is bounded by [the overload limits](../../docs/blobs.md#running-a-mirror).
 - **An action was open for 20 s without a run**, with 25,000 variants queued. It did not repeat. An action has no run by design while no mirror has confirmed its inputs.
 
-**New, and not explained.** After one of the four soak runs, `fsck` reported one problem on each of two healthy mirrors. Its text was not kept. They were stopped
-right after the installs, when the other runs had up to three entries in a repair queue, and `fsck` reports a blob that is still being restored.
+After one of the four soak runs, [`fsck` failed for two healthy mirrors](mirror14-fsck_reports_requested_output.md).

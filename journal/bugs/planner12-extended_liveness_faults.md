@@ -30,7 +30,7 @@ for its operator's other, busy machine.
 | These fixes and 05fb7e6a | plain | 48,000 from 14,000,001 | 1 |
 | These fixes and 05fb7e6a | extended | 10,000 from 20,001 | 6 |
 
-No fix was tried for the following, which tests/bugs/planner12/liveness_seeds_miss_bound.sh runs. The causes are read from the planner's state at the bound.
+planner12-liveness_seeds_miss_bound.md has the later fixes for the following. The causes are read from the planner's state at the bound.
 
 - 20869, 22656, 24461, 27103 and 27108 wait at the serial level on three or four operators, four of them for a hung run. 05fb7e6a makes those timeouts three to six times as long,
   for confirming builds that the simulator and its bound do not model. The first three pass without that commit, and the others were not tried.

@@ -9,3 +9,8 @@
 **Cost.** Two more syncs for each output, in the slot. An output that no mirror takes stays on the builder's disk.
 
 **Test.** `a_record_whose_output_is_not_on_disk_waits_for_a_mirror` (only the scripts show the sync), and tests/bugs/power/builder_power_loss_loses_accepted_output.py.
+
+**Set-up failures under load.** The script needs three builds of 4 s to overlap. It published right after restarting the builders, and the last one was still
+probing its sandbox: its build began 2.2 to 3.5 s after the first in four runs under overload. Such a probe can also fail (mirror17-failed_probe_disables_builder.md),
+and the search for a running build failed if a directory vanished. The script now waits for a release on the restarted builders, and skips such directories. With
+ten or more runnable threads for each core, its fixed time limits still ended the set-up in 6 of 7 runs, so CI does not require it.

@@ -14,9 +14,8 @@ thread, and compares every result. It found these, all fixed in version 3:
 
 After these fixes, 300 seeds agreed, half of them with static linking. CI runs 8.
 
-The test avoids three differences that remain. A modification time that equals the latest result of `time` means the current time, by design. A `sendfile`
-from a file to itself is not continued. And a read of a random device beyond its buffer can be short if another thread dequeues an ignored signal; the
-only fix that was considered, and not built, stops at every `read` of every descendant of a process that opens the device.
+The test avoids two differences that remain. A modification time that equals the latest result of `time` means the current time, by design. A `sendfile`
+from a file to itself is not continued.
 
 ## Leads
 
@@ -26,6 +25,9 @@ only fix that was considered, and not built, stops at every `read` of every desc
 | the stub changes the flags | fixed earlier: sandbox-call_site_mispatched.md |
 | `getdents64` with a buffer below one entry | fixed earlier, and the differential test covers it |
 | a need in `lib64` | fixed earlier: sandbox3-unused_lib64_fails_build.md |
-| EIO or EROFS on a scratch write | by reading, the check of power-builder_signs_after_failed_writeback.md voids both; not run again |
+| EIO or EROFS on a scratch write | EIO voids the run: `failed_read_or_lookup_voids_the_run`, and the scripts of power-builder_signs_after_failed_writeback.md. A build whose ext4 was aborted, and so became read-only, ended with a host error |
 | Go programs | six bugs: clients2-go_*.md |
-| Btrfs, cgroups, local attempts on a client, the outbox under power loss | not tried in this work |
+| Btrfs | The tests of the sandbox and the executor, with the pinned ids, ran there and found one bug: clock14-removed_mapped_file_counts_as_memory.md. See also clock12-disk_quota_is_not_noticed.md |
+| local attempts on a client | bugs, whose scripts pass: `client/local_retry_mixes_variants`, `profiles10/diverging_sibling_prevents_retries` and five others that name C7 |
+| the outbox under power loss | a bug, whose script passes: power-builder_power_loss_loses_accepted_output.md |
+| cgroups | not tried: the test machine binds its controllers to version 1 hierarchies, and the sandbox uses only version 2 |

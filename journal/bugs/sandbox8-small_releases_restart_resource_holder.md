@@ -14,3 +14,10 @@
 protected only by a reservation (`a_hung_first_build_loses_its_protection_once_it_is_superseded`).
 
 **Open.** For longer builds, `small_releases_at_most_triple_a_long_first_build_that_holds_their_resources` is an expected failure.
+
+**A failed attempt.** Never demoting such a holder, and doubling its protection from two minutes, passed that test. But a hung first build then kept the resources:
+14 of 360 small releases were built in time, where its test demands 170. It was undone.
+
+**No fix keeps the other promise.** Until an attempt has lasted 300 s, the planner gets the same reports from this build as from a hung one. Three operators each
+need a protected attempt of 300 s. Within 900 s, the first success must come by 600 s unless unproven attempts run side by side. A hung build may be protected for half a slot, which is about
+300 s by then, so the planner would have to guess the duration at its first try. Only a duration that the recipe declares could close the gap.

@@ -13,4 +13,4 @@
 **Later measurement.** The limit covers young runs only. In the planner's scenarios, rebuilds of new packages of 6 s lost 3% to 17% of five slots' time. Those of 20 s and 60 s lost
 up to 79% beside frequent small releases, presumably because a first build is soon overdue. With known build times of 20 s it was 3%
 (`small_releases_waste_less_than_an_eighth_of_a_rebuild_with_known_build_times`). Charging the preemptions of overdue runs was not tried: it would protect hung builds.
-This is open, and `small_releases_waste_less_than_an_eighth_of_a_release_of_first_builds` is an expected failure.
+planner14-first_builds_count_as_hung.md continues this.

@@ -73,6 +73,8 @@ pub(crate) struct CallOptions {
 #[derive(Debug)]
 pub(crate) struct Responder {
     pub id: u64,
+    /// Its position among the endpoints of the call.
+    pub index: usize,
     pub url: String,
     /// The leader to which it was asked to forward the request.
     pub forwarded_to: Option<u64>,
@@ -246,6 +248,7 @@ impl ReplicaSet {
                         value,
                         Responder {
                             id,
+                            index,
                             url,
                             forwarded_to,
                         },

@@ -18,6 +18,8 @@ use crate::closures::{EncodedClosures, HashedNode};
 
 /// `POST`: `Signed<Poll>`, by a delegated builder key, to a zstd-compressed [`PollResponse`].
 pub const POLL_PATH: &str = "/v1/poll";
+/// In the response to a poll: an opaque value that changes with the replicas of the charter.
+pub const REPLICAS_HASH_HEADER: &str = "hearth-replicas-hash";
 /// How long a scheduler holds a poll for which it has nothing. A builder with no poll in flight for
 /// a few seconds is offline.
 pub const POLL_WAIT_MS: u64 = 3_000;

@@ -12,6 +12,7 @@ mod metrics;
 mod node;
 mod outbox;
 mod poller;
+mod probes;
 mod publisher;
 mod reservation;
 mod run;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use hearth_api::{UrlOverrides, read_trust_file};
-use hearth_core::{Platform, SandboxProfile};
+use hearth_core::Platform;
 use hearth_io::fs::DirectoryLock;
 use hearth_io::key_file::read_key_file;
 use hearth_io::{
@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 
 use crate::executor::HostExecutor;
+use crate::probes::{probe_profiles, repeat_probes};
 use crate::{Builder, BuilderOptions};
 
 const DEFAULT_MAX_OUTPUT_BYTES: u64 = 5 << 30;
@@ -81,21 +82,6 @@ fn get_default_max_output_bytes() -> u64 {
     DEFAULT_MAX_OUTPUT_BYTES
 }
 
-/// Returns the profiles that work on this machine. The builder refuses commands in any other.
-fn probe_profiles(directory: &Path) -> Vec<SandboxProfile> {
-    let is_supported = |profile: &SandboxProfile| {
-        hearth_sandbox::probe(directory, profile)
-            .inspect_err(
-                |error| tracing::warn!(?profile, %error, "refusing builds in this profile"),
-            )
-            .is_ok()
-    };
-    SandboxProfile::list_executable()
-        .into_iter()
-        .filter(is_supported)
-        .collect()
-}
-
 /// Starts the cache of `builder`, and returns the task that ends with it.
 fn start_cache(
     builder: &Builder,
@@ -142,19 +128,26 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let executor = HostExecutor::open(&directory, config.max_cache_bytes, config.limits)?;
     tracing::info!(key = %key.public_key(), slot_count = config.slot_count, "starting the builder");
     let cache_directory = directory.join("served");
+    let scratch_directory = directory.join("scratch");
+    let probe = move |profile: &_| hearth_sandbox::probe(&scratch_directory, profile);
+    let (profiles, pending_profiles) = probe_profiles(&probe);
     let options = BuilderOptions {
         genesis,
         key,
         platform: Platform::get_host(),
         slot_count: config.slot_count.get(),
         capacity: executor.get_capacity(),
-        profiles: probe_profiles(&directory.join("scratch")),
+        profiles,
         url_overrides: config.url_overrides,
         cache_urls: config.cache_urls,
         data_directory: Some(directory),
         max_output_bytes: config.max_output_bytes,
     };
     let builder = Builder::new(options, None)?;
+    let probed_builder = builder.clone();
+    let add_profile = move |profile| probed_builder.profiles.write().push(profile);
+    let probes = repeat_probes(pending_profiles, probe, add_profile);
+    tokio::spawn(shutdown.clone().run_until_cancelled_owned(probes));
     let mut registry = builder.metrics.create_registry();
     let cache_task = (config.serve_cache.as_ref())
         .map(|cache| {

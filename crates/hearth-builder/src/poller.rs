@@ -9,12 +9,13 @@ use hearth_api::Backoff;
 use hearth_api::closures::ClosureDecoder;
 use hearth_api::scheduler::{
     ActiveRun, Assignment, FinishedRun, LeaseId, MAX_FINISHED_RUN_COUNT, MAX_POLL_RESPONSE_BYTES,
-    POLL_PATH, POLL_WAIT_MS, Poll, PollResponse, RunResult,
+    POLL_PATH, POLL_WAIT_MS, Poll, PollResponse, REPLICAS_HASH_HEADER, RunResult,
 };
 use hearth_core::{ActionId, Level, Signed};
-use hearth_io::wire::{encode, fetch_compressed};
+use hearth_io::wire::{encode, read_compressed};
 use hearth_io::{CancellationToken, RequestError};
 use reqwest::StatusCode;
+use reqwest::header::HeaderValue;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -36,6 +37,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(10);
 /// After this many consecutive failed polls, the charter may name other schedulers.
 const FAILURES_PER_CHARTER_REFRESH: u32 = 20;
+/// Spreads the requests of all builders after a change of the replicas.
+const MAX_CHARTER_REFRESH_DELAY: Duration = Duration::from_secs(15);
 /// Bounds the memory that a scheduler can make a builder use.
 const MAX_ACTIVE_RUNS_PER_SLOT: usize = 64;
 /// A builder that has had no run for this long frees the closure nodes that it has received.
@@ -60,6 +63,7 @@ struct EndedRun {
 }
 
 struct AnsweredPoll {
+    replicas_hash: Option<HeaderValue>,
     sequence: u64,
     result: Result<PollResponse, RequestError>,
 }
@@ -82,6 +86,9 @@ pub(crate) struct Poller<E> {
     scheduler_index: usize,
     /// Consecutive polls that failed or were redirected.
     failure_count: u32,
+    /// The last value of [`REPLICAS_HASH_HEADER`].
+    replicas_hash: Option<HeaderValue>,
+    charter_refresh_at: Option<Instant>,
     failure_backoff: Backoff,
     /// For polls that were answered with 403.
     refusal_backoff: Backoff,
@@ -107,6 +114,8 @@ impl<E: Executor> Poller<E> {
             answered_sequence: 0,
             scheduler_index: rand::random::<u16>().into(),
             failure_count: 0,
+            replicas_hash: None,
+            charter_refresh_at: None,
             failure_backoff: Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY),
             refusal_backoff: Backoff::new(FIRST_RETRY_DELAY, MAX_REFUSAL_DELAY),
             next_poll_at: Some(Instant::now()),
@@ -166,7 +175,7 @@ impl<E: Executor> Poller<E> {
         let poll = Poll {
             sequence: self.sequence,
             platform: options.platform.clone(),
-            profiles: options.profiles.clone(),
+            profiles: self.builder.profiles.read().clone(),
             slot_count: self.builder.count_offered_slots(),
             capacity: options.capacity,
             is_accepting_runs: backlog <= MAX_UPLOAD_BACKLOG
@@ -191,13 +200,41 @@ impl<E: Executor> Poller<E> {
             .body(body);
         let sequence = self.sequence;
         self.polls.spawn(async move {
-            let result = fetch_compressed(request, MAX_POLL_RESPONSE_BYTES).await;
-            AnsweredPoll { sequence, result }
+            let (replicas_hash, result) = match request.send().await {
+                Ok(response) => (
+                    response.headers().get(REPLICAS_HASH_HEADER).cloned(),
+                    read_compressed(response, MAX_POLL_RESPONSE_BYTES).await,
+                ),
+                Err(error) => (None, Err(error.into())),
+            };
+            AnsweredPoll {
+                replicas_hash,
+                sequence,
+                result,
+            }
         });
         self.next_poll_at = None;
     }
 
+    /// Refreshes the charter after `replicas_hash` changes. An idle builder sends nothing to the
+    /// replicas, and could otherwise outlast every URL that it knows.
+    fn follow_replicas(&mut self, replicas_hash: HeaderValue) {
+        let now = Instant::now();
+        // The replicas can also change before the first answered poll.
+        if self.replicas_hash.as_ref() != Some(&replicas_hash) {
+            let delay = MAX_CHARTER_REFRESH_DELAY.mul_f64(rand::random());
+            self.charter_refresh_at.get_or_insert(now + delay);
+        }
+        self.replicas_hash = Some(replicas_hash);
+        if self.charter_refresh_at.take_if(|at| *at <= now).is_some() {
+            self.builder.log.request_charter_refresh();
+        }
+    }
+
     fn handle_poll(&mut self, poll: AnsweredPoll) {
+        if let Some(replicas_hash) = poll.replicas_hash {
+            self.follow_replicas(replicas_hash);
+        }
         let mut response = match poll.result {
             Ok(response) => response,
             Err(error) => {

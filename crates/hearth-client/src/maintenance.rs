@@ -107,7 +107,7 @@ pub struct GcReport {
 }
 
 /// Keeps each profile's current generation, `kept_parent_count` of its ancestors and those that a
-/// process uses. Deletes the other generations, and the trees that no remaining one needs.
+/// process uses. Deletes the other generations, and the trees and aliases that no remaining one needs.
 pub fn collect_garbage(
     directories: &Directories,
     kept_parent_count: usize,
@@ -152,7 +152,8 @@ pub fn collect_garbage(
         }
     }
     let mut dead_ids = store.list_trees()?;
-    dead_ids.retain(|id| !live.tree_ids.contains(id) && !used_ids.contains(id));
+    let is_live = |id| live.tree_ids.contains(&id) || used_ids.contains(&id);
+    dead_ids.retain(|id| !is_live(*id));
     // A union consists of hard links to the files of its parts.
     let dead_paths = (dead_ids.par_iter())
         .filter(|id| !matches!(id, TreeId::Union(_)))
@@ -169,6 +170,9 @@ pub fn collect_garbage(
     )?;
     report.removed_bytes +=
         local_bytes.saturating_sub(measure_files(&store.get_local_builds_path()));
+    for profile in Profile::list_profiles(directories)? {
+        profile.remove_unused_aliases(&writer, is_live)?;
+    }
     Ok(report)
 }
 

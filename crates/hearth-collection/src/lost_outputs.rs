@@ -108,7 +108,15 @@ async fn list_unserved_packages(
                                 || check_default_output(client, &package, deadline).await
                                     != Some(false))
                     }
-                    false => current.contains_key(&platform) && was_served,
+                    false => match current.get(&platform) {
+                        // The baseline may lack only another output, such as `doc`.
+                        Some(current) if !was_served => {
+                            check_default_output(client, current, deadline).await != Some(true)
+                                && check_default_output(client, &package, deadline).await
+                                    != Some(false)
+                        }
+                        current => current.is_some(),
+                    },
                 };
                 packages.extend(is_regression.then(|| (name.clone(), platform, status)));
             }

@@ -363,6 +363,8 @@ impl Publisher {
             None => state
                 .releases
                 .get(&channel)
+                // A replaced key may have been stolen.
+                .filter(|(_, release)| charter.is_publisher(&channel, &release.signer))
                 .and_then(|(_, release)| release.body.reference_operator),
         };
         Ok(ChannelHead {

@@ -17,7 +17,7 @@ use crate::frame::{encode_checksummed, strip_checksum};
 use crate::recovery_rule::{LossAcceptance, Phase, Report};
 
 const FILE_NAME: &str = "absences";
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const MAX_FILE_BYTES: u64 = 1 << 20;
 
 /// One declaration. `nonce` distinguishes it from a later one about the same replica.
@@ -58,9 +58,11 @@ impl Absences {
             .and_then(|bytes| strip_checksum(0, bytes)?.split_first())
         {
             Some((&VERSION, content)) => borsh::from_slice(content),
-            // Version 1 lacks `acceptance`, and version 2 its `incarnations`.
-            Some((1, content)) => borsh::from_slice(&[content, &[0; 12]].concat()),
-            Some((2, content)) => borsh::from_slice(&[content, &[0; 4]].concat()),
+            // Earlier versions lack a suffix of `acceptance`, whose default is all zeros.
+            Some((1..VERSION, content)) => {
+                let padding = hearth_io::wire::encode(&LossAcceptance::default());
+                Self::deserialize(&mut &[content, &padding].concat()[..])
+            }
             Some((version, _)) => Err(io::Error::other(format!(
                 "unsupported version {version} of `{FILE_NAME}`: this program reads version {VERSION}"
             ))),
@@ -96,15 +98,19 @@ impl Consensus {
 
     /// Saves the union of this replica's absences and `other`, and returns it. No request of an
     /// absent replica is in progress afterwards. A running replica that has missed the acceptance
-    /// of a loss recovers again.
+    /// of a loss, or whose log it does not admit, recovers again.
     pub(crate) async fn merge_absences(&self, other: &Absences) -> io::Result<Absences> {
         let (guard, ballot) = (&self.0.epoch_guard, other.acceptance.get_ballot());
         if self.is_named_by(&other.acceptance) {
             guard.allow_epoch(ballot.get_epoch());
         }
         let merged = self.save_absences(other).await?;
+        self.0.transport.record_acceptance(&merged.acceptance);
         if self.get_raft().is_ok() {
             guard.check_ballot(ballot).map_err(io::Error::other)?;
+            guard
+                .check_log(&merged.acceptance)
+                .map_err(io::Error::other)?;
         }
         Ok(merged)
     }
@@ -136,5 +142,30 @@ impl Consensus {
             Ok(merged)
         })
         .await?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn files_of_earlier_versions_keep_their_fields() {
+        let directory = tempfile::tempdir().unwrap();
+        let read_file = |bytes: Vec<u8>| {
+            write_durable(&directory.path().join(FILE_NAME), &bytes).unwrap();
+            Absences::read(directory.path()).unwrap()
+        };
+        let mut expected = Absences::from_ids(&[5].into(), LossAcceptance::default());
+        let sets = (expected.declared.clone(), expected.ended.clone());
+        assert_eq!(read_file(encode_checksummed(0, &(1u8, &sets))), expected);
+        expected.acceptance.term = 7;
+        assert_eq!(
+            read_file(encode_checksummed(0, &(2u8, &sets, 7u64))),
+            expected
+        );
+        expected.acceptance.incarnations.insert(1, 2);
+        let content = (3u8, &sets, 7u64, &expected.acceptance.incarnations);
+        assert_eq!(read_file(encode_checksummed(0, &content)), expected);
     }
 }

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tokio::sync::Notify;
 
 use crate::RestartReason;
+use crate::recovery_rule::LossAcceptance;
 use crate::store::Store;
 use crate::types::Ballot;
 
@@ -35,7 +36,21 @@ impl EpochGuard {
     /// Fails, and makes the running replica recover again, if it may not adopt a peer's `ballot`.
     pub(crate) fn check_ballot(&self, ballot: Ballot) -> Result<(), RestartReason> {
         let own_epoch = self.store.lock_state().vote_file.vote.ballot.get_epoch();
-        if ballot.get_epoch() <= own_epoch.max(self.accepted_epoch.load(Relaxed)) {
+        // An epoch before the accepted one can have another membership.
+        let epoch = ballot.get_epoch();
+        self.restart_unless(epoch <= own_epoch || epoch == self.accepted_epoch.load(Relaxed))
+    }
+
+    /// Fails, and makes the running replica recover again, unless `acceptance` admits its log.
+    pub(crate) fn check_log(&self, acceptance: &LossAcceptance) -> Result<(), RestartReason> {
+        let state = self.store.lock_state();
+        self.restart_unless(
+            acceptance.admits_log(state.positions.last, &state.get_membership(u64::MAX).1),
+        )
+    }
+
+    fn restart_unless(&self, may_run: bool) -> Result<(), RestartReason> {
+        if may_run {
             return Ok(());
         }
         self.history_abandoned.notify_one();

@@ -34,7 +34,7 @@ mod types;
 mod vote_file;
 
 pub use apply::{Command, StateMachine};
-pub use node::{Config, Consensus, Role, Status};
+pub use node::{Config, Consensus, Continuation, Role, Status};
 pub use override_file::{RecoveryOverride, submit_recovery_override};
 pub use recovery::{Recovered, RestartReason};
 pub use requests::{Applied, ConsensusError};

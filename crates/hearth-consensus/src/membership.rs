@@ -42,7 +42,8 @@ impl Consensus {
     }
 
     /// A replica that missed a membership change would otherwise refuse a new member as its leader.
-    /// The probes also notice the return of a replica that is declared lost.
+    /// The probes also notice the return of a replica that is declared lost, and a later epoch of
+    /// the discovered members.
     pub(crate) async fn discover_members(&self, raft: &Raft) -> Infallible {
         let get_last_contact = || raft.metrics().borrow_watched().last_leader_contact;
         loop {
@@ -51,7 +52,10 @@ impl Consensus {
             let has_no_leader =
                 self.get_status().role != Role::Leader && get_last_contact() == last_contact;
             let absent_ids = self.list_absent_ids().await;
-            if (has_no_leader || !absent_ids.is_disjoint(&self.0.transport.list_peer_ids()))
+            let has_discovered_members = !self.0.transport.discovered_members.lock().is_empty();
+            if (has_no_leader
+                || has_discovered_members
+                || !absent_ids.is_disjoint(&self.0.transport.list_peer_ids()))
                 && let Err(error) = self.probe_peers().await
             {
                 tracing::warn!(%error, "cannot save the replicas that are declared lost");

@@ -44,6 +44,17 @@ pub(crate) enum Request {
     CountStalls,
     /// Answered by the total bytes of the sender's large requests that have arrived, even in part.
     CountReceivedBytes,
+    /// Answered by the [`Positions`] of the log.
+    ListPositions,
+    /// Answered by the checksum of the entries up to `last`.
+    ComputeChecksum { last: Position },
+    /// Answered by `()` if the receiver's entries up to `last` have `checksum` too. That is their
+    /// last common entry, and `positions` are the sender's.
+    CompareLogs {
+        positions: Positions,
+        last: Position,
+        checksum: u32,
+    },
 }
 
 impl Request {

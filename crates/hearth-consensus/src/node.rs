@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
-use hearth_core::{NetworkId, SecretKey};
+use hearth_core::{NetworkId, PublicKey, SecretKey};
 use hearth_io::CancellationToken;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ServerState, SnapshotPolicy};
@@ -26,13 +26,13 @@ use crate::messages::Request;
 use crate::network::Network;
 use crate::override_file::remove_override;
 use crate::raft_store::RaftStore;
-use crate::recovery_rule::LossAcceptance;
+use crate::recovery_rule::{DiskState, LossAcceptance};
 use crate::requests::{ConsensusError, READ_BARRIER_TIMEOUT, to_unavailable};
 use crate::segments::clear_quarantine;
 use crate::server::FenceState;
 use crate::store::Store;
 use crate::transport::Transport;
-use crate::types::{Member, Membership, Payload, Raft, Vote};
+use crate::types::{Member, Membership, Payload, Position, Raft, Vote};
 use crate::{Command, PeerError, Recovered, RestartReason, StateMachine};
 
 const HEARTBEAT_INTERVAL_MS: u64 = 100;
@@ -106,6 +106,23 @@ pub(crate) struct Shared {
     pub read_index: tokio::sync::Mutex<Option<(Instant, Result<u64, ConsensusError>)>>,
 }
 
+/// Lets a process that an accepted loss has made recover again keep its incarnation, to which the
+/// operator's consent is bound. It applies only if the vote and the log are unchanged.
+#[derive(Debug, Clone, Copy)]
+pub struct Continuation {
+    incarnation: u64,
+    disk: (DiskState, Vote, Position),
+}
+
+fn describe_disk(store: &Store) -> (DiskState, Vote, Position) {
+    let state = store.lock_state();
+    (
+        state.vote_file.disk_state,
+        state.vote_file.vote,
+        state.positions.last,
+    )
+}
+
 /// A cloneable handle. The directory stays locked until [`Self::run`] returns or the last clone is
 /// dropped.
 #[derive(Clone)]
@@ -131,6 +148,27 @@ fn create_raft_config() -> openraft::Config {
 impl Consensus {
     /// Locks the directory and verifies every segment. It blocks, and contacts no peer.
     pub fn open(config: Config) -> anyhow::Result<Self> {
+        Self::open_with_continuation(config, None)
+    }
+
+    /// Returns `None` unless the saved acceptance names this replica, and the log has no entry of
+    /// its epoch. Call it after [`Self::run`].
+    pub async fn get_continuation(&self) -> Option<Continuation> {
+        let acceptance = &self.0.absences.read().await.acceptance;
+        let disk @ (_, _, last) = describe_disk(&self.0.store);
+        (self.is_named_by(acceptance) && last.ballot.term < acceptance.term).then_some(
+            Continuation {
+                incarnation: self.0.incarnation,
+                disk,
+            },
+        )
+    }
+
+    /// As [`Self::open`], for a process that has already run this replica.
+    pub fn open_with_continuation(
+        config: Config,
+        continuation: Option<Continuation>,
+    ) -> anyhow::Result<Self> {
         let store = Store::open(
             &config.directory,
             config.network,
@@ -141,6 +179,7 @@ impl Consensus {
                 format!("cannot open the log in {}", config.directory.display())
             })?);
         remove_override(&config.directory)?;
+        let continuation = continuation.filter(|each| each.disk == describe_disk(&store));
         let progress = watch::Sender::new(Progress {
             applied_index: 0,
             desired_members: config.known_members.clone(),
@@ -167,7 +206,7 @@ impl Consensus {
             election_backoff: ElectionBackoff::new(0, Instant::now()).into(),
             transport: Arc::new(Transport::new(config, store.clone(), progress.subscribe())?),
             store,
-            incarnation: rand::random(),
+            incarnation: continuation.map_or_else(rand::random, |each| each.incarnation),
             fence: FenceState::new().into(),
             progress,
             raft: Mutex::new(None),
@@ -185,6 +224,7 @@ impl Consensus {
         state_machine: impl StateMachine,
         shutdown: CancellationToken,
     ) -> anyhow::Result<()> {
+        self.0.transport.later_members.lock().clear();
         self.0.progress.send_replace(Progress {
             applied_index: state_machine.get_applied_index(),
             desired_members: state_machine.get_members(),
@@ -255,7 +295,13 @@ impl Consensus {
         let Some(raft) = shutdown.run_until_cancelled(start).await.transpose()? else {
             return Ok(());
         };
-        *self.0.raft.lock() = Some(raft.clone());
+        // An acceptance can arrive after the recovery has chosen its log. The lock orders this check
+        // with that of `merge_absences`, and a failure ends the `select!` below.
+        let absences = self.0.absences.read().await;
+        if self.0.epoch_guard.check_log(&absences.acceptance).is_ok() {
+            *self.0.raft.lock() = Some(raft.clone());
+        }
+        drop(absences);
         tracing::info!(peer_ids = ?recovered.peer_ids, "recovered");
         let last_contact = Mutex::new(Instant::now());
         let result = tokio::select! {
@@ -411,6 +457,12 @@ impl Consensus {
     /// the previous call. The caller vouches for their keys. Only the log decides who votes.
     pub fn set_discovered_members(&self, members: Vec<Member>) {
         *self.0.transport.discovered_members.lock() = members;
+    }
+
+    /// Whether the last membership entry of the log lists `key`.
+    pub fn has_member_key(&self, key: PublicKey) -> bool {
+        let state = self.0.store.lock_state();
+        (state.get_membership(u64::MAX).1.members.values()).any(|member| member.key == key)
     }
 
     pub fn list_peer_ids(&self) -> BTreeSet<u64> {

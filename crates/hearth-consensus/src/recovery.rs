@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 
@@ -12,15 +12,15 @@ use crate::Consensus;
 use crate::absence::Absences;
 use crate::commit_file::read_committed;
 use crate::messages::{ProbeResponse, Request};
-use crate::override_file::take_override;
+use crate::override_file::{acknowledge_override, read_override, refuse_override};
 use crate::recovery_rule::{
     LossAcceptance, Phase, Plan, Report, Wait, check_epoch_start, list_incarnations, plan_from_all,
     plan_from_leader,
 };
 use crate::segments::archive_tail;
-use crate::types::{Ballot, Entry, Positions};
+use crate::types::{Ballot, Entry, Member, Positions};
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -34,6 +34,17 @@ pub struct Recovered {
     pub(crate) ballot: Ballot,
     /// Every entry up to this index is known to be committed.
     pub(crate) committed_index: u64,
+    /// Whether the first rule applied. Otherwise call [`Consensus::require_later_members`].
+    pub has_leader: bool,
+    /// The replicas that answered or were declared lost.
+    counted_ids: BTreeSet<u64>,
+}
+
+impl Recovered {
+    /// The epoch in which the replica will run.
+    pub fn get_epoch(&self) -> u64 {
+        self.ballot.get_epoch()
+    }
 }
 
 /// An error after which the application starts the replica again.
@@ -66,8 +77,13 @@ impl Round {
     }
 
     fn describe_wait(&self, wait: &Wait) -> String {
+        let precondition = match LossAcceptance::from_reports(&self.reports, 0).check_quorum() {
+            Ok(()) => String::new(),
+            Err(error) => format!(" once more voters answer: {error}"),
+        };
         match wait {
             Wait::SecondRound => "a second answer from every replica".to_owned(),
+            Wait::NextEpoch => "a new epoch for the members of the most advanced log".to_owned(),
             Wait::LaterMembers => {
                 "a message from any replica that joined after the last entry of this log".to_owned()
             }
@@ -85,10 +101,10 @@ impl Round {
                 )
             }
             Wait::NotFounded(ids) => format!(
-                "an operator: no replica that answers holds an entry, and replicas {ids:?} are absent or have lost their disks; start or restore a replica that holds the log, or start an empty log with `hearth replica declare-lost --accept-data-loss`"
+                "an operator: no replica that answers holds an entry, and replicas {ids:?} are absent or have lost their disks; start or restore a replica that holds the log, or start an empty log with `hearth replica declare-lost --accept-data-loss`{precondition}"
             ),
             Wait::MajorityLost(ids) => format!(
-                "an operator: replicas {ids:?} are a majority and have lost their disks, so acknowledged entries may be missing; restore a disk, or run `hearth replica declare-lost --accept-data-loss`"
+                "an operator: replicas {ids:?} are a majority and have lost their disks, so acknowledged entries may be missing; restore a disk, or run `hearth replica declare-lost --accept-data-loss`{precondition}"
             ),
         }
     }
@@ -96,9 +112,9 @@ impl Round {
 
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "it contradicts the committed entry {0}, so one of the two replicas holds a fork; move that one's data directory away"
+    "it contradicts the committed entry {0} or an earlier one, so one of the two replicas holds a fork; move that one's data directory away"
 )]
-pub(crate) struct ForkError(u64);
+pub(crate) struct ForkError(pub u64);
 
 impl Consensus {
     /// Waits until the recovery rule applies, and restores the log. Meanwhile the status says what
@@ -119,6 +135,64 @@ impl Consensus {
         }
     }
 
+    /// Returns whether `recovered` has counted each replica that the application has added and the
+    /// log's membership entries lack. Such a replica may have become a voter, and hold the only
+    /// copy of later entries. Otherwise call [`Self::recover`] again, which then waits for it.
+    ///
+    /// `member_sets` holds the successive results of [`crate::StateMachine::get_members`].
+    pub fn require_later_members(
+        &self,
+        recovered: &Recovered,
+        member_sets: &[Vec<Member>],
+    ) -> bool {
+        let logged_sets: Vec<BTreeSet<u64>> = (self.0.store.lock_state().memberships.iter())
+            .map(|(_, membership)| membership.members.keys().copied().collect())
+            .collect();
+        let pending_sets = (member_sets.iter().rev()).take_while(|members| {
+            !logged_sets.contains(&members.iter().map(|each| each.id).collect())
+        });
+        *self.0.transport.later_members.lock() = (pending_sets.flatten())
+            .filter(|member| !logged_sets.iter().any(|ids| ids.contains(&member.id)))
+            .cloned()
+            .collect();
+        self.list_missing_later_ids(&recovered.counted_ids)
+            .is_empty()
+    }
+
+    fn list_missing_later_ids(&self, counted_ids: &BTreeSet<u64>) -> BTreeSet<u64> {
+        (self.0.transport.later_members.lock().iter())
+            .map(|member| member.id)
+            .filter(|id| !counted_ids.contains(id))
+            .collect()
+    }
+
+    /// Returns what the operator's pending override declares, if it can take effect.
+    async fn receive_override(&self) -> std::io::Result<Option<Absences>> {
+        let directory = &self.0.transport.config.directory;
+        let Some(recovery_override) = read_override(directory) else {
+            return Ok(None);
+        };
+        let mut acceptance = None;
+        if recovery_override.accept_data_loss {
+            let reports = self.probe_peers().await?.reports;
+            let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            let candidate = LossAcceptance::from_reports(&reports, unix_seconds);
+            if let Err(error) = candidate.check_quorum() {
+                refuse_override(directory, &error.to_string());
+                return Ok(None);
+            }
+            acceptance = Some(candidate);
+        }
+        if !acknowledge_override(directory, &recovery_override) {
+            return Ok(None);
+        }
+        self.0.loss_acceptances.lock().extend(acceptance.clone());
+        Ok(Some(Absences::from_ids(
+            &recovery_override.lost_replica_ids,
+            acceptance.unwrap_or_default(),
+        )))
+    }
+
     async fn repeat_recovery_rounds(
         &self,
         derived_index: u64,
@@ -126,27 +200,20 @@ impl Consensus {
     ) -> anyhow::Result<Recovered> {
         let config = &self.0.transport.config;
         let mut previous_incarnations = BTreeMap::new();
-        let mut compared_indexes = BTreeMap::new();
         let mut retry_delay = MIN_RETRY_DELAY;
         loop {
-            let recovery_override = take_override(&config.directory).unwrap_or_default();
-            let mut acceptance = LossAcceptance::default();
-            if recovery_override.accept_data_loss {
-                let reports = self.probe_peers().await?.reports;
-                let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-                acceptance = LossAcceptance::from_reports(&reports, unix_seconds);
-                self.0.loss_acceptances.lock().insert(acceptance.clone());
-            }
-            self.merge_absences(&Absences::from_ids(
-                &recovery_override.lost_replica_ids,
-                acceptance,
-            ))
-            .await?;
+            let absences = self.receive_override().await?.unwrap_or_default();
+            let acceptance = self.merge_absences(&absences).await?.acceptance;
             let is_listening = Instant::now() < listen_deadline;
             let round = self.probe_peers().await?;
-            let acceptance = self.0.absences.read().await.acceptance.clone();
-            let decision = match plan_from_leader(config.id, &round.reports) {
+            let has_new_acceptance = self.0.absences.read().await.acceptance != acceptance;
+            let counted_ids = &round.absent_ids | &round.reports.keys().copied().collect();
+            let missing_later_ids = self.list_missing_later_ids(&counted_ids);
+            let leader_plan = plan_from_leader(config.id, &round.reports);
+            let has_leader = leader_plan.is_some();
+            let decision = match leader_plan {
                 Some(plan) => Ok(plan),
+                None if has_new_acceptance => Err(Wait::SecondRound),
                 None => plan_from_all(
                     config.id,
                     &round.reports,
@@ -155,7 +222,11 @@ impl Consensus {
                     &self.0.loss_acceptances.lock(),
                 )
                 .and_then(|plan| {
-                    check_epoch_start(&round.reports, &round.absent_ids, &acceptance)?;
+                    let source = &round.reports[&plan.source_id];
+                    check_epoch_start(source, &round.reports, &round.absent_ids, &acceptance)?;
+                    if !missing_later_ids.is_empty() {
+                        return Err(Wait::MissingReplicas(missing_later_ids));
+                    }
                     (!is_listening).then_some(plan).ok_or(Wait::LaterMembers)
                 }),
             };
@@ -165,7 +236,7 @@ impl Consensus {
                     source_id,
                     ballot,
                     peer_ids,
-                }) => match (self.compare_entries(&round, source_id, &mut compared_indexes))
+                }) => match (self.compare_entries(&round, source_id))
                     .and_then(|()| {
                         self.copy_log(source_id, &round.positions[&source_id], derived_index)
                     })
@@ -179,6 +250,8 @@ impl Consensus {
                             peer_ids,
                             ballot,
                             committed_index: self.find_committed_index(&round, source_id),
+                            has_leader,
+                            counted_ids,
                         });
                     }
                     Err(error) if error.is::<RestartReason>() => return Err(error),
@@ -190,6 +263,13 @@ impl Consensus {
                     self.set_waiting_for(round.describe_wait(&wait));
                     if matches!(wait, Wait::SecondRound | Wait::LaterMembers) {
                         retry_delay = MIN_RETRY_DELAY;
+                    } else if wait == Wait::NextEpoch {
+                        let next = acceptance.create_successor(&round.reports);
+                        // The two sides of a fork can end at the same position.
+                        if next.membership != acceptance.membership {
+                            self.merge_absences(&Absences::from_ids(&BTreeSet::new(), next))
+                                .await?;
+                        }
                     }
                 }
             }
@@ -305,57 +385,19 @@ impl Consensus {
         Ok(round)
     }
 
-    /// Fails unless replica `peer_id` holds the applied entries of this running replica, and the
-    /// same entries at their common positions.
-    pub(crate) async fn compare_with_peer(&self, peer_id: u64) -> anyhow::Result<()> {
-        let absences = self.0.absences.read().await.clone();
-        let own = self.describe_replica(absences.clone());
-        let request = Request::Probe {
-            incarnation: self.0.incarnation,
-            absences,
-        };
-        let peer: ProbeResponse = (self.0.transport.call(peer_id, &request, PROBE_TIMEOUT)).await?;
-        let common_index = own.positions.find_last_common_index(&peer.positions);
-        if common_index < own.applied_index {
-            ensure!(
-                peer.report.last < own.report.last,
-                ForkError(common_index + 1)
-            );
-            bail!("it lacks the applied entry {}", own.applied_index);
-        }
-        let mut round = Round::default();
-        round.insert(self.0.transport.config.id, own);
-        round.insert(peer_id, peer);
-        self.compare_entries(&round, peer_id, &mut BTreeMap::new())
-            .await
-    }
-
     /// Fails if the source holds another entry than this replica at one of their common positions.
-    /// `compared_indexes` keeps the progress for each incarnation of a source.
-    async fn compare_entries(
-        &self,
-        round: &Round,
-        source_id: u64,
-        compared_indexes: &mut BTreeMap<u64, u64>,
-    ) -> anyhow::Result<()> {
+    async fn compare_entries(&self, round: &Round, source_id: u64) -> anyhow::Result<()> {
         let (own_id, source) = (self.0.transport.config.id, &round.positions[&source_id]);
         if !round.reports[&own_id].may_be_fork_of(&round.reports[&source_id]) {
             return Ok(());
         }
-        let common_index = round.positions[&own_id].find_last_common_index(source);
-        let index = (compared_indexes.entry(round.reports[&source_id].incarnation)).or_default();
-        while *index < common_index {
-            let (start, end) = (*index + 1, common_index + 1);
-            let entries = self.fetch_entries(source_id, source, start..end).await?;
-            for (entry, own) in entries
-                .iter()
-                .zip(self.0.store.read_entries(start, end).await?)
-            {
-                ensure!(*entry == own, ForkError(*index + 1));
-                *index += 1;
-            }
-            self.set_waiting_for(format!("a comparison with the log of replica {source_id}"));
-        }
+        let last = round.positions[&own_id].find_last_common_position(source);
+        let request = Request::ComputeChecksum { last };
+        let checksum: u32 = (self.0.transport.call(source_id, &request, COPY_TIMEOUT)).await?;
+        ensure!(
+            checksum == self.0.store.compute_prefix_checksum(last).await?,
+            ForkError(last.index)
+        );
         Ok(())
     }
 

@@ -62,7 +62,8 @@ const READ_RETRY_DELAYS_MS: [u64; 3] = [100, 900, 2000];
 /// The valid entries of one segment, and the bytes after them.
 struct SegmentContent {
     segment: Segment,
-    entries: Vec<Entry>,
+    /// Each entry with the checksum of its whole payload.
+    entries: Vec<(Entry, u32)>,
     tail: Vec<u8>,
     is_unreadable: bool,
 }
@@ -119,10 +120,11 @@ fn read_segment(
     let (mut segment, mut entries) = (Segment::new(path.to_owned(), first_index, salt), Vec::new());
     let mut frames = FrameReader::new(&mut file, salt);
     while let Some((mut entry, frame_bytes)) = frames.read_frame(segment.end.index)? {
+        let checksum = entry.compute_checksum();
         if let (Payload::Command(bytes), CommandContent::Discard) = (&mut entry.payload, content) {
             *bytes = Default::default();
         }
-        entries.push(entry);
+        entries.push((entry, checksum));
         segment.count_frame(frame_bytes);
     }
     let mut tail = Vec::new();
@@ -168,7 +170,7 @@ fn read_segments(
 pub(crate) fn scan_directory(
     directory: &Path,
     command_content: CommandContent,
-    mut visit: impl FnMut(Entry) -> anyhow::Result<()>,
+    mut visit: impl FnMut((Entry, u32)) -> anyhow::Result<()>,
 ) -> anyhow::Result<Scan> {
     let files = list_segments(directory)?;
     let (mut scan, committed) = (Scan::default(), read_committed(directory));
@@ -233,7 +235,7 @@ pub(crate) fn scan_directory(
 /// Returns the id that the log in `directory` last gave to `key`. It reads the whole log.
 pub fn find_stored_member_id(directory: &Path, key: PublicKey) -> anyhow::Result<Option<u64>> {
     let (_lock, mut id) = (DirectoryLock::acquire(directory)?, None);
-    scan_directory(directory, CommandContent::Discard, |entry| {
+    scan_directory(directory, CommandContent::Discard, |(entry, _)| {
         if let Payload::Membership(membership) = entry.payload
             && let Some(member) = membership.members.values().find(|member| member.key == key)
         {
@@ -262,7 +264,7 @@ pub fn check_directory(
 ) -> anyhow::Result<DirectoryReport> {
     fs_err::read_dir(directory)?;
     let _lock = DirectoryLock::acquire(directory)?;
-    let scan = scan_directory(directory, CommandContent::Keep, |entry| {
+    let scan = scan_directory(directory, CommandContent::Keep, |(entry, _)| {
         match entry.payload {
             Payload::Command(bytes) => visit(Command {
                 index: entry.position.index,

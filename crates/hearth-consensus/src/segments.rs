@@ -285,7 +285,7 @@ mod tests {
 
     fn read_back(directory: &Path) -> (Vec<Entry>, Scan) {
         let mut entries = Vec::new();
-        let scan = scan_directory(directory, CommandContent::Keep, |entry| {
+        let scan = scan_directory(directory, CommandContent::Keep, |(entry, _)| {
             entries.push(entry);
             Ok(())
         });

@@ -173,12 +173,17 @@ impl Consensus {
         if let Some(ballot) = request.get_ballot() {
             self.get_raft_for_peer()?;
             (self.0.epoch_guard.check_ballot(ballot)).map_err(HttpError::unavailable)?;
-            (self.check_common_history(sender_id, membership, &request))
-                .map_err(HttpError::unavailable)?;
+            self.check_common_history(sender_id, membership, &request)?;
         }
         Ok(match request {
             Request::Append(request) | Request::PipelinedAppend(request) => {
-                self.append_entries(request).await?
+                let response = self.append_entries(request).await?;
+                // The entries can be those of an abandoned leader, with another membership.
+                if let Some(absences) = &absences {
+                    (self.0.epoch_guard.check_log(&absences.acceptance))
+                        .map_err(HttpError::unavailable)?;
+                }
+                response
             }
             Request::CountStalls => {
                 // A recovering replica cannot help to elect a successor.
@@ -238,6 +243,23 @@ impl Consensus {
                     .await
                     .map_err(HttpError::unavailable)?,
             ),
+            Request::ListPositions => encode(&self.0.store.lock_state().positions),
+            Request::ComputeChecksum { last } => {
+                let result = self.0.store.compute_prefix_checksum(last).await;
+                encode(&result.map_err(HttpError::unavailable)?)
+            }
+            Request::CompareLogs {
+                positions,
+                last,
+                checksum,
+            } => {
+                self.get_raft_for_peer()?;
+                let result = self
+                    .verify_peer_log(membership, &positions, last, checksum)
+                    .await;
+                result.map_err(HttpError::unavailable)?;
+                encode(&())
+            }
             Request::Application(bytes) => encode(&handler(sender_id, bytes).await?),
         })
     }

@@ -26,6 +26,9 @@ const CACHE_BYTES: usize = 8 << 20;
 /// A read, and a group commit, ends with the entry that reaches this size.
 pub(crate) const BATCH_BYTES: usize = 2 << 20;
 
+/// The number of entries between two prefix checksums in memory.
+const CHECKSUM_INTERVAL: u64 = 16;
+
 const FOUNDING_MARKER_NAME: &str = "founding";
 
 /// Marks `directory` as that of a founder of a new group. Its first start consumes the marker.
@@ -53,15 +56,31 @@ pub(crate) struct LogState {
     pub positions: Positions,
     /// Every membership entry. The first is the genesis entry.
     pub memberships: Vec<(Position, Membership)>,
+    /// The checksum of the entries after the genesis entry.
+    checksum: u32,
+    /// Its value after each multiple of [`CHECKSUM_INTERVAL`] entries.
+    prefix_checksums: Vec<u32>,
     /// The last entries of the log.
     cache: VecDeque<Entry>,
     cache_bytes: usize,
     durable_count: u64,
 }
 
+fn extend_checksum(prefix_checksum: u32, entry_checksum: u32) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(prefix_checksum);
+    hasher.update(&entry_checksum.to_le_bytes());
+    hasher.finalize()
+}
+
 impl LogState {
-    fn index_entry(&mut self, entry: &Entry) {
+    fn index_entry(&mut self, entry: &Entry, entry_checksum: u32) {
         self.positions.push(entry.position);
+        if entry.position.index > 0 {
+            self.checksum = extend_checksum(self.checksum, entry_checksum);
+            if entry.position.index.is_multiple_of(CHECKSUM_INTERVAL) {
+                self.prefix_checksums.push(self.checksum);
+            }
+        }
         if let (Payload::Membership(membership), 1..) = (&entry.payload, entry.position.index) {
             self.memberships.push((entry.position, membership.clone()));
         }
@@ -140,12 +159,14 @@ impl Store {
             vote_file,
             positions: Positions::default(),
             memberships: vec![(Position::default(), genesis.clone())],
+            checksum: 0,
+            prefix_checksums: vec![0],
             cache: VecDeque::new(),
             cache_bytes: 0,
             durable_count: 0,
         };
-        let scan = scan_directory(directory, CommandContent::Discard, |entry| {
-            state.index_entry(&entry);
+        let scan = scan_directory(directory, CommandContent::Discard, |(entry, checksum)| {
+            state.index_entry(&entry, checksum);
             Ok(())
         })?;
         let entry_count = scan.entry_count;
@@ -245,6 +266,7 @@ impl Store {
 
     /// Queues `entries`, which must directly follow the last entry.
     pub(crate) fn append(&self, entries: Vec<Entry>, callback: Callback) -> io::Result<()> {
+        let checksums = Vec::from_iter(entries.iter().map(Entry::compute_checksum));
         let mut state = self.state.lock();
         let next_index = state.positions.last.index + 1;
         if entries
@@ -256,8 +278,8 @@ impl Store {
                 "appended entries do not continue at index {next_index}"
             )));
         }
-        for entry in &entries {
-            state.index_entry(entry);
+        for (entry, checksum) in entries.iter().zip(checksums) {
+            state.index_entry(entry, checksum);
             state.cache_bytes += entry.get_size();
             state.cache.push_back(entry.clone());
         }
@@ -293,11 +315,17 @@ impl Store {
     pub(crate) async fn truncate_after(&self, index: u64) -> io::Result<()> {
         // Earlier appends finish first, so that none marks a replaced index as durable.
         self.execute(Operation::Append(Vec::new())).await?;
+        let positions = self.state.lock().positions.clone();
+        let Some(last) = positions.get(index).filter(|last| *last != positions.last) else {
+            return Ok(());
+        };
+        let checksum = self.compute_prefix_checksum(last).await?;
         {
             let mut state = self.state.lock();
-            if index >= state.positions.last.index {
-                return Ok(());
-            }
+            state.checksum = checksum;
+            state
+                .prefix_checksums
+                .truncate((index / CHECKSUM_INTERVAL) as usize + 1);
             state.positions.truncate_after(index);
             state
                 .memberships
@@ -314,6 +342,31 @@ impl Store {
             entry_count: index + 1,
         })
         .await
+    }
+
+    /// Returns the checksum of all entries up to `last`. It fails unless the log holds that entry.
+    pub(crate) async fn compute_prefix_checksum(&self, last: Position) -> io::Result<u32> {
+        let (mut index, mut entry_checksums) =
+            (last.index - last.index % CHECKSUM_INTERVAL, Vec::new());
+        loop {
+            let prefix_checksum = {
+                let state = self.state.lock();
+                if state.positions.get(last.index) != Some(last) {
+                    return Err(io::Error::other(format!(
+                        "the log lacks the entry at {last:?}"
+                    )));
+                }
+                state.prefix_checksums[(last.index / CHECKSUM_INTERVAL) as usize]
+            };
+            if index == last.index {
+                return Ok(entry_checksums
+                    .into_iter()
+                    .fold(prefix_checksum, extend_checksum));
+            }
+            let entries = self.read_entries(index + 1, last.index + 1).await?;
+            index += entries.len() as u64;
+            entry_checksums.extend(entries.iter().map(Entry::compute_checksum));
+        }
     }
 
     /// Saves `vote` and marks the disk intact: only a replica with a whole log saves votes.
@@ -426,6 +479,52 @@ mod tests {
 
     use super::*;
     use crate::types::Ballot;
+
+    #[tokio::test]
+    async fn a_prefix_checksum_depends_only_on_the_entries_of_the_prefix() {
+        const ENTRY_COUNT: u64 = 3 * CHECKSUM_INTERVAL;
+        let directory = tempfile::tempdir().unwrap();
+        let open_store =
+            || Store::open(directory.path(), NetworkId([0; 32]), Membership::default()).unwrap();
+        let create_position = |index| Position {
+            index,
+            ..Position::default()
+        };
+        let replace_tail = async |store: &Store, first_index: u64, first_command: &'static str| {
+            let create_entry = |index| Entry {
+                position: create_position(index),
+                payload: Payload::Command(
+                    if index == first_index {
+                        first_command
+                    } else {
+                        "a"
+                    }
+                    .into(),
+                ),
+            };
+            store.truncate_after(first_index - 1).await.unwrap();
+            let entries = (first_index..=ENTRY_COUNT).map(create_entry).collect();
+            store.append_durably(entries).await.unwrap();
+        };
+        let list_checksums = async |store: &Store| -> Vec<u32> {
+            let positions = (0..=ENTRY_COUNT).map(create_position);
+            let checksums = positions.map(|last| store.compute_prefix_checksum(last));
+            futures::future::try_join_all(checksums).await.unwrap()
+        };
+        let store = open_store();
+        replace_tail(&store, 1, "a").await;
+        let expected = list_checksums(&store).await;
+        for changed_index in [1, CHECKSUM_INTERVAL, CHECKSUM_INTERVAL + 1, ENTRY_COUNT] {
+            replace_tail(&store, changed_index, "b").await;
+            for (index, checksum) in list_checksums(&store).await.into_iter().enumerate() {
+                assert_eq!(checksum == expected[index], index < changed_index as usize);
+            }
+            replace_tail(&store, changed_index, "a").await;
+            assert_eq!(list_checksums(&store).await, expected);
+        }
+        drop(store);
+        assert_eq!(list_checksums(&open_store()).await, expected);
+    }
 
     #[tokio::test]
     async fn wait_for_entry_ignores_an_entry_of_another_leader() {

@@ -1,6 +1,6 @@
 //! Sends authenticated requests to peers, and knows who the peers are.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -14,7 +14,9 @@ use tokio::sync::watch;
 
 use crate::apply::Progress;
 use crate::authentication::{PairKey, Purpose};
+use crate::comparison::UNCOMPARED_STATUS;
 use crate::messages::Request;
+use crate::recovery_rule::LossAcceptance;
 use crate::store::Store;
 use crate::types::{Member, Membership, Position};
 use crate::{Config, MAX_PEER_MESSAGE_BYTES};
@@ -54,9 +56,15 @@ pub(crate) struct Transport {
     progress: watch::Receiver<Progress>,
     /// The membership of the most advanced log that a peer has reported, with that log's end.
     reported: Mutex<Option<(Position, Membership)>>,
+    /// The term of the latest accepted loss, and the voters that must answer before its epoch starts.
+    epoch_voters: Mutex<(u64, BTreeMap<u64, Member>)>,
+    /// Those of [`crate::Consensus::require_later_members`], until the recovery ends.
+    pub later_members: Mutex<Vec<Member>>,
     pub discovered_members: Mutex<Vec<Member>>,
     /// Set while this leader sends no appends; see [`crate::silence`].
     pub is_leader_silent: AtomicBool,
+    /// The peers that refuse this replica until it has compared its log with theirs.
+    pub uncompared_ids: watch::Sender<BTreeSet<u64>>,
     failures: Mutex<HashMap<u64, Failure>>,
     pair_keys: Mutex<HashMap<PublicKey, Option<PairKey>>>,
 }
@@ -77,8 +85,11 @@ impl Transport {
             store,
             progress,
             reported: Mutex::default(),
+            epoch_voters: Mutex::default(),
+            later_members: Mutex::default(),
             discovered_members: Mutex::default(),
             is_leader_silent: false.into(),
+            uncompared_ids: watch::Sender::default(),
             failures: Mutex::default(),
             pair_keys: Mutex::default(),
         })
@@ -95,11 +106,34 @@ impl Transport {
         }
     }
 
+    /// Makes the voters of `acceptance` peers, although they may be retired, until the log has an
+    /// entry of its epoch.
+    pub(crate) fn record_acceptance(&self, acceptance: &LossAcceptance) {
+        let state = self.store.lock_state();
+        let (term, voters) = &mut *self.epoch_voters.lock();
+        if acceptance.term < *term || acceptance.term <= state.positions.last.ballot.term {
+            return;
+        }
+        *term = acceptance.term;
+        // A successor holds only the ids of the earlier voters, so their keys come from the log or
+        // from an earlier call.
+        let memberships = state.memberships.iter().map(|(_, membership)| membership);
+        for membership in memberships.chain([&acceptance.membership]) {
+            voters.extend(membership.members.clone());
+        }
+        voters.retain(|id, _| acceptance.list_voter_sets().any(|ids| ids.contains(id)));
+    }
+
     /// Visits the members, later sources overriding earlier ones. A removed replica is a member
     /// until its removal is applied.
     fn visit_members(&self, mut visit: impl FnMut(&Member)) {
         let state = self.store.lock_state();
         let progress = self.progress.borrow();
+        let (term, voters) = &*self.epoch_voters.lock();
+        if *term > state.positions.last.ballot.term {
+            voters.values().for_each(&mut visit);
+        }
+        self.later_members.lock().iter().for_each(&mut visit);
         // The index is 0 until recovery has finished, and the genesis members may have been removed.
         if progress.applied_index > 0 {
             state
@@ -169,6 +203,12 @@ impl Transport {
         let result = self
             .send_until_stalled(id, &url, key, request, timeout)
             .await;
+        if let Err(PeerError::Request(error)) = &result
+            && error.get_status() == Some(UNCOMPARED_STATUS)
+            && request.get_ballot().is_some()
+        {
+            self.uncompared_ids.send_if_modified(|ids| ids.insert(id));
+        }
         let mut failures = self.failures.lock();
         if result.is_err() {
             failures.insert(

@@ -35,7 +35,7 @@ pub(crate) type RaftVote = openraft::Vote<RaftLeaderId>;
 pub(crate) type RaftMembership = openraft::Membership<u64, Member>;
 
 /// A replica as its peers know it.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Member {
     pub id: u64,
     pub url: String,
@@ -203,10 +203,17 @@ impl Positions {
             .min();
         first_difference.map_or(end, |index| index.saturating_sub(1))
     }
+
+    pub(crate) fn find_last_common_position(&self, other: &Self) -> Position {
+        self.get(self.find_last_common_index(other))
+            .unwrap_or_default()
+    }
 }
 
 /// The voters and learners of the group. During a change there are two voter sets.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct Membership {
     pub voter_sets: Vec<BTreeSet<u64>>,
     pub members: BTreeMap<u64, Member>,
@@ -264,6 +271,14 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
+    /// Returns the CRC-32 of the payload.
+    pub(crate) fn compute_checksum(&self) -> u32 {
+        match &self.payload {
+            Payload::Command(bytes) => crc32fast::hash(bytes),
+            payload => crc32fast::hash(&hearth_io::wire::encode(payload)),
+        }
+    }
+
     /// Approximate memory use, for bounding batches and the cache.
     pub(crate) fn get_size(&self) -> usize {
         size_of::<Self>()

@@ -471,7 +471,9 @@ async fn an_override_never_applies_to_a_later_outage() {
     assert!(submit_recovery_override(&directory, &RecoveryOverride::default(), timeout).is_err());
     let path = directory.join("recovery-override.toml");
     assert!(!path.exists());
-    std::fs::write(path, "lost_replica_ids = [2]").unwrap();
+    std::fs::write(&path, "lost_replica_ids = [2]").unwrap();
+    let writer_file = std::fs::File::open(path).unwrap();
+    writer_file.lock().unwrap();
     group.restart_replicas(&[], &[0, 1]).await;
     wait_for_reason(&group, 0, "an answer from replica 2").await;
     assert!(
@@ -498,6 +500,56 @@ async fn one_acceptance_reaches_every_replica_and_covers_no_later_loss() {
     }
     (0..3).for_each(|id| group.start_replica(id));
     wait_for_reason(&group, 0, "--accept-data-loss").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_acceptance_is_refused_until_a_majority_of_the_voters_answers() {
+    let mut group = start_with_command(3).await;
+    group.restart_replicas(&[0, 1], &[0]).await;
+    let recovery_override = RecoveryOverride {
+        lost_replica_ids: [1, 2].into(),
+        accept_data_loss: true,
+    };
+    wait_until("the refusal names its cause", async || {
+        let timeout = Duration::from_millis(500);
+        let result = submit_recovery_override(&group.get_directory(0), &recovery_override, timeout);
+        (result.unwrap_err().to_string()).contains("voters {0, 1, 2}, of which only {0} answered")
+    })
+    .await;
+    let consensus = &group.replicas[&0].consensus;
+    assert!(consensus.list_absent_ids().await.is_empty());
+    assert_eq!(consensus.get_status().role, Role::Recovering);
+    (1..3).for_each(|id| group.start_replica(id));
+    wait_for_reason(&group, 0, "--accept-data-loss").await;
+    group.declare_lost(0, &[], true);
+    group.assert_commands(&["a"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_probes_the_retired_voters_of_an_acceptance() {
+    let mut group = start_with_command(3).await;
+    group.stop_replica(1).await.unwrap();
+    group.start_replica(3);
+    change_voters(&group, &[0, 2, 3]).await;
+    group.commit("b").await;
+    group.assert_commands(&["a", "b"]).await;
+    group.restart_replicas(&[0], &[0, 1]).await;
+    // The retired replica stays in recovery, so the epoch gets no entry.
+    group.replicas[&0].unanswered_ids.lock().push(1);
+    let _retired = group.replicas.remove(&1).unwrap();
+    group.declare_lost(0, &[2], true);
+    wait_until("replica 0 has recovered", async || {
+        group.replicas[&0].consensus.get_status().role != Role::Recovering
+    })
+    .await;
+    (2..4).for_each(|id| group.start_replica(id));
+    wait_until("the next epoch restarts replica 0", async || {
+        group.replicas[&0].task.is_finished()
+    })
+    .await;
+    group.stop_replica(0).await.unwrap_err();
+    group.start_replica(0);
+    group.assert_commands(&["a", "b"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -11,8 +11,11 @@ use hearth_transfer::{Failure, FetchError, Fetcher};
 use hearth_verify::{Query, VerifiedGraph};
 use tokio::time::{Instant, timeout_at};
 
+use crate::archive_dependents::ArchiveDependents;
+use crate::archive_siblings::list_partial_sources;
 use crate::control::Control;
 use crate::dependents::{list_breaking_builds, list_unsatisfied_builds, mark_replacers};
+use crate::dropped_builds::fetch_dropped_builds;
 use crate::extract::fetch_output_file;
 use crate::index::split_stanzas;
 use crate::installed::InstalledBinaries;
@@ -47,6 +50,8 @@ pub struct ChannelIndex {
     /// The release, without any package.
     pub head: VerifiedGraph,
     pub(crate) binaries: Vec<Binary>,
+    /// The archive's files without which `binaries` would remove an installed dependent, by name.
+    pub(crate) replacements: HashMap<String, Control>,
 }
 
 impl ChannelIndex {
@@ -62,17 +67,20 @@ impl ChannelIndex {
             release_sequence,
             &InstalledBinaries::default(),
             None,
+            |_| HashMap::new(),
         )
         .await
     }
 
     /// With a `history`, it also reads the releases since that, and records their builds in it.
+    /// `fetch_archive_stanzas` returns the archive's stanzas of the given binaries.
     pub(crate) async fn fetch_with_history(
         client: &Client,
         channel: ChannelName,
         release_sequence: Option<u64>,
         installed: &InstalledBinaries,
         history: Option<&mut ChannelHistory>,
+        mut fetch_archive_stanzas: impl FnMut(&BTreeSet<String>) -> HashMap<String, Control>,
     ) -> anyhow::Result<Self> {
         let query = Query {
             release_sequence,
@@ -104,12 +112,14 @@ impl ChannelIndex {
                     last_sequence: state.sequence,
                     states: vec![state],
                     unsatisfied_builds: HashMap::new(),
+                    breaking_builds: HashMap::new(),
                     history,
                 },
             );
         }
         let fetcher = client.create_output_fetcher(&head.charter).await;
-        let mut binaries = loop {
+        let (mut queried_names, mut archive) = (BTreeSet::new(), HashMap::<_, Control>::new());
+        let (mut binaries, replacements) = loop {
             if reads_earlier_releases {
                 let reader = ReleaseReader {
                     platform: reader.platform.clone(),
@@ -132,15 +142,44 @@ impl ChannelIndex {
                     .any(|state| !state.can_share_archive_version()))
                 .then(|| strip_recipe_suffixes(&states[0].recipe.version))
             });
+            let are_offers_satisfied = builds.is_empty();
+            let histories = (history.values()).chain(searches.values().map(|each| &each.history));
+            let mut archive_dependents = ArchiveDependents::new(&binaries, installed, histories);
+            if are_offers_satisfied {
+                builds =
+                    list_breaking_builds(&binaries, installed, &mut archive_dependents, |names| {
+                        let new_names = names
+                            .iter()
+                            .filter(|name| queried_names.insert((*name).clone()));
+                        archive.extend(fetch_archive_stanzas(&new_names.cloned().collect()));
+                        (names.iter())
+                            .filter_map(|name| Some((name.clone(), archive.get(name)?.clone())))
+                            .collect()
+                    });
+            }
             if builds.is_empty() {
-                builds = list_breaking_builds(&binaries, installed);
+                let sources = list_partial_sources(&binaries);
+                let names = (sources.iter().flat_map(|source| &source.missing_names))
+                    .map(ToString::to_string)
+                    .filter(|name| queried_names.insert(name.clone()));
+                archive.extend(fetch_archive_stanzas(&names.collect()));
+                builds.extend((sources.iter()).flat_map(|source| {
+                    source.list_conflicting_builds(&archive, &installed.controls)
+                }));
             }
             if builds.is_empty() || !reads_earlier_releases {
-                break binaries;
+                break (binaries, archive_dependents.into_replacements());
+            }
+            if are_offers_satisfied {
+                // The fallbacks of `builds` may satisfy the builds that were skipped.
+                (searches.values_mut()).for_each(|search| search.unsatisfied_builds.clear());
             }
             for (package, blob_id, cause) in builds {
-                (searches.entry(package))
-                    .and_modify(|search| drop(search.unsatisfied_builds.insert(blob_id, cause)));
+                let search = (searches.get_mut(&package)).expect("each binary is from a search");
+                match are_offers_satisfied {
+                    true => search.breaking_builds.insert(blob_id, cause),
+                    false => search.unsatisfied_builds.insert(blob_id, cause),
+                };
             }
         };
         history.extend(
@@ -148,8 +187,13 @@ impl ChannelIndex {
                 .into_iter()
                 .map(|(name, search)| (name, search.history)),
         );
+        binaries.extend(fetch_dropped_builds(&reader, &binaries, installed, history).await?);
         mark_replacers(&mut binaries, history, &installed.controls);
-        Ok(Self { head, binaries })
+        Ok(Self {
+            head,
+            binaries,
+            replacements,
+        })
     }
 }
 
@@ -205,26 +249,17 @@ struct PackageSearch<'a> {
     last_sequence: u64,
     /// Why each of these builds cannot be installed with the offers of another source.
     unsatisfied_builds: HashMap<BlobId, String>,
+    /// Why each of these builds cannot be installed with an installed binary or a file of the archive.
+    breaking_builds: HashMap<BlobId, String>,
     history: PackageHistory,
 }
 
 impl PackageSearch<'_> {
     /// Returns the blob of the binary `name`, or why it may not be offered.
     fn find_blob(&self, state: &PackageState, name: &OutputName) -> Result<BlobRef, String> {
-        let (head, sequence) = (self.head, state.sequence);
-        let blob = state.find_installable_blob(name, head)?;
-        // That key may have been stolen.
-        if state.signer != self.states[0].signer
-            && !head
-                .charter
-                .is_publisher(&head.release.channel, &state.signer)
-        {
-            return Err(format!(
-                "release {sequence} was signed by a key that has since been replaced"
-            ));
-        }
-        self.unsatisfied_builds
-            .get(&blob.id)
+        let blob = state.find_offerable_blob(name, self.head)?;
+        (self.breaking_builds.get(&blob.id))
+            .or(self.unsatisfied_builds.get(&blob.id))
             .cloned()
             .map_or(Ok(blob), Err)
     }
@@ -361,10 +396,12 @@ impl PackageSearch<'_> {
                     offer,
                     installed,
                 )?;
-                let version = build.apt_version.clone();
-                if (self.installed.foreign_instances).has_hidden_rebuild(name.as_str(), &version) {
-                    history.raise_build(&mut build, &version);
-                }
+                (self.installed.foreign_instances).raise_above_rebuilds(
+                    name.as_str(),
+                    installed,
+                    &mut build,
+                    history,
+                );
                 Some(build)
             });
             history.remove_old_builds(build.as_ref(), installed);

@@ -26,10 +26,10 @@ fn create_head() -> VerifiedGraph {
     verifier.verify_bundle(&bundle.unwrap()).unwrap()
 }
 
-fn create_state(sequence: u64, is_accepted: bool) -> PackageState {
+fn create_state(head: &VerifiedGraph, sequence: u64, is_accepted: bool) -> PackageState {
     let blob = is_accepted.then(|| BlobRef::from_nar(&sequence.to_le_bytes()));
     PackageState {
-        signer: hearth_core::PublicKey([0; 32]),
+        signer: head.release_signer,
         sequence,
         recipe: create_recipe("demo", &[]).into(),
         stanza_blob: None,
@@ -49,8 +49,9 @@ fn search_reaches_the_newest_accepted_build_at_any_depth() {
         let mut search = PackageSearch {
             head,
             installed,
-            states: vec![create_state(200, false)],
+            states: vec![create_state(head, 200, false)],
             unsatisfied_builds: HashMap::new(),
+            breaking_builds: HashMap::new(),
             last_sequence: 200,
             history: PackageHistory::new(),
         };
@@ -61,7 +62,7 @@ fn search_reaches_the_newest_accepted_build_at_any_depth() {
             search.last_sequence = sequence;
             search
                 .states
-                .push(create_state(sequence, sequence <= accepted_sequence));
+                .push(create_state(head, sequence, sequence <= accepted_sequence));
         }
         assert_eq!(search.last_sequence, accepted_sequence, "seed {seed}");
     }
@@ -70,7 +71,7 @@ fn search_reaches_the_newest_accepted_build_at_any_depth() {
 #[tokio::test]
 async fn unavailable_obsolete_build_does_not_block_the_latest() {
     let (head, installed) = (&create_head(), &InstalledBinaries::default());
-    let states = vec![create_state(2, true), create_state(1, true)];
+    let states = vec![create_state(head, 2, true), create_state(head, 1, true)];
     let mut history = PackageHistory::new();
     for (name, blob) in states[0].list_accepted_binaries() {
         let stanza = Control::parse("Package: tool\nVersion: 1").unwrap();
@@ -88,6 +89,7 @@ async fn unavailable_obsolete_build_does_not_block_the_latest() {
         installed,
         states,
         unsatisfied_builds: HashMap::new(),
+        breaking_builds: HashMap::new(),
         last_sequence: 1,
         history,
     };

@@ -1,6 +1,6 @@
 //! The control fields of a built binary: in its index stanza, and in its `.deb`.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 
 use anyhow::{Context, ensure};
 use debian_control::lossy::Relation;
@@ -15,6 +15,8 @@ use crate::version::{
 /// Half of what apt reads of one stanza.
 const MAX_STANZA_BYTES: usize = 512 << 10;
 const MAX_VERSION_BYTES: usize = 200;
+/// The field in which [`Control::adopt_versions`] keeps the version of the archive's file.
+pub(crate) const ARCHIVE_VERSION_KEY: &str = "Hearth-Archive-Version";
 const RELATION_KEYS: [&str; 9] = [
     "Depends",
     "Pre-Depends",
@@ -201,6 +203,20 @@ impl Control {
         })
     }
 
+    pub(crate) fn is_native(&self) -> bool {
+        ["all", ARCHITECTURE].contains(&self.get_value("Architecture"))
+    }
+
+    /// Whether `relation` matches the built version of this binary, or a name that it provides.
+    pub(crate) fn matches_relation(&self, relation: &Relation) -> bool {
+        let mut provided = (self.list_relations(&["Provides"], &relation.name))
+            .filter_map(|text| text.trim().parse::<Relation>().ok())
+            .map(|each| each.version.map(|(_, version)| version.into()));
+        relation.name == self.get_value("Package")
+            && matches_version(relation, parse_version(self.get_built_version()).as_ref())
+            || provided.any(|version| matches_version(relation, version.as_ref()))
+    }
+
     pub(crate) fn depends_on(&self, name: &str) -> bool {
         let keys = ["Depends", "Pre-Depends", "Recommends"];
         self.list_relations(&keys, name).next().is_some()
@@ -231,7 +247,10 @@ impl Control {
                 relations.map(|text| adopt_relation(text).unwrap_or(text.to_owned())),
             );
             if key == "Provides" {
-                for version in BTreeSet::from([&version, native.get_built_version()]) {
+                // `get_built_version` reads the last one.
+                let mut versions = vec![&version, native.get_built_version()];
+                versions.dedup();
+                for version in versions {
                     let separator = if value.is_empty() { "" } else { ", " };
                     value += &format!("{separator}{name} (= {version})");
                 }
@@ -242,6 +261,7 @@ impl Control {
         }
         let source = format!("{} ({source_version})", self.get_source_name());
         self.set_value("Source", source);
+        self.set_value(ARCHIVE_VERSION_KEY, version);
         self.set_value("Version", native.get_value("Version").to_owned());
     }
 

@@ -171,6 +171,13 @@ mod tests {
                 "control.tar.xz",
                 liblzma::encode_all(&control[..], 9).unwrap(),
             ),
+            (
+                "control.tar.xz",
+                Vec::from_iter(
+                    (control.chunks(1024))
+                        .flat_map(|stream| liblzma::encode_all(stream, 0).unwrap()),
+                ),
+            ),
             ("control.tar", control),
         ] {
             let mut builder = ar::Builder::new(Vec::new());

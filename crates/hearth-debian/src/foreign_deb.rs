@@ -13,10 +13,12 @@ use crate::deb::{MAX_CONTROL_BYTES, XZ_LEVEL, create_decoder, rewrite_deb};
 
 type Entry<'a, 'b> = tar::Entry<'a, Box<dyn Read + 'b>>;
 
-/// Copies `foreign` to `output`, with the version and the shared files of `native`.
+/// Copies `foreign` to `output`, with the version and the shared files of `native`. The copy ends with
+/// `built_sha256`, the SHA-256 of `native` as it was built.
 pub(crate) fn convert_foreign_deb(
     mut foreign: File,
     mut native: File,
+    built_sha256: &str,
     output: impl Write,
 ) -> anyhow::Result<()> {
     let mut control = None;
@@ -55,7 +57,7 @@ pub(crate) fn convert_foreign_deb(
     foreign.rewind()?;
     rewrite_deb(
         BufReader::new(foreign),
-        (size, ""),
+        (size, built_sha256),
         BufWriter::new(output),
         &|each| each.adopt_versions(&control),
         Some(&data),

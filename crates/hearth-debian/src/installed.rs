@@ -1,11 +1,10 @@
 //! What dpkg has installed on this machine.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 
 use hearth_io::fs::ignore_not_found;
 
-use crate::ARCHITECTURE;
 use crate::control::Control;
 use crate::index::split_stanzas;
 use crate::method::ForeignInstances;
@@ -18,6 +17,10 @@ pub(crate) struct InstalledBinaries {
     pub foreign_instances: ForeignInstances,
     /// The binaries of other architectures that are not `Multi-Arch: same`.
     pub foreign_programs: Vec<Control>,
+    /// The binaries that a hold or apt's preferences keep from the archive's other versions.
+    pub pinned_names: BTreeSet<String>,
+    /// The binaries, installed or not, that apt's preferences keep from the channel's version.
+    pub excluded_names: BTreeSet<String>,
 }
 
 impl InstalledBinaries {
@@ -40,7 +43,10 @@ impl InstalledBinaries {
                 continue;
             }
             let name = control.get_value("Package").to_owned();
-            if ["all", ARCHITECTURE].contains(&control.get_value("Architecture")) {
+            if control.get_value("Status").starts_with("hold ") {
+                binaries.pinned_names.insert(name.clone());
+            }
+            if control.is_native() {
                 binaries.controls.insert(name, control);
             } else if control.get_value("Multi-Arch") == "same" {
                 binaries.foreign_instances.add_instance(&control);

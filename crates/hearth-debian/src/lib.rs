@@ -3,12 +3,15 @@
 //! `docs/debian.md` is the manual.
 
 mod archive;
+mod archive_dependents;
+mod archive_siblings;
 mod bootstrap;
 mod channel;
 mod compare;
 mod control;
 mod deb;
 mod dependents;
+mod dropped_builds;
 mod extract;
 mod foreign_deb;
 mod import;
@@ -22,6 +25,8 @@ mod patch;
 mod patch_script_tests;
 mod plan;
 mod recipe;
+#[cfg(test)]
+mod relation_tests;
 mod release;
 mod resolve;
 mod shared_layer;

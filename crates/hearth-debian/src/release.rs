@@ -82,6 +82,25 @@ impl PackageState {
         }
     }
 
+    /// As [`Self::find_installable_blob`], for a release up to the latest one, `head`.
+    pub(crate) fn find_offerable_blob(
+        &self,
+        name: &OutputName,
+        head: &VerifiedGraph,
+    ) -> Result<BlobRef, String> {
+        let blob = self.find_installable_blob(name, head)?;
+        // That key may have been stolen.
+        if self.signer != head.release_signer
+            && !(head.charter).is_publisher(&head.release.channel, &self.signer)
+        {
+            return Err(format!(
+                "release {} was signed by a key that has since been replaced",
+                self.sequence
+            ));
+        }
+        Ok(blob)
+    }
+
     pub(crate) fn list_accepted_binaries(&self) -> impl Iterator<Item = (&OutputName, BlobRef)> {
         (self.binaries.iter()).filter_map(|(name, blob)| Some((name, *blob.as_ref().ok()?)))
     }

@@ -158,20 +158,47 @@ pub(crate) fn raise_with_siblings(
     }
 }
 
-/// Returns each relation that has a version and no alternative, and whether it must hold or must not.
-pub(crate) fn list_versioned_relations(
+/// Returns the alternatives of each relation that has a version, and whether it must hold or must not.
+pub(crate) fn list_relation_groups(
     control: &Control,
-) -> impl Iterator<Item = (Relation, bool)> {
+) -> impl Iterator<Item = (Vec<Relation>, bool)> {
+    select_relation_groups(control, |text| text.contains('('))
+}
+
+/// Like [`list_relation_groups`], for each relation whose text satisfies `is_selected`.
+pub(crate) fn select_relation_groups(
+    control: &Control,
+    is_selected: fn(&str) -> bool,
+) -> impl Iterator<Item = (Vec<Relation>, bool)> {
     let keys = [
         ("Depends", true),
         ("Pre-Depends", true),
         ("Breaks", false),
         ("Conflicts", false),
     ];
-    keys.into_iter().flat_map(|(key, is_required)| {
+    keys.into_iter().flat_map(move |(key, is_required)| {
         (control.get_value(key).split(','))
-            .filter(|text| text.contains('(') && !text.contains('|'))
-            .filter_map(move |text| Some((text.trim().parse().ok()?, is_required)))
+            .filter(move |text| !text.is_empty() && is_selected(text))
+            .filter_map(|text| (text.split('|').map(|each| each.trim().parse().ok())).collect())
+            .map(move |alternatives| (alternatives, is_required))
+    })
+}
+
+/// Returns those of [`list_relation_groups`] that have no alternative.
+pub(crate) fn list_versioned_relations(
+    control: &Control,
+) -> impl Iterator<Item = (Relation, bool)> {
+    list_relation_groups(control).filter_map(|(alternatives, is_required)| {
+        let [relation] = alternatives.try_into().ok()?;
+        Some((relation, is_required))
+    })
+}
+
+/// Whether one of [`list_versioned_relations`] excludes `version` of the binary `name`.
+pub(crate) fn violates_relation(control: &Control, name: &str, version: &str) -> bool {
+    list_versioned_relations(control).any(|(relation, is_required)| {
+        relation.name == name
+            && matches_version(&relation, parse_version(version).as_ref()) != is_required
     })
 }
 

@@ -46,6 +46,9 @@ pub(crate) struct Build {
     /// agree with a sibling that does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub raised_version: Option<String>,
+    /// The raised version under which it is installed. A later offer may replace `raised_version`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    installed_version: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub offer: Option<Offer>,
     /// In a history without `offer`, this starts with the recipe's version.
@@ -63,9 +66,18 @@ pub(crate) struct Offer {
     pub foreign_architectures: Vec<String>,
 }
 
+impl Offer {
+    /// Returns the version of the archive's source.
+    pub(crate) fn get_source_version(&self) -> &str {
+        strip_recipe_suffixes(&self.recipe_version)
+    }
+}
+
 impl Build {
     pub(crate) fn has_version(&self, version: &str) -> bool {
-        self.apt_version == version || self.raised_version.as_deref() == Some(version)
+        self.apt_version == version
+            || self.raised_version.as_deref() == Some(version)
+            || self.installed_version.as_deref() == Some(version)
     }
 
     /// Returns the version of the archive's source to which a patch was applied, if apt was offered that.
@@ -75,6 +87,13 @@ impl Build {
         version
             .contains(PATCH_MARKER)
             .then(|| strip_recipe_suffixes(version))
+    }
+
+    /// Returns the stanza if a patch has given its source another version than the archive's.
+    pub(crate) fn parse_if_own_version(&self) -> Option<Control> {
+        let archive_version = self.find_patched_version()?;
+        (Control::parse(&self.stanza).ok())
+            .filter(|control| control.get_source_version() != archive_version)
     }
 
     /// A history from 4ae497b has raised versions in `apt_version`.
@@ -88,7 +107,7 @@ impl Build {
 }
 
 /// The oldest build comes first. No two contents have the same `apt_version`.
-#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BinaryHistory {
     pub builds: Vec<Build>,
     /// The releases that the last search for an installable build has passed. Their builds are recorded.
@@ -106,6 +125,16 @@ impl BinaryHistory {
     /// Returns the index of the build that apt has seen as `version`.
     pub(crate) fn find_version(&self, version: &str) -> Option<usize> {
         (self.builds.iter()).rposition(|build| build.has_version(version))
+    }
+
+    /// Keeps `version` known while it is installed, and returns its build.
+    pub(crate) fn record_installed_version(&mut self, version: &str) -> Option<&Build> {
+        let index = self.find_version(version);
+        for (other_index, build) in self.builds.iter_mut().enumerate() {
+            let is_raised = Some(other_index) == index && build.apt_version != version;
+            build.installed_version = is_raised.then(|| version.to_owned());
+        }
+        Some(&self.builds[index?])
     }
 
     /// Records that the release `sequence` has the file `blob_id`. With `can_share_archive_version`,
@@ -161,6 +190,7 @@ impl BinaryHistory {
             built_version: built_version.to_owned(),
             apt_version,
             raised_version: None,
+            installed_version: None,
             offer: None,
             yank_version: None,
         };
@@ -175,6 +205,7 @@ impl BinaryHistory {
         offer: Offer,
         installed: Option<&Control>,
     ) -> Option<Build> {
+        self.record_installed_version(installed.map_or("", |each| each.get_value("Version")));
         let index = self
             .builds
             .iter()

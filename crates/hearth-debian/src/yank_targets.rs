@@ -15,7 +15,7 @@ use hearth_verify::Query;
 
 use crate::channel::fetch_stanza;
 use crate::release::{PackageState, ReleaseReader};
-use crate::version::{parse_version, split_revision, strip_revisions};
+use crate::version::{parse_version, split_revision, strip_recipe_suffixes, strip_revisions};
 
 /// One output to yank.
 #[derive(Debug)]
@@ -423,6 +423,8 @@ impl VersionSearch<'_> {
             file: Match<'a>,
             /// Whether this build has the base version, or an earlier one that a machine may have installed.
             has_base_version: bool,
+            /// Whether the base version may be that of the archive's rebuild for another architecture.
+            may_follow_rebuild: bool,
             previous_blob: Option<BlobRef>,
         }
         let base_version = strip_revisions(self.apt_version);
@@ -436,6 +438,8 @@ impl VersionSearch<'_> {
                     let progress = Progress {
                         file,
                         has_base_version: version == base_version,
+                        may_follow_rebuild: parse_version(strip_recipe_suffixes(base_version))
+                            <= parse_version(&version),
                         previous_blob: None,
                     };
                     (file.binary.clone(), progress)
@@ -465,7 +469,10 @@ impl VersionSearch<'_> {
                     .and_modify(|each| each.has_base_version = version == base_version);
             }
         }
-        files.retain(|_, each| each.has_base_version);
+        match files.values().any(|each| each.has_base_version) {
+            true => files.retain(|_, each| each.has_base_version),
+            false => files.retain(|_, each| each.may_follow_rebuild),
+        }
         let is_changed = |each: &Progress<'_>| each.previous_blob != Some(each.file.blob);
         if files.values().any(is_changed) {
             files.retain(|_, each| is_changed(each));

@@ -114,10 +114,15 @@ impl EvidenceService {
             let (service, start_time) = (self.0.clone(), Instant::now());
             let (sender, receiver) = tokio::sync::oneshot::channel();
             // A detached thread, so that a shutdown does not wait for the check.
-            std::thread::spawn(move || {
+            let thread = std::thread::Builder::new().spawn(move || {
                 sender.send(check_directory(&service.mirror_directory, &service.genesis).is_ok())
             });
-            (self.0.needs_check).fetch_or(receiver.await != Ok(true), Relaxed);
+            match thread {
+                Ok(_) => _ = (self.0.needs_check).fetch_or(receiver.await != Ok(true), Relaxed),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot start the check of the evidence files")
+                }
+            }
             sleep((start_time.elapsed() * CHECK_PAUSE_FACTOR).max(MIN_CHECK_INTERVAL)).await;
         }
     }

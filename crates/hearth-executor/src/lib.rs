@@ -16,6 +16,7 @@ mod resolve;
 mod root;
 pub mod synthetic;
 mod task;
+mod thread_pool;
 mod verified;
 
 pub use copies::LocalCopies;
@@ -26,4 +27,5 @@ pub use local::{LocalOutcome, LocalStore};
 pub use outputs::{OutputTrees, TemporaryTree};
 pub use plan::Plan;
 pub use task::{GraphTasks, create_task};
+pub use thread_pool::start_thread_pool;
 pub use verified::VerifiedTree;

@@ -104,6 +104,7 @@ fn remove_unchanged_entries(
     tree: TemporaryTree,
     CommonEntries { directories, files }: CommonEntries,
 ) -> Result<OutputTrees, BlobError> {
+    crate::start_thread_pool();
     files.par_iter().try_for_each(|(path, old_path)| {
         if is_unchanged(path, old_path)? {
             fs_err::remove_file(path)?;

@@ -94,6 +94,7 @@ impl VerifiedTree {
     fn hash_files(&self) -> Option<Arc<FileHashes>> {
         let entries = walkdir::WalkDir::new(self.get_path()).follow_root_links(false);
         let entries: Vec<_> = entries.into_iter().collect::<Result<_, _>>().ok()?;
+        crate::start_thread_pool();
         let hashes: io::Result<_> = (entries.par_iter())
             .filter(|entry| entry.file_type().is_file())
             .map(|entry| hash_file(entry.path()))

@@ -6,6 +6,7 @@ pub mod hint;
 pub mod key_file;
 pub mod load;
 pub mod server;
+pub mod thread;
 pub mod toml_file;
 pub mod tree;
 pub mod wire;

@@ -199,12 +199,13 @@ pub async fn fetch_borsh<T: BorshDeserialize>(
     borsh::from_slice(&fetch_bytes(request, max_bytes).await?).map_err(RequestError::Malformed)
 }
 
-/// Like [`fetch_borsh`], for a body from [`encode_compressed`]. `max_bytes` limits both of its forms.
-pub async fn fetch_compressed<T: BorshDeserialize>(
-    request: reqwest::RequestBuilder,
+/// Decodes a successful `response` with a body from [`encode_compressed`]. `max_bytes` limits both
+/// of its forms.
+pub async fn read_compressed<T: BorshDeserialize>(
+    response: reqwest::Response,
     max_bytes: usize,
 ) -> Result<T, RequestError> {
-    let frame = fetch_bytes(request, max_bytes).await?;
+    let frame = read_body(check_status(response).await?, max_bytes).await?;
     // Decompression fails if the content exceeds `capacity`.
     let declared_size = zstd::zstd_safe::get_frame_content_size(&frame)
         .ok()

@@ -159,6 +159,10 @@ pub fn check_directory(
         problems: raft.problems,
     };
     report.problems.extend(index_problem);
+    let fork_error = layout::check_fork_marker(data_directory).err();
+    report
+        .problems
+        .extend(fork_error.map(|error| error.to_string()));
     check_blobs(data_directory, &required_blobs, should_repair, &mut report)?;
     Ok(report)
 }

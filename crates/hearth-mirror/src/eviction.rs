@@ -17,11 +17,12 @@ use crate::follower::{find_recomputable_output, list_members};
 use crate::last_copy::HAS_REPLAY_EVICTIONS;
 use crate::rebuilds::{EvictableCopies, RebuildCheck};
 use crate::repair::Cause;
-use crate::store::{Retention, budget};
+use crate::store::{IS_COMPLETE, REQUESTED_OUTPUTS, Retention, budget};
 
 const MIN_EVICTION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_EVICTION_INTERVAL: Duration = Duration::from_secs(60);
 /// The pause after a pass, as a multiple of its duration. Live outputs alone may exceed the budget.
+/// [`Mirror::needs_early_pass`] ends it earlier.
 const EVICTION_PAUSE_FACTOR: u32 = 20;
 /// A pass frees one part in this many of the budget, since it first reads every live derivation.
 const HEADROOM_DIVISOR: u64 = 10;
@@ -65,26 +66,49 @@ impl Mirror {
     pub(crate) async fn run_evictions(self: &Arc<Self>) {
         loop {
             let started_at = Instant::now();
-            if self.has_caught_up.load(Relaxed)
-                && let Err(error) = self.run_blocking(Self::evict_outputs).await
-            {
-                self.report_disk_error(&error);
+            let mut remaining_bytes = u64::MAX;
+            if self.has_caught_up.load(Relaxed) {
+                match self.run_blocking(Self::evict_outputs).await {
+                    Ok(size) => remaining_bytes = size,
+                    Err(error) => self.report_disk_error(&error),
+                }
             }
-            let pause = (started_at.elapsed() * EVICTION_PAUSE_FACTOR)
-                .clamp(MIN_EVICTION_INTERVAL, MAX_EVICTION_INTERVAL);
-            // Two mirrors that try to evict an output at the same time may both keep it.
-            tokio::time::sleep(pause.mul_f64(rand::random_range(0.75..1.0))).await;
+            let mut pause =
+                (started_at.elapsed() * EVICTION_PAUSE_FACTOR).min(MAX_EVICTION_INTERVAL);
+            let needs_pass = move |mirror: &Self| mirror.needs_early_pass(remaining_bytes);
+            loop {
+                // Two mirrors that try to evict an output at the same time may both keep it.
+                let interval = MIN_EVICTION_INTERVAL.mul_f64(rand::random_range(0.75..1.0));
+                tokio::time::sleep(interval).await;
+                pause = pause.saturating_sub(MIN_EVICTION_INTERVAL);
+                // The next pass reports a lasting error.
+                if pause.is_zero() || self.run_blocking(needs_pass).await.unwrap_or(true) {
+                    break;
+                }
+            }
         }
     }
 
-    /// It blocks.
-    pub(crate) fn evict_outputs(&self) -> io::Result<()> {
+    /// Returns whether the disk could fill during the pause after a pass that returned
+    /// `remaining_bytes`. It blocks.
+    fn needs_early_pass(&self, remaining_bytes: u64) -> io::Result<bool> {
+        let (limits, directory) = (&self.store.limits, &self.store.directory);
+        let usage = self.store.database.read(budget::read_usage)?;
+        let available_bytes = (directory.read_free_bytes()?).saturating_sub(limits.min_free_bytes);
+        let max_added_bytes = limits.max_bound_bytes.min(available_bytes) / HEADROOM_DIVISOR;
+        Ok(usage.size.saturating_sub(remaining_bytes) > max_added_bytes
+            || self.refused_bytes.load(Relaxed) > 0)
+    }
+
+    /// Runs one pass. Returns the size of the bound blobs that remain, without those that were bound
+    /// during the pass. It blocks.
+    pub(crate) fn evict_outputs(&self) -> io::Result<u64> {
         let (usage, max_size) = (
             self.store.database.read(budget::read_usage)?,
             self.store.limits.max_bound_bytes,
         );
         if usage.size <= max_size {
-            return Ok(());
+            return Ok(usage.size);
         }
         let mut evicted_ids = Vec::new();
         let result = self.evict_candidates(usage.last_sequence, &mut evicted_ids);
@@ -95,7 +119,7 @@ impl Mirror {
             evicted_ids.retain(|id| live_ids.contains(id));
             self.retain_outputs(evicted_ids, Cause::Replication)?;
         }
-        result
+        Ok(usage.size.saturating_sub(result?))
     }
 
     /// Returns the size of the bound blobs at which an eviction pass ends.
@@ -105,7 +129,12 @@ impl Mirror {
     }
 
     /// Evicts the candidates up to `max_sequence` until the rest fit, and adds them to `evicted_ids`.
-    fn evict_candidates(&self, max_sequence: u64, evicted_ids: &mut Vec<BlobId>) -> io::Result<()> {
+    /// Returns the sum of their charges.
+    fn evict_candidates(
+        &self,
+        max_sequence: u64,
+        evicted_ids: &mut Vec<BlobId>,
+    ) -> io::Result<u64> {
         let (live_ids, now) = (self.list_live_blobs()?, get_unix_time().as_secs());
         let (limits, directory) = (&self.store.limits, &self.store.directory);
         let target_size = self.get_target_size();
@@ -113,7 +142,7 @@ impl Mirror {
             .min_free_bytes
             .saturating_mul(PROTECTION_RESERVE_FACTOR))
         .saturating_add(self.refused_bytes.swap(0, Relaxed));
-        let (mut last_sequence, mut failed_urls) = (0, HashSet::new());
+        let (mut last_sequence, mut evicted_bytes, mut failed_urls) = (0, 0, HashSet::new());
         let is_replaying = !self.store.is_complete()?;
         // During a replay on an empty disk, all that other mirrors have evicted looks lost. That must
         // not keep the absent dependents expected, or history would be rebuilt.
@@ -196,15 +225,16 @@ impl Mirror {
                 excess_bytes = excess_bytes.saturating_sub(file_size.unwrap_or(0));
             }
             if last_sequence == previous_sequence {
-                return Ok(());
+                return Ok(evicted_bytes);
             }
             let confirmed_ids = self.confirm_other_copies(queried_ids, &mut failed_urls)?;
             let _lock = self.evicting_ids.lock();
             if self.get_charter_sequence() != charter_sequence {
-                return Ok(());
+                return Ok(evicted_bytes);
             }
             let mut free_bytes = directory.read_free_bytes()?;
-            self.store.update(|update| {
+            evicted_bytes += self.store.update(|update| {
+                let previous_size = budget::read_usage(update.writer)?.size;
                 for eviction in evictions {
                     let Some(candidate) = budget::find_candidate(update.writer, eviction.sequence)?
                     else {
@@ -229,7 +259,7 @@ impl Mirror {
                         evicted_ids.push(id);
                     }
                 }
-                Ok(())
+                Ok(previous_size - budget::read_usage(update.writer)?.size)
             })?;
         }
     }
@@ -255,6 +285,7 @@ impl Mirror {
         cause: Cause,
     ) -> io::Result<()> {
         for id in ids {
+            self.store.clear_request(id)?;
             if let Some((blob, retention)) = self.find_evicted_output(id)? {
                 let size = self.estimate_disk_size(blob);
                 let row =
@@ -373,7 +404,13 @@ impl Mirror {
             }
         }
         let row = self.store.update(|update| {
+            // A concurrent request may have come first.
+            let was_requested = update.writer.get(REQUESTED_OUTPUTS, &id)?.is_some();
             let row = update.retain_blob(blob, retention, || blob.size)?;
+            let is_complete = update.writer.get(IS_COMPLETE, &())?.is_some();
+            if was_requested || (is_complete && row.is_some_and(|row| row.file.is_none())) {
+                update.writer.insert(REQUESTED_OUTPUTS, &id, &())?;
+            }
             budget::protect_blob(
                 update.writer,
                 id,
@@ -408,3 +445,7 @@ impl Mirror {
         }
     }
 }
+
+#[cfg(test)]
+#[path = "eviction_tests.rs"]
+mod tests;

@@ -14,7 +14,8 @@ use crate::Config;
 use crate::follower::{STATE_FILE, replay_evidence};
 use crate::placement::Placement;
 use crate::store::{
-    BLOBS, BlobStore, DATABASE_FILE, Database, IS_COMPLETE, Limits, Retention, is_damage,
+    BLOBS, BlobStore, DATABASE_FILE, Database, IS_COMPLETE, Limits, REQUESTED_OUTPUTS, Retention,
+    is_damage,
 };
 
 /// A running mirror may change the table while it is copied.
@@ -161,6 +162,7 @@ fn list_missing_ids(
                 if (was_stored || row.retention.is_bound())
                     && placement.is_holder(id)
                     && !directory.contains(id)
+                    && reader.get(REQUESTED_OUTPUTS, &id)?.is_none()
                 {
                     ids.insert(id);
                 }

@@ -251,6 +251,7 @@ impl Mirror {
         loop {
             tokio::time::sleep(FLUSH_INTERVAL).await;
             let flush = |mirror: &Self| {
+                mirror.repairs.lock().record_heartbeat(Instant::now());
                 (mirror.measure_free_space().and(mirror.flush_table())).and(mirror.update_gauges())
             };
             if let Err(error) = self.run_blocking(flush).await {
@@ -335,7 +336,7 @@ impl Mirror {
         ))
     }
 
-    fn check_health(&self) -> Result<(), String> {
+    pub(crate) fn check_health(&self) -> Result<(), String> {
         (self.log.check_divergence()).map_err(|error| error.to_string())?;
         let mut problems = Vec::from_iter(self.check_caught_up().err());
         let age = self.evidence.get_checkpoint_age();
@@ -392,7 +393,8 @@ impl Mirror {
         let mut sources = Source::list_mirrors(&charter, |url| overrides.resolve_url(url));
         let placement = Placement::new(charter, history, own_url, overrides);
         if let Some(own_index) = placement.own_index {
-            sources.remove(own_index);
+            let own_source = sources.remove(own_index);
+            sources.retain(|source| *source != own_source);
         }
         let former_sources = (placement.former_urls.iter()).map(|url| Source::parse(url));
         (self.handover_fetcher).set_sources(former_sources.chain(sources.clone()).collect());
@@ -428,26 +430,40 @@ impl Mirror {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use hearth_evidence::fixture::TestLog;
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn a_mirror_without_a_new_checkpoint_fails_the_health_check() {
+    /// Returns a healthy mirror whose tasks do not run, and its directory.
+    pub(crate) fn open_mirror() -> (tempfile::TempDir, Arc<Mirror>) {
+        open_configured_mirror(|_| ())
+    }
+
+    /// As [`open_mirror`], with the default configuration changed by `configure`.
+    pub(crate) fn open_configured_mirror(
+        configure: impl FnOnce(&mut Config),
+    ) -> (tempfile::TempDir, Arc<Mirror>) {
         let root = tempfile::tempdir().unwrap();
         let (trust_file, log) = (
             root.path().join("trust.toml"),
             TestLog::with_genesis(3, |_| ()),
         );
         std::fs::write(&trust_file, hearth_api::format_trust_file(&log.genesis)).unwrap();
-        let config = Config::new(
+        let mut config = Config::new(
             ([127, 0, 0, 1], 0).into(),
             root.path().join("data"),
             trust_file,
         );
+        configure(&mut config);
         let mirror = Mirror::open(config).unwrap();
         mirror.has_caught_up.store(true, Relaxed);
+        (root, mirror)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_mirror_without_a_new_checkpoint_fails_the_health_check() {
+        let (_root, mirror) = open_mirror();
         assert_eq!(mirror.check_health(), Ok(()));
         tokio::time::advance(2 * MAX_CHECKPOINT_AGE).await;
         assert_eq!(

@@ -17,7 +17,9 @@ pub(crate) struct Placement {
     pub(crate) own_index: Option<usize>,
     /// The URLs at which the other mirrors are dialed.
     pub(crate) peer_urls: Vec<String>,
-    /// The same for those that only earlier charters list. They may hold the only copies of a blob.
+    /// The first index in the charter of each of `peer_urls`.
+    peer_indexes: Vec<usize>,
+    /// As `peer_urls`, for those that only earlier charters list. They may hold the only copies of a blob.
     pub(crate) former_urls: Vec<String>,
     /// The sequence of the charter that last changed the list of mirrors.
     pub(crate) list_sequence: u32,
@@ -35,6 +37,10 @@ impl Placement {
         let urls = &charter.services.mirror_urls;
         let is_own = |url: &String| Some(url.as_str()) == own_url;
         let mut seen_urls = HashSet::<_>::from_iter(urls);
+        // 4ae497b admitted repeated URLs.
+        let is_peer =
+            |&index: &usize| !is_own(&urls[index]) && !urls[..index].contains(&urls[index]);
+        let peer_indexes = Vec::from_iter((0..urls.len()).filter(is_peer));
         Self {
             list_sequence: (history.iter().rev())
                 .take_while(|charter| charter.services.mirror_urls == *urls)
@@ -49,9 +55,10 @@ impl Placement {
             .map(|url| overrides.resolve_url(url))
             .collect(),
             own_index: urls.iter().position(is_own),
-            peer_urls: (urls.iter().filter(|url| !is_own(url)))
-                .map(|url| overrides.resolve_url(url))
+            peer_urls: (peer_indexes.iter())
+                .map(|&index| overrides.resolve_url(&urls[index]))
                 .collect(),
+            peer_indexes,
             charter,
         }
     }
@@ -74,14 +81,13 @@ impl Placement {
 
     /// Returns the URLs at which the other holders of `id` are dialed.
     pub(crate) fn list_holder_urls(&self, id: BlobId) -> Vec<String> {
-        let get_url = |index: usize| {
-            let follows_own = self.own_index.is_some_and(|own_index| own_index < index);
-            self.peer_urls[index - usize::from(follows_own)].clone()
+        let find_url = |index| {
+            let position = self.peer_indexes.binary_search(&index).ok()?;
+            Some(self.peer_urls[position].clone())
         };
         (rank_mirrors(id, &self.charter.services.mirror_urls).into_iter())
             .take(COPY_COUNT)
-            .filter(|&index| Some(index) != self.own_index)
-            .map(get_url)
+            .filter_map(find_url)
             .collect()
     }
 
@@ -89,7 +95,36 @@ impl Placement {
     pub(crate) fn is_holder(&self, id: BlobId) -> bool {
         let urls = &self.charter.services.mirror_urls;
         urls.len() <= COPY_COUNT
-            || (self.own_index)
-                .is_none_or(|index| rank_mirrors(id, urls)[..COPY_COUNT].contains(&index))
+            || (self.own_index).is_none_or(|index| {
+                (rank_mirrors(id, urls).iter().take(COPY_COUNT)).any(|&each| each == index)
+            })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_evidence::fixture::TestLog;
+
+    use super::*;
+
+    /// 4ae497b admitted charters with repeated URLs.
+    #[test]
+    fn a_repeated_url_counts_as_one_mirror() {
+        let genesis = TestLog::with_genesis(3, |_| ()).genesis;
+        for (repeated, distinct) in [("abca", "abc"), ("aabb", "ab"), ("abbcdea", "abcde")] {
+            for own_url in ["a", "b", "c"] {
+                let [actual, expected] = [repeated, distinct].map(|names| {
+                    let mut charter = genesis.clone();
+                    charter.services.mirror_urls = names.chars().map(String::from).collect();
+                    Placement::new(charter, &[], Some(own_url), &UrlOverrides::default())
+                });
+                for id in (0..50).map(|byte| BlobId([byte; 32])) {
+                    assert_eq!(actual.list_holder_urls(id), expected.list_holder_urls(id));
+                    assert_eq!(actual.is_holder(id), expected.is_holder(id));
+                    assert_eq!(actual.find_rank(id), expected.find_rank(id));
+                }
+                assert_eq!(actual.peer_urls, expected.peer_urls);
+            }
+        }
     }
 }

@@ -129,7 +129,9 @@ async fn put_blob(
         let stream = (body.into_data_stream()).take_until(eviction.clone().cancelled_owned());
         let result = (receive_blob(&mirror.store.directory, blob, Body::from_stream(stream)).await)
             .inspect_err(|error| mirror.report_write_error(error));
-        mirror.end_upload(operator, blob, result.is_ok()).await?;
+        mirror
+            .end_upload(operator, blob, result.is_ok().then_some(stored_size))
+            .await?;
         match result {
             Err(_) if eviction.is_cancelled() => Err(create_quota_error(stored_size)),
             result => result,
@@ -158,11 +160,13 @@ async fn patch_blob(
             let eviction = mirror
                 .begin_upload(operator, blob, request.encoding.stored_size)
                 .await?;
-            tokio::spawn(
-                mirror
-                    .clone()
-                    .complete_upload(operator, blob, upload, eviction),
-            );
+            tokio::spawn(mirror.clone().complete_upload(
+                operator,
+                blob,
+                request.encoding.stored_size,
+                upload,
+                eviction,
+            ));
         }
         (receiver
             .receive_chunk(blob, operator.0.into(), request, body)
@@ -227,15 +231,26 @@ impl Mirror {
         let result = self.store.insert_small_blob(blob, stored, Some(operator));
         self.uploads.remove_upload(operator, id);
         let result = result.map_err(convert_upload_error);
-        match result.inspect_err(|error| self.report_write_error(error))? {
-            Insertion::Stored => {
-                self.announce_insertion(id);
-                self.metrics.upload_count.inc();
-            }
+        let insertion = result.inspect_err(|error| self.report_write_error(error))?;
+        if insertion == Insertion::Stored {
+            self.announce_insertion(id);
+        }
+        self.confirm_upload(insertion, stored_size).map(|()| true)
+    }
+
+    /// Fails unless `insertion` left the blob stored.
+    fn confirm_upload(&self, insertion: Insertion, stored_size: u64) -> Result<(), HttpError> {
+        match insertion {
+            Insertion::Stored => _ = self.metrics.upload_count.inc(),
             Insertion::Redundant => {}
             Insertion::Evicted => return Err(create_quota_error(stored_size)),
+            Insertion::Deleted => {
+                return Err(HttpError::unavailable(
+                    "the blob was evicted during its upload",
+                ));
+            }
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Returns `None` if the blob is stored. Anyone may learn that, so it needs no signature.
@@ -274,27 +289,27 @@ impl Mirror {
             Ok(eviction) => return Ok(eviction),
             Err(error) => error,
         };
-        self.end_upload(operator, blob, false).await?;
+        self.end_upload(operator, blob, None).await?;
         Err(error)
     }
 
+    /// `inserted_size` is the stored size of the file that the upload inserted, if it did.
     async fn end_upload(
         self: &Arc<Self>,
         operator: OperatorId,
         blob: BlobRef,
-        is_inserted: bool,
+        inserted_size: Option<u64>,
     ) -> Result<(), HttpError> {
         let update_store = move |mirror: &Self| {
-            mirror.store.release_upload(operator, blob.id)?;
-            if is_inserted {
-                mirror.record_insertion(blob, Some(operator))?;
-                mirror.metrics.upload_count.inc();
-            }
-            std::io::Result::Ok(())
+            (mirror.store.release_upload(operator, blob.id)).map_err(HttpError::unavailable)?;
+            inserted_size.map_or(Ok(()), |stored_size| {
+                let insertion = mirror.record_insertion(blob, Some(operator));
+                mirror.confirm_upload(insertion.map_err(HttpError::unavailable)?, stored_size)
+            })
         };
         let result = self.run_blocking(update_store).await;
         self.uploads.remove_upload(operator, blob.id);
-        result.map_err(HttpError::unavailable)
+        result
     }
 
     /// Commits `upload`, unless it is evicted or the blob arrives in another way.
@@ -302,6 +317,7 @@ impl Mirror {
         self: Arc<Self>,
         operator: OperatorId,
         blob: BlobRef,
+        stored_size: u64,
         mut upload: ChunkedUpload,
         eviction: CancellationToken,
     ) {
@@ -312,8 +328,12 @@ impl Mirror {
             }
         });
         let is_inserted = upload.wait_and_commit(abort).await.unwrap_or(false);
-        if let Err(error) = self.end_upload(operator, blob, is_inserted).await {
+        if let Err(error) = self
+            .end_upload(operator, blob, is_inserted.then_some(stored_size))
+            .await
+        {
             tracing::warn!(blob = %blob.id, %error, "cannot record the end of an upload");
+            upload.set_error(error);
         }
     }
 
@@ -322,3 +342,7 @@ impl Mirror {
             .await
     }
 }
+
+#[cfg(test)]
+#[path = "upload_tests.rs"]
+mod tests;

@@ -22,6 +22,9 @@ pub type Millis = u64;
 /// How often a driver calls `handle_tick` on each state machine.
 pub const TICK_INTERVAL_MS: Millis = 100;
 
+/// How often a driver samples the log's size for [`Planner::set_log_sizes`].
+pub const LOG_SAMPLE_INTERVAL_MS: Millis = 1_000;
+
 /// The least budget of local builds if [`Limits::min_propagation_budget`] is not set.
 pub const DEFAULT_PROPAGATION_BUDGET: u32 = 1_000;
 

@@ -33,7 +33,7 @@ mod writable_root;
 
 pub use build::{Build, Console, Mount, Outcome, Target, run_build};
 pub use error::HostError;
-pub use helper::host_view::enter_host_view;
+pub use helper::host_view::{enter_host_view, extend_host_view};
 pub use host::measure_machine;
 pub use input::{Input, find_in_tree, group_children};
 pub use limits::{Limits, Resource};

@@ -156,6 +156,10 @@ impl Driver {
         Ok(())
     }
 
+    pub(crate) fn is_state_outdated(&self) -> bool {
+        self.now > self.caught_up_at + STATE_LIFETIME_MS
+    }
+
     /// Returns the charter if the log is replayed.
     pub(crate) fn get_current_charter(&self) -> Option<Arc<Charter>> {
         (self.log_contact_at).map(|_| self.state.get_registry().get_charter().clone())
@@ -169,6 +173,7 @@ impl Driver {
         let mut planner = Planner::new(self.now, &self.state, self.limits, self.estimates.clone())?;
         let min_leaf_index = self.log_sizes.get_expired_size(get_unix_ms());
         planner.restore_budget(self.now, &self.state, min_leaf_index)?;
+        planner.set_log_sizes(self.log_sizes.list_samples(self.state.get_size()));
         self.read_clock();
         planner.attach_node(self.now, node);
         self.dispatcher.report_snapshot(self.now);
@@ -310,13 +315,14 @@ impl Driver {
             self.metrics
                 .started_runs
                 .inc_by(self.dispatcher.take_granted_lease_count());
+            let is_state_outdated = self.is_state_outdated();
             let (Some(planner), Some(own_node)) = (&mut self.planner, self.node) else {
                 if let Some(sender) = self.report_sender.as_ref().filter(|_| !reports.is_empty()) {
                     let _ = sender.send(reports);
                 }
                 return Ok(has_more_work);
             };
-            planner.set_state_outdated(self.now > self.caught_up_at + STATE_LIFETIME_MS);
+            planner.set_state_outdated(is_state_outdated);
             let reports = reports.into_iter().map(|report| (own_node, report));
             for (node, report) in self.sessions.take_reports().chain(reports) {
                 planner.handle_report(self.now, &self.state, node, report)?;

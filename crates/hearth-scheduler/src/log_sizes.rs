@@ -1,21 +1,27 @@
 //! Samples the size of the log, whose entries have no times, so that a new planner knows which of
-//! them still count toward a configured budget. Without samples, all of them count.
+//! them still count toward a configured budget, and how long the logged runs took at most. Without
+//! samples, all entries count.
 
 use std::convert::Infallible;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use hearth_io::fs::{read_limited, write_atomic};
-use hearth_planner::BUDGET_PERIOD_MS;
+use hearth_planner::{BUDGET_PERIOD_MS, LOG_SAMPLE_INTERVAL_MS};
 use hearth_transfer::run_blocking;
 
 use crate::node::Node;
 
 const FILE_NAME: &str = "log-sizes.v1";
 const MAX_FILE_BYTES: u64 = 1 << 20;
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
+/// A sample is dropped if its age is this multiple of the gap that it leaves.
+const MIN_AGE_PER_GAP: u64 = 16;
+const MAX_GAP_MS: u64 = 60_000;
+/// While the log does not grow, the file is rewritten this often.
+const IDLE_SAVE_INTERVAL_MS: u64 = 10_000;
 
-/// Each sample is a Unix time in milliseconds, and a size that the log had reached by then.
+/// Each sample is a Unix time in milliseconds, and the size of the log at that time. A size has at
+/// most two: its first and its last.
 #[derive(Debug, Default)]
 pub(crate) struct LogSizes(Vec<(u64, u64)>);
 
@@ -37,13 +43,30 @@ impl LogSizes {
         samples.map(|(_, size)| *size).max().unwrap_or(0)
     }
 
-    /// Returns the new content of the file, unless `size` is that of the last sample.
+    /// Returns the samples, and then one of `current_size`.
+    pub(crate) fn list_samples(&self, current_size: u64) -> impl Iterator<Item = (u64, u64)> {
+        (self.0.iter().copied()).chain([(get_unix_ms(), current_size)])
+    }
+
+    /// Returns the new content of the file, if it is to be rewritten.
     fn add_sample(&mut self, unix_ms: u64, size: u64) -> Option<Vec<u8>> {
-        if self.0.last().is_some_and(|last| last.1 == size) {
-            return None;
+        if let Some(&(last_unix_ms, _)) = self.0.last().filter(|last| last.1 == size) {
+            if matches!(self.0[..], [.., previous, _] if previous.1 == size) {
+                self.0.pop();
+            }
+            self.0.push((unix_ms, size));
+            return (unix_ms / IDLE_SAVE_INTERVAL_MS != last_unix_ms / IDLE_SAVE_INTERVAL_MS)
+                .then(|| hearth_core::encode(&self.0));
         }
         let sizes = self.get_expired_size(unix_ms)..size;
-        self.0.retain(|sample| sizes.contains(&sample.1));
+        let samples = std::mem::take(&mut self.0).into_iter();
+        for (time, size) in samples.filter(|sample| sizes.contains(&sample.1)) {
+            let max_gap_ms = (unix_ms.abs_diff(time) / MIN_AGE_PER_GAP).min(MAX_GAP_MS);
+            if matches!(self.0[..], [.., previous, _] if time.abs_diff(previous.0) <= max_gap_ms) {
+                self.0.pop();
+            }
+            self.0.push((time, size));
+        }
         self.0.push((unix_ms, size));
         Some(hearth_core::encode(&self.0))
     }
@@ -51,9 +74,12 @@ impl LogSizes {
 
 pub(crate) async fn sample_log_sizes_forever(node: &Node) -> Infallible {
     loop {
-        tokio::time::sleep(SAMPLE_INTERVAL).await;
-        let bytes = node
-            .call(|driver| (driver.log_sizes).add_sample(get_unix_ms(), driver.state.get_size()));
+        tokio::time::sleep(Duration::from_millis(LOG_SAMPLE_INTERVAL_MS)).await;
+        // The size of an outdated state would date the missing entries too late.
+        let bytes = node.call(|driver| match driver.is_state_outdated() {
+            true => None,
+            false => (driver.log_sizes).add_sample(get_unix_ms(), driver.state.get_size()),
+        });
         let path = node.config.data_directory.join(FILE_NAME);
         if let Some(bytes) = bytes.await
             && let Err(error) = run_blocking(move || write_atomic(&path, &bytes)).await
@@ -66,6 +92,28 @@ pub(crate) async fn sample_log_sizes_forever(node: &Node) -> Infallible {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn old_samples_are_thinned_and_recent_ones_are_kept() {
+        let mut sizes = LogSizes::default();
+        for second in 1..=7_200 {
+            sizes.add_sample(1_000 * second, second);
+        }
+        assert!(sizes.0.len() < 400, "{} samples", sizes.0.len());
+        for pair in sizes.0.windows(2) {
+            let max_gap_ms = ((7_200_000 - pair[1].0) / MIN_AGE_PER_GAP).clamp(1_000, MAX_GAP_MS);
+            assert!(pair[1].0 - pair[0].0 <= max_gap_ms, "{pair:?}");
+        }
+    }
+
+    #[test]
+    fn an_idle_log_keeps_its_first_and_last_sample() {
+        let mut sizes = LogSizes::default();
+        let saved_files = (1..=600).filter_map(|second| sizes.add_sample(1_000 * second, 7));
+        assert_eq!(saved_files.count(), 61);
+        sizes.add_sample(601_000, 8);
+        assert_eq!(sizes.0, [(1_000, 7), (600_000, 7), (601_000, 8)]);
+    }
 
     #[test]
     fn entries_expire_one_period_after_their_sample_across_restarts() {

@@ -41,7 +41,9 @@ async fn list_mirror_urls(node: &Node) -> (Vec<String>, Vec<String>) {
     let charter = node
         .call(|driver| driver.state.get_registry().get_charter().clone())
         .await;
-    let urls = charter.services.mirror_urls.clone();
+    // 4ae497b admitted repeated URLs, which must not count as further copies.
+    let (mut urls, mut seen_urls) = (charter.services.mirror_urls.clone(), HashSet::new());
+    urls.retain(|url| seen_urls.insert(url.clone()));
     let resolve_url = |url: &String| node.config.url_overrides.resolve_url(url);
     (urls.iter().map(resolve_url).collect(), urls)
 }

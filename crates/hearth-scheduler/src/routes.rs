@@ -10,8 +10,8 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Extension, Router};
 use hearth_api::heartbeat::{HEARTBEATS_PATH, Heartbeat};
-use hearth_api::scheduler::{POLL_PATH, Poll, PollResponse};
-use hearth_core::{PublicKey, Signed};
+use hearth_api::scheduler::{POLL_PATH, Poll, PollResponse, REPLICAS_HASH_HEADER};
+use hearth_core::{PublicKey, Signed, hash_in_domain};
 use hearth_io::wire::encode_compressed;
 use hearth_io::{Borsh, HttpError, create_monitoring_router};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -98,19 +98,26 @@ async fn handle_poll(
     // hold one of this node's descriptors, and a refused builder would hold one on every node.
     let is_leaving = !matches!(&answer, Ok(response) if response.redirect_url.is_none());
     let headers = is_leaving.then_some([(header::CONNECTION, "close")]);
-    Ok((headers, answer.map(|body| encode_compressed(&body))).into_response())
+    let hash = hash_in_domain("replica-list", &node.log.get_charter().replicas);
+    let hash_header = [(
+        REPLICAS_HASH_HEADER,
+        u32::from_le_bytes(std::array::from_fn(|index| hash[index])),
+    )];
+    Ok((
+        headers,
+        hash_header,
+        answer.map(|body| encode_compressed(&body)),
+    )
+        .into_response())
 }
 
 async fn answer_poll(
-    node: &Node,
+    node: &Arc<Node>,
     peer: SocketAddr,
     memory: Arc<Semaphore>,
     poll: Signed<Poll>,
     body_permit: Option<OwnedSemaphorePermit>,
 ) -> Result<PollResponse, HttpError> {
-    node.election.record_poll();
-    (node.election.check_planner_link()).map_err(HttpError::unavailable)?;
-    (node.election.check_isolation()).map_err(HttpError::unavailable)?;
     let limiter = node.poll_limiter.clone();
     let refusal = limiter.check_sender(peer, &poll.signer);
     match refusal.unwrap_or_else(|| limiter.check_poll(&poll.signer, poll.body.sequence)) {
@@ -135,21 +142,25 @@ async fn answer_poll(
     limiter.record_signature_check(peer, &poll.signer, verification.is_ok());
     verification.map_err(HttpError::forbidden)?;
     drop(body_permit);
+    let availability = (node.election.check_planner_link()).and(node.election.check_isolation());
     let mut guard = DisconnectGuard {
         node,
-        poll: Some((poll.signer, poll.body.sequence)),
+        poll: (availability.is_ok()).then_some((poll.signer, poll.body.sequence)),
     };
+    let shared_node = node.clone();
     let (sender, receiver) = oneshot::channel();
     node.send_command(move |driver| {
         if let Ok((_, operator)) = driver.find_builder(&poll.signer) {
+            shared_node.election.record_poll();
             limiter.charge_poll((poll.signer, operator), poll.body.sequence, charge);
         }
         // A builder that has given up repeats everything in its next poll.
-        if !sender.is_closed() {
+        if availability.is_ok() && !sender.is_closed() {
             driver.handle_poll(&poll.signer, &poll.body, sender);
         }
         drop(permit);
     });
+    availability.map_err(HttpError::unavailable)?;
     let response = receiver.await;
     guard.poll = None;
     let response = response.unwrap_or_else(|_| Ok(PollResponse::default()))?;
@@ -232,12 +243,13 @@ mod tests {
     use hearth_core::{DrawPolicy, Platform, Scheduler, SecretKey};
     use hearth_io::wire::{encode, fetch_bytes};
     use hearth_io::{CancellationToken, ClientOptions, Listener, ServerLimits, build_client};
+    use hearth_planner::election::HEARTBEAT_INTERVAL_MS;
     use hearth_state::fixture::UnsignedLog;
 
     use super::*;
 
-    #[tokio::test]
-    async fn refused_builders_leave_connections_for_other_requests() {
+    /// Returns a node without builders that accepts four connections, and its URL.
+    async fn start_server() -> (Arc<Node>, String, tempfile::TempDir) {
         let listen = ([127, 0, 0, 1], 0).into();
         let limits = ServerLimits {
             max_connections: 4,
@@ -262,8 +274,35 @@ mod tests {
             log_size: 0,
         };
         node.try_call(move |driver| driver.apply_page(&page)).await;
+        node.charter.send_replace(Some(Arc::new(genesis)));
         tokio::spawn(listener.serve(create_router(node.clone()), CancellationToken::new()));
+        (node, url, directory)
+    }
 
+    fn create_poll(node: &Node) -> Signed<Poll> {
+        let poll = Poll {
+            sequence: 1,
+            platform: Platform::get_host(),
+            profiles: Vec::new(),
+            slot_count: 1,
+            capacity: Default::default(),
+            is_accepting_runs: true,
+            closure_decoder_id: 0,
+            active_runs: Vec::new(),
+            finished_runs: Vec::new(),
+        };
+        Signed::new(&node.network, &SecretKey::generate(), poll)
+    }
+
+    async fn assert_poll_is_forbidden(client: &reqwest::Client, url: &str, poll: &Signed<Poll>) {
+        let request = client.post([url, POLL_PATH].concat()).body(encode(poll));
+        let error = fetch_bytes(request, 1024).await.unwrap_err();
+        assert_eq!(error.get_status(), Some(StatusCode::FORBIDDEN), "{error:?}");
+    }
+
+    #[tokio::test]
+    async fn refused_builders_leave_connections_for_other_requests() {
+        let (node, url, _directory) = start_server().await;
         // Each client has its own connection pool, which outlives its request.
         let options = ClientOptions {
             read_timeout: Duration::from_secs(10),
@@ -271,23 +310,34 @@ mod tests {
         };
         let clients = [(); 9].map(|()| build_client(&options).unwrap());
         for client in &clients[1..] {
-            let poll = Poll {
-                sequence: 1,
-                platform: Platform::get_host(),
-                profiles: Vec::new(),
-                slot_count: 1,
-                capacity: Default::default(),
-                is_accepting_runs: true,
-                closure_decoder_id: 0,
-                active_runs: Vec::new(),
-                finished_runs: Vec::new(),
-            };
-            let body = encode(&Signed::new(&node.network, &SecretKey::generate(), poll));
-            let request = client.post([&url, POLL_PATH].concat()).body(body);
-            let error = fetch_bytes(request, 1024).await.unwrap_err();
-            assert_eq!(error.get_status(), Some(StatusCode::FORBIDDEN), "{error:?}");
+            assert_poll_is_forbidden(client, &url, &create_poll(&node)).await;
         }
         let request = clients[0].get(format!("{url}/health"));
         assert_eq!(fetch_bytes(request, 1024).await.unwrap(), "ok\n");
+    }
+
+    #[tokio::test]
+    async fn forged_polls_do_not_count_as_builders_in_the_election() {
+        let (node, url, _directory) = start_server().await;
+        let client = build_client(&ClientOptions::default()).unwrap();
+        let send_polls = async {
+            // A node reports no machines in its first 1.5 s.
+            for index in 0..2_500 / HEARTBEAT_INTERVAL_MS {
+                let mut poll = create_poll(&node);
+                // No key is delegated, and every other signature is invalid.
+                poll.body.sequence += index % 2;
+                assert_poll_is_forbidden(&client, &url, &poll).await;
+                let get_heartbeat = || node.merge_heartbeats(&[]).pop().map(|each| each.body);
+                let sequence = get_heartbeat().map(|each| each.sequence);
+                while get_heartbeat().map(|each| each.sequence) == sequence {
+                    sleep(Duration::from_millis(10)).await;
+                }
+                assert_eq!(get_heartbeat().unwrap().machine_count, 0);
+            }
+        };
+        tokio::select! {
+            never = crate::election::hold_elections_forever(&node) => match never {},
+            result = tokio::time::timeout(Duration::from_secs(60), send_polls) => result.unwrap(),
+        }
     }
 }

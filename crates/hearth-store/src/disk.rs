@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -88,6 +88,7 @@ impl DiskStore {
     }
 
     /// Commits the rows in the background, after `sync_files` has made durable what they refer to.
+    /// It waits for the commit if the system refuses a thread.
     pub fn start_snapshot(
         &mut self,
         sync_files: impl FnOnce() -> Result<(), StoreError> + Send + 'static,
@@ -108,10 +109,15 @@ impl DiskStore {
             file.begin_read()
         };
         let builder = std::thread::Builder::new().name("snapshot".into());
-        let thread = builder
-            .spawn(commit)
-            .inspect_err(|_| self.restore_dirty_rows())?;
-        self.snapshot_thread = Some(thread);
+        // A failed `spawn` drops its closure, so the thread receives `commit` only once it exists.
+        let (sender, receiver) = mpsc::channel::<Box<dyn FnOnce() -> _ + Send>>();
+        match builder.spawn(move || receiver.recv().map_err(std::io::Error::other)?()) {
+            Ok(thread) => {
+                let _ = sender.send(Box::new(commit));
+                self.snapshot_thread = Some(thread);
+            }
+            Err(_) => self.reader = commit().inspect_err(|_| self.restore_dirty_rows())?,
+        }
         Ok(())
     }
 

@@ -312,7 +312,7 @@ impl SourceList {
     fn is_ranked_holder(&self, index: usize, ranks: Option<&[usize]>) -> bool {
         match (ranks, &self.states[index].source.role) {
             (Some(ranks), SourceRole::Mirror { .. }) => {
-                (ranks[..COPY_COUNT].iter()).any(|&rank| self.mirror_indexes[rank] == index)
+                (ranks.iter().take(COPY_COUNT)).any(|&rank| self.mirror_indexes[rank] == index)
             }
             _ => true,
         }

@@ -58,11 +58,13 @@ impl Source {
 }
 
 /// Returns the indexes of `charter_urls` in rendezvous order for `id`. The first [`COPY_COUNT`]
-/// hold the blob, and adding or removing a mirror moves only that mirror's share.
+/// hold the blob, and adding or removing a mirror moves only that mirror's share. A repeated URL, which
+/// 4ae497b admitted, has only its first index.
 pub fn rank_mirrors(id: BlobId, charter_urls: &[impl AsRef<str>]) -> Vec<usize> {
     let mut indexes: Vec<usize> = (0..charter_urls.len()).collect();
     indexes.sort_by_cached_key(|&index| {
         *blake3::keyed_hash(&id.0, charter_urls[index].as_ref().as_bytes()).as_bytes()
     });
+    indexes.dedup_by_key(|index| charter_urls[*index].as_ref());
     indexes
 }

@@ -8,7 +8,7 @@ use std::process::Command;
 
 use anyhow::anyhow;
 use hearth_client::{ClientError, Conflict, PACKAGE_DIRECTORY, Profile, Variables, View};
-use hearth_sandbox::{Mount, enter_host_view};
+use hearth_sandbox::{Mount, enter_host_view, extend_host_view};
 
 use crate::client::convert_client_error;
 use crate::context::Context;
@@ -20,9 +20,10 @@ const MIN_PIN_DESCRIPTOR: i32 = 100;
 
 /// Executes `command` with `view` under `/pkg`, and returns only an error. The program inherits
 /// `pins`, which also stop a `hearth gc` that cannot see its process. `profile` is the one whose
-/// environment it runs in. No other thread may exist.
+/// environment it runs in. `alias` comes from [`Profile::create_alias`]. No other thread may exist.
 pub(crate) fn execute_in_view(
     mut command: Command,
+    alias: Option<&Path>,
     variables: Variables,
     view: &View,
     profile: &Profile,
@@ -47,11 +48,13 @@ pub(crate) fn execute_in_view(
         .iter()
         .any(|mount| follows_other_profile || !is_visible(mount))
     {
-        enter_host_view(&mounts).map_err(|error| {
+        enter_host_view(&mounts, alias).map_err(|error| {
             let hint = "`hearth link` sets up a real /pkg, which needs no namespace; it shows \
                         the packages of one profile that agree on their dependencies";
             ExitStatus::CannotExecute.wrap_with_hint(error, hint)
         })?;
+    } else if let Some(alias) = alias {
+        extend_host_view(alias).map_err(|error| ExitStatus::CannotExecute.wrap_error(error))?;
     }
     for (name, value) in variables {
         match value {

@@ -21,6 +21,7 @@ mod network;
 mod progress;
 mod release_status;
 mod reporter;
+mod reserved_threads;
 mod sample;
 mod selection;
 mod shutdown;

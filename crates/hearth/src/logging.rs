@@ -55,10 +55,13 @@ impl LogQueue {
         report_result: impl FnOnce() -> ExitCode + Send + 'static,
     ) -> ExitCode {
         let (sender, receiver) = mpsc::channel();
-        std::thread::spawn(move || {
+        let report = move || {
             drop(self.0);
-            sender.send(report_result())
-        });
+            let _ = sender.send(report_result());
+        };
+        if let Err(report) = hearth_io::thread::try_spawn(std::thread::Builder::new(), report) {
+            report();
+        }
         receiver
             .recv_timeout(EXIT_TIMEOUT)
             .unwrap_or(timeout_status)

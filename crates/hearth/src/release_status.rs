@@ -23,6 +23,10 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_OUTAGE: Duration = Duration::from_secs(120);
 /// How long a wait continues while nothing can be built. It covers a restart of the builders.
 const UNBUILDABLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long after `--timeout` an unfinished poll is abandoned.
+const LAST_POLL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the polls may take with any `--timeout`, so that 0 gets an answer too.
+const MIN_POLL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The number of packages in each list of the text report.
 const MAX_SHOWN_COUNT: usize = 10;
 
@@ -79,6 +83,27 @@ pub(crate) struct WaitArguments {
     /// Stop waiting after this many seconds, with exit status 4.
     #[arg(long, requires = "wait", value_name = "SECONDS")]
     pub(crate) timeout: Option<u64>,
+    /// The part of `timeout` that earlier requests have used.
+    #[arg(skip)]
+    pub(crate) elapsed_time: Duration,
+}
+
+impl WaitArguments {
+    fn get_timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout.unwrap_or(u64::MAX))
+    }
+
+    fn compute_remaining_time(&self) -> Duration {
+        self.get_timeout().saturating_sub(self.elapsed_time)
+    }
+
+    /// Returns the time after which unfinished requests are abandoned.
+    pub(crate) fn compute_max_duration(&self) -> Duration {
+        (self
+            .compute_remaining_time()
+            .saturating_add(LAST_POLL_TIMEOUT))
+        .max(MIN_POLL_TIMEOUT)
+    }
 }
 
 /// Returns the status at once, or after waiting with a progress bar, as `wait` says.
@@ -89,18 +114,27 @@ pub(crate) async fn fetch_status(
     wait: &WaitArguments,
     context: &Context,
 ) -> anyhow::Result<LoggedStatus> {
-    if wait.wait {
-        let seconds = wait.timeout.unwrap_or(u64::MAX);
-        return wait_for_release(
-            client,
-            channel,
-            query,
-            Duration::from_secs(seconds),
-            context,
-        )
-        .await;
+    if !wait.wait {
+        return fetch_current_status(client, channel, query).await;
     }
-    fetch_current_status(client, channel, query).await
+    let (timeout, mut outage) = (wait.compute_remaining_time(), None);
+    let result = tokio::time::timeout(
+        wait.compute_max_duration(),
+        wait_for_release(client, channel, query, timeout, &mut outage, context),
+    )
+    .await;
+    if let Ok(Some(result)) = result.map(Result::transpose) {
+        return result;
+    }
+    Err(outage.unwrap_or_else(|| {
+        ExitStatus::Unavailable.wrap_with_hint(
+            anyhow!(
+                "the release is not installable after {} s",
+                wait.get_timeout().as_secs()
+            ),
+            "`hearth status` shows what it waits for",
+        )
+    }))
 }
 
 async fn fetch_current_status(
@@ -144,13 +178,15 @@ impl UnbuildableTimer {
     }
 }
 
+/// Returns `None` after `timeout` or [`MAX_OUTAGE`]. It keeps the error of the last finished poll in `outage`.
 async fn wait_for_release(
     client: &StatusClient,
     channel: &ChannelName,
     query: &ReleaseQuery,
     timeout: Duration,
+    outage: &mut Option<anyhow::Error>,
     context: &Context,
-) -> anyhow::Result<LoggedStatus> {
+) -> anyhow::Result<Option<LoggedStatus>> {
     let (started_at, mut bar) = (Instant::now(), context.create_progress_bar());
     let (mut last_answer_at, mut unbuildable_timer) = (started_at, UnbuildableTimer::default());
     loop {
@@ -165,7 +201,7 @@ async fn wait_for_release(
         };
         let next_poll_time =
             Instant::now() + poll_delay.min(timeout.saturating_sub(started_at.elapsed()));
-        let outage = match result {
+        *outage = match result {
             Err(error) => Some(convert_log_error(error)),
             Ok(logged) => {
                 let mut logged = logged.map_err(convert_unknown_name)?;
@@ -179,7 +215,7 @@ async fn wait_for_release(
                 let status = &mut logged.status;
                 status.apply_availability(availability.as_ref());
                 if is_abandoned || has_ended && status.progress.accepted_count == 0 {
-                    return Ok(logged);
+                    return Ok(Some(logged));
                 }
                 if let Ok(Some(planned)) =
                     timeout_at(next_poll_time, client.poll_planner_status(channel, query)).await
@@ -191,14 +227,14 @@ async fn wait_for_release(
                         if let Ok(current) = current
                             && current.status.progress.is_unbuildable()
                         {
-                            return Ok(current);
+                            return Ok(Some(current));
                         }
                         unbuildable_timer = UnbuildableTimer::default();
                     }
                 }
                 // The packages that need a lost output would never become installable.
                 if has_ended && status.progress.lost_count > 0 {
-                    return Ok(logged);
+                    return Ok(Some(logged));
                 }
                 draw_progress(&mut bar, status);
                 // A mirror restores an evicted output of a superseded release only for an install.
@@ -212,20 +248,11 @@ async fn wait_for_release(
                 })
             }
         };
-        match outage {
-            None => last_answer_at = Instant::now(),
-            Some(error) if last_answer_at.elapsed() > MAX_OUTAGE || is_last_poll => {
-                return Err(error);
-            }
-            Some(_) => {}
+        if outage.is_none() {
+            last_answer_at = Instant::now();
         }
-        if is_last_poll {
-            let error = anyhow!(
-                "the release is not installable after {} s",
-                timeout.as_secs()
-            );
-            return Err(ExitStatus::Unavailable
-                .wrap_with_hint(error, "`hearth status` shows what it waits for"));
+        if is_last_poll || last_answer_at.elapsed() > MAX_OUTAGE {
+            return Ok(None);
         }
         sleep_until(next_poll_time).await;
     }

@@ -54,6 +54,7 @@ pub(crate) async fn build_sample_collection(
     let wait = WaitArguments {
         wait: true,
         timeout: Some(BUILD_TIMEOUT_SECONDS),
+        ..WaitArguments::default()
     };
     fetch_status(&client, &options.channel, &query, &wait, context)
         .await

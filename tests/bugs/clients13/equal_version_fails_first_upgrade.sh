@@ -4,6 +4,7 @@
 # Expected: apt installs Debian's update.
 # Seen: with the archive in sources.list.d, the upgrade fails with "Hash Sum mismatch".
 # CONTROL=1 gives the patch the version 1.0-1+local1.
+# CI: required
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$(readlink -f "$0")")/../debian10/lib.sh"
 set_up_demo 'tool\nArchitecture: any'

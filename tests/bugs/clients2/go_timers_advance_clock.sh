@@ -46,7 +46,16 @@ func main() {
 	measureWait(func() { time.AfterFunc(duration, func() { done <- true }); <-done })
 	var ticker *time.Ticker
 	measureWait(func() { ticker = time.NewTicker(duration); <-ticker.C; <-ticker.C; ticker.Stop() })
-	measureWait(func() { ticker.Reset(duration); <-ticker.C; ticker.Stop() })
+	measureWait(func() {
+		// Go has this method from 1.15.
+		if resettable, hasReset := interface{}(ticker).(interface{ Reset(time.Duration) }); hasReset {
+			resettable.Reset(duration)
+		} else {
+			ticker = time.NewTicker(duration)
+		}
+		<-ticker.C
+		ticker.Stop()
+	})
 	reader, writer, _ := os.Pipe()
 	measureWait(func() { reader.SetReadDeadline(time.Now().Add(duration)); reader.Read(make([]byte, 1)) })
 	measureWait(func() { writer.SetWriteDeadline(time.Now().Add(duration)); writer.Write(make([]byte, 1<<17)) })

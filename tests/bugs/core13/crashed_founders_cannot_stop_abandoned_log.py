@@ -5,6 +5,7 @@
 # Expected: the commit statements that founders 2 and 3 have saved stop replicas 4 and 5.
 # Got: the abandoned log acknowledges appends without end, founders 2 and 3 are refused, and no replica serves the yank.
 # CONTROL=1 keeps the disk of founder 1.
+# CI: required
 import shutil
 import signal
 

@@ -40,7 +40,7 @@ def check_promise(devnet):
     for old in followers[lagging_count:]:
         new, keys = devnet.create_replica()
         new.start_process()
-        devnet.submit_replacement(old, new, keys)
+        devnet.submit_offered_replacement(old, new, keys)
         wait_for_voters(devnet, [replica for replica in devnet.replicas if replica not in lagging])
         old.stop_process()
     devnet.publish_package("before", "--wait")

@@ -47,7 +47,8 @@ def add_replica(devnet):
     try:
         devnet.amend_replicas(add_section)
     except log_lib.SetupError as error:
-        if "unsafe while replicas {3} are down" not in str(error):
+        # The second refusal comes if the leader has not yet noticed that founder 3 is down.
+        if not re.search(r"unsafe while replicas \{3\} are down|needs a majority; replica 3 at", str(error)):
             raise
         print(error)
         devnet.replicas[2].start_process()

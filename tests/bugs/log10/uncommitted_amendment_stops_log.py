@@ -6,22 +6,12 @@
 # Got: the replicas exit, and refuse to start from their directories.
 # CONTROL=1 signs the summary with a key that the proposal does not list.
 # CI: required
-import json
 import struct
 
 from blake3 import blake3
 from nacl.signing import SigningKey
 
 from lib import acknowledges_append, add_publisher_key, log
-
-
-def encode_amendment(amendment):
-    (replicas,) = amendment["body"]["change"].values()
-    encoded = bytes.fromhex(amendment["body"]["previous"]) + struct.pack("<BI", 1, len(replicas))
-    for each in replicas:
-        encoded += struct.pack("<Q", each["id"]) + log.log_lib.encode_string(each["url"]) + bytes.fromhex(each["key"] + each["cosigner_key"] + each["vrf_key"])
-    signatures = sorted(amendment["signatures"].items())
-    return encoded + struct.pack("<I", len(signatures)) + b"".join(bytes.fromhex(key + signature) for key, signature in signatures)
 
 
 def check_promise(devnet):
@@ -36,7 +26,7 @@ def check_promise(devnet):
     def sign_body(domain, body):
         return body + bytes(key.verify_key) + key.sign(b"hearth/" + domain + b"\0\1" + publisher.network_id + body).signature
 
-    amendment = encode_amendment(json.loads(proposal.read_text())["change"]["amendment"])
+    amendment = log.log_lib.encode_amendment(proposal)
     history = struct.pack("<QI", 0, 1)
     statement = sign_body(b"commit-statement", history + blake3(amendment).digest())
     # The first encoding is that of a summary without commit statements.

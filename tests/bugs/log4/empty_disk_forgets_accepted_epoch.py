@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 # CI: required
 # Promise: O7, L1.
-# Trigger: replica 1 loses its disk, 2 to 4 are restored from backups, and 5 is unavailable. With only replica 1 up, the operator
-#   runs `declare-lost 5 --accept-data-loss`. Replica 1 restarts, and then 2 to 4 start.
+# Trigger: replica 1 loses its disk, 2 to 4 are restored from backups, and 5 is unavailable. With 1 to 3 up, the operator runs
+#   `declare-lost 5 --accept-data-loss`. Replicas 2 and 3 are restored again, so only replica 1 has saved it. Then 1 to 4 restart.
 # Expected: the log resumes in a new epoch.
 # Got: the saved declaration resumes it in the old epoch, which the abandoned log of replica 5 can outrank.
 # CONTROL=1 restores replica 1 too.
@@ -18,11 +18,16 @@ def check_promise(devnet):
     # No replica can distinguish the other disks from restored ones.
     if not IS_CONTROL:
         shutil.rmtree(replicas[0].data_directory)
-    start_replicas(replicas[:1])
+    for replica in replicas[1:3]:
+        shutil.copytree(replica.data_directory, replica.directory / "backup")
+    start_replicas(replicas[:3])
     devnet.run_hearth("replica", "declare-lost", 5, "--accept-data-loss", "--data-directory", replicas[0].data_directory)
     require(wait_until((replicas[0].data_directory / "raft/absences").exists, 30), "the declaration was not saved")
     time.sleep(0.5)
-    stop_replicas(replicas[:1])
+    stop_replicas(replicas[:3])
+    for replica in replicas[1:3]:
+        shutil.rmtree(replica.data_directory)
+        (replica.directory / "backup").rename(replica.data_directory)
     start_replicas(replicas[:4])
     append_advisory(replicas[:4], publisher, "after-the-loss")
     term = max(replica.get_status()["term"] for replica in replicas[:4])

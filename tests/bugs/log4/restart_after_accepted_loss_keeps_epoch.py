@@ -2,8 +2,8 @@
 # CI: required
 # Promise: O7, L1; docs/recovery.md: after `--accept-data-loss` "the log resumes in a new epoch", and "a replica that returns
 #   with the abandoned history therefore cannot outrank it".
-# Trigger: replicas 1 to 3 are restored from backups, and 4 and 5 are unavailable. With 1 and 2 up, the operator runs
-#   `declare-lost 4 5 --accept-data-loss` on 1. Replica 2 restarts, and then 3 starts. Later all five restart with intact disks.
+# Trigger: replicas 1 to 3 are restored from backups, and 4 and 5 are unavailable. The operator runs
+#   `declare-lost 5 --accept-data-loss` on 1. Replica 2 restarts, and then 4 is declared lost. Later all five restart with intact disks.
 # Expected: the log resumes in a new epoch, or waits for another acceptance.
 # Got: the restart voids the acceptance, but the saved declaration resumes the log in the old epoch. The abandoned log of
 #   4 and 5 then replaces a yank that was acknowledged after the acceptance.
@@ -29,16 +29,16 @@ def check_promise(devnet):
     for replica in restored:
         shutil.rmtree(replica.data_directory)
         (replica.directory / "backup").rename(replica.data_directory)
-    arguments = ("replica", "declare-lost", 4, 5, "--accept-data-loss", "--data-directory", restored[0].data_directory)
-    start_replicas(restored[:2])
-    devnet.run_hearth(*arguments)
+    arguments = ("replica", "declare-lost", "--data-directory", restored[0].data_directory)
+    start_replicas(restored)
+    devnet.run_hearth(*arguments, 5, "--accept-data-loss")
     time.sleep(2)
     if not IS_CONTROL:
         stop_replicas([restored[1]])
         start_replicas([restored[1]])
-    start_replicas([restored[2]])
+    devnet.run_hearth(*arguments, 4)
     if not wait_until(lambda: all(replica.is_healthy() for replica in restored), 20):
-        devnet.run_hearth(*arguments)
+        devnet.run_hearth(*arguments, "--accept-data-loss")
         devnet.wait_for_health(restored)
     index = append_advisory(restored, publisher, "after-the-loss")
     term = restored[0].get_status()["term"]

@@ -2,7 +2,7 @@
 """Promises: M6 and M9. The counterpart of false_upload_claim_delays_rebuild.py: a true claim does not expire.
 
 Trigger: three builders upload an output of 3 MB at 8 kB/s each, which takes over 100 s.
-Expected: no mirror lists it as lost in the first 150 s.
+Expected: no mirror lists it as lost.
 CONTROL=1 does not limit the rate.
 """
 
@@ -47,13 +47,13 @@ def check_case(network):
         network.restart_nodes([name])
     start_time, loss_count = time.monotonic(), 0
     with ThreadPoolExecutor() as executor:
-        publication = executor.submit(network.publish_release, base.format_synthetic_package("tool", 1, 3_000_000), must_succeed=False, timeout_seconds=150)
+        publication = executor.submit(network.publish_release, base.format_synthetic_package("tool", 1, 3_000_000), timeout_seconds=440)
         while not publication.done():
             responses = [base.send_request(url + "/v1/lost-outputs") for url in urls]
             loss_count += sum(status == 200 and body != bytes(4) for status, body in responses)
             time.sleep(0.5)
-    base.require_condition(network.get_status("tool")["package"]["output"], "the output was not accepted")
-    return loss_count == 0, f"observed for {time.monotonic() - start_time:.0f} s; {loss_count} responses listed a lost output"
+    publication.result()
+    return loss_count == 0, f"installable after {time.monotonic() - start_time:.0f} s; {loss_count} responses listed a lost output"
 
 
 base.run_case(check_case)

@@ -8,6 +8,7 @@ Expected: the mirror stays healthy, since the live outputs fit in `max_bound_byt
 Seen: the last releases each fill its disk, so it refuses blobs and fails /health.
 Cause: hearth-mirror/src/eviction.rs, `evict_candidates`, keeps an output for which `is_preferred_holder` is true until
 an eighth of the disk is free. That leaves only a sixteenth above `min_free_bytes` for the next release.
+A second cause shows only under overload: `run_evictions` pauses for 20 times the duration of a pass, whatever is bound meanwhile.
 """
 
 import signal

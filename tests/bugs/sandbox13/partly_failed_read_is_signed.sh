@@ -1,10 +1,11 @@
 #!/bin/bash
+# CI: required
 # X7, docs/sandbox.md (a failed read from the disk, and a SIGBUS within a mapped file, void the run).
 # Trigger: the disk corrupts the eleventh page of a build's file. The build reads the whole file with one `read`, which returns a short
 # count, or passes a mapping of it to `write`, which returns EFAULT, or touches a mapping after `unlink` and `close`, which raises SIGBUS.
 # Expected: each run is void. Got: another output. CONTROL=1 leaves the file intact. The script needs loop devices.
 # shellcheck source=/dev/null disable=SC2317,SC2329,SC2154
-. "$(dirname "$0")/../clock12/lib.sh"
+. "$(dirname "$0")/../clock14/lib.sh"
 write_root_package mkfifo
 compile_program read_file <<'END'
 #include <fcntl.h>
@@ -24,23 +25,4 @@ int main(int argument_count, char **arguments) {
   return !mapping[41000];
 }
 END
-mount_btrfs_home
-has_trigger=true; is_control && has_trigger=false
-create_corrupt_file() {
-  local marker="marker $SRANDOM" offset
-  printf '%41000s%s\n%8192s' '' "$marker" '' >"$directory/data"; sync -f "$directory"
-  $has_trigger || return
-  offset=$(head -c 128M "$WORK/image" | grep -abo -m 1 -F "$marker" | cut -d: -f1)
-  printf x | dd of="$WORK/image" bs=1 seek="$offset" conv=notrunc status=none
-  dd if="$directory/data" iflag=nocache count=0 status=none
-  ! cat "$directory/data" >/dev/null 2>&1 || echo "set-up error: the file is readable, offset $offset" >&2
-}
-expected='may have changed the result'; is_control && expected=succeeded
-wrong_runs=
-for option in --keep-going --isolated; do
-  for mode in whole copy removed; do
-    result=$(CONTROL='' build_during_fault "read_file $mode" create_corrupt_file : "$option")
-    [[ $result == *"$expected"* ]] || wrong_runs+="$mode $option: $result; "
-  done
-done
-report_comparison "runs with an output that the disk changed" "" "$wrong_runs"
+check_corrupt_reads whole copy removed

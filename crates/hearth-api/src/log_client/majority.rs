@@ -29,6 +29,8 @@ use crate::replica_set::ReplicaSet;
 
 /// While there is no agreement, a replica is asked again after this delay plus half the call's age.
 const MIN_REPEAT_DELAY: Duration = Duration::from_millis(200);
+/// Without agreement, a call lasts at least this multiple of the time until a majority has answered.
+const MIN_ROUND_COUNT: u32 = 3;
 
 pub(crate) struct Responses<T> {
     /// Each replica's latest response, by its index in the charter.
@@ -126,6 +128,7 @@ impl LogClient {
             };
             // A response that keeps arriving outlasts the timeout, unless only a minority's remain.
             let (mut error, mut max_wait) = (LogError::InvalidResponse, Duration::MAX);
+            let mut first_round_duration = None;
             while let Ok(Some((index, result))) = timeout(max_wait, calls.next()).await {
                 match result {
                     Ok((value, url)) => {
@@ -136,6 +139,7 @@ impl LogClient {
                             if let Some(result) = decide(&responses) {
                                 return Ok(result);
                             }
+                            first_round_duration.get_or_insert(started_at.elapsed());
                             let cause =
                                 io::Error::other("no majority of the replicas agrees with it");
                             error = LogError::Unavailable {
@@ -147,7 +151,8 @@ impl LogClient {
                     Err(failure) => error = failure,
                 }
                 let age = started_at.elapsed();
-                if let Some(remaining) = self.timeout.checked_sub(age) {
+                let min_duration = first_round_duration.unwrap_or_default() * MIN_ROUND_COUNT;
+                if let Some(remaining) = self.timeout.max(min_duration).checked_sub(age) {
                     calls.push(ask_replica(
                         charter.clone(),
                         index,

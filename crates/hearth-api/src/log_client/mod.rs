@@ -325,7 +325,8 @@ impl LogClient {
             .await?;
         if page.leaves.is_empty() || start.saturating_add(page.leaves.len() as u64) < page.log_size
         {
-            index.fetch_add(1, Relaxed);
+            // An append may have moved `index` to the replica before the responder.
+            index.store(responder.index + 1, Relaxed);
         }
         Ok((page, responder))
     }

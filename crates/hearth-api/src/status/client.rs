@@ -128,8 +128,10 @@ impl StatusClient {
                 ))),
             }
         };
+        let ranges = Mutex::default();
+        let decide = |responses: &_| select_report(responses, &mut ranges.lock());
         self.log
-            .post_to_majority(RELEASE_STATUS_PATH, &request, &decode, &select_report)
+            .post_to_majority(RELEASE_STATUS_PATH, &request, &decode, &decide)
             .await
     }
 

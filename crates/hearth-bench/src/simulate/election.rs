@@ -6,7 +6,7 @@ use anyhow::Result;
 use hearth_api::heartbeat::Heartbeat;
 use hearth_planner::election::{Duty, Role};
 use hearth_planner::protocol::NodeIndex;
-use hearth_planner::{Millis, Planner};
+use hearth_planner::{LOG_SAMPLE_INTERVAL_MS, Millis, Planner};
 
 use super::network::Endpoint::{self, Log, Mirrors, Scheduler};
 use super::world::{Event, World};
@@ -37,6 +37,11 @@ impl World<'_> {
             }
             let node = &mut self.nodes[usize::from(index)];
             let state = node.own_state.as_ref().unwrap_or(&self.log.state);
+            if (node.log_sizes.last())
+                .is_none_or(|last| self.now >= last.0 + LOG_SAMPLE_INTERVAL_MS)
+            {
+                node.log_sizes.push((self.now, state.get_size()));
+            }
             let machine_count = (node.planner.as_ref())
                 .map_or(0, |active| active.planner.count_work(state).machine_count);
             let (role, heartbeat) = node.election.handle_tick(self.now, machine_count);
@@ -112,6 +117,8 @@ impl World<'_> {
         let state = node.own_state.as_ref().unwrap_or(&self.log.state);
         let mut planner = Planner::new(self.now, state, node.limits, self.estimates.clone())?;
         planner.restore_budget(self.now, state, 0)?;
+        node.log_sizes.push((self.now, state.get_size()));
+        planner.set_log_sizes(node.log_sizes.clone());
         if !self.settings.has_speculation {
             planner.disable_speculation();
         }

@@ -26,6 +26,8 @@ pub(super) struct Node {
     pub limits: Limits,
     /// Without one, the node sees each entry when the log appends it.
     pub own_state: Option<State>,
+    /// Each sample is a time and the size of the log. They outlast a restart.
+    pub log_sizes: Vec<(Millis, u64)>,
     pub election: Election,
     pub role: Role,
     pub dispatcher: Dispatcher,
@@ -42,6 +44,7 @@ impl World<'_> {
         Node {
             limits: self.settings.limits,
             own_state: None,
+            log_sizes: Vec::new(),
             election: Election::new(self.now, index, self.options.scheduler_count.into()),
             role: Role::Standby,
             dispatcher: Dispatcher::new(index, self.rng.random()),
@@ -340,6 +343,7 @@ impl World<'_> {
             *node = Node {
                 limits: node.limits,
                 own_state: node.own_state.take(),
+                log_sizes: std::mem::take(&mut node.log_sizes),
                 ..restarted
             };
             self.heartbeats.remove(&Scheduler(index));

@@ -67,6 +67,8 @@ pub struct Builder(Arc<Shared>);
 
 pub struct Shared {
     pub(crate) options: BuilderOptions,
+    /// Those of `options`, and those whose probe passed after the start.
+    pub(crate) profiles: RwLock<Vec<SandboxProfile>>,
     pub(crate) network: NetworkId,
     pub(crate) http: reqwest::Client,
     pub(crate) log: LogClient,
@@ -122,6 +124,7 @@ impl Builder {
         };
         let volunteers = VolunteerList::new(cache_http.clone());
         Ok(Self(Arc::new(Shared {
+            profiles: RwLock::new(options.profiles.clone()),
             network: genesis.compute_network_id(),
             log,
             records: RecordQueue::new(),

@@ -2,7 +2,7 @@
 //!
 //! A mirror lists a blob only for the keys that signed it, and each entry is read once.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,7 +34,8 @@ struct Restorer {
     builder: Builder,
     /// The position in each mirror's list, by charter URL. It is `None` during a poll.
     cursors: Mutex<HashMap<String, Option<u64>>>,
-    active_blobs: Mutex<HashSet<BlobRef>>,
+    /// Each has the charter URLs of the mirrors that have listed it and have yet to be offered it.
+    active_blobs: Mutex<HashMap<BlobRef, BTreeSet<String>>>,
     upload_permits: Semaphore,
 }
 
@@ -86,34 +87,47 @@ impl Restorer {
             cursor = next_cursor;
             for blob in blobs {
                 if let Some(content) = builder.outputs.pin_output(blob)
-                    && self.active_blobs.lock().insert(blob)
+                    && self.record_listing(blob, &charter_url)
                 {
-                    let url = charter_url.clone();
-                    builder.spawn_task(self.clone().restore_output(blob, content, url));
+                    builder.spawn_task(self.clone().restore_output(blob, content));
                 }
             }
         }
         self.cursors.lock().insert(charter_url, Some(cursor));
     }
 
+    /// Returns whether the caller must start [`Self::restore_output`].
+    fn record_listing(&self, blob: BlobRef, charter_url: &str) -> bool {
+        let mut active_blobs = self.active_blobs.lock();
+        let is_new = !active_blobs.contains_key(&blob);
+        (active_blobs.entry(blob).or_default()).insert(charter_url.to_owned());
+        is_new
+    }
+
+    /// Returns a mirror to offer `blob` to, or else ends its restoration.
+    fn take_listing_url(&self, blob: BlobRef) -> Option<String> {
+        let mut active_blobs = self.active_blobs.lock();
+        let url = active_blobs.get_mut(&blob)?.pop_first();
+        if url.is_none() {
+            active_blobs.remove(&blob);
+        }
+        url
+    }
+
     /// Uploads in the usual order first, so that the vouchers share the upload. That mirror may claim
-    /// a blob that it does not deliver, so the one at `charter_url` is then offered the blob too.
-    async fn restore_output(
-        self: Arc<Self>,
-        blob: BlobRef,
-        content: PinnedOutput,
-        charter_url: String,
-    ) {
+    /// a blob that it does not deliver, so each one that listed the blob is then offered it too.
+    async fn restore_output(self: Arc<Self>, blob: BlobRef, content: PinnedOutput) {
         let publisher = self.builder.get_publisher();
         let permits = Some(&self.upload_permits);
-        if publisher.upload_blob(blob, &content, None, permits).await {
-            self.builder.metrics.restored_outputs.inc();
-            let copy_duration = Duration::from_secs(blob.size / COPY_BYTES_PER_SECOND);
-            tokio::time::sleep(COPY_TIMEOUT + copy_duration).await;
-            publisher
-                .upload_blob(blob, &content, Some(&charter_url), permits)
-                .await;
+        if !publisher.upload_blob(blob, &content, None, permits).await {
+            self.active_blobs.lock().remove(&blob);
+            return;
         }
-        self.active_blobs.lock().remove(&blob);
+        self.builder.metrics.restored_outputs.inc();
+        let copy_duration = Duration::from_secs(blob.size / COPY_BYTES_PER_SECOND);
+        tokio::time::sleep(COPY_TIMEOUT + copy_duration).await;
+        while let Some(url) = self.take_listing_url(blob) {
+            (publisher.upload_blob(blob, &content, Some(&url), permits)).await;
+        }
     }
 }

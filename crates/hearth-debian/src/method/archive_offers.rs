@@ -4,35 +4,53 @@
 //! update is therefore raised too. So is a file that would break a sibling, or fail to replace a binary,
 //! because of its revision.
 //!
-//! The channel's builds and these offers together keep three invariants, which `model_tests.rs` checks:
+//! The channel's builds and these offers together keep four invariants, which `model_tests.rs` checks:
 //!
 //! 1. No version that came from the channel hides an update of the archive. The one exception is a
 //!    patch to a later upstream release, while the channel offers that version.
 //! 2. The highest versions of all binaries can be installed together. Beside the patched build of a
 //!    dropped source, that holds only for the installed ones.
 //! 3. So `apt full-upgrade` removes nothing, on any architecture.
+//! 4. No relation of a channel's build holds only because a file of the archive was raised.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use debian_control::lossy::Relation;
+
+use super::ForeignInstances;
 use crate::control::Control;
+use crate::installed::InstalledBinaries;
+use crate::siblings::{list_versioned_relations, violates_relation};
 use crate::version::{
     ARCHIVE_REVISION, Build, ChannelHistory, REPLACES_MARKER, append_sibling_bound,
-    list_version_pairs, parse_version, strip_revisions,
+    list_version_pairs, parse_version, split_revision, strip_revisions,
 };
+use crate::version_order::Version;
 
 /// The higher of the installed and the offered build of a binary.
 struct HighestBuild<'a> {
     shown_version: &'a str,
     built_version: &'a str,
-    /// The archive's version of the source, if a patch gave it a higher one that an update is to replace.
+    /// The archive's version of the source, if a patch gave it a higher one.
     patched_version: Option<&'a str>,
+    /// The later upstream release of that patch, if no update of an earlier one is to replace it.
+    kept_upstream_version: Option<Version>,
+    is_from_channel: bool,
+}
+
+fn strip_epoch(version: &str) -> &str {
+    version.split_once(':').map_or(version, |(_, rest)| rest)
+}
+
+fn get_upstream_version(version: &str) -> &str {
+    strip_epoch((version.rsplit_once('-')).map_or(version, |(upstream, _)| upstream))
 }
 
 /// Whether an update of `archive_version` replaces the patch that gave the source `version`. A later
 /// upstream release stays while it `is_offered`.
 fn yields_to_updates(version: &str, archive_version: &str, is_offered: bool) -> bool {
-    let [upstream, archive_upstream] = [version, archive_version]
-        .map(|text| text.rsplit_once('-').map_or(text, |(upstream, _)| upstream));
+    let [version, archive_version] = [version, archive_version].map(strip_epoch);
+    let [upstream, archive_upstream] = [version, archive_version].map(get_upstream_version);
     // The native `1.2+deb13u1` is an update of the upstream release `1.2`.
     let native_upstream = (["+deb", "~deb", "+nmu"].into_iter())
         .filter_map(|marker| Some(archive_version.split_once(marker)?.0))
@@ -43,24 +61,19 @@ fn yields_to_updates(version: &str, archive_version: &str, is_offered: bool) -> 
         .unwrap_or("0");
     // `1.2.1` is a later upstream release of the native `1.2`.
     let suffix = suffix.strip_prefix('.').unwrap_or(suffix);
-    let is_later_upstream =
-        upstream != archive_upstream && suffix.starts_with(|first: char| first.is_ascii_digit());
-    version != archive_version && !(is_later_upstream && is_offered)
+    let is_later_upstream = parse_version(upstream) > parse_version(archive_upstream)
+        && suffix.starts_with(|first: char| first.is_ascii_digit());
+    !(is_later_upstream && is_offered)
 }
 
-impl<'a> HighestBuild<'a> {
-    fn from_offer(build: &'a Build) -> Self {
-        Self {
-            shown_version: &build.apt_version,
-            built_version: &build.built_version,
-            patched_version: build.find_patched_version().filter(|version| {
-                Control::parse(&build.stanza).is_ok_and(|control| {
-                    yields_to_updates(control.get_source_version(), version, true)
-                })
-            }),
-        }
-    }
+/// Whether the index may not have the build `build_version` beside the archive's `file` as `version`.
+/// apt would select the build, or take it for `file` because their versions are equal.
+pub(super) fn must_omit_build(build_version: &str, file: &Control, version: &str) -> bool {
+    build_version == file.get_value("Version")
+        || parse_version(build_version) >= parse_version(version)
+}
 
+impl HighestBuild<'_> {
     fn may_hide_update(&self) -> bool {
         self.patched_version.is_some() || strip_revisions(self.shown_version) != self.built_version
     }
@@ -68,7 +81,9 @@ impl<'a> HighestBuild<'a> {
     fn hides_update(&self, update: &Control) -> bool {
         let version = parse_version(update.get_value("Version"));
         let has_newer_source = |patched_version| {
-            parse_version(patched_version) < parse_version(update.get_source_version())
+            let source_version = update.get_source_version();
+            parse_version(patched_version) < parse_version(source_version)
+                && self.kept_upstream_version <= parse_version(get_upstream_version(source_version))
         };
         version <= parse_version(self.shown_version)
             && (parse_version(self.built_version) < version
@@ -79,6 +94,7 @@ impl<'a> HighestBuild<'a> {
 pub(super) struct ArchiveOffers<'a> {
     history: &'a ChannelHistory,
     installed: &'a HashMap<String, Control>,
+    foreign_instances: &'a ForeignInstances,
     offered: &'a BTreeMap<&'a str, &'a Build>,
     builds: BTreeMap<&'a str, HighestBuild<'a>>,
 }
@@ -87,18 +103,23 @@ impl<'a> ArchiveOffers<'a> {
     /// `history` still has the sources that the channel has dropped.
     pub(super) fn new(
         history: &'a ChannelHistory,
-        installed: &'a HashMap<String, Control>,
+        installed: &'a InstalledBinaries,
         offered: &'a BTreeMap<&'a str, &'a Build>,
     ) -> Self {
+        let (foreign_instances, installed) = (&installed.foreign_instances, &installed.controls);
         let mut builds = BTreeMap::from_iter(installed.iter().map(|(name, control)| {
+            let shown_version = control.get_value("Version");
             let build = HighestBuild {
-                shown_version: control.get_value("Version"),
+                shown_version,
                 built_version: control.get_built_version(),
                 patched_version: None,
+                kept_upstream_version: None,
+                is_from_channel: split_revision(shown_version).1 > Some(0),
             };
             (name.as_str(), build)
         }));
-        let (mut kept_patches, mut yielding_sources) = (Vec::new(), BTreeSet::new());
+        // Of each patched build: its source's name and version, the archive's version, and whether it is offered.
+        let mut patches = BTreeMap::new();
         for (name, binary) in history.values().flatten() {
             let Some(build) = builds.get_mut(name.as_str()) else {
                 continue;
@@ -119,40 +140,79 @@ impl<'a> ArchiveOffers<'a> {
                     (control.as_ref()).map_or(build.built_version, Control::get_source_version);
                 let is_offered = (offered.get(name.as_str()))
                     .is_some_and(|offer| offer.built_version == build.built_version);
-                let source = (
-                    installed[name.as_str()].get_source_name(),
-                    source_version.to_owned(),
+                let source = [installed[name.as_str()].get_source_name(), source_version];
+                patches.insert(
+                    name.as_str(),
+                    (source.map(str::to_owned), version, is_offered),
                 );
-                if yields_to_updates(source_version, version, is_offered) {
-                    build.patched_version = Some(version);
-                    yielding_sources.insert(source);
-                } else {
-                    kept_patches.push((name.as_str(), source, version));
-                }
+                build.is_from_channel = true;
             }
         }
-        // The binaries of one upstream release return to the archive's together.
-        for (name, source, version) in kept_patches {
-            if yielding_sources.contains(&source) {
-                builds
-                    .entry(name)
-                    .and_modify(|build| build.patched_version = Some(version));
-            }
-        }
-        for (name, build) in offered {
+        for (&name, offer) in offered {
             let installed_version = builds
                 .get(name)
                 .and_then(|each| parse_version(each.shown_version));
-            if installed_version < parse_version(&build.apt_version) {
-                builds.insert(name, HighestBuild::from_offer(build));
+            if installed_version >= parse_version(&offer.apt_version) {
+                continue;
+            }
+            let build = HighestBuild {
+                shown_version: &offer.apt_version,
+                built_version: &offer.built_version,
+                patched_version: None,
+                kept_upstream_version: None,
+                is_from_channel: true,
+            };
+            builds.insert(name, build);
+            patches.remove(name);
+            if let Some(version) = offer.find_patched_version()
+                && let Ok(control) = Control::parse(&offer.stanza)
+            {
+                let source = [control.get_source_name(), control.get_source_version()];
+                patches.insert(name, (source.map(str::to_owned), version, true));
+            }
+        }
+        // The binaries of one later upstream release return to the archive's together.
+        let incomplete_releases = BTreeSet::from_iter(
+            (patches.values().filter(|(.., is_offered)| !is_offered))
+                .map(|([source, version], ..)| (source, get_upstream_version(version))),
+        );
+        for (&name, ([source, version], archive_version, _)) in &patches {
+            let is_offered =
+                !incomplete_releases.contains(&(source, get_upstream_version(version)));
+            if let Some(build) = builds.get_mut(name).filter(|_| version != archive_version) {
+                build.patched_version = Some(archive_version);
+                build.kept_upstream_version = parse_version(get_upstream_version(version))
+                    .filter(|_| !yields_to_updates(version, archive_version, is_offered));
             }
         }
         Self {
             history,
             installed,
+            foreign_instances,
             offered,
             builds,
         }
+    }
+
+    /// Returns the stanza of the highest build of `name`, if that is from a channel.
+    fn parse_channel_stanza(&self, name: &str) -> Option<Control> {
+        let build = self.builds.get(name).filter(|each| each.is_from_channel)?;
+        match (self.offered.get(name)).filter(|offer| offer.apt_version == build.shown_version) {
+            Some(offer) => Control::parse(&offer.stanza).ok(),
+            None => self.installed.get(name).cloned(),
+        }
+    }
+
+    /// Whether the channel's build of `name` may exclude the archive's file of a patched or raised binary.
+    fn may_exclude_update(&self, name: &str) -> bool {
+        self.parse_channel_stanza(name).is_some_and(|control| {
+            list_versioned_relations(&control).any(|(relation, _)| {
+                self.builds.get(&*relation.name).is_some_and(|other| {
+                    let version = other.patched_version.unwrap_or(other.built_version);
+                    other.may_hide_update() && violates_relation(&control, &relation.name, version)
+                })
+            })
+        })
     }
 
     /// Returns the binaries whose stanzas [`Self::select_versions`] needs. `relations` describes the
@@ -162,6 +222,7 @@ impl<'a> ArchiveOffers<'a> {
         let builds = self.builds.iter().filter(|(name, build)| {
             build.may_hide_update()
                 || build.shown_version != build.built_version && self.installed.contains_key(**name)
+                || self.may_exclude_update(name)
         });
         let mut names = BTreeSet::from_iter(builds.map(|(name, _)| name.to_string()));
         let replacers = relations
@@ -211,20 +272,112 @@ impl<'a> ArchiveOffers<'a> {
         })
     }
 
-    /// Returns the version under which to offer each file of `archive` that needs one.
+    /// Whether the archive has the source version of `file` for every installed architecture.
+    fn has_all_instances(&self, file: &Control) -> bool {
+        (self.foreign_instances)
+            .list_archive_stanzas(file.get_value("Package"), file.get_source_version())
+            .is_ok()
+    }
+
+    /// Whether `name` is installed under a version that hides a rebuild of `file` for another architecture.
+    fn hides_foreign_rebuild(&self, name: &str, file: &Control) -> bool {
+        let version = self.builds[name].shown_version;
+        self.foreign_instances.has_hidden_rebuild(name, version) && self.has_all_instances(file)
+    }
+
+    /// Returns the built version of apt's candidate for `name`, if that is a revised file of `archive`.
+    fn find_revised_file<'b>(
+        &'b self,
+        name: &str,
+        archive: &'b HashMap<String, Control>,
+        versions: &BTreeMap<&str, String>,
+    ) -> Option<&'b str> {
+        let (build, file) = (self.builds.get(name)?, archive.get(name)?);
+        let version = file.get_value("Version");
+        if versions.contains_key(name) && self.has_all_instances(file) {
+            return Some(version);
+        }
+        (build.shown_version.ends_with(ARCHIVE_REVISION)
+            && parse_version(version) < parse_version(build.shown_version))
+        .then_some(build.built_version)
+    }
+
+    /// Adds to `versions` the archive's file of each channel's build that is incompatible with a revised
+    /// file. apt compares only the raised version of that file, and would keep the build or remove it.
+    fn replace_incompatible_builds(
+        &self,
+        archive: &'a HashMap<String, Control>,
+        versions: &mut BTreeMap<&'a str, String>,
+    ) {
+        let mut remaining = Vec::from_iter(archive.iter().filter_map(|(name, file)| {
+            let (control, build) = (self.parse_channel_stanza(name)?, &self.builds[&**name]);
+            (parse_version(file.get_value("Version")) < parse_version(build.shown_version)
+                && !versions.contains_key(&**name)
+                && self.has_all_instances(file))
+            .then_some((name.as_str(), control, build, file))
+        }));
+        loop {
+            let incompatible = remaining.extract_if(.., |(name, control, build, file)| {
+                let excludes_file = list_versioned_relations(control)
+                    .filter(|(each, is_required)| {
+                        *is_required || self.installed.contains_key(&each.name)
+                    })
+                    .any(|(Relation { name, .. }, _)| {
+                        (self.find_revised_file(&name, archive, versions)).is_some_and(|version| {
+                            violates_relation(control, &name, version)
+                                && !violates_relation(file, &name, version)
+                        })
+                    });
+                excludes_file
+                    || versions.keys().map(|each| &archive[*each]).any(|sibling| {
+                        sibling.get_source_name() == file.get_source_name()
+                            && self.has_all_instances(sibling)
+                            && violates_relation(sibling, name, build.built_version)
+                            && !violates_relation(sibling, name, file.get_value("Version"))
+                    })
+            });
+            let replacements = Vec::from_iter(incompatible.map(|(name, _, build, file)| {
+                // The offer is above an installed replacement again, which must not be repeated.
+                let installed_version = (self.installed.get(name))
+                    .filter(|each| each.get_built_version() == file.get_value("Version"))
+                    .map(|each| each.get_value("Version").to_owned())
+                    .filter(|version| {
+                        version.ends_with(ARCHIVE_REVISION)
+                            && !self.foreign_instances.has_hidden_rebuild(name, version)
+                    });
+                let raised_version = format!("{}{ARCHIVE_REVISION}", build.shown_version);
+                (name, installed_version.unwrap_or(raised_version))
+            }));
+            if replacements.is_empty() {
+                return;
+            }
+            versions.extend(replacements);
+        }
+    }
+
+    /// Returns the version under which to offer each file of `archive` that needs one. See [`must_omit_build`].
+    /// `replacements` are those of its files that must replace the installed build.
     pub(super) fn select_versions(
         &self,
         archive: &'a HashMap<String, Control>,
+        replacements: &HashMap<String, Control>,
     ) -> BTreeMap<&'a str, String> {
         let mut versions = BTreeMap::new();
         for (&name, build) in &self.builds {
-            if archive
-                .get(name)
-                .is_some_and(|update| build.hides_update(update))
-            {
+            if (archive.get(name)).is_some_and(|file| {
+                build.hides_update(file)
+                    || self.hides_foreign_rebuild(name, file)
+                    || replacements.contains_key(name)
+                        && parse_version(file.get_value("Version"))
+                            <= parse_version(build.shown_version)
+            }) {
                 versions.insert(name, format!("{}{ARCHIVE_REVISION}", build.shown_version));
-            } else if self.lacks_native_file(name, archive) {
-                versions.insert(name, build.shown_version.to_owned());
+            }
+        }
+        self.replace_incompatible_builds(archive, &mut versions);
+        for (&name, build) in &self.builds {
+            if self.lacks_native_file(name, archive) {
+                (versions.entry(name)).or_insert_with(|| build.shown_version.to_owned());
             }
         }
         for (name, control) in archive
@@ -274,8 +427,11 @@ impl<'a> ArchiveOffers<'a> {
                     built_version,
                 )
             });
-            let build =
-                (self.builds.get(name)).map(|each| (each.shown_version, each.built_version));
+            let build = (self
+                .builds
+                .get(name)
+                .filter(|_| !versions.contains_key(name)))
+            .map(|each| (each.shown_version, each.built_version));
             (build.into_iter().chain(from_archive)).max_by_key(|(shown, _)| parse_version(shown))
         };
         let (version, _) = find_candidate(name).filter(|(shown, built)| {
@@ -294,10 +450,19 @@ impl<'a> ArchiveOffers<'a> {
         })
     }
 
-    /// Whether the file `update` replaces a patched build of `name`.
-    pub(super) fn replaces_patch(&self, name: &str, update: &Control) -> bool {
-        (self.builds.get(name))
-            .is_some_and(|build| build.patched_version.is_some() && build.hides_update(update))
+    /// Returns the warning for a `file` that [`Self::select_versions`] has selected, if a patch may be lost.
+    pub(super) fn format_warning(&self, name: &str, file: &Control) -> Option<String> {
+        let (build, version) = (self.builds.get(name)?, file.get_value("Version"));
+        if build.hides_update(file) {
+            return (build.patched_version)
+                .map(|_| format!("the archive's update {version} replaces the patched {name}"));
+        }
+        (build.is_from_channel
+            && parse_version(version) < parse_version(build.shown_version)
+            && self.installed.get(name).is_none_or(Control::is_native))
+        .then(|| {
+            format!("the archive's {name} {version} replaces the channel's build, which is incompatible with an update")
+        })
     }
 }
 
@@ -319,14 +484,20 @@ mod tests {
         let (history, offered) = (serde_json::from_value(history).unwrap(), BTreeMap::new());
         let mut tool = Control::parse(&stanza).unwrap();
         tool.replace_version(shown_version);
-        let installed = HashMap::from([("tool".to_owned(), tool)]);
+        let installed = InstalledBinaries {
+            controls: HashMap::from([("tool".to_owned(), tool)]),
+            ..Default::default()
+        };
         let offers = ArchiveOffers::new(&history, &installed, &offered);
         let control = Control::parse(archive_stanza).unwrap();
         let name = offers
             .list_names(std::slice::from_ref(&control))
             .take(control.get_value("Package"));
         let archive = HashMap::from_iter(name.map(|name| (name, control)));
-        offers.select_versions(&archive).into_values().collect()
+        offers
+            .select_versions(&archive, &HashMap::new())
+            .into_values()
+            .collect()
     }
 
     #[test]
@@ -371,9 +542,47 @@ mod tests {
         }
         assert!(!yields_to_updates("0~20240101", "0~20230101", true));
         assert!(yields_to_updates("1.2+local1", "1.2+deb13u1", true));
-        for version in ["1-1+local1", "1-1.1"] {
+        for version in ["1-1+local1", "1-1.1", "1:1-1", "1:1-1+local1", "1:0.9-1"] {
             assert!(yields_to_updates(version, "1-1", true));
         }
+    }
+
+    #[test]
+    fn offered_upstream_release_stays_only_until_the_archive_has_it() {
+        let (history, installed) = Default::default();
+        for (version, archive_version, expected_count) in [
+            ("1:2-1", "1+deb13u1", 0),
+            ("1:2-1", "3-1", 1),
+            ("2-1+local1", "2-1+deb13u1", 1),
+        ] {
+            let binary = crate::relation_tests::create_binary("demo", "Package: tool", version);
+            let offered = BTreeMap::from([("tool", binary.build.as_ref().unwrap())]);
+            let file = Control::parse(&format!("Package: tool\nVersion: {archive_version}"));
+            let archive = HashMap::from([("tool".to_owned(), file.unwrap())]);
+            let versions = ArchiveOffers::new(&history, &installed, &offered)
+                .select_versions(&archive, &HashMap::new());
+            assert_eq!(
+                versions.len(),
+                expected_count,
+                "{version} {archive_version}"
+            );
+        }
+    }
+
+    #[test]
+    fn replacement_is_offered_above_the_installed_build() {
+        let (history, offered) = Default::default();
+        let installed = InstalledBinaries::parse(
+            "Package: app\nVersion: 1+~r1\nArchitecture: all\nStatus: install ok installed\n",
+        );
+        let file = Control::parse("Package: app\nVersion: 1\nArchitecture: all").unwrap();
+        let archive = HashMap::from([("app".to_owned(), file)]);
+        let offers = ArchiveOffers::new(&history, &installed, &offered);
+        assert!(offers.select_versions(&archive, &HashMap::new()).is_empty());
+        assert_eq!(
+            offers.select_versions(&archive, &archive)["app"],
+            "1+~r1+~r0"
+        );
     }
 
     #[test]

@@ -5,11 +5,16 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, bail};
+use debian_control::lossy::Relation;
+use serde::{Deserialize, Serialize};
 
 use super::message::Message;
+use super::pins::list_excluded_names;
 use super::privileges::run_program;
+use super::setup::read_apt_path;
 use super::worker::hash_file;
 use crate::ARCHITECTURE;
+use crate::archive_dependents::PROVIDER_PREFIX;
 use crate::control::Control;
 use crate::index::split_stanzas;
 use crate::version::parse_version;
@@ -65,6 +70,39 @@ pub(super) fn fetch_archive_stanzas(
     Ok(stanzas)
 }
 
+/// Like [`fetch_archive_stanzas`], but `keys` may also have relations after [`PROVIDER_PREFIX`].
+pub(super) fn fetch_stanzas_and_providers(
+    keys: &BTreeSet<String>,
+    mut send_query: impl FnMut(Message) -> anyhow::Result<Message>,
+) -> anyhow::Result<HashMap<String, Control>> {
+    let (provider_keys, names): (BTreeSet<_>, _) =
+        (keys.iter().cloned()).partition(|key| key.starts_with(PROVIDER_PREFIX));
+    let mut stanzas = fetch_archive_stanzas(&names, &mut send_query)?;
+    for key in provider_keys {
+        let Ok(relation) = key[PROVIDER_PREFIX.len()..].parse::<Relation>() else {
+            continue;
+        };
+        let text = run_cache_query("showpkg", &relation.name, &mut send_query)?;
+        let (_, rows) = text.split_once("\nReverse Provides:").unwrap_or_default();
+        let names =
+            (rows.lines()).filter_map(|row| Some(row.split_whitespace().next()?.to_owned()));
+        let provider = (fetch_archive_stanzas(&names.collect(), &mut send_query)?.into_iter())
+            .filter(|(_, control)| control.matches_relation(&relation))
+            .min_by(|(left, _), (right, _)| left.cmp(right));
+        stanzas.extend(provider.map(|(_, control)| (key, control)));
+    }
+    Ok(stanzas)
+}
+
+/// Has the parent process run [`list_excluded_names`].
+pub(super) fn fetch_excluded_names(
+    offers: &str,
+    send_query: impl FnMut(Message) -> anyhow::Result<Message>,
+) -> anyhow::Result<BTreeSet<String>> {
+    let text = run_cache_query("excluded", offers, send_query)?;
+    Ok(serde_json::from_str(&text)?)
+}
+
 /// Returns `Package`, `Replaces`, `Breaks` and `Conflicts` of each of apt's candidates in which they have a
 /// bound that a revision may exceed.
 pub(super) fn fetch_bounded_relations(
@@ -75,32 +113,54 @@ pub(super) fn fetch_bounded_relations(
         .collect()
 }
 
-/// Returns those of the installed binaries `names` whose version is in none of the archive's indexes,
-/// and is above one that is. The results have no architecture.
-pub(super) fn fetch_unlisted_names(
-    names: &[String],
-    send_query: impl FnMut(Message) -> anyhow::Result<Message>,
-) -> anyhow::Result<BTreeSet<String>> {
-    let text = run_cache_query("unlisted", &names.join(" "), send_query)?;
-    Ok(text.lines().map(str::to_owned).collect())
+/// What apt's policy shows about the installed binaries. The names have no architecture.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct InstalledPolicies {
+    /// Their version is in none of the archive's indexes, and is above one that is.
+    pub unlisted_names: BTreeSet<String>,
+    /// apt prefers their version to the archive's others because of its priority.
+    pub pinned_names: BTreeSet<String>,
 }
 
-fn select_unlisted_names(policies: &str) -> String {
-    let format_name = |(name, policy): &(String, String)| {
-        let mut lines = policy.lines();
-        let installed = parse_version(lines.find_map(|line| line.strip_prefix("  Installed: "))?)?;
-        let entries = parse_version_table(policy);
-        let mut versions = entries
-            .iter()
-            .filter_map(|entry| parse_version(entry.version));
-        (versions.clone().all(|version| version != installed)
-            && versions.any(|version| version < installed))
-        .then(|| format!("{}\n", name.split(':').next().unwrap_or_default()))
-    };
-    split_policies(policies)
-        .iter()
-        .filter_map(format_name)
-        .collect()
+pub(super) fn fetch_installed_policies(
+    names: &[String],
+    send_query: impl FnMut(Message) -> anyhow::Result<Message>,
+) -> anyhow::Result<InstalledPolicies> {
+    let text = run_cache_query("installed", &names.join(" "), send_query)?;
+    Ok(serde_json::from_str(&text)?)
+}
+
+fn parse_installed_policies(policies: &str) -> InstalledPolicies {
+    let mut result = InstalledPolicies::default();
+    for (name, policy) in split_policies(policies) {
+        let find_value = |prefix| policy.lines().find_map(|line| line.strip_prefix(prefix));
+        let [installed, candidate] =
+            ["  Installed: ", "  Candidate: "].map(|prefix| parse_version(find_value(prefix)?));
+        if installed.is_none() {
+            continue;
+        }
+        let name = name.split(':').next().unwrap_or_default();
+        let entries = parse_version_table(&policy);
+        let versions = Vec::from_iter(
+            entries
+                .iter()
+                .filter_map(|entry| parse_version(entry.version))
+                .map(Some),
+        );
+        if !versions.contains(&installed) && versions.iter().any(|each| *each < installed) {
+            result.unlisted_names.insert(name.to_owned());
+        }
+        let priority = find_value(" *** ").and_then(|text| text.rsplit(' ').next()?.parse().ok());
+        let has_update = (entries.iter()).any(|entry| {
+            entry.priority >= MIN_PRIORITY && parse_version(entry.version) > installed
+        });
+        if candidate <= installed && has_update
+            || entries.iter().all(|entry| Some(entry.priority) < priority)
+        {
+            result.pinned_names.insert(name.to_owned());
+        }
+    }
+    result
 }
 
 fn run_cache_query(
@@ -131,16 +191,24 @@ fn select_bounded_relations(stanzas: &str) -> String {
 pub(super) fn answer_cache_query(query: &Message) -> anyhow::Result<Message> {
     let (operation, argument) = (query.get_field("Operation")?, query.get_field("Argument")?);
     let (operation, filter_output): (_, fn(&str) -> String) = match operation {
-        "policy" | "show" => (operation, str::to_owned),
+        "policy" | "show" | "showpkg" | "excluded" => (operation, str::to_owned),
         "dumpavail" => (operation, select_bounded_relations),
-        "unlisted" => ("policy", select_unlisted_names),
+        "installed" => ("policy", |text| {
+            serde_json::json!(parse_installed_policies(text)).to_string()
+        }),
         _ => bail!("invalid apt-cache operation {operation:?}"),
     };
-    let result = run_program(
-        create_apt_command("apt-cache")
-            .args([operation, "--"])
-            .args(argument.split_whitespace()),
-    )
+    let mut command = create_apt_command("apt-cache");
+    let arguments = [operation, "--"]
+        .into_iter()
+        .chain(argument.split_whitespace());
+    let result = match operation {
+        "show" => run_without_channels(&mut command, arguments),
+        "excluded" => {
+            list_excluded_names(argument).map(|names| serde_json::json!(names).to_string())
+        }
+        _ => run_program(command.args(arguments)),
+    }
     .map(|text| filter_output(&text))
     .map_err(|error| format!("{error:#}"));
     Ok(Message::new(
@@ -169,10 +237,9 @@ pub(super) fn fetch_archive_binary(
         )?;
     }
     let argument = format!("{name}={archive_version}");
-    run_program(
-        create_apt_command("apt-get")
-            .args(["download", "--", &argument])
-            .current_dir(&directory),
+    run_without_channels(
+        create_apt_command("apt-get").current_dir(&directory),
+        ["download", "--", &argument],
     )?;
     let archive_path = (fs_err::read_dir(directory.path())?.next())
         .with_context(|| format!("apt-get did not download {argument}"))??
@@ -183,7 +250,7 @@ pub(super) fn fetch_archive_binary(
 }
 
 /// The command leaves the cache of the running apt alone.
-fn create_apt_command(program: &str) -> Command {
+pub(super) fn create_apt_command(program: &str) -> Command {
     let mut command = Command::new(program);
     command
         .env("LC_ALL", "C")
@@ -191,8 +258,36 @@ fn create_apt_command(program: &str) -> Command {
     command
 }
 
+/// apt, too, uses /tmp if TMPDIR is unusable.
+pub(super) fn create_temporary_directory() -> std::io::Result<tempfile::TempDir> {
+    tempfile::tempdir().or_else(|_| tempfile::tempdir_in("/tmp"))
+}
+
+/// Runs the apt `command` without the channels' sources. apt resolves `NAME=VERSION` to the first source
+/// that has this version, and a patch may have that of Debian's next upload.
+pub(super) fn run_without_channels<'a>(
+    command: &mut Command,
+    arguments: impl IntoIterator<Item = &'a str>,
+) -> anyhow::Result<String> {
+    let directory = create_temporary_directory()?;
+    let entries = fs_err::read_dir(read_apt_path("Dir::Etc::sourceparts")?);
+    // apt reports or ignores a path that cannot be read.
+    for entry in entries.into_iter().flatten() {
+        let entry = entry?;
+        let is_channel = fs_err::read_to_string(entry.path()).is_ok_and(|text| {
+            (text.lines().map(str::trim))
+                .all(|line| line.is_empty() || line.starts_with('#') || line.contains(" hearth:/"))
+        });
+        if !is_channel {
+            fs_err::os::unix::fs::symlink(entry.path(), directory.path().join(entry.file_name()))?;
+        }
+    }
+    let option = format!("-oDir::Etc::sourceparts={}", directory.path().display());
+    run_program((command.args([&option, "-oAPT::Default-Release="])).args(arguments))
+}
+
 /// Returns each name in the output of `apt-cache policy NAME...`, with its part of that.
-fn split_policies(policies: &str) -> Vec<(String, String)> {
+pub(super) fn split_policies(policies: &str) -> Vec<(String, String)> {
     (Vec::from_iter(policies.lines()).chunk_by(|_, next| next.starts_with(' ')))
         .filter_map(|lines| Some((lines[0].strip_suffix(':')?.to_owned(), lines.join("\n"))))
         .collect()
@@ -274,6 +369,38 @@ fn list_archive_versions<'a>(policy: &'a str, index_table: &'a str) -> Vec<&'a s
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn binary_is_pinned_if_its_priority_excludes_the_archives_version() {
+        for (priority, candidate, archive_version, expected) in [
+            (100, 3, 3, false),
+            (100, 2, 1, false),
+            (1001, 2, 3, true),
+            (1001, 2, 1, true),
+        ] {
+            let policies = parse_installed_policies(&format!(
+                "tool:\n  Installed: 2\n  Candidate: {candidate}\n  Version table:
+ *** 2 {priority}\n        100 /var/lib/dpkg/status
+     {archive_version} 500\n        500 http://mirror.invalid trixie/main amd64 Packages\n"
+            ));
+            assert_eq!(policies.pinned_names.contains("tool"), expected);
+            assert_eq!(
+                policies.unlisted_names.contains("tool"),
+                archive_version < 2
+            );
+        }
+    }
+
+    #[test]
+    fn later_version_in_a_suite_of_low_priority_is_no_pin() {
+        let policies = parse_installed_policies(
+            "tool:\n  Installed: 2\n  Candidate: 2\n  Version table:
+     3 1\n          1 http://mirror.invalid experimental/main amd64 Packages
+ *** 2 100\n        100 /var/lib/dpkg/status
+     1 500\n        500 http://mirror.invalid trixie/main amd64 Packages\n",
+        );
+        assert!(policies.pinned_names.is_empty());
+    }
 
     #[test]
     fn shared_version_does_not_make_another_release_preferred() {

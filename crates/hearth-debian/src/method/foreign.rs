@@ -9,8 +9,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use anyhow::bail;
 use hearth_core::OutputRef;
 
-use crate::control::Control;
-use crate::version::{Build, parse_version};
+use crate::control::{ARCHIVE_VERSION_KEY, Control};
+use crate::version::{BinaryHistory, Build, parse_version};
+use crate::version_order::Version;
 
 /// The other architectures of each name.
 #[derive(Default)]
@@ -19,6 +20,8 @@ pub(crate) struct ForeignInstances(HashMap<String, BTreeMap<String, Instance>>);
 struct Instance {
     installed: Control,
     archive_stanza: Option<Control>,
+    /// The archive's version of the same binary for amd64.
+    native_archive_version: Option<Version>,
 }
 
 impl ForeignInstances {
@@ -31,15 +34,16 @@ impl ForeignInstances {
             Instance {
                 installed: control.clone(),
                 archive_stanza: None,
+                native_archive_version: None,
             },
         );
     }
 
-    /// Returns `NAME:ARCHITECTURE` of each instance.
+    /// Returns `NAME:ARCHITECTURE` and `NAME` of each instance.
     pub(super) fn list_names(&self) -> BTreeSet<String> {
         (self.0.iter())
             .flat_map(|(name, instances)| {
-                instances.keys().map(move |each| format!("{name}:{each}"))
+                (instances.keys().map(move |each| format!("{name}:{each}"))).chain([name.clone()])
             })
             .collect()
     }
@@ -48,6 +52,8 @@ impl ForeignInstances {
         for (name, instances) in &mut self.0 {
             for (architecture, instance) in instances {
                 instance.archive_stanza = stanzas.remove(&format!("{name}:{architecture}"));
+                instance.native_archive_version = (stanzas.get(name))
+                    .and_then(|stanza| parse_version(stanza.get_value("Version")));
             }
         }
     }
@@ -77,19 +83,55 @@ impl ForeignInstances {
             .collect()
     }
 
-    /// Whether an instance of `name` is installed as `version`, which hides a different file of the
+    /// Whether an instance of `name` is installed as `version`, which hides a later file of the
     /// archive. See [`Control::adopt_versions`].
     pub(crate) fn has_hidden_rebuild(&self, name: &str, version: &str) -> bool {
         (self.0.get(name).into_iter().flat_map(BTreeMap::values)).any(|instance| {
             instance.archive_stanza.as_ref().is_some_and(|stanza| {
-                let archive_version = stanza.get_value("Version");
-                let relation = format!("{name} (= {archive_version})");
+                let installed_version = instance.installed.get_value(ARCHIVE_VERSION_KEY);
+                let archive_version = parse_version(stanza.get_value("Version"));
                 instance.installed.get_value("Version") == version
-                    && parse_version(archive_version) < parse_version(version)
-                    && (instance.installed.get_value("Provides").split(','))
-                        .all(|each| each.trim() != relation)
+                    && !installed_version.is_empty()
+                    && parse_version(installed_version) < archive_version
+                    && archive_version < parse_version(version)
             })
         })
+    }
+
+    /// Returns the highest version of the archive's rebuilds that apt prefers to `build` only for another
+    /// architecture. Its candidates for `name` then differ, so it upgrades no instance.
+    fn find_higher_rebuild(&self, name: &str, build: &Build) -> Option<&str> {
+        let source_version = build.offer.as_ref()?.get_source_version();
+        let offered_version = parse_version(&build.apt_version);
+        (self.0.get(name)?.values())
+            .filter(|instance| instance.native_archive_version < offered_version)
+            .filter_map(|instance| instance.archive_stanza.as_ref())
+            .filter(|stanza| stanza.get_source_version() == source_version)
+            .map(|stanza| stanza.get_value("Version"))
+            .max_by_key(|version| parse_version(version))
+            .filter(|version| parse_version(version) > offered_version)
+    }
+
+    /// Raises the offered `build` of `name` above [`Self::find_higher_rebuild`], unless it is below the
+    /// `installed` version. Otherwise it gets another revision if [`Self::has_hidden_rebuild`].
+    pub(crate) fn raise_above_rebuilds(
+        &self,
+        name: &str,
+        installed: Option<&Control>,
+        build: &mut Build,
+        history: &mut BinaryHistory,
+    ) {
+        let version = build.apt_version.clone();
+        let is_native_candidate = installed.is_some_and(|control| {
+            control.is_native()
+                && parse_version(control.get_value("Version")) <= parse_version(&version)
+        });
+        if is_native_candidate && let Some(rebuild_version) = self.find_higher_rebuild(name, build)
+        {
+            history.raise_build(build, rebuild_version);
+        } else if self.has_hidden_rebuild(name, &version) {
+            history.raise_build(build, &version);
+        }
     }
 
     /// Fails if `binary` has an instance that apt was not offered together with `build`.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use hearth_client::{Client, ClientError, Yank, read_verified_state};
-use hearth_core::{BlobRef, ChannelName, OutputRef, is_covered_by_yank};
+use hearth_core::{BlobRef, ChannelName, OutputName, OutputRef, is_covered_by_yank};
 use hearth_evidence::FetchError;
 use hearth_verify::Query;
 
@@ -22,6 +22,13 @@ use crate::installed::InstalledBinaries;
 use crate::release::{MAX_QUERY_PACKAGE_COUNT, find_blob_to_install};
 use crate::version::{ARCHIVE_REVISION, BinaryHistory, Build, ChannelHistory, split_revision};
 
+struct CachedFile {
+    path: PathBuf,
+    version: String,
+    /// The file of another architecture has the shared files of the build with its version.
+    is_foreign: bool,
+}
+
 /// Fails if `input`, which has one path on each line, names a build of `channel` that the client
 /// `home` may not install. Returns warnings. It changes the process's working directory and user.
 pub async fn check_apt_files(
@@ -29,19 +36,23 @@ pub async fn check_apt_files(
     channel: &ChannelName,
     input: impl BufRead,
 ) -> anyhow::Result<Vec<String>> {
-    let mut files = BTreeMap::new();
+    let mut files = BTreeMap::<_, Vec<_>>::new();
     for line in input.split(b'\n') {
         let path =
             std::path::absolute(PathBuf::from(String::from_utf8_lossy(&line?).into_owned()))?;
-        files.extend(parse_file_name(&path).map(|(name, version)| (name, (version, path))));
+        // No fault of the client's configuration may block the archive's files.
+        if let Some((name, file)) = parse_file_name(&path)
+            && !file.version.ends_with(ARCHIVE_REVISION)
+        {
+            files.entry(name).or_default().push(file);
+        }
     }
-    // No fault of the client's configuration may block the archive's files.
-    files.retain(|_, (version, _)| !version.ends_with(ARCHIVE_REVISION));
-    let has_revision = (files.values()).any(|(version, _)| split_revision(version).1.is_some());
+    let list_files = |name: &OutputName| files.get(name.as_str()).into_iter().flatten();
+    let has_revision =
+        (files.values().flatten()).any(|file| split_revision(&file.version).1.is_some());
     let has_known_version = |file: &HistoryFile| {
         (file.history.values().flatten()).any(|(name, binary)| {
-            (files.get(name.as_str()))
-                .is_some_and(|(version, _)| binary.find_version(version).is_some())
+            list_files(name).any(|file| binary.find_version(&file.version).is_some())
         })
     };
     if !has_revision
@@ -63,11 +74,14 @@ pub async fn check_apt_files(
     let mut releases = BTreeMap::<_, Vec<_>>::new();
     for (package, binaries) in &history {
         for (name, binary) in binaries {
-            if let Some((version, path)) = files.get(name.as_str())
-                && let Some(index) = binary.find_version(version)
-                && let build = &binary.builds[index]
-                && is_file_of_build(path, version, build, &all_channels[package][name])?
-            {
+            for file in list_files(name) {
+                let Some(index) = binary.find_version(&file.version) else {
+                    continue;
+                };
+                let build = &binary.builds[index];
+                if !is_file_of_build(file, build, &all_channels[package][name])? {
+                    continue;
+                }
                 let output = OutputRef {
                     package: package.clone(),
                     output: name.clone(),
@@ -123,16 +137,16 @@ pub async fn check_apt_files(
     Ok(warnings)
 }
 
-/// Returns false if `path` may be the archive's file of `version`. It fails for another build, which apt
+/// Returns false if `file` may be the archive's. It fails for another build, which apt
 /// takes from its cache if the name and the size are equal, and removes that from the cache.
 fn is_file_of_build(
-    path: &Path,
-    version: &str,
+    file: &CachedFile,
     build: &Build,
     all_channels: &BinaryHistory,
 ) -> anyhow::Result<bool> {
+    let (path, version) = (&file.path, file.version.as_str());
     let has_revision = version != build.built_version;
-    let sha256 = match has_revision {
+    let sha256 = match has_revision || file.is_foreign {
         true => read_built_sha256(fs_err::File::open(path)?)?,
         false => Some(hash_file(path)?),
     };
@@ -196,12 +210,15 @@ fn check_known_yanks<'a>(
     Ok(())
 }
 
-/// Returns the name and the version in `NAME_VERSION_ARCHITECTURE.deb`, as apt names a cached file.
-fn parse_file_name(path: &Path) -> Option<(String, String)> {
+/// Parses `NAME_VERSION_ARCHITECTURE.deb`, as apt names a cached file. Returns `NAME` too.
+fn parse_file_name(path: &Path) -> Option<(String, CachedFile)> {
     let stem =
         percent_encoding::percent_decode_str(path.file_stem()?.to_str()?).decode_utf8_lossy();
-    match Vec::from_iter(stem.split('_'))[..] {
-        [name, version, "all" | ARCHITECTURE] => Some((name.to_owned(), version.to_owned())),
-        _ => None,
-    }
+    let [name, version, architecture] = Vec::from_iter(stem.split('_')).try_into().ok()?;
+    let file = CachedFile {
+        path: path.to_owned(),
+        version: version.to_owned(),
+        is_foreign: !["all", ARCHITECTURE].contains(&architecture),
+    };
+    Some((name.to_owned(), file))
 }

@@ -12,6 +12,7 @@ mod hook;
 mod message;
 #[cfg(test)]
 mod model_tests;
+mod pins;
 mod privileges;
 mod setup;
 mod worker;
@@ -144,17 +145,21 @@ fn serve_request(
                 &mut responses,
                 forward,
             )?;
-            let mut responses = &responses[..];
+            let (mut responses, mut built_sha256) = (&responses[..], String::new());
             while let Some(response) = Message::read(&mut responses)? {
                 ensure!(
                     !response.has_code("400"),
                     "{}",
                     response.get_field("Message")?
                 );
+                if response.has_code("201") {
+                    built_sha256 = response.get_field("SHA256-Hash")?.to_owned();
+                }
             }
             let native = fs_err::File::open(path)?;
             fetch_archive_binary(name, archive_version, path, user, |file, _| {
-                convert_foreign_deb(fs_err::File::open(file)?, native, create_destination(path)?)
+                let file = fs_err::File::open(file)?;
+                convert_foreign_deb(file, native, &built_sha256, create_destination(path)?)
             })?
         }
         _ => return forward(home, request, output),

@@ -64,7 +64,7 @@ pub fn set_up_apt(home: &Path, channel: &ChannelName, program: &Path) -> anyhow:
     Ok(source_path)
 }
 
-fn read_apt_path(name: &str) -> anyhow::Result<PathBuf> {
+pub(super) fn read_apt_path(name: &str) -> anyhow::Result<PathBuf> {
     Ok(std::path::absolute(read_apt_option(&format!("{name}/d"))?)?)
 }
 

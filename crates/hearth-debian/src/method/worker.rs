@@ -23,8 +23,11 @@ use hearth_verify::{Query, VerifiedGraph};
 use sha2::{Digest, Sha256};
 
 use super::Uri;
-use super::archive_offers::ArchiveOffers;
-use super::archive_update::{fetch_archive_stanzas, fetch_bounded_relations, fetch_unlisted_names};
+use super::archive_offers::{ArchiveOffers, must_omit_build};
+use super::archive_update::{
+    fetch_archive_stanzas, fetch_bounded_relations, fetch_excluded_names, fetch_installed_policies,
+    fetch_stanzas_and_providers,
+};
 use super::history::{HistoryFile, compute_release_date};
 use super::message::Message;
 use super::privileges::{drop_privileges, open_client};
@@ -37,7 +40,7 @@ use crate::extract::fetch_output_file;
 use crate::installed::InstalledBinaries;
 use crate::installed_patches::search_installed_patches;
 use crate::release::find_blob_to_install;
-use crate::version::strip_recipe_suffixes;
+use crate::version::{ChannelHistory, Offer};
 
 const MAX_REFUSAL_WARNING_COUNT: usize = 10;
 /// apt's default for `Acquire::Retries`.
@@ -189,31 +192,18 @@ impl<R: BufRead, W: Write> Worker<R, W> {
         self.installed
             .foreign_instances
             .set_archive_stanzas(stanzas);
-        let mut index = ChannelIndex::fetch_with_history(
-            client,
-            channel.clone(),
-            None,
-            &self.installed,
-            Some(&mut file.history),
-        )
-        .await?;
         let names = Vec::from_iter(self.installed.controls.keys().cloned().chain(names));
-        let names = self.query_archive(|send| fetch_unlisted_names(&names, send));
-        let unlisted = names
+        let policies = self.query_archive(|send| fetch_installed_policies(&names, send));
+        self.installed.pinned_names.extend(policies.pinned_names);
+        let mut index = self.fetch_index(client, channel, &mut file.history).await?;
+        let unlisted = policies
+            .unlisted_names
             .iter()
             .filter_map(|name| self.installed.controls.get(name));
         let result =
             search_installed_patches(client, &index.head, unlisted, &mut file.history).await;
         if self.warn_on_error(result) {
-            let history = Some(&mut file.history);
-            index = ChannelIndex::fetch_with_history(
-                client,
-                channel.clone(),
-                None,
-                &self.installed,
-                history,
-            )
-            .await?;
+            index = self.fetch_index(client, channel, &mut file.history).await?;
         }
         file.write()?;
         self.warnings.extend(list_warnings(&index));
@@ -223,8 +213,7 @@ impl<R: BufRead, W: Write> Worker<R, W> {
             let OutputRef { package, output } = output;
             if let Some(build) = build {
                 let stem = format!("{}_{package}_{output}", build.sequence);
-                let version = (build.offer.as_ref())
-                    .map_or("", |offer| strip_recipe_suffixes(&offer.recipe_version));
+                let version = (build.offer.as_ref()).map_or("", Offer::get_source_version);
                 let instances = (self.installed.foreign_instances)
                     .list_archive_stanzas(output.as_str(), version)
                     .map_err(anyhow::Error::msg)?;
@@ -241,29 +230,24 @@ impl<R: BufRead, W: Write> Worker<R, W> {
         }
         let history = file.merge_other_channels()?;
         let relations = self.query_archive(|send| fetch_bounded_relations(send));
-        let names =
-            ArchiveOffers::new(&history, &self.installed.controls, &builds).list_names(&relations);
-        let archive = self.query_archive(|send| fetch_archive_stanzas(&names, send));
-        let offers = ArchiveOffers::new(&history, &self.installed.controls, &builds);
-        for (name, version) in offers.select_versions(&archive) {
+        let names = ArchiveOffers::new(&history, &self.installed, &builds).list_names(&relations);
+        let mut archive = self.query_archive(|send| fetch_archive_stanzas(&names, send));
+        archive.extend(index.replacements.clone());
+        let offers = ArchiveOffers::new(&history, &self.installed, &builds);
+        for (name, version) in offers.select_versions(&archive, &index.replacements) {
             let control = &archive[name];
             let archive_version = control.get_value("Version");
             match (self.installed.foreign_instances)
                 .list_archive_stanzas(name, control.get_source_version())
             {
                 Ok(instances) => {
-                    // `apt-get download NAME=VERSION` would select the build instead of this file.
-                    build_stanzas.retain(|(other, version, _)| {
-                        *other != name || *version != archive_version
+                    build_stanzas.retain(|(other, build_version, _)| {
+                        *other != name || !must_omit_build(build_version, control, &version)
                     });
                     let stem = format!("archive_{name}_{archive_version}");
                     packages +=
                         &format_stanzas(channel, control.clone(), stem, &version, &instances)?;
-                    if offers.replaces_patch(name, control) {
-                        self.warnings.push(format!(
-                            "the archive's update {archive_version} replaces the patched {name}"
-                        ));
-                    }
+                    self.warnings.extend(offers.format_warning(name, control));
                 }
                 Err(cause) => (self.warnings).push(format!(
                     "not offered: the archive's {name} {archive_version} {cause}"
@@ -271,6 +255,56 @@ impl<R: BufRead, W: Write> Worker<R, W> {
             }
         }
         Ok(String::from_iter(build_stanzas.into_iter().map(|(.., text)| text)) + &packages)
+    }
+
+    /// Selects the builds again if apt's preferences exclude one of them.
+    async fn fetch_index(
+        &mut self,
+        client: &Client,
+        channel: &ChannelName,
+        history: &mut ChannelHistory,
+    ) -> anyhow::Result<ChannelIndex> {
+        let previous_history = history.clone();
+        let index = self.select_builds(client, channel, history).await?;
+        let (mut offers, mut has_upgrade) = (String::new(), false);
+        for Binary { output, build, .. } in &index.binaries {
+            if let Some(build) = build {
+                offers += &format!("{}={} ", output.output, build.apt_version);
+                has_upgrade |= (self.installed.controls.get(output.output.as_str()))
+                    .is_some_and(|old| old.get_value("Version") != build.apt_version);
+            }
+        }
+        if has_upgrade {
+            let names = self.query_archive(|send| fetch_excluded_names(&offers, send));
+            if !names.is_empty() {
+                self.installed.excluded_names = names;
+                *history = previous_history;
+                let result = self.select_builds(client, channel, history).await;
+                self.installed.excluded_names.clear();
+                return result;
+            }
+        }
+        Ok(index)
+    }
+
+    async fn select_builds(
+        &mut self,
+        client: &Client,
+        channel: &ChannelName,
+        history: &mut ChannelHistory,
+    ) -> anyhow::Result<ChannelIndex> {
+        let installed = std::mem::take(&mut self.installed);
+        let result = ChannelIndex::fetch_with_history(
+            client,
+            channel.clone(),
+            None,
+            &installed,
+            Some(history),
+            |names| self.query_archive(|send| fetch_stanzas_and_providers(names, send)),
+        )
+        .await;
+        self.installed = installed;
+        result
     }
 
     fn query_archive<T: Default>(

@@ -30,6 +30,14 @@ pub(super) struct CommitStatement {
     pub amendment_hashes: Vec<AmendmentHash>,
 }
 
+impl CommitStatement {
+    /// Returns the length of the prefix of `hashes` that this statement covers.
+    pub(super) fn count_common_amendments(&self, hashes: &[AmendmentHash]) -> usize {
+        let pairs = self.amendment_hashes.iter().zip(hashes);
+        pairs.take_while(|(left, right)| left == right).count()
+    }
+}
+
 impl Signable for CommitStatement {
     const DOMAIN: &'static str = "commit-statement";
 }
@@ -84,9 +92,10 @@ impl Node {
         let save = move |node: &Node| {
             let hashes = Vec::from_iter(chain.amendments.iter().map(hash_amendment));
             let compute_rank = |signed: &Signed<CommitStatement>| {
-                let pairs = signed.body.amendment_hashes.iter().zip(&hashes);
-                let common_count = pairs.take_while(|(left, right)| left == right).count();
-                (signed.body.epoch, common_count)
+                (
+                    signed.body.epoch,
+                    signed.body.count_common_amendments(&hashes),
+                )
             };
             let mut saved = node.commit_statements.0.lock();
             let (mut merged, mut has_changed) = (saved.clone(), false);

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::body::Body;
@@ -27,6 +27,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
+use super::peer::PeerRequest;
 use super::{Node, NodeError, decode_command};
 use crate::Operation;
 
@@ -39,6 +40,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// and its peers' may all precede the replicas that joined later, whose offers then arrive first.
 pub(super) const MIN_LISTEN_DURATION: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A replica that follows a leader drops the members of a later epoch this long after their last summary.
+const RESUMED_CHARTER_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_OFFER_COUNT: usize = 4;
 
 /// Verified amendments from the genesis on, and the charter that they give.
@@ -68,6 +71,11 @@ pub(super) struct Discovery {
     chain: Mutex<Arc<Chain>>,
     /// The amendments of the index, which every other chain must extend.
     applied_amendments: Mutex<Vec<MultiSigned<Amendment>>>,
+    /// The charter of a later epoch than the log's, and when it arrived. It need not extend
+    /// `applied_amendments`, which that epoch may have abandoned.
+    resumed_charter: Mutex<Option<(Charter, Instant)>>,
+    /// The latest epoch of the summaries that arrived while this replica waited, and its longest chain.
+    summarized_amendments: Mutex<(u64, Vec<MultiSigned<Amendment>>)>,
     /// A replica that follows a leader reads no offer.
     is_waiting: AtomicBool,
     offers: Semaphore,
@@ -85,6 +93,8 @@ impl Discovery {
             url_overrides,
             chain: Mutex::new(Arc::new(Chain::new(Vec::new(), genesis.clone()))),
             applied_amendments: Mutex::default(),
+            resumed_charter: Mutex::default(),
+            summarized_amendments: Mutex::default(),
             is_waiting: true.into(),
             offers: Semaphore::new(MAX_CONCURRENT_OFFER_COUNT),
         }))
@@ -101,6 +111,84 @@ impl Discovery {
         if !chain.amendments.starts_with(amendments) {
             *chain = Arc::new(Chain::new(amendments.to_vec(), charter.clone()));
         }
+    }
+
+    /// Makes the replicas of `charter`, which continue the log in a later epoch, peers of this one.
+    pub(super) fn record_resumed_charter(&self, charter: Charter) {
+        *self.resumed_charter.lock() = Some((charter, Instant::now()));
+    }
+
+    /// Notes, for a waiting replica, that `signer` reports `amendments` as committed in `epoch`.
+    /// `signer` is `None` if an authenticated peer has checked it.
+    pub(super) async fn record_summary(
+        &self,
+        signer: Option<PublicKey>,
+        epoch: u64,
+        amendments: &[MultiSigned<Amendment>],
+    ) {
+        let outranks = |known: &(u64, Vec<_>)| (epoch, amendments.len()) > (known.0, known.1.len());
+        let is_expected = signer.is_none() || self.is_waiting.load(Relaxed);
+        if !is_expected || !outranks(&self.summarized_amendments.lock()) {
+            return;
+        }
+        let chain = self.verify_chain(amendments.to_vec()).await;
+        let is_valid = chain.amendments.len() == amendments.len()
+            && signer.is_none_or(|key| {
+                self.list_all_replicas(amendments)
+                    .any(|replica| replica.key == key)
+            });
+        let mut known = self.summarized_amendments.lock();
+        if is_valid && outranks(&known) {
+            *known = (epoch, chain.amendments);
+        }
+    }
+
+    pub(super) fn encode_summarized_amendments(&self) -> Vec<u8> {
+        encode(&*self.summarized_amendments.lock())
+    }
+
+    /// Records the summary that `peer_id` has received, whose signer may not reach this replica.
+    pub(super) async fn copy_summary(&self, node: &Node, peer_id: u64) -> Result<(), NodeError> {
+        let (epoch, amendments): (u64, Vec<_>) =
+            (node.call_peer(peer_id, &PeerRequest::GetSummarizedAmendments)).await?;
+        self.record_summary(None, epoch, &amendments).await;
+        Ok(())
+    }
+
+    /// Returns the replicas of each amendment in the recovered log, and in a summary that extends
+    /// it. A summary from before `epoch` can list abandoned replicas, and is ignored.
+    pub(super) async fn read_member_sets(
+        &self,
+        node: &Arc<Node>,
+        epoch: u64,
+    ) -> anyhow::Result<Vec<Vec<Member>>> {
+        let logged = self
+            .verify_chain(read_logged_amendments(node).await?)
+            .await
+            .amendments;
+        let (summary_epoch, summarized) = &*self.summarized_amendments.lock();
+        let amendments = match *summary_epoch >= epoch && summarized.starts_with(&logged) {
+            true => summarized,
+            false => &logged,
+        };
+        let member_sets = amendments
+            .iter()
+            .filter_map(|each| match &each.body.change {
+                CharterChange::Replicas(replicas) => {
+                    Some(replicas.iter().map(Member::from).collect())
+                }
+                _ => None,
+            });
+        Ok(member_sets.collect())
+    }
+
+    fn list_resumed_members(&self) -> Vec<Member> {
+        let mut resumed = self.resumed_charter.lock();
+        resumed.take_if(|(_, arrival_time)| {
+            !self.is_waiting.load(Relaxed) && arrival_time.elapsed() > RESUMED_CHARTER_LIFETIME
+        });
+        let replicas = resumed.iter().flat_map(|(charter, _)| &charter.replicas);
+        replicas.map(Member::from).collect()
     }
 
     /// Builds a chain from those of `candidates` that continue it.
@@ -369,6 +457,7 @@ pub(super) async fn run_discovery(node: Arc<Node>, discovery: Arc<Discovery>, ke
                     node.stop.cancel();
                 }
             }
+            members.extend(discovery.list_resumed_members());
             node.consensus.set_discovered_members(members);
             sleep(RETRY_DELAY).await;
         }

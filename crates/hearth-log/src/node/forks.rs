@@ -106,6 +106,20 @@ fn proves_abandonment(node: &Node, summary: &HistorySummary, own: &OwnHistory) -
     })
 }
 
+/// Whether a member of the Raft log has stated a later epoch, and `summary` holds every amendment of
+/// `own` that this epoch has kept. `own.charter` can precede that log's members after a crash.
+fn proves_later_epoch(node: &Node, summary: &HistorySummary, own: &OwnHistory) -> bool {
+    let hashes = Vec::from_iter(own.amendments.iter().map(hash_amendment));
+    let statement = summary
+        .statements
+        .iter()
+        .find(|each| each.body.epoch > own.epoch && node.consensus.has_member_key(each.signer));
+    statement.is_some_and(|each| {
+        let kept = &own.amendments[..each.body.count_common_amendments(&hashes)];
+        summary.amendments.starts_with(kept) && each.verify(&node.network).is_ok()
+    })
+}
+
 /// Whether `summary` has a statement that satisfies `predicate`, by a replica of `own.charter`.
 fn has_statement(
     node: &Node,
@@ -128,6 +142,9 @@ async fn check_summary(
     let verify = move |node: &Node| Ok(summary.verify(&node.network).map(|()| summary));
     let Signed { body, signer, .. } =
         (node.run_blocking(verify).await?).map_err(hearth_io::HttpError::bad_request)?;
+    discovery
+        .record_summary(Some(signer), body.epoch, &body.amendments)
+        .await;
     let has_ever_listed = |amendments: &[MultiSigned<Amendment>], key| {
         (discovery.list_all_replicas(amendments)).any(|replica| replica.key == key)
     };
@@ -142,7 +159,8 @@ async fn check_summary(
     let own = node.read_own_history().await?;
     let is_abandoned =
         !body.amendments.starts_with(&own.amendments) && proves_abandonment(node, &body, &own);
-    if !is_abandoned && !is_ahead_of(&own) {
+    let has_later_epoch = proves_later_epoch(node, &body, &own);
+    if !is_abandoned && !has_later_epoch && !is_ahead_of(&own) {
         return Ok(());
     }
     let chain = discovery.verify_chain(body.amendments.clone()).await;
@@ -150,14 +168,24 @@ async fn check_summary(
         return Ok(());
     }
     let own_key = node.keys.get_public_key();
+    let is_member =
+        (chain.charter.replicas.iter()).any(|each| (each.id, each.key) == (node.id, own_key));
+    if has_later_epoch && is_member {
+        // The next request to or from those replicas makes this one recover from them.
+        discovery.record_resumed_charter(chain.charter);
+        return Ok(());
+    }
     let cause = if is_abandoned {
         // The leader of the later epoch makes its own members recover, if they accept its requests.
-        if has_replica(&chain.charter, own_key) && has_replica(&own.charter, signer) {
+        // Otherwise a member waits for a summary whose amendments do not lag.
+        if is_member || has_replica(&chain.charter, own_key) && has_replica(&own.charter, signer) {
             return Ok(());
         }
         format!(
             "replica {signer} has accepted the loss of an amendment that this replica has applied"
         )
+    } else if !is_ahead_of(&own) {
+        return Ok(());
     } else {
         // If neither chain has listed the other replica, the conflict does not identify the fork.
         if !has_ever_listed(&body.amendments, own_key)
@@ -203,10 +231,23 @@ impl Node {
             {
                 amendments = chain.amendments[..=index].to_vec();
             }
+            // The saved statements prove the commit of amendments that a lagging index lacks.
+            let statements = node.list_commit_statements();
+            if chain.amendments.len() > amendments.len() {
+                let hashes = Vec::from_iter(chain.amendments.iter().map(hash_amendment));
+                let last_epoch = node.consensus.get_entry_epoch(u64::MAX);
+                let committed_count = (statements.iter())
+                    .filter(|each| last_epoch > epoch && each.body.epoch == last_epoch)
+                    .map(|each| each.body.count_common_amendments(&hashes))
+                    .max();
+                if let Some(count) = committed_count.filter(|count| *count > amendments.len()) {
+                    amendments = chain.amendments[..count].to_vec();
+                }
+            }
             let summary = HistorySummary {
                 epoch,
                 amendments,
-                statements: node.list_commit_statements(),
+                statements,
             };
             Ok(encode(&node.keys.sign_response(&node.network, summary)))
         };

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use hearth_api::read_trust_file;
-use hearth_consensus::{Consensus, Member, Recovered, RestartReason, Role};
+use hearth_consensus::{Consensus, Continuation, Member, Recovered, RestartReason, Role};
 use hearth_core::{Charter, PublicKey, SecretKey};
 use hearth_io::fs::DirectoryLock;
 use hearth_io::key_file::read_key_file;
@@ -42,6 +42,7 @@ struct Process {
     /// The replica's id and its handle, until that has run. An operator's acceptance of a loss is
     /// bound to the handle.
     recovering: Option<(u64, Consensus)>,
+    continuation: Option<Continuation>,
     /// How long it listens for unknown replicas before it continues without a leader.
     listen_duration: Duration,
 }
@@ -65,6 +66,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         genesis,
         key,
         recovering: None,
+        continuation: None,
         listen_duration: match is_new_network {
             true => Duration::ZERO,
             false => MIN_LISTEN_DURATION,
@@ -118,6 +120,7 @@ async fn run_once(process: &mut Process, stop: CancellationToken) -> anyhow::Res
         discovery,
         key,
         recovering,
+        continuation,
         listen_duration,
         ..
     } = process;
@@ -136,10 +139,11 @@ async fn run_once(process: &mut Process, stop: CancellationToken) -> anyhow::Res
         node.clone(),
         discovery.clone(),
     ));
-    let router = create_router(&node)
+    let listen_deadline = Instant::now() + *listen_duration;
+    let router = create_router(&node, discovery.clone(), listen_deadline)
         .merge(discovery.create_router())
         .merge(forks::create_router(node.clone(), discovery.clone()));
-    let recovery = recover(&node, discovery, Instant::now() + *listen_duration);
+    let recovery = recover(&node, discovery, listen_deadline);
     let serve = listener.serve(router, stop.clone());
     let replicate = async {
         let _stop_on_return = stop.drop_guard_ref();
@@ -157,6 +161,7 @@ async fn run_once(process: &mut Process, stop: CancellationToken) -> anyhow::Res
             .await
     };
     let ((), result) = tokio::join!(serve, replicate);
+    *continuation = node.consensus.get_continuation().await;
     // The files stay locked until the cancelled tasks have dropped their references.
     let mut node = node;
     let node = loop {
@@ -197,6 +202,7 @@ async fn open_node(
         key,
         discovery,
         recovering,
+        continuation,
         ..
     } = process;
     let (layout, http) = (
@@ -227,12 +233,14 @@ async fn open_node(
         known_members: charter.replicas.iter().map(Member::from).collect(),
         url_overrides: config.url_overrides.0.clone(),
     };
+    let continuation = continuation.take();
+    let open_consensus = move || Consensus::open_with_continuation(consensus_config, continuation);
     let consensus = match recovering
         .take()
         .filter(|(previous_id, _)| *previous_id == id)
     {
         Some((_, consensus)) => consensus,
-        None => hearth_transfer::run_blocking(|| Consensus::open(consensus_config)).await?,
+        None => hearth_transfer::run_blocking(open_consensus).await?,
     };
     *recovering = Some((id, consensus.clone()));
     let (size, metrics) = (machine.get_store().count_leaves(), metrics::Metrics::new());
@@ -316,7 +324,11 @@ async fn find_own_id(
     Ok(tokio::join!(serve, wait).1)
 }
 
-fn create_router(node: &Arc<Node>) -> axum::Router {
+fn create_router(
+    node: &Arc<Node>,
+    discovery: Arc<Discovery>,
+    listen_deadline: Instant,
+) -> axum::Router {
     let (peer_node, health_node) = (node.clone(), node.clone());
     let check_health = move || {
         health_node
@@ -338,7 +350,13 @@ fn create_router(node: &Arc<Node>) -> axum::Router {
     routes::create_router(node.clone())
         .merge(blobs::create_router(node.clone()))
         .merge(node.consensus.create_router(move |sender_id, body| {
-            peer::handle_peer_request(peer_node.clone(), sender_id, body)
+            peer::handle_peer_request(
+                peer_node.clone(),
+                discovery.clone(),
+                listen_deadline,
+                sender_id,
+                body,
+            )
         }))
         .merge(create_monitoring_router(
             node.metrics.create_registry(),
@@ -363,6 +381,24 @@ async fn recover(
                 tracing::warn!(peer_id, %error, "cannot copy blobs during recovery");
                 sleep(RETRY_DELAY).await;
                 continue 'recovery;
+            }
+        }
+        if !recovered.has_leader {
+            for peer_id in &recovered.peer_ids {
+                if let Err(error) = discovery.copy_summary(node, *peer_id).await {
+                    tracing::warn!(peer_id, %error, "cannot copy the history summary during recovery");
+                    sleep(RETRY_DELAY).await;
+                    continue 'recovery;
+                }
+            }
+            let member_sets = discovery
+                .read_member_sets(node, recovered.get_epoch())
+                .await?;
+            if !node
+                .consensus
+                .require_later_members(&recovered, &member_sets)
+            {
+                continue;
             }
         }
         node.fetch_commit_statements(discovery, &recovered.peer_ids)

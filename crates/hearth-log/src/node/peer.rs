@@ -12,6 +12,7 @@ use hearth_io::HttpError;
 use hearth_io::wire::encode;
 use hearth_tlog::{Hash, SignedCheckpoint};
 
+use super::discovery::Discovery;
 use super::{Node, NodeError};
 
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -43,6 +44,8 @@ pub(super) enum PeerRequest {
     ListCommitStatements,
     /// A client's query, to `Signed<RelayResponse>`.
     Relay(hearth_api::relay::RelayRequest),
+    /// To `(u64, Vec<MultiSigned<Amendment>>)`: the epoch and the chain of the best received summary.
+    GetSummarizedAmendments,
 }
 
 impl Node {
@@ -62,6 +65,8 @@ impl Node {
 
 pub(super) async fn handle_peer_request(
     node: Arc<Node>,
+    discovery: Arc<Discovery>,
+    listen_deadline: std::time::Instant,
     sender_id: u64,
     body: Bytes,
 ) -> Result<Bytes, HttpError> {
@@ -99,6 +104,11 @@ pub(super) async fn handle_peer_request(
                 .run_blocking(|node| Ok(node.list_commit_statements()))
                 .await?,
         ),
+        PeerRequest::GetSummarizedAmendments => {
+            // Until `listen_deadline`, a running replica's summary may not have arrived.
+            tokio::time::sleep_until(listen_deadline.into()).await;
+            discovery.encode_summarized_amendments()
+        }
         PeerRequest::Append { address, body } => {
             encode(&node.accept_forwarded_append(address, body).await?)
         }

@@ -1,8 +1,12 @@
 //! Queries of real replicas, of which one lies and holds its own key.
 
 use axum::routing::post;
-use hearth_api::log::{RECORDS_PATH, RELEASE_STATUS_PATH, REVOKED_KEYS_PATH};
-use hearth_api::status::{ReleaseQuery, StatusClient, StatusRequest, StatusResponse};
+use hearth_api::log::{
+    RECORDS_PATH, RELEASE_PROGRESS_PATH, RELEASE_STATUS_PATH, REVOKED_KEYS_PATH,
+};
+use hearth_api::status::{
+    ProgressResponse, ReleaseQuery, StatusClient, StatusRequest, StatusResponse,
+};
 use hearth_api::{LogClient, UrlOverrides};
 use hearth_core::{KeyIndex, LoggedRecord, Signed};
 use hearth_io::{Borsh, CancellationToken, Listener};
@@ -67,9 +71,7 @@ fn serve_forged_status(
     serve_router(axum::Router::new().route(RELEASE_STATUS_PATH, post(answer)))
 }
 
-/// An open bug; see journal/bugs/governance-one_replica_falsifies_reports.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the forged counts are shown")]
 async fn one_of_two_responders_cannot_falsify_unfinished_counts() {
     let mut cluster = Cluster::start(3, Default::default()).await;
     cluster
@@ -81,22 +83,131 @@ async fn one_of_two_responders_cannot_falsify_unfinished_counts() {
         let result = client
             .fetch_logged_status(&get_channel(), &ReleaseQuery::default())
             .await;
-        result.unwrap().unwrap()
+        result.map(Result::unwrap)
     };
-    let mut forged = fetch_status(&charter).await;
+    let mut forged = fetch_status(&charter).await.unwrap();
     let expected = forged.status.progress;
     forged.status.progress.building_count += 1;
     charter.sequence += 1;
     charter.replicas[0].url = serve_forged_status(cluster.network.id, &Ok(forged));
+    let actual = fetch_status(&charter).await.unwrap().status.progress;
+    assert_eq!(actual, expected);
     // A leader would still answer through its follower, so each replica is left out in turn.
-    let mut actual = Vec::new();
     for index in [1, 2] {
         let mut charter = charter.clone();
         charter.replicas[index].url = serve_router(axum::Router::new());
-        actual.push(fetch_status(&charter).await.status.progress);
+        // Two reports that differ do not show which is false, so the call must then fail.
+        match fetch_status(&charter).await {
+            Ok(actual) => assert_eq!(actual.status.progress, expected, "forged counts"),
+            Err(error) => assert!(format!("{error:?}").contains("Unavailable"), "{error:?}"),
+        }
     }
     cluster.stop().await;
-    assert_eq!(actual, [expected; 2], "the forged counts are shown");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_honest_report_outvotes_forged_counts() {
+    let mut cluster = Cluster::start(3, Default::default()).await;
+    cluster
+        .append_all(&cluster.network.create_setup_with_packages(4, 5))
+        .await;
+    let (genesis, network) = (cluster.network.genesis.clone(), cluster.network.id);
+    let fetch_status = async |charter: &hearth_core::Charter| {
+        let client = StatusClient::new(cluster.http.clone(), &genesis, charter);
+        let result = client
+            .fetch_logged_status(&get_channel(), &ReleaseQuery::default())
+            .await;
+        result.unwrap().unwrap()
+    };
+    let expected = fetch_status(&genesis).await;
+    let mut forged = expected.clone();
+    forged.status.progress.building_count += 1;
+    let json = serde_json::to_string(&Ok::<_, ()>(&expected)).unwrap();
+    let answer_late = async move |Borsh(request): Borsh<StatusRequest>| {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        let response = StatusResponse { request, json };
+        Borsh(Signed::new(&network, &create_key("replica", 2), response))
+    };
+    let mut charter = genesis.clone();
+    charter.sequence += 1;
+    charter.replicas[0].url = serve_forged_status(network, &Ok(forged));
+    charter.replicas[2].url =
+        serve_router(axum::Router::new().route(RELEASE_STATUS_PATH, post(answer_late)));
+    assert_eq!(fetch_status(&charter).await, expected);
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bare_majority_agrees_although_its_building_counts_never_overlap() {
+    let mut cluster = Cluster::start(3, Default::default()).await;
+    cluster
+        .append_all(&cluster.network.create_setup_with_packages(4, 5))
+        .await;
+    let (genesis, network) = (cluster.network.genesis.clone(), cluster.network.id);
+    let fetch_status = async |charter: &hearth_core::Charter| {
+        let client = StatusClient::new(cluster.http.clone(), &genesis, charter);
+        let result = client
+            .fetch_logged_status(&get_channel(), &ReleaseQuery::default())
+            .await;
+        result.unwrap().unwrap()
+    };
+    let mut report = fetch_status(&genesis).await;
+    report.status.progress.building_count -= 1;
+    report.status.progress.waiting_count += 1;
+    for index in [1, 2] {
+        let mut charter = genesis.clone();
+        charter.sequence += 1;
+        charter.replicas[0].url = serve_forged_status(network, &Ok(report.clone()));
+        charter.replicas[index].url = serve_router(axum::Router::new());
+        assert_eq!(fetch_status(&charter).await.status.progress.count_open(), 5);
+    }
+    cluster.stop().await;
+}
+
+/// An open bug; see journal/bugs/governance-one_replica_falsifies_reports.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the forged progress is shown")]
+async fn one_replica_cannot_falsify_the_progress_bar() {
+    let mut cluster = Cluster::start(3, Default::default()).await;
+    cluster
+        .append_all(&cluster.network.create_setup_with_packages(4, 5))
+        .await;
+    let (genesis, channel, query) = (
+        &cluster.network.genesis,
+        get_channel(),
+        ReleaseQuery::default(),
+    );
+    let client = StatusClient::new(cluster.http.clone(), genesis, genesis);
+    let mut forged = client
+        .fetch_logged_status(&channel, &query)
+        .await
+        .unwrap()
+        .unwrap();
+    let expected = forged.status.progress;
+    forged.status.progress.building_count += 1;
+    let json = serde_json::to_string(&Ok::<_, ()>(forged)).unwrap();
+    let answer = async move || {
+        Borsh(ProgressResponse {
+            poll_delay_ms: 0,
+            json,
+        })
+    };
+    let mut charter = genesis.clone();
+    charter.sequence += 1;
+    charter.replicas[0].url =
+        serve_router(axum::Router::new().route(RELEASE_PROGRESS_PATH, post(answer)));
+    let mut actual = Vec::new();
+    for _ in 0..2 * CLIENT_COUNT {
+        let client = StatusClient::new(cluster.http.clone(), genesis, &charter);
+        let (report, _) = client.poll_logged_status(&channel, &query).await.unwrap();
+        actual.push(report.unwrap().status.progress);
+    }
+    cluster.stop().await;
+    assert_eq!(
+        actual,
+        [expected; 2 * CLIENT_COUNT],
+        "the forged progress is shown"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

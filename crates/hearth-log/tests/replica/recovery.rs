@@ -193,6 +193,111 @@ fn copy_directory(source: &Path, destination: &Path) {
     );
 }
 
+/// Returns the founders' amendment that adds the next replica.
+fn sign_addition(cluster: &Cluster) -> MultiSigned<Amendment> {
+    let genesis = &cluster.network.genesis;
+    let count = genesis.replicas.len();
+    let keys = Vec::from_iter(
+        (0..)
+            .map(|index| create_key("replica", index))
+            .take(count + 1),
+    );
+    let added = describe_replica(count as u64, &cluster.urls[count], &keys[count]);
+    let amendment = Amendment {
+        previous: genesis.compute_hash(),
+        change: CharterChange::Replicas([&genesis.replicas[..], &[added]].concat()),
+    };
+    MultiSigned::new(&cluster.network.id, &keys[..count], amendment)
+}
+
+/// Waits until replica 0 needs an answer from `missing_id`, and fails if it serves the log first.
+async fn wait_for_missing_replica(cluster: &Cluster, missing_id: u64) {
+    let reason = format!("declare-lost {missing_id} ");
+    wait_until(&reason, async || {
+        assert!(cluster.get(0, "/health").await.is_err());
+        let status = cluster.get(0, "/v1/status").await.ok()?;
+        (String::from_utf8_lossy(&status).contains(&reason)).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_waits_for_a_replica_that_only_a_logged_amendment_lists() {
+    let mut cluster = Cluster::start(1, Options::default()).await;
+    cluster.start_replica(1);
+    let amendment = Submission::Amendment(sign_addition(&cluster));
+    cluster.append_all(&[amendment]).await;
+    let url = cluster.urls[1].clone().into_bytes();
+    wait_until("the entry that adds the learner", async || {
+        let members = cluster.get(0, "/v1/members").await.ok()?;
+        members.windows(url.len()).position(|each| each == url)
+    })
+    .await;
+    cluster.append_all(&cluster.network.create_setup(4)).await;
+    cluster.stop().await;
+
+    // Ends the log within that entry, as a crash does.
+    let layout = hearth_log::Layout::new(&cluster.get_data_directory(0));
+    let path = layout.raft_directory.join(format!("{:020}.segment", 0));
+    let bytes = std::fs::read(&path).unwrap();
+    let mut offsets = (0..bytes.len()).filter(|offset| bytes[*offset..].starts_with(&url));
+    std::fs::write(&path, &bytes[..offsets.nth(1).unwrap()]).unwrap();
+    std::fs::remove_dir_all(layout.index_directory).unwrap();
+    for name in ["committed", "durable-count"] {
+        std::fs::remove_file(layout.raft_directory.join(name)).unwrap();
+    }
+    cluster.start_replica(0);
+    wait_for_missing_replica(&cluster, 1).await;
+    cluster.start_replica(1);
+    cluster.fetch_checkpoint(0).await;
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_waits_for_a_replica_that_only_a_summary_lists() {
+    check_recovery_after_summary(&[0, 1], &[2]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_waits_for_a_replica_that_only_a_summary_sent_to_a_peer_lists() {
+    check_recovery_after_summary(&[1], &[0, 2]).await;
+}
+
+/// Restarts three founders. Only `receiver_indexes` get a summary that adds replica 3.
+async fn check_recovery_after_summary(receiver_indexes: &[usize], other_indexes: &[usize]) {
+    /// The epoch, the amendments and the number of commit statements.
+    #[derive(borsh::BorshSerialize)]
+    struct HistorySummary(u64, Vec<MultiSigned<Amendment>>, u32);
+    impl Signable for HistorySummary {
+        const DOMAIN: &'static str = "history-summary";
+    }
+    let mut cluster = Cluster::start(3, Options::default()).await;
+    for index in 0..3 {
+        cluster.fetch_checkpoint(index).await;
+    }
+    cluster.stop().await;
+    let summary = HistorySummary(0, vec![sign_addition(&cluster)], 0);
+    let body = hearth_io::wire::encode(&Signed::new(
+        &cluster.network.id,
+        &create_key("replica", 3),
+        summary,
+    ));
+    for &index in receiver_indexes {
+        cluster.start_replica(index);
+        let url = format!("{}/v1/history-summary", cluster.urls[index]);
+        wait_until("the summary is received", async || {
+            let response = cluster.http.post(&url).body(body.clone()).send().await;
+            response.ok()?.error_for_status().ok()
+        })
+        .await;
+    }
+    for &index in other_indexes {
+        cluster.start_replica(index);
+    }
+    wait_for_missing_replica(&cluster, 3).await;
+    cluster.stop().await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restored_founder_recovers_from_a_later_member_or_stops() {
     let mut cluster = Cluster::start(1, Options::default()).await;
@@ -201,13 +306,7 @@ async fn a_restored_founder_recovers_from_a_later_member_or_stops() {
     cluster.stop_replica(0).await;
     copy_directory(&directory, &backup);
     (0..2).for_each(|index| cluster.start_replica(index));
-    let genesis = &cluster.network.genesis;
-    let added = describe_replica(1, &cluster.urls[1], &create_key("replica", 1));
-    let amendment = Amendment {
-        previous: genesis.compute_hash(),
-        change: CharterChange::Replicas([&genesis.replicas[..], &[added]].concat()),
-    };
-    let amendment = MultiSigned::new(&cluster.network.id, [&create_key("replica", 0)], amendment);
+    let amendment = sign_addition(&cluster);
     cluster
         .append_all(&[Submission::Amendment(amendment)])
         .await;
@@ -224,6 +323,8 @@ async fn a_restored_founder_recovers_from_a_later_member_or_stops() {
         cluster.start_replica(0);
     }
     cluster.wait_for_failure(0).await;
+    let report = check_directory(&directory, &cluster.network.genesis, false).unwrap();
+    assert!(report.problems.concat().contains("holds a fork"));
 
     copy_directory(&backup, &directory);
     cluster.start_replica(0);

@@ -97,7 +97,7 @@ impl StateFile {
             .map_err(|error| self.record_error(error))
     }
 
-    fn ensure_open(&self) -> io::Result<()> {
+    pub(crate) fn ensure_open(&self) -> io::Result<()> {
         if self.is_corrupt.swap(false, Relaxed) {
             ignore_not_found(fs_err::remove_file(&self.path))?;
         }

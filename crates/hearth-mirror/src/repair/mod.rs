@@ -33,7 +33,7 @@ use crate::admission::RequestClass;
 use crate::eviction::Requester;
 use crate::follower::{LogState, list_signers};
 use crate::preamble::fetch_blob_ref;
-use crate::store::{BlobRow, Owner, Retention};
+use crate::store::{BlobRow, Insertion, Owner, Retention};
 use queue::Failure;
 pub(crate) use queue::{Cause, MissingBlob, RepairQueue};
 pub(crate) use scan::ScanRequests;
@@ -102,10 +102,15 @@ impl Mirror {
     }
 
     /// Records that `blob` was just uploaded by `owner`, or copied. It blocks.
-    pub(crate) fn record_insertion(&self, blob: BlobRef, owner: Owner) -> io::Result<()> {
-        self.store.record_insertion(blob, owner)?;
-        self.announce_insertion(blob.id);
-        Ok(())
+    pub(crate) fn record_insertion(&self, blob: BlobRef, owner: Owner) -> io::Result<Insertion> {
+        let insertion = self.store.record_insertion(blob, owner)?;
+        match insertion {
+            Insertion::Stored => self.announce_insertion(blob.id),
+            // Another copy would be evicted too.
+            Insertion::Evicted => self.repairs.lock().remove_blob(blob.id),
+            Insertion::Redundant | Insertion::Deleted => {}
+        }
+        Ok(insertion)
     }
 
     pub(crate) fn announce_insertion(&self, id: BlobId) {
@@ -186,7 +191,10 @@ impl Mirror {
         // The single copy repeats any failure, and records it.
         let _ = (self.output_fetcher.fetch_many(jobs.collect(), record_copy)).await;
         let record_copies = move |mirror: &Self| {
-            copied_blobs.retain(|&blob| mirror.record_insertion(blob, None).is_ok());
+            copied_blobs.retain(|&blob| {
+                (mirror.record_insertion(blob, None))
+                    .is_ok_and(|insertion| insertion != Insertion::Deleted)
+            });
             copied_blobs
         };
         let copied_blobs = self.run_blocking(record_copies).await;
@@ -246,7 +254,11 @@ impl Mirror {
             }
         };
         match result {
-            Ok(()) => drop(self.metrics.copied_count.inc()),
+            // The next query ends the repair, unless the blob is expected again.
+            Ok(Insertion::Deleted) => {
+                (self.repairs.lock()).record_failure(Instant::now(), blob.id, Failure::Unavailable);
+            }
+            Ok(_) => drop(self.metrics.copied_count.inc()),
             Err(error) => {
                 self.report_disk_error(&error);
                 let report =

@@ -2,6 +2,7 @@
 //! scheduler. It does no I/O and reads no clock.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use hearth_api::mirror::{
@@ -35,6 +36,11 @@ const REQUEST_INTERVAL: Duration = Duration::from_secs(5);
 /// The time that builders have to offer a listed output before it is reported as lost. It covers
 /// two of their polls, and restarts while they are restoring other damaged blobs.
 const REFILL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Replaces it while another holder is silent. Only this mirror may then list the output, and builders
+/// try that holder first.
+const SILENT_HOLDER_REFILL_TIMEOUT: Duration = Duration::from_secs(15);
+/// After a longer interval between heartbeats, this mirror was too slow to take uploads, or paused.
+const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_REFILL_DURATION: Duration = Duration::from_secs(120);
 /// Lost blobs stop making the mirror unhealthy when none has been lost or restored for this long.
 /// No other mirror has them either, and a rebuild may never reproduce them.
@@ -212,6 +218,9 @@ pub(crate) struct RepairQueue {
     refilled_at: Option<Instant>,
     /// When this mirror last refused an upload because of its load.
     overloaded_at: Option<Instant>,
+    heartbeat_at: Option<Instant>,
+    /// The latest interval between heartbeats that exceeded [`MAX_HEARTBEAT_INTERVAL`].
+    stall: Option<Range<Instant>>,
 }
 
 impl RepairQueue {
@@ -389,6 +398,18 @@ impl RepairQueue {
         }
     }
 
+    /// Records that this mirror runs its blocking steps. Call it each second.
+    pub(crate) fn record_heartbeat(&mut self, now: Instant) {
+        (self.stall, self.heartbeat_at) = (self.find_latest_stall(now), Some(now));
+    }
+
+    fn find_latest_stall(&self, now: Instant) -> Option<Range<Instant>> {
+        match self.heartbeat_at {
+            Some(time) if now > time + MAX_HEARTBEAT_INTERVAL => Some(time..now),
+            _ => self.stall.clone(),
+        }
+    }
+
     /// Records that the builder `key` is uploading a blob that a mirror has listed for it.
     pub(crate) fn record_notice(&mut self, now: Instant, key: &PublicKey) {
         if let Some(&(index, operator)) = self.keys.get(key) {
@@ -541,9 +562,22 @@ impl RepairQueue {
                 && (entry.busy_at.max(self.overloaded_at))
                     .is_some_and(|time| now < time + REFILL_TIMEOUT);
             let is_offered = (entry.refused_at).is_some_and(|time| now < time + BUSY_TIMEOUT);
+            let timeout = match entry.has_silent_holder && entry.cause != Cause::Restoration {
+                true => SILENT_HOLDER_REFILL_TIMEOUT,
+                false => REFILL_TIMEOUT,
+            };
+            let timeout_start = (self.find_latest_stall(now))
+                .filter(|stall| stall.start < listed_at + BUSY_TIMEOUT)
+                .map_or(listed_at, |stall| stall.end.max(listed_at));
+            // An upload during the stall may have gone to another mirror.
+            if let Some(listing) =
+                (entry.listing.as_mut()).filter(|each| each.renewed_at < timeout_start)
+            {
+                (listing.recipients, listing.renewed_at) = (None, now);
+            }
             if !entry.is_lost
                 && !is_offered
-                && now >= listed_at + REFILL_TIMEOUT
+                && now >= timeout_start + timeout
                 && !is_refilling
                 && !is_uncertain
             {

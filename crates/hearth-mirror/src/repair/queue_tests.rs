@@ -313,3 +313,34 @@ fn a_claim_that_no_signer_corroborates_expires_within_a_minute() {
     let page = queue.list_missing_blobs(Some(get_key(0)), 0);
     assert!(page.blobs.contains(&variant.blob));
 }
+
+#[test]
+fn builders_get_time_to_poll_this_mirror_while_another_holder_is_silent() {
+    let (mut queue, mut now, output) = (RepairQueue::new(0), Instant::now(), create_output(0));
+    queue.add_blob(now, output, Cause::Replication);
+    queue.set_silent_holder(output.blob.id, true);
+    queue.record_failure(now, output.blob.id, Failure::Unavailable);
+    fail_queries(&mut queue, &mut now, 14 * SECOND, Failure::Unavailable);
+    assert_eq!(list_lost_blobs(&queue), []);
+    fail_queries(&mut queue, &mut now, 3 * SECOND, Failure::Unavailable);
+    assert_eq!(list_lost_blobs(&queue), [output.blob]);
+}
+
+#[test]
+fn a_stall_of_this_mirror_restarts_the_wait_for_builders_for_a_limited_time() {
+    for (stall_seconds, stall_count) in [(4, 15), (600, 1)] {
+        let (mut queue, mut now, output) = (RepairQueue::new(0), Instant::now(), create_output(0));
+        queue.add_blob(now, output, Cause::Damage);
+        fail_queries(&mut queue, &mut now, 2 * SECOND, Failure::Absent);
+        queue.record_heartbeat(now);
+        for index in 0..stall_count + 2 {
+            assert!(index > stall_count || list_lost_blobs(&queue).is_empty());
+            now += stall_seconds * SECOND;
+            queue.record_failure(now, output.blob.id, Failure::Absent);
+            assert!(queue.find_unaddressed_blob(output.blob.id).is_some());
+            queue.record_heartbeat(now);
+            queue.record_failure(now, output.blob.id, Failure::Absent);
+        }
+        assert_eq!(list_lost_blobs(&queue), [output.blob]);
+    }
+}

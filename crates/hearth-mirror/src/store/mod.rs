@@ -24,19 +24,24 @@ pub(crate) use database::{Database, Reader, Table, Writer, is_damage};
 pub(crate) use limits::Limits;
 pub(crate) use quota::{Item, Owner, Pool};
 use rows::{ABANDONED_BLOBS, DELEGATED_OUTPUTS, Fingerprint, GROUP_ACTIONS};
-pub(crate) use rows::{BLOBS, BlobRow, Retention, Update, VARIANT_POOLS, VariantGroup};
+pub(crate) use rows::{
+    BLOBS, BlobRow, REQUESTED_OUTPUTS, Retention, Update, VARIANT_POOLS, VariantGroup,
+};
 
 pub(crate) const DATABASE_FILE: &str = "blobs.redb";
 /// Has its one row once the table reflects the whole log. Until then a blob without a row may be
 /// required by an entry that has not been applied.
 pub(crate) const IS_COMPLETE: Table<(), ()> = Table::new(b'i');
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Insertion {
     Stored,
     /// The blob was stored before.
     Redundant,
     /// The blob exceeds its owner's quota.
     Evicted,
+    /// A concurrent eviction deleted the file before it was recorded.
+    Deleted,
 }
 
 pub(crate) struct BlobStore {
@@ -174,6 +179,17 @@ impl BlobStore {
         matches!(self.find_row(blob.id), Ok(Some(row)) if row.nar_size == blob.size && row.retention.is_required())
     }
 
+    /// Records that `id` is expected whether or not it was requested.
+    pub(crate) fn clear_request(&self, id: BlobId) -> io::Result<()> {
+        if (self.database)
+            .read(|reader| reader.get(REQUESTED_OUTPUTS, &id))?
+            .is_some()
+        {
+            (self.database).write(|writer| writer.remove(REQUESTED_OUTPUTS, &id))?;
+        }
+        Ok(())
+    }
+
     pub(crate) fn is_pinned(&self, id: BlobId) -> io::Result<bool> {
         (self.database).read(|reader| Pool::Pins.contains(reader, Item::Pin(id)))
     }
@@ -247,12 +263,16 @@ impl BlobStore {
     }
 
     /// Records a file that was just verified and inserted. If it is unbound, `owner` is charged.
-    /// Returns false if that charge evicted it.
-    pub(crate) fn record_insertion(&self, blob: BlobRef, owner: Owner) -> io::Result<bool> {
+    pub(crate) fn record_insertion(&self, blob: BlobRef, owner: Owner) -> io::Result<Insertion> {
         self.update(|update| {
-            let metadata = fs_err::metadata(self.directory.get_path(blob.id))?;
-            update.record_file(blob, Fingerprint::from(&metadata), vec![owner])?;
-            Ok(!update.evicted.contains(&Item::Blob(blob.id)))
+            let Some(file) = self.read_fingerprint(blob.id)? else {
+                return Ok(Insertion::Deleted);
+            };
+            update.record_file(blob, file, vec![owner])?;
+            Ok(match update.evicted.contains(&Item::Blob(blob.id)) {
+                true => Insertion::Evicted,
+                false => Insertion::Stored,
+            })
         })
     }
 
@@ -270,10 +290,7 @@ impl BlobStore {
             return Ok(Insertion::Redundant);
         }
         self.directory.insert_stored(blob, stored)?;
-        Ok(match self.record_insertion(blob, owner)? {
-            true => Insertion::Stored,
-            false => Insertion::Evicted,
-        })
+        Ok(self.record_insertion(blob, owner)?)
     }
 
     /// Charges an upload in progress to `operator`. The token is cancelled if that charge is evicted.
@@ -372,17 +389,5 @@ mod tests {
             store.find_row(blob.id).unwrap().unwrap().retention,
             retention
         );
-    }
-
-    #[test]
-    #[should_panic(expected = "NotFound")]
-    fn a_file_that_is_evicted_before_it_is_recorded_is_no_disk_error() {
-        let root = tempfile::tempdir().unwrap();
-        let config = Config::new(([127, 0, 0, 1], 0).into(), root.path().into(), "".into());
-        let store = BlobStore::open(root.path(), Limits::from_config(&config).unwrap()).unwrap();
-        let nar = hearth_blob::Tree::from_contents(b"output".to_vec()).to_nar();
-        let blob = store.directory.insert_nar(&nar).unwrap();
-        (store.update(|update| update.evict_output(blob.id, true))).unwrap();
-        assert!(!store.record_insertion(blob, None).unwrap());
     }
 }

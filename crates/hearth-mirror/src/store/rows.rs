@@ -27,6 +27,9 @@ const PRIMARY_VARIANTS: Table<VariantGroup, Option<Vec<BlobId>>> = Table::new(b'
 /// The evicted outputs whose last copy, if there is one, is on another mirror. They have no bound row in [`BLOBS`].
 pub(super) const DELEGATED_OUTPUTS: Table<BlobId, ()> = Table::new(b'd');
 
+/// The evicted outputs that only a request has made expected again, until their files arrive.
+pub(crate) const REQUESTED_OUTPUTS: Table<BlobId, ()> = Table::new(b'q');
+
 /// The variants and failure logs that no node delivered. They have no row in [`BLOBS`].
 pub(super) const ABANDONED_BLOBS: Table<BlobId, BlobRow> = Table::new(b'A');
 
@@ -155,6 +158,7 @@ impl Update<'_, '_> {
         retention: Retention,
         estimate_size: impl FnOnce() -> u64,
     ) -> io::Result<Option<BlobRow>> {
+        self.writer.remove(REQUESTED_OUTPUTS, &blob.id)?;
         let previous = self.writer.get(BLOBS, &blob.id)?;
         let old_retention = previous.map_or(Retention::Unbound, |row| row.retention);
         if old_retention == retention
@@ -238,6 +242,7 @@ impl Update<'_, '_> {
     pub(crate) fn evict_output(&mut self, id: BlobId, has_file: bool) -> io::Result<()> {
         budget::release_blob(self.writer, id)?;
         self.writer.remove(BLOBS, &id)?;
+        self.writer.remove(REQUESTED_OUTPUTS, &id)?;
         self.evicted.extend(has_file.then_some(Item::Blob(id)));
         Ok(())
     }
@@ -277,6 +282,7 @@ impl Update<'_, '_> {
         owners: Vec<Owner>,
     ) -> io::Result<()> {
         self.restore_abandoned_row(blob.id)?;
+        self.writer.remove(REQUESTED_OUTPUTS, &blob.id)?;
         let previous = self.writer.get(BLOBS, &blob.id)?;
         let row = BlobRow {
             nar_size: blob.size,

@@ -383,3 +383,56 @@ async fn an_evicted_output_that_a_release_reused_during_an_outage_is_expected_ag
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fsck_reports_a_requested_output_only_once_it_has_returned_or_a_release_uses_it() {
+    let network = Network::start_with(1, |config| config.max_bound_bytes = Some(1)).await;
+    let outputs: [_; 3] = upload_outputs(&network, 100).await;
+    let recipes = ["returned", "reused", "pending"].map(|name| create_recipe(name, &[]));
+    bind_release(&network, &recipes, &outputs).await;
+    replace_release(&network).await;
+    wait_for_health(&network, 0, "ok").await;
+    let (directory, charter) = (&network.directories[0], &network.charter);
+    for output in outputs {
+        wait_until(async || !directory.contains(output.id)).await;
+        let url = network.get_url(0, &format!("/{}", get_blob_path(output.id)));
+        assert_eq!(network.http.get(url).send().await.unwrap().status(), 202);
+    }
+    assert_eq!(upload_output(&network, 0, 100).await.unwrap(), outputs[0]);
+    bind_release(&network, &recipes[1..2], &[]).await;
+    network.stop_mirror(0);
+    directory.remove(outputs[0].id).unwrap();
+    let problems =
+        hearth_mirror::check_table(directory.get_root(), charter, charter.clone(), None, false);
+    let mut expected = [0, 1].map(|index| format!("blob {} is missing", outputs[index].id));
+    expected.sort();
+    assert_eq!(problems.unwrap(), expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a speculative output is given up only after ten minutes"]
+async fn a_speculative_output_that_was_given_up_is_rebuilt_once_it_is_bound() {
+    let (network, output) = (Network::start(1, AMPLE_BYTES).await, create_nar(0).0);
+    let action = network
+        .update_log(|log| {
+            let recipes = [create_recipe("library", &[])];
+            log.publish_release(&recipes);
+            let action = log.schedule_recipe(&recipes[0]);
+            append_vote(log, 4, action, output.into());
+            log.append_schedule(Schedule {
+                speculative_outputs: vec![(action, output.into())],
+                ..Schedule::default()
+            });
+            action
+        })
+        .await;
+    let is_listed =
+        async || list_lost_outputs(&network, 0).await == [LostOutput { action, output }];
+    wait_until(is_listed).await;
+    tokio::time::sleep(std::time::Duration::from_secs(590)).await;
+    wait_until(async || !is_listed().await).await;
+    network
+        .update_log(|log| (0..4).for_each(|number| append_vote(log, number, action, output.into())))
+        .await;
+    wait_until(is_listed).await;
+}

@@ -534,26 +534,25 @@ async fn a_cache_refuses_beyond_its_slots_and_its_monthly_limit_even_after_a_res
 #[should_panic(expected = "a healthy cache was demoted")]
 async fn a_reader_that_is_starved_of_cpu_demotes_no_cache() {
     let fleet = Fleet::start(&[0]);
-    let (blob, reader) = (fleet.insert_blob(1_000_000), fleet.create_reader(9));
+    let (blob, mut reader) = (fleet.insert_blob(1_000_000), fleet.create_reader(9));
+    fleet.fetch_blob(&reader, blob).await;
+    // The reader's only thread stops for 1.1 s after its first request's timeout has started.
+    let pause = Arc::new(std::sync::Once::new());
+    let starve_reader = tower::util::MapRequestLayer::new(move |destination| {
+        pause.call_once(|| std::thread::sleep(Duration::from_millis(1100)));
+        destination
+    });
+    let http = reqwest::Client::builder()
+        .no_proxy()
+        .connector_layer(starve_reader);
+    reader.list = VolunteerList::new(http.build().unwrap());
+    let (operator, key) = (OperatorId(9), PublicKey([255; 32]));
+    (reader.list).set_entries(&fleet.list_entries(operator), &key, operator);
     let run_reader = async {
-        let fetch = fleet.fetch_blob(&reader, blob);
-        // The reader's only thread runs for one step in every 1.1 s.
-        let starve_reader = async {
-            for _ in 0..2 {
-                std::thread::sleep(Duration::from_millis(1100));
-                tokio::task::yield_now().await;
-            }
-        };
-        tokio::join!(fetch, starve_reader);
+        fleet.fetch_blob(&reader, blob).await;
         *fleet.mirror.fault.lock() = Fault::Answers(StatusCode::NOT_FOUND);
         fleet.fetch_blobs(&reader, &[(blob, PLACEMENT)], None).await
     };
-    let mut other_reader = fleet.create_reader(9);
-    // It leaves no connection for the starved reader to reuse.
-    other_reader.list = VolunteerList::new(build_client(&Default::default()).unwrap());
-    let (operator, key) = (OperatorId(9), PublicKey([255; 32]));
-    (other_reader.list).set_entries(&fleet.list_entries(operator), &key, operator);
-    fleet.fetch_blob(&other_reader, blob).await;
     let result = tokio::task::block_in_place(|| {
         let mut builder = tokio::runtime::Builder::new_current_thread();
         builder.enable_all().build().unwrap().block_on(run_reader)

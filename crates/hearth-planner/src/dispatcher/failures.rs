@@ -10,6 +10,7 @@ const EXCLUSION_DURATIONS_MS: [Millis; 3] = [5_000, 40_000, 320_000];
 /// They are this many times as long after a timeout, because another attempt there would cost a longer one.
 const TIMEOUT_EXCLUSION_FACTOR: Millis = 8;
 /// After an error, a machine gets other jobs only if no other is idle, for this long or until a success.
+/// After a timeout it is [`FAILURE_LIFETIME_MS`].
 const PENALTY_DURATION_MS: Millis = 60_000;
 /// A job's errors are forgotten this long after the last.
 pub(super) const FAILURE_LIFETIME_MS: Millis = 3_600_000;
@@ -21,13 +22,24 @@ pub(super) struct Failures {
     /// The time of each job's last error, the number of its errors, and whether the last was a timeout.
     jobs: HashMap<JobId, (Millis, usize, bool)>,
     penalized_until: Millis,
+    last_success_at: Millis,
 }
 
 impl Failures {
-    pub(super) fn record_error(&mut self, now: Millis, job: JobId, is_timeout: bool) {
-        self.penalized_until = now + PENALTY_DURATION_MS;
-        self.jobs
-            .insert(job, (now, self.count_errors(now, &job) + 1, is_timeout));
+    pub(super) fn record_error(&mut self, now: Millis, job: JobId) {
+        self.penalized_until = self.penalized_until.max(now + PENALTY_DURATION_MS);
+        self.insert_entry(job, (now, self.count_errors(now, &job) + 1, false));
+    }
+
+    /// `max_error_count` is the most errors of `job` on a machine of this operator. The latest timeout
+    /// is the longest, so it outweighs them: an earlier one may have been too short for the build.
+    pub(super) fn record_timeout(&mut self, now: Millis, job: JobId, max_error_count: usize) {
+        self.penalized_until = now + FAILURE_LIFETIME_MS;
+        self.insert_entry(job, (now, max_error_count + 1, true));
+    }
+
+    fn insert_entry(&mut self, job: JobId, entry: (Millis, usize, bool)) {
+        self.jobs.insert(job, entry);
         if self.jobs.len() > MAX_JOB_COUNT {
             let mut entries = Vec::from_iter(self.jobs.drain());
             entries.sort_unstable_by_key(|&(job, (failed_at, ..))| (failed_at, job));
@@ -36,8 +48,15 @@ impl Failures {
     }
 
     /// The errors of the job stay, because its record may never reach the log.
-    pub(super) fn record_success(&mut self) {
-        self.penalized_until = 0;
+    pub(super) fn record_success(&mut self, now: Millis) {
+        (self.penalized_until, self.last_success_at) = (0, now);
+    }
+
+    /// Whether some run has succeeded since the last error of `job`, which was no timeout.
+    pub(super) fn has_recovered(&self, job: &JobId) -> bool {
+        (self.jobs.get(job)).is_some_and(|&(failed_at, _, is_timeout)| {
+            !is_timeout && failed_at < self.last_success_at
+        })
     }
 
     pub(super) fn count_errors(&self, now: Millis, job: &JobId) -> usize {

@@ -54,11 +54,14 @@ pub(super) fn reconcile_leases(
             }
             Some(RunResult::Completed(outcome)) => {
                 machine.recent_blobs.extend(outcome.list_blobs());
-                machine.failures.record_success();
+                machine.failures.record_success(now);
             }
             Some(RunResult::LimitExceeded(_)) => {}
             // The run failed, or the builder dropped it without an order.
-            _ => operator.record_error(now, &mut machine.failures, lease.job, false),
+            _ => {
+                machine.failures.record_error(now, lease.job);
+                operator.record_failure(now);
+            }
         }
         operator.leased_jobs.remove(&lease.job);
         false

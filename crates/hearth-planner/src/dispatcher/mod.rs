@@ -51,9 +51,8 @@ struct Operator {
 }
 
 impl Operator {
-    /// `failures` are those of one of its machines.
-    fn record_error(&mut self, now: Millis, failures: &mut Failures, job: JobId, is_timeout: bool) {
-        failures.record_error(now, job, is_timeout);
+    /// Notes that the [`Failures`] of one of its machines have a new entry.
+    fn record_failure(&mut self, now: Millis) {
         self.failures_expire_at = now + FAILURE_LIFETIME_MS;
     }
 }
@@ -237,12 +236,7 @@ impl Dispatcher {
                     .queue
                     .mark_final(&job);
             }
-            Order::RecordTimeout { job, machine } => {
-                if let Some(machine) = self.machines.get_mut(&machine) {
-                    let state = self.operators.entry(machine.operator).or_default();
-                    state.record_error(now, &mut machine.failures, job, true);
-                }
-            }
+            Order::RecordTimeout { job, machine } => drop(self.record_timeout(now, job, machine)),
             Order::Cancel { machine, lease } => drop(self.cancel_lease(machine, lease)),
             Order::SetSpeed(machine, speed) => self.set_speed(machine, speed),
             Order::Synchronize {
@@ -293,6 +287,18 @@ impl Dispatcher {
                 machines.insert(machine.get_sort_key(key));
             }
         }
+    }
+
+    fn record_timeout(&mut self, now: Millis, job: JobId, key: KeyIndex) -> Option<()> {
+        let state = self.operators.get_mut(&self.machines.get(&key)?.operator)?;
+        state.record_failure(now);
+        let machines = (state.machines.iter()).filter_map(|(_, key)| self.machines.get(key));
+        let max_error_count = machines
+            .map(|each| each.failures.count_errors(now, &job))
+            .max()?;
+        let failures = &mut self.machines.get_mut(&key)?.failures;
+        failures.record_timeout(now, job, max_error_count);
+        Some(())
     }
 
     fn cancel_lease(&mut self, key: KeyIndex, id: LeaseId) -> Option<()> {

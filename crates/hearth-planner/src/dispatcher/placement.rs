@@ -96,13 +96,18 @@ pub(super) fn choose_machine(
             .take(MAX_RANKED_MACHINE_COUNT)
             .min_by_key(|(_, machine)| machine.failures.compute_rank(now, &run.job))?;
         let count_errors = |machine: &Machine| machine.failures.count_errors(now, &run.job);
+        // A machine that works again yields only to one on which the job has not failed.
+        let error_limit = match best.failures.has_recovered(&run.job) {
+            true => 1,
+            false => count_errors(best),
+        };
         if best.failures.is_excluded(now, &run.job)
             && (operator
                 .machines
                 .iter()
                 .filter_map(|each| get_capable(each.1)))
             .take(MAX_RANKED_MACHINE_COUNT)
-            .any(|(_, machine)| count_errors(machine) < count_errors(best))
+            .any(|(_, machine)| count_errors(machine) < error_limit)
         {
             return None;
         }

@@ -62,6 +62,9 @@ pub(super) const LATENESS_COST: f32 = 40.0;
 pub(super) const OUTAGE_WAIT_MS: Millis = 2 * MAX_BACKOFF_MS;
 /// The cost, in builds, of such an operator's run. It is as if the run had to be replaced.
 pub(super) const ABSENT_RUN_COST: f32 = 2.0;
+/// Withdrawn tickets that were this late in total, beside an idle slot, cost their operator as much as a
+/// failed run. Otherwise a run could move for ever between operators that never start it.
+pub(super) const QUEUE_DELAY_PER_FAILURE_MS: Millis = 10_000;
 /// Selection reads this multiple of a quorum's size beyond the shortest passing prefix of the draw.
 /// A quorum from the whole window takes twice the builds, which no delay has been worth.
 pub(super) const DRAW_WINDOW_FACTOR: usize = 3;
@@ -102,6 +105,9 @@ pub(super) const MAX_BACKOFF_MS: Millis = 30_000;
 /// A build that exceeded a machine's limit is tried there again after this long, in case the report
 /// was false or the limit was raised. So is the rebuild of an output that does not reproduce.
 pub(super) const RETRY_INTERVAL_MS: Millis = 3_600_000;
+/// A gap between two samples of the log's size counts as at most this much build time. That bounds
+/// how long a new planner lets a run hang after its node's outage, or with an empty data directory.
+pub(super) const MAX_SAMPLE_GAP_MS: Millis = 3_600_000;
 
 // Speculation
 

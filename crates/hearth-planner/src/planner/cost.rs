@@ -7,7 +7,8 @@ use hearth_state::{Action, Draw};
 
 use super::constants::{
     ABSENT_RUN_COST, CONGESTION_COST, CONGESTION_SMOOTHING, DRAW_WINDOW_FACTOR,
-    HEDGES_PER_DOUBLING, OVERDUE_FACTOR, QUEUED_RUNS_PER_SLOT, URGENCY_FACTOR,
+    HEDGES_PER_DOUBLING, OVERDUE_FACTOR, QUEUE_DELAY_PER_FAILURE_MS, QUEUED_RUNS_PER_SLOT,
+    URGENCY_FACTOR,
 };
 use super::estimates::Estimates;
 use super::fleet::Fleet;
@@ -136,25 +137,28 @@ impl Selector<'_> {
         }
         let local = job.estimate_local_work(now, self.fleet, operator);
         let pool = self.fleet.get_pool(job.platform, operator)?;
+        let requirements = &*job.get_requirements(self.fleet, operator)?;
         let request = Request {
             now,
             class,
             work_ms: job.work_ms + local.work_ms,
-            requirements: &*job.get_requirements(self.fleet, operator)?,
+            requirements,
             failed_machines: &job.failed_machines,
             max_queue_ms,
             mean_work_ms: self.estimates.get_mean_work(),
             can_preempt_young_runs: class == Class::Express
                 && (self.fleet.preemption_charges).is_below_limit(now, job, operator, pool),
+            min_victim_age_ms: pool.compute_min_victim_age_ms(
+                &self.fleet.machines,
+                requirements,
+                job,
+            ),
         };
         let mut timing = pool.estimate_timing(&self.fleet.machines, &request)?;
         let preemptor = job.create_preemptor(class, queued_at, self.estimates);
-        if let Some(victim) = pool.find_blocking_run(
-            &self.fleet.machines,
-            request.requirements,
-            &job.failed_machines,
-            &preemptor,
-        ) {
+        if let Some(victim) =
+            pool.find_blocking_run(&self.fleet.machines, request.requirements, job, &preemptor)
+        {
             let gain_ms = (timing.wait_ms - victim.preempt_at.saturating_sub(now) as f32).max(0.0);
             (timing.wait_ms, timing.finish_ms) =
                 (timing.wait_ms - gain_ms, timing.finish_ms - gain_ms);
@@ -223,7 +227,10 @@ impl Selector<'_> {
             // A failed run is noticed when it is overdue. It takes one typical run to replace, and
             // about one more build to make up for the skipped operator.
             let failure_count = self.estimates.get_failure_odds(operator)
-                + run.map_or(0.0, |run| run.failure_count as f32);
+                + run.map_or(0.0, |run| {
+                    run.failure_count as f32
+                        + (run.queue_delay_ms / QUEUE_DELAY_PER_FAILURE_MS) as f32
+                });
             let cost = 1.0
                 + congestion_cost * wait_ms / typical_wait_ms
                 + failure_count * (2.0 + congestion_cost);

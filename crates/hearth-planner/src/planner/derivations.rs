@@ -86,6 +86,7 @@ impl Planner {
                 demand: 0.0,
                 due_at: now,
                 slowdown: Default::default(),
+                first_builds: Default::default(),
             });
         release.package_count += 1;
         release.demand += state.get_package(&usage.package)?.metadata.demand as f32;

@@ -60,11 +60,38 @@ pub(super) struct Prior {
     pub agreement: Agreement,
     /// It is `Some` if the history is of another recipe of the package.
     log_slowdown: Option<f32>,
+    /// [`FirstBuilds::get_mean_work`] of the recipe's release.
+    pub release_work_ms: f32,
 }
 
 impl Prior {
+    /// Whether some version of the package has a build time.
+    pub(super) fn is_package_measured(&self) -> bool {
+        self.unscaled_work.is_some()
+    }
+
+    /// Whether this very recipe has a build time, and not only another version of its package.
+    pub(super) fn is_recipe_measured(&self) -> bool {
+        self.is_package_measured() && self.log_slowdown.is_none()
+    }
+
     pub(super) fn apply_slowdown(&mut self, slowdown: Slowdown) {
         self.log_slowdown = self.log_slowdown.map(|_| slowdown.0.value);
+    }
+}
+
+/// The build times of one release's new packages. Other releases can pull the domain's mean far below them.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct FirstBuilds(MovingMean);
+
+impl FirstBuilds {
+    pub(super) fn add_sample(&mut self, work_ms: f32) {
+        self.0.add_sample(work_ms, 1.0, SAMPLE_WINDOW);
+    }
+
+    /// Returns 0 without a sample.
+    pub(super) fn get_mean_work(&self) -> f32 {
+        self.0.value
     }
 }
 
@@ -191,9 +218,12 @@ impl Estimates {
     }
 
     pub(super) fn get_expected_work(&self, prior: Prior) -> f32 {
-        (self.get_known_work(prior))
-            .or_else(|| self.get_build_times(prior.domain)?.get_mean_work())
-            .unwrap_or(GRACE_MS as f32)
+        self.get_known_work(prior).unwrap_or_else(|| {
+            let mean_ms = self
+                .get_build_times(prior.domain)
+                .and_then(BuildTimes::get_mean_work);
+            (mean_ms.unwrap_or(GRACE_MS as f32)).max(prior.release_work_ms)
+        })
     }
 
     /// Returns the measured work of the package's latest build.
@@ -237,6 +267,7 @@ impl Estimates {
                 history.agreement
             },
             log_slowdown: is_changed.then_some(0.0),
+            release_work_ms: 0.0,
         }
     }
 

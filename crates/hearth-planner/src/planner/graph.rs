@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use hearth_core::{ActionId, ChannelName, DerivationId, OperatorId};
 
 use super::constants::MAX_EXPRESS_PACKAGE_COUNT;
-use super::estimates::{Prior, Slowdown};
+use super::estimates::{FirstBuilds, Prior, Slowdown};
 use super::fleet::PlatformIndex;
 use super::job::{Job, Stage};
 use super::priority::VertexForecast;
@@ -30,6 +30,8 @@ pub(super) struct OpenRelease {
     /// When its actions are due, unless their own chains take longer.
     pub due_at: Millis,
     pub slowdown: Slowdown,
+    /// It has no samples if the release is small.
+    pub first_builds: FirstBuilds,
 }
 
 impl OpenRelease {
@@ -139,6 +141,7 @@ impl Graph {
         }
         if let Some(release) = releases.next() {
             job.prior.apply_slowdown(release.slowdown);
+            job.prior.release_work_ms = release.first_builds.get_mean_work();
         }
     }
 

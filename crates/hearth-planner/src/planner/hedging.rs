@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use hearth_api::scheduler::{MAX_FINAL_RUN_COUNT, POLL_WAIT_MS, Task};
-use hearth_core::Level;
+use hearth_core::{KeyIndex, Level};
 use hearth_state::{Action, Draw, RecordSummary};
 
 use super::constants::{
@@ -20,19 +20,22 @@ use super::fleet::Fleet;
 use super::job::Job;
 use super::run::{Run, RunState};
 use super::tally::{Tally, list_votes};
-use crate::protocol::Order;
 use crate::{Limits, Millis};
 
 #[derive(Debug, Default)]
 pub(super) struct Hedging {
     /// The number of runs that became overdue before half had finished.
     pub hedged_run_count: u32,
+    /// The mean of its release's first builds when its runs were last judged again.
+    judged_work_ms: f32,
     /// The time that a run may spend on its inputs without getting older.
     fetch_allowance_ms: Millis,
     /// The number of successful votes that predict the outcome.
     pub answer_count: usize,
     /// The number of all successful votes, including those that nobody timed.
     pub success_count: usize,
+    /// The longest time from a lease to a success that was logged after the planner had given up the attempt.
+    pub late_success_ms: Option<f32>,
     /// The host errors since the last vote that counts in `answer_count`.
     pub host_error_count: u32,
     /// Whether they have repeated so often that no machine seems able to finish the job.
@@ -107,7 +110,7 @@ impl Job {
     }
 
     /// Returns the work of the finished runs. The lower median resists runs that were paused.
-    fn measure_work(&self) -> Option<f32> {
+    pub(super) fn measure_work(&self) -> Option<f32> {
         let works = self.runs.iter().filter_map(Run::get_measured_work);
         Some(-select_median(works.map(|work_ms| -work_ms))?)
     }
@@ -122,13 +125,20 @@ impl Job {
     }
 
     /// Takes the build time of a package whose first version finished after this job was opened. The
-    /// runs so far were judged without one, so they are judged again.
+    /// runs so far were judged without one, so they are judged again. So they are if the first builds
+    /// of its release turn out to be so long that none of its attempts was overdue.
     pub(super) fn adopt_history(&mut self, estimates: &Estimates) {
         if !self.is_stalled() || self.has_known_duration(estimates) {
             return;
         }
+        let release_work_ms = self.prior.release_work_ms;
         self.prior = estimates.get_prior(&self.recipe, &self.recipe.compute_id());
-        if self.has_known_duration(estimates) {
+        self.prior.release_work_ms = release_work_ms;
+        // The interval is twice the longest attempt that was preempted.
+        let was_underestimated = release_work_ms > 2.0 * self.hedging.judged_work_ms
+            && (1..(2.0 * OVERDUE_FACTOR * release_work_ms) as Millis).contains(&self.interval_ms);
+        if was_underestimated || self.has_known_duration(estimates) {
+            self.hedging.judged_work_ms = release_work_ms;
             (self.hedging.hedged_run_count, self.task) = (0, None);
             for run in &mut self.runs {
                 (run.is_overdue, run.is_demoted) = (false, false);
@@ -136,10 +146,11 @@ impl Job {
         }
     }
 
-    /// Whether runs are overdue and none has succeeded, as with a recipe that hangs.
+    /// Whether runs are overdue and none has succeeded, as with a recipe that hangs. If the package has
+    /// a build time, that takes two operators, because one may have a broken machine.
     pub(super) fn is_stalled(&self) -> bool {
         self.hedging.answer_count == 0
-            && self.has_run(|run| run.is_demoted || (run.is_started() && run.is_overdue))
+            && self.count_runs(Run::is_stalled) > usize::from(self.prior.is_package_measured())
     }
 
     /// Marks the job as failing after a few host errors for each of a quorum, or for each failed
@@ -191,9 +202,10 @@ impl Job {
         self.is_stalled() || self.hedging.is_failing
     }
 
-    /// If `run` is queued beside an idle slot, returns when it fails unless its pool starts some run.
+    /// If `run` is queued beside an idle slot, returns when it fails unless its pool starts some run,
+    /// and the machine of that slot.
     /// The timeout covers a dispatcher's wait for a faster machine or for a local input.
-    fn get_queue_deadline(&self, run: &Run, fleet: &Fleet) -> Option<Millis> {
+    fn get_queue_deadline(&self, run: &Run, fleet: &Fleet) -> Option<(Millis, KeyIndex)> {
         let RunState::Queued(entry) = run.get_state() else {
             return None;
         };
@@ -203,8 +215,8 @@ impl Job {
         let requirements = self.get_requirements(fleet, run.operator)?;
         let machines =
             pool.list_preferred_machines(&fleet.machines, &requirements, &self.failed_machines);
-        let idle_since = (machines.filter(|machine| machine.node == entry.node))
-            .filter_map(|machine| machine.idle_since)
+        let (idle_since, key) = (machines.filter(|machine| machine.node == entry.node))
+            .filter_map(|machine| Some((machine.idle_since?, machine.key)))
             .min()?;
         let timeout_ms = (POLL_WAIT_MS + GRACE_MS)
             .saturating_add((OVERDUE_FACTOR * self.get_total_work()) as Millis);
@@ -212,7 +224,8 @@ impl Job {
             .expected_start_at
             .max(pool.last_start_at)
             .max(idle_since);
-        Some(waiting_since.saturating_add(double_duration(timeout_ms, run.timeout_count)))
+        let timeout_ms = double_duration(timeout_ms, run.timeout_count);
+        Some((waiting_since.saturating_add(timeout_ms), key))
     }
 
     /// Marks overdue runs, cancels useless ones and ends backoffs. Returns when to look again.
@@ -228,14 +241,30 @@ impl Job {
             review_at = review_at.min(if time > now { time } else { Millis::MAX });
             time <= now
         };
-        let mut work_ms = self.get_expected_work(estimates);
-        if self.confirms_outputs {
-            // A finished run had at least two builds.
-            work_ms *= MAX_FINAL_RUN_COUNT as f32 / self.measure_work().map_or(1.0, |_| 2.0);
-        }
         let min_limit_ms = Millis::from(!self.has_known_duration(estimates)) * limits.min_lease_ms;
         let (started_count, answer_count) =
             (self.count_runs(Run::is_started), self.hedging.answer_count);
+        let is_known_to_finish = answer_count > 0
+            || self.hedging.success_count > started_count
+            || self.hedging.late_success_ms.is_some();
+        // Successes that this planner did not time give only an upper bound of the build time.
+        let max_work_ms = (self.inherited_vote_delay_ms.into_iter())
+            .filter(|_| !self.prior.is_recipe_measured())
+            .chain(self.hedging.late_success_ms)
+            .reduce(f32::max)
+            .filter(|_| self.measure_work().is_none());
+        let mut work_ms = self.get_expected_work(estimates);
+        if let Some(max_work_ms) =
+            max_work_ms.filter(|_| is_known_to_finish && self.has_sample_before_draw)
+        {
+            work_ms = work_ms.min(max_work_ms);
+        }
+        // A restart waits for eight times the duration of a finished run, which covers every confirming build.
+        if self.confirms_outputs && !is_known_to_finish {
+            work_ms *= MAX_FINAL_RUN_COUNT as f32;
+        }
+        let min_lease_ms =
+            (limits.min_lease_ms).max((OVERDUE_FACTOR * max_work_ms.unwrap_or(0.0)) as Millis);
         let threshold = fleet.platforms[self.platform].threshold as usize;
         let record_timeout_ms = GRACE_MS + (OVERDUE_FACTOR * estimates.get_overhead_ms()) as Millis;
         // The serial level ends only on many exceeded limits, so those of a long build expire together.
@@ -250,8 +279,7 @@ impl Job {
             let previous = (run.get_state(), run.is_overdue, run.exceeded_limit);
             if run.is_started() {
                 let limit_ms = OVERDUE_FACTOR * work_ms / run.speed.min(1.0) + GRACE_MS as f32;
-                let limit_ms = min_limit_ms.max(limit_ms as Millis);
-                let limit_ms = double_duration(limit_ms, run.timeout_count);
+                let limit_ms = min_limit_ms.max(limit_ms as Millis).max(run.min_limit_ms);
                 let origin = self.get_age_origin(&run);
                 let is_in_doubt = answer_count < started_count;
                 let doubling_count =
@@ -274,11 +302,11 @@ impl Job {
                     .is_some_and(|pool| pool.machines.len() > 1);
                 let is_unpublished = matches!(run.get_state(), RunState::Completed(_));
                 let can_restart = self.is_short_of_operators
-                    && (answer_count > 0 || self.hedging.success_count > started_count)
+                    && is_known_to_finish
                     && (run.is_running() || (is_unpublished && has_other_machine));
                 let lease_ms = limit_ms
                     .saturating_mul(2 * started_count.div_ceil(answer_count.max(1)) as Millis);
-                let min_lease_ms = double_duration(limits.min_lease_ms, run.timeout_count);
+                let min_lease_ms = double_duration(min_lease_ms, run.timeout_count);
                 let restart_at = match run.get_state() {
                     // Its record is waited for as long as another run would take.
                     RunState::Completed(time) => {
@@ -299,32 +327,38 @@ impl Job {
                         && !self.is_short_of_operators
                         && self.count_runs(is_older) >= threshold
                 };
+                // A preemption may come before each restart, and the next attempt must still avoid the machine.
+                if run.is_overdue && can_restart && has_other_machine {
+                    run.record_timeout(fleet);
+                }
                 if run.is_overdue
                     && !run.is_reserved
                     && (is_surplus() || (can_restart && is_due(restart_at)))
                 {
                     run.fail_with_timeout(now, fleet);
-                    if let Some(machine) = run.get_machine().filter(|_| can_restart) {
-                        fleet.send_machine_order(
-                            machine,
-                            Order::RecordTimeout {
-                                job: self.id,
-                                machine,
-                            },
-                        );
+                    run.min_limit_ms = limit_ms.saturating_mul(2);
+                    if can_restart {
+                        run.record_timeout(fleet);
                     }
                     self.last_error = Some("a run was overdue".into());
                 }
             }
-            if (self.get_queue_deadline(&run, fleet)).is_some_and(&mut is_due) {
+            if let Some((deadline, key)) = self.get_queue_deadline(&run, fleet)
+                && is_due(deadline)
+            {
                 run.fail_with_timeout(now, fleet);
+                // The dispatcher may avoid that machine for a failure that only an earlier planner saw.
+                run.failed_machine = Some(key);
                 self.last_error = Some("a builder with an idle slot did not start its run".into());
             }
             if matches!(run.get_state(), RunState::Unlisted(time) if is_due(time + record_timeout_ms))
             {
                 run.reset(fleet);
                 run.failure_count += 1;
-                run.failed_machine = run.get_machine();
+                // A repeat that agrees with its operator's vote adds no record, on any machine.
+                if !self.is_repeating || run.build_ms.is_none() {
+                    run.failed_machine = run.get_machine();
+                }
                 self.last_error = Some("a builder dropped its run".into());
             }
             if matches!(run.get_state(), RunState::Backoff(until) if is_due(until)) {

@@ -1,5 +1,6 @@
 //! One level of an action that the planner works on, and its runs.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hearth_api::scheduler::Task;
@@ -75,6 +76,8 @@ pub(super) struct Job {
     pub needs: Needs,
     /// The machines on which an attempt failed before the latest ticket, the most recent last.
     pub failed_machines: Vec<KeyIndex>,
+    /// The number of host errors of assigned attempts on each machine.
+    pub machine_error_counts: BTreeMap<KeyIndex, u32>,
     /// Whether its releases are past the default budget of local builds. It then uses idle slots.
     /// With a configured budget, whether it is superseded and waits for the budget of such actions.
     pub is_over_budget: bool,
@@ -97,10 +100,16 @@ pub(super) struct Job {
     /// Whether each run has up to [`hearth_api::scheduler::MAX_FINAL_RUN_COUNT`] builds.
     pub confirms_outputs: bool,
     pub has_new_vote: bool,
+    /// Whether its build time counts among the first builds of its release.
+    pub has_first_build_sample: bool,
     /// When a run was queued that has since been withdrawn from an offline operator.
     pub stranded_queued_at: Option<Millis>,
     /// Whether an earlier planner may have assigned runs.
     pub is_inherited: bool,
+    /// The time from the draw to the votes that were logged under earlier planners.
+    pub inherited_vote_delay_ms: Option<f32>,
+    /// Whether that time is an upper bound of the build time.
+    pub has_sample_before_draw: bool,
     pub speculation: Speculation,
     pub is_dirty: bool,
     /// When the quorum is selected again. An event that can change it sets this to 0.
@@ -141,6 +150,7 @@ impl Job {
             exceeded_capacities: Vec::new(),
             needs: Needs::Largest,
             failed_machines: Vec::new(),
+            machine_error_counts: BTreeMap::new(),
             is_over_budget: false,
             has_admission: false,
             reference_operators: Vec::new(),
@@ -152,8 +162,11 @@ impl Job {
             is_short_of_operators: false,
             confirms_outputs: false,
             has_new_vote: false,
+            has_first_build_sample: false,
             stranded_queued_at: None,
             is_inherited: false,
+            inherited_vote_delay_ms: None,
+            has_sample_before_draw: false,
             speculation: Speculation::Useless,
             is_dirty: false,
             reselect_at: 0,

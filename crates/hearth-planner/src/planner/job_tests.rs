@@ -1,11 +1,15 @@
 //! The timers and reservations of one job. `journal/liveness.md` describes the stalls that they prevent.
 
 use hearth_api::scheduler::LeaseId;
-use hearth_core::{ActionId, KeyIndex, Level, Platform, SyntheticJob};
+use hearth_core::{ActionId, DrawPolicy, Format, KeyIndex, Level, Platform, Seed, SyntheticJob};
+use hearth_state::Draw;
+use hearth_verify::DrawRule;
 
 use super::*;
 use crate::Limits;
+use crate::planner::admission::{Admission, Flow};
 use crate::planner::constants::REVIEW_INTERVAL_MS;
+use crate::planner::cost::Selector;
 use crate::planner::estimates::Estimates;
 use crate::planner::fleet::{Fleet, QueueEntry};
 use crate::planner::job_table::JobTable;
@@ -13,8 +17,9 @@ use crate::planner::pool::Machine;
 use crate::planner::priority::Priority;
 use crate::planner::reservation::Reservations;
 use crate::planner::selection::Quorum;
+use crate::planner::tally::list_operators;
 use crate::planner::tickets::TicketIssuer;
-use crate::protocol::{Class, ListedRun, Offer};
+use crate::protocol::{Class, ListedRun, Offer, Requirements};
 
 const HOUR_MS: Millis = 3_600_000;
 
@@ -32,6 +37,11 @@ fn create_job(number: u8) -> Job {
 fn create_fleet() -> Fleet {
     let mut fleet = Fleet::default();
     fleet.add_platform(&Platform::get_host());
+    add_operator(&mut fleet, 0);
+    fleet
+}
+
+fn add_operator(fleet: &mut Fleet, index: u32) {
     let offer = Offer {
         platform: Platform::get_host(),
         profiles: Vec::new(),
@@ -40,8 +50,8 @@ fn create_fleet() -> Fleet {
         is_accepting_runs: true,
     };
     let machine = Machine {
-        key: KeyIndex(0),
-        operator: OperatorId(0),
+        key: KeyIndex(index),
+        operator: OperatorId(index),
         offer,
         node: 0,
         speed: 1.0,
@@ -49,9 +59,8 @@ fn create_fleet() -> Fleet {
         idle_since: None,
         waiting_runs: Default::default(),
     };
-    fleet.insert_machine(0, KeyIndex(0), machine);
+    fleet.insert_machine(0, KeyIndex(index), machine);
     fleet.refresh_pools(0);
-    fleet
 }
 
 /// Reports that operator 0 starts to build `job` at `now`, under a new lease.
@@ -67,8 +76,8 @@ fn start_run<'a>(job: &'a mut Job, fleet: &mut Fleet, now: Millis) -> &'a mut Ru
     run
 }
 
-fn enqueue_run<'a>(job: &'a mut Job, fleet: &mut Fleet, now: Millis) -> &'a mut Run {
-    let entry = QueueEntry {
+fn create_queue_entry(now: Millis) -> QueueEntry {
+    QueueEntry {
         ticket_id: 1,
         node: 0,
         platform: 0,
@@ -76,9 +85,12 @@ fn enqueue_run<'a>(job: &'a mut Job, fleet: &mut Fleet, now: Millis) -> &'a mut 
         work_ms: 1.0,
         queued_at: now,
         expected_start_at: now,
-    };
+    }
+}
+
+fn enqueue_run<'a>(job: &'a mut Job, fleet: &mut Fleet, now: Millis) -> &'a mut Run {
     let run = job.get_or_add_run(OperatorId(0));
-    run.enqueue(fleet, entry);
+    run.enqueue(fleet, create_queue_entry(now));
     run
 }
 
@@ -174,4 +186,54 @@ fn the_position_of_an_unused_reservation_counts_its_new_interval() {
     queue.reservations.set_request(job, true);
     let short_id = queue.add_request(1, 8_000);
     queue.wait_for_grant(short_id, 20_000);
+}
+
+#[test]
+fn a_saturated_fleet_waits_for_an_absent_operator_even_if_the_action_is_due_early() {
+    let (mut job, mut fleet, estimates) = (create_job(0), create_fleet(), Estimates::default());
+    let rule = Arc::new(DrawRule::new(vec![1; 60], &DrawPolicy::THREE, Format::V3));
+    let draw = Draw {
+        action: job.id.action,
+        seed: Seed([7; 32]),
+        rule: rule.clone(),
+        latest_rule: rule,
+    };
+    let absent_operator = list_operators(&draw).next().unwrap();
+    for index in (0..60).filter(|&index| index != absent_operator.0) {
+        add_operator(&mut fleet, index);
+        for number in 1..=4 {
+            let entry = QueueEntry {
+                work_ms: 5_000.0,
+                ..create_queue_entry(0)
+            };
+            create_job(number)
+                .get_or_add_run(OperatorId(index))
+                .enqueue(&mut fleet, entry);
+        }
+    }
+    assert!(!fleet.is_online(absent_operator));
+    Admission::default().charge_flow(&mut job, Some(Flow::Channel("stable".parse().unwrap())));
+    job.work_ms = 5_000.0;
+    job.requirements = Some(Arc::new(Requirements {
+        platform: Platform::get_host(),
+        profiles: Vec::new(),
+        resources: Default::default(),
+        exceeded_capacities: Vec::new(),
+    }));
+    let selector = Selector {
+        fleet: &fleet,
+        estimates: &estimates,
+    };
+    for due_ms in [1e9, 1_000.0] {
+        let priority = Priority {
+            due_ms,
+            lateness_cost: 1.0,
+            ..Priority::default()
+        };
+        let quorum = selector.choose_quorum(0, &job, &draw, None, &priority);
+        assert!(
+            quorum.contains(absent_operator),
+            "due_ms {due_ms}: {quorum:?}"
+        );
+    }
 }

@@ -42,9 +42,18 @@ impl Job {
                     {
                         estimates.add_record_latency(now - completed_at);
                     }
+                    // The record can overtake the report of the run's end.
+                    if run.is_running() {
+                        run.build_ms = run.times.build_started_at.map(|time| now - time);
+                    }
                     let duration_ms = run.build_ms.unwrap_or(now - run.times.leased_at) as f32;
-                    let is_plausible = run.is_started() && duration_ms * run.speed >= min_work_ms;
-                    run.is_credible = is_credible && is_plausible;
+                    let is_plausible = is_credible && duration_ms * run.speed >= min_work_ms;
+                    run.is_credible = is_plausible && run.is_started();
+                    // A machine that is cut from its dispatcher still finishes its runs.
+                    if is_plausible && !run.is_started() && run.times.leased_at > 0 {
+                        let longest_ms = self.hedging.late_success_ms.get_or_insert(0.0);
+                        *longest_ms = longest_ms.max(duration_ms);
+                    }
                     run.record(fleet);
                     is_as_planned &= run.is_credible;
                 }
@@ -71,6 +80,23 @@ impl Job {
         }
         if !is_as_planned || !self.runs.iter().any(Run::is_pending) {
             self.reselect_at = 0;
+        }
+    }
+
+    /// Tells a large release how long the first finished run of a new package took. Waiting for the
+    /// verdict would take a whole quorum of reservations.
+    pub(super) fn add_first_build_sample(&mut self, estimates: &Estimates, graph: &mut Graph) {
+        if !self.has_first_build_sample
+            && estimates.get_known_work(self.prior).is_none()
+            && let Some(work_ms) = self.measure_work()
+            && let Some(release) = self
+                .release
+                .and_then(|index| graph.releases.get_mut(&index))
+            && !release.is_small()
+            && self.id.level == Level::Base
+        {
+            release.first_builds.add_sample(work_ms);
+            self.has_first_build_sample = true;
         }
     }
 

@@ -18,6 +18,7 @@ mod hedging;
 mod job;
 mod job_table;
 mod learning;
+mod log_times;
 mod plan;
 mod pool;
 mod preemption;
@@ -54,6 +55,7 @@ use self::fleet::Fleet;
 use self::graph::Graph;
 use self::job::{Job, Stage};
 use self::job_table::JobTable;
+use self::log_times::LogTimes;
 use self::priority::{Forecaster, Priority};
 use self::reports::{Reconciler, Reports};
 use self::reservation::Reservations;
@@ -106,6 +108,7 @@ pub struct Planner {
     fleet: Fleet,
     reports: Reports,
     estimates: Estimates,
+    log_times: LogTimes,
     storage: Storage,
     subscriptions: Subscriptions,
     tasks: TaskFactory,

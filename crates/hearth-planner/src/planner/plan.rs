@@ -144,6 +144,9 @@ impl Planner {
         }
         let owner = (self.graph.find_owner(job)).filter(|_| !self.is_speculation_disabled);
         job.update_speculation(owner, &self.fleet.platforms[job.platform]);
+        job.inherited_vote_delay_ms = self.log_times.measure_vote_delay_ms(action, job.id.level);
+        job.has_sample_before_draw = self.log_times.find_earliest_draw_time(action).is_some();
+        job.add_first_build_sample(&self.estimates, &mut self.graph);
         job.adopt_history(&self.estimates);
         job.update_work(now, &self.estimates);
         let needs_repeats = draw.needs_repeats(action);
@@ -183,7 +186,7 @@ impl Planner {
         if job.is_suspended() {
             job.suspend_runs(now, &mut self.fleet);
         }
-        job.reservation.is_expected_to_finish = job.is_expected_to_finish(&self.estimates);
+        job.reservation.evidence = job.classify_termination(&self.estimates);
         job.is_voting = tally.is_some();
         job.confirms_outputs = job.is_voting
             && job.id.level == Level::Serial
@@ -373,7 +376,10 @@ impl Planner {
             let may_vote = |id| {
                 self.get_selector().may_be_capable(now, job, id) || unseen_operators.contains(&id)
             };
-            let is_hopeless = job.stage == Stage::Starved
+            // Confirming builds only select a vote, so a level that cannot pass does not wait for them,
+            // unless a success could refute `exceeded_capacities`.
+            let can_cancel_runs = job.confirms_outputs && job.exceeded_capacities.is_empty();
+            let is_hopeless = (job.stage == Stage::Starved || can_cancel_runs)
                 && self.fleet.has_majority(operator_count)
                 && list_operators(draw)
                     .any(|operator| self.get_selector().is_incapable(job, operator))

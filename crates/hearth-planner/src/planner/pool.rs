@@ -135,6 +135,8 @@ pub(super) struct Request<'a> {
     pub mean_work_ms: f32,
     /// Whether it is of [`Class::Express`], and the pool is within its rate of preemptions.
     pub can_preempt_young_runs: bool,
+    /// It preempts no younger run.
+    pub min_victim_age_ms: Millis,
 }
 
 /// Times from now.

@@ -19,6 +19,7 @@ use super::constants::{
 use super::estimates::Estimates;
 use super::fleet::{Fleet, PlatformIndex};
 use super::graph::ReleaseIndex;
+use super::hedging::double_duration;
 use super::job::Job;
 use super::job_table::JobTable;
 use super::pool::{Machine, Occupant, Pool, Request};
@@ -77,6 +78,7 @@ impl Request<'_> {
         match (self.class, occupant.class) {
             _ if self.max_queue_ms.is_finite() => false,
             _ if self.now < occupant.tenure.protected_until => false,
+            _ if age_ms < self.min_victim_age_ms as f32 => false,
             (Class::Express | Class::Urgent, Class::Idle) => true,
             (Class::Reserved | Class::Bulk, Class::Idle) => !has_free_slot,
             (Class::Express, Class::Urgent | Class::Bulk) => {
@@ -176,15 +178,40 @@ impl Preemptor {
 }
 
 impl Pool {
+    /// Returns the age below which `job` preempts no run. It is 0 unless `job` has had a host error on
+    /// every capable machine and one of them is idle. The busy one may still be the only one that works,
+    /// but each further error makes that less likely.
+    pub(super) fn compute_min_victim_age_ms(
+        &self,
+        machines: &[Option<Machine>],
+        requirements: &Requirements,
+        job: &Job,
+    ) -> Millis {
+        let mut capable = (self.list_capable_machines(machines, requirements))
+            .filter(|each| each.offer.is_accepting_runs && each.offer.slot_count > 0);
+        let min_error_count = capable.clone().try_fold(u32::MAX, |count, each| {
+            Some(count.min(*job.machine_error_counts.get(&each.key)?))
+        });
+        let first_ms = match job.hedging.success_count {
+            0 if job.is_voting => RETRY_INTERVAL_MS,
+            _ => MAX_BACKOFF_MS,
+        };
+        min_error_count
+            .filter(|_| capable.any(|each| each.count_idle_slots() > 0))
+            .map_or(0, |count| {
+                double_duration(first_ms, (count - 1).saturating_mul(2))
+            })
+    }
+
     /// If no slot of a preferred machine is idle, returns the run whose slot `preemptor` may take first.
     pub(super) fn find_blocking_run(
         &self,
         machines: &[Option<Machine>],
         requirements: &Requirements,
-        failed_machines: &[KeyIndex],
+        job: &Job,
         preemptor: &Preemptor,
     ) -> Option<Victim> {
-        let preferred = self.list_preferred_machines(machines, requirements, failed_machines);
+        let preferred = self.list_preferred_machines(machines, requirements, &job.failed_machines);
         let list_machines = || preferred.clone();
         let inactive_runs = (list_machines().take(MAX_SCANNED_MACHINE_COUNT)).flat_map(|machine| {
             machine.occupants.iter().filter_map(|occupant| {
@@ -197,11 +224,14 @@ impl Pool {
             inactive_runs.min(),
             preemptor.find_overdue_victim(occupants),
         ];
-        let victim = victims
+        let mut victim = victims
             .into_iter()
             .flatten()
-            .min_by_key(|each| each.preempt_at);
-        victim.filter(|_| list_machines().all(|machine| machine.count_idle_slots() == 0))
+            .min_by_key(|each| each.preempt_at)
+            .filter(|_| list_machines().all(|machine| machine.count_idle_slots() == 0))?;
+        let min_age_ms = self.compute_min_victim_age_ms(machines, requirements, job);
+        victim.preempt_at = (victim.preempt_at).max(victim.leased_at.0.saturating_add(min_age_ms));
+        Some(victim)
     }
 }
 

@@ -329,6 +329,7 @@ impl Reconciler<'_> {
             matches!(listed.result, Some(RunResult::LimitExceeded(_)));
         if is_local_failure || matches!(listed.result, Some(RunResult::HostError(_))) {
             job.hedging.host_error_count += 1;
+            *job.machine_error_counts.entry(key).or_default() += 1;
             job.hedging.max_host_error_ms = job.hedging.max_host_error_ms.max(age_ms.unwrap_or(0));
         }
         // Once a whole quorum has failed, the cause is probably the action and not its operators.

@@ -11,6 +11,7 @@ use hearth_core::OperatorId;
 
 use super::admission::Flow;
 use super::constants::{MAX_BACKOFF_MS, MIN_SHARE, MIN_SHARE_SLOT_COUNT, REVIEW_INTERVAL_MS};
+use super::estimates::Estimates;
 use super::fleet::{Fleet, PlatformIndex};
 use super::job::Job;
 use super::job_table::JobTable;
@@ -32,17 +33,42 @@ enum Status {
     },
 }
 
-/// A flow, and whether the account is that of the background jobs that are expected to finish. Those
-/// would otherwise wait in proportion to the number of superseded builds that hang.
-type AccountKey = (Flow, bool);
+/// How strong the evidence is that a job's build ends.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum TerminationEvidence {
+    #[default]
+    None,
+    /// A success that may be forged, or a known build time while at most one operator's run seems to hang.
+    Weak,
+    /// See [`Job::is_expected_to_finish`].
+    Strong,
+}
+
+/// Background jobs have one account for each kind of evidence. Those that end would otherwise wait in
+/// proportion to the number of superseded builds that hang.
+type AccountKey = (Flow, Option<TerminationEvidence>);
+
+impl Job {
+    pub(super) fn classify_termination(&self, estimates: &Estimates) -> TerminationEvidence {
+        if self.is_expected_to_finish(estimates) {
+            TerminationEvidence::Strong
+        } else if self.hedging.success_count > 0
+            || (self.count_runs(Run::is_stalled) <= 1 && self.has_known_duration(estimates))
+        {
+            TerminationEvidence::Weak
+        } else {
+            TerminationEvidence::None
+        }
+    }
+}
 
 /// A job's side of its reservations.
 #[derive(Debug, Default)]
 pub(super) struct Reservation {
     status: Status,
     account: AccountKey,
-    /// The value of [`Job::is_expected_to_finish`] at the last selection.
-    pub is_expected_to_finish: bool,
+    /// The value of [`Job::classify_termination`] at the last selection.
+    pub evidence: TerminationEvidence,
     /// This plus its interval is its position among the requests. It is kept while its reservations
     /// are unused or end in votes, so that the job gets a whole quorum before the next one starts.
     start_tag: Option<u64>,
@@ -113,7 +139,7 @@ impl Reservations {
         let is_background = *job.get_flow() == Flow::Background;
         let key = (
             job.get_flow().clone(),
-            is_background && job.reservation.is_expected_to_finish,
+            is_background.then_some(job.reservation.evidence),
         );
         let is_same_flow = job.reservation.account == key;
         match (job.reservation.status, job.reservation.start_tag) {

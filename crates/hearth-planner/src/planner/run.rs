@@ -66,11 +66,16 @@ pub(super) struct Run {
     lease: Option<(KeyIndex, LeaseId)>,
     /// The latest lease that was cancelled or failed. A machine may list it for a while longer.
     ended_lease: Option<LeaseId>,
+    /// The latest lease for which [`Self::record_timeout`] sent an order.
+    timed_out_lease: Option<LeaseId>,
     /// Whether the planner issued a ticket for which no error has been reported.
     pub has_ticket: bool,
     /// The number of attempts that the planner ended after a timeout. Each doubles the timeouts. An error
     /// does not, or a builder could buy any timeout with instant errors.
     pub timeout_count: u32,
+    /// The least age at which an attempt is overdue: twice that of the last one that timed out. A factor
+    /// would also multiply a build time that is learned later.
+    pub min_limit_ms: Millis,
     /// When the attempt was first listed as completed.
     completed_at: Option<Millis>,
     /// The capacity of the machine of the latest attempt.
@@ -81,6 +86,9 @@ pub(super) struct Run {
     pub build_ms: Option<Millis>,
     /// The number of attempts that ended without a record.
     pub failure_count: u32,
+    /// The total time by which its tickets had missed their expected start when they were withdrawn
+    /// although its operator had an idle slot.
+    pub queue_delay_ms: Millis,
     /// The number of assigned attempts in which the recipe of a local input failed.
     pub local_failure_count: u32,
     /// The capacity of the machine on which the build last exceeded a limit, and when it did.
@@ -117,14 +125,17 @@ impl Run {
             protected_ms: 0,
             lease: None,
             ended_lease: None,
+            timed_out_lease: None,
             has_ticket: false,
             timeout_count: 0,
+            min_limit_ms: 0,
             completed_at: None,
             capacity: Resources::default(),
             speed: 1.0,
             times: StartTimes::default(),
             build_ms: None,
             failure_count: 0,
+            queue_delay_ms: 0,
             local_failure_count: 0,
             exceeded_limit: None,
         }
@@ -153,6 +164,11 @@ impl Run {
     /// Whether the planner counts on a record from this run.
     pub(super) fn is_pending(&self) -> bool {
         self.is_queued() || (self.is_started() && !self.is_overdue)
+    }
+
+    /// Whether the build is overdue and unfinished, or an earlier one was preempted while it seemed to hang.
+    pub(super) fn is_stalled(&self) -> bool {
+        self.is_demoted || (self.is_started() && self.is_overdue && self.build_ms.is_none())
     }
 
     pub(super) fn get_machine(&self) -> Option<KeyIndex> {
@@ -279,6 +295,17 @@ impl Run {
     pub(super) fn fail_with_timeout(&mut self, now: Millis, fleet: &mut Fleet) {
         self.fail(now, fleet);
         self.timeout_count += 1;
+    }
+
+    /// Makes the next attempt prefer another machine than that of the latest.
+    pub(super) fn record_timeout(&mut self, fleet: &mut Fleet) {
+        if let Some((machine, lease)) = self.lease
+            && self.timed_out_lease.replace(lease) != Some(lease)
+        {
+            self.failed_machine = Some(machine);
+            let job = self.job;
+            fleet.send_machine_order(machine, Order::RecordTimeout { job, machine });
+        }
     }
 
     pub(super) fn record(&mut self, fleet: &mut Fleet) {

@@ -73,6 +73,15 @@ impl TicketIssuer<'_> {
             .unwrap_or(now);
         self.reservations
             .assign_grant(now, job, &operators, queued_at);
+        for run in &mut job.runs {
+            if let RunState::Queued(entry) = run.get_state()
+                && !operators.contains(&run.operator)
+                && (self.fleet.get_pool(job.platform, run.operator))
+                    .is_some_and(|pool| pool.idle_slot_count > 0)
+            {
+                run.queue_delay_ms += now.saturating_sub(entry.expected_start_at);
+            }
+        }
         let is_decided = job.stage == Stage::Decided;
         job.stop_runs(self.fleet, |run| {
             (run.is_queued() || is_decided) && !operators.contains(&run.operator)
@@ -186,12 +195,7 @@ impl TicketIssuer<'_> {
         let mut preemptor = job.create_preemptor(class, queued_at, self.estimates);
         preemptor.release.take_if(|_| run.is_reserved);
         let mut victim = None;
-        match pool.find_blocking_run(
-            &self.fleet.machines,
-            &requirements,
-            &job.failed_machines,
-            &preemptor,
-        ) {
+        match pool.find_blocking_run(&self.fleet.machines, &requirements, job, &preemptor) {
             Some(blocker) if blocker.preempt_at <= now => {
                 (class, victim) = (Class::Reserved, Some(blocker.job))
             }

@@ -251,11 +251,12 @@ fn a_hung_first_build_keeps_its_resources_for_at_most_half_of_the_time() {
     assert!(built_count >= 170, "{built_count} of 360 were built");
 }
 
-/// Publishes each of `versions` of 60 packages, and a small release every second during the last.
-fn assert_wasted_share(versions: &[u32]) {
+/// Publishes each of `versions` of 60 packages of `build_ms`, and a small release every second during
+/// the last. Measures the 600 s that follow `warm_up_ms`, which ends with a pause in which a run finishes.
+fn assert_wasted_share(versions: &[u32], build_ms: u64, warm_up_ms: u64) {
     const DURATION_MS: u64 = 600_000;
-    let mut network = Network::new(5, |_, task| {
-        Script::with_build_ms(20_000 * u64::from(get_name(task).starts_with("bulk")))
+    let mut network = Network::new(5, move |_, task| {
+        Script::with_build_ms(build_ms * u64::from(get_name(task).starts_with("bulk")))
     });
     for &version in versions {
         network.wait_until_idle(2_000_000);
@@ -263,8 +264,11 @@ fn assert_wasted_share(versions: &[u32]) {
             (0..60).map(|index| create_package_version(&format!("bulk-{index}"), version, 0));
         network.publish("staging", packages);
     }
-    network.cancelled_build_ms = 0;
-    for index in 0..DURATION_MS / 1_000 {
+    for index in 0..(warm_up_ms + DURATION_MS) / 1_000 {
+        if index == warm_up_ms / 1_000 {
+            network.advance(warm_up_ms.min(build_ms + 1_000));
+            network.cancelled_build_ms = 0;
+        }
         network.publish("stable", [create_package(&format!("fix-{index}"), &[])]);
         network.advance(1_000);
     }
@@ -277,14 +281,45 @@ fn assert_wasted_share(versions: &[u32]) {
 
 #[test]
 fn small_releases_waste_less_than_an_eighth_of_a_rebuild_with_known_build_times() {
-    assert_wasted_share(&[1, 2]);
+    assert_wasted_share(&[1, 2], 20_000, 0);
 }
 
-/// An expected failure: first builds are soon overdue, and no limit covers the preemption of those.
+#[test]
+fn small_releases_waste_less_than_an_eighth_of_a_release_of_first_builds() {
+    assert_wasted_share(&[1], 20_000, 0);
+}
+
+#[test]
+fn demoted_first_builds_resume_once_another_of_their_release_has_finished() {
+    assert_wasted_share(&[1], 60_000, 300_000);
+}
+
+/// An expected failure: until one of them has finished, they cannot be told from hung builds.
 #[test]
 #[should_panic(expected = "wasted_share exceeds an eighth")]
-fn small_releases_waste_less_than_an_eighth_of_a_release_of_first_builds() {
-    assert_wasted_share(&[1]);
+fn small_releases_waste_less_than_an_eighth_before_any_first_build_finishes() {
+    assert_wasted_share(&[1], 60_000, 0);
+}
+
+#[test]
+fn hung_first_builds_of_a_large_release_yield_to_a_small_release() {
+    let mut network = Network::new(5, |_, task| match get_name(task).split('-').next() {
+        Some("bulk") => Script::with_build_ms(10_000),
+        Some("hung") => Script::with_ending(Ending::Hang),
+        _ => Script::QUICK,
+    });
+    let packages = (0..40).map(|index| match index {
+        0..35 => create_package(&format!("bulk-{index}"), &[]),
+        _ => create_package(&format!("hung-{index}"), &["bulk-0"]),
+    });
+    network.publish("staging", packages);
+    network.advance(600_000);
+    assert_eq!(network.count_running("hung"), 5);
+    for name in ["first", "second", "third"] {
+        network.publish("stable", [create_package(name, &[])]);
+        network.wait_for_status("stable", name, Installable, 15_000);
+        network.advance(30_000);
+    }
 }
 
 /// An expected failure: after two minutes a first build counts as hung, and needs reservations.

@@ -69,6 +69,26 @@ fn an_escalation_does_not_wait_for_operators_with_permanent_host_errors() {
 }
 
 #[test]
+fn the_failures_of_several_operators_count_together_toward_an_escalation() {
+    for (operator_count, failing_count) in [(12, 6), (20, 8)] {
+        let mut network = Network::new(operator_count, move |index, task| {
+            Script::with_ending(match task.build.level {
+                Level::Base if index < failing_count => Ending::HostError,
+                Level::Base => Ending::Output(index as u64),
+                Level::Serial => Ending::Output(0),
+            })
+        });
+        network.publish("stable", [create_package("library", &[])]);
+        network.wait_for_status("stable", "library", Installable, 60_000);
+        for index in 0..failing_count {
+            let runs = (network.started_runs.iter())
+                .filter(|run| run.0 == index && run.1.build.level == Level::Base);
+            assert!(runs.count() < 3, "operator {index} was tried three times");
+        }
+    }
+}
+
+#[test]
 fn dependents_of_a_local_build_do_not_wait_for_packages_with_less_demand() {
     let mut network = create_network(6, &[Level::Base, Level::Serial]);
     let popular_packages = [
@@ -290,8 +310,12 @@ fn dependents_that_reproduce_spend_no_propagation_budget() {
 #[test]
 fn the_serial_level_ends_after_one_quorum_only_if_no_two_of_its_runs_agree() {
     let operators = Vec::from_iter(0..400);
-    // Eight votes pass. The serial runs after the first `differing_count` agree.
-    for (differing_count, expected) in [(6, Installable), (8, NeedsLocalBuild)] {
+    let quorum_size = if crate::HAS_LATEST_RULES { 9 } else { 8 };
+    // The serial runs after the first `differing_count` agree.
+    for (differing_count, expected) in [
+        (quorum_size - 2, Installable),
+        (quorum_size, NeedsLocalBuild),
+    ] {
         let mut serial_count = 0;
         let mut network = Network::with_roster(
             &operators,
@@ -306,7 +330,8 @@ fn the_serial_level_ends_after_one_quorum_only_if_no_two_of_its_runs_agree() {
         );
         network.publish("stable", [create_package("library", &[])]);
         network.wait_for_status("stable", "library", expected, 10_000);
-        assert!(expected == Installable || network.started_runs.len() == 18);
+        let run_count = network.started_runs.len() as u32;
+        assert!(expected == Installable || run_count == 2 * quorum_size + 2);
     }
 }
 
@@ -486,12 +511,14 @@ fn a_serial_level_that_will_be_abandoned_is_not_unbuildable() {
         builder.poll.capacity.memory_bytes *= 2;
     }
     network.publish("stable", [create_package("library", &[])]);
-    for _ in 0..15 {
-        network.advance(5_000);
+    let deadline = network.now + 135_000;
+    network.advance(5_000);
+    while network.get_status("stable", "library") != NeedsLocalBuild {
         let reason = network.get_reason("stable", "library");
         assert!(!reason.kind.is_unbuildable(), "{reason:?}");
+        assert!(network.now < deadline, "{reason:?}");
+        network.advance(1_000);
     }
-    network.wait_for_status("stable", "library", NeedsLocalBuild, 60_000);
 }
 
 #[test]
@@ -794,4 +821,52 @@ fn an_action_that_loses_its_draw_clause_ends_by_the_count_clause() {
         network.wait_for_status("stable", "library", expected, 60_000);
         assert!(network.count_started("library") >= 41);
     }
+}
+
+#[test]
+fn a_serial_level_that_cannot_pass_does_not_wait_for_its_confirming_builds() {
+    let mut network = Network::new(5, |index, task| match (index, task.build.level) {
+        (0..=2, Level::Serial) => Script::with_ending(Ending::OverLimit),
+        (_, level) => Script {
+            build_ms: if level == Level::Serial { 300_000 } else { 500 },
+            ..Script::with_ending(Ending::Output(index as u64 + 1))
+        },
+    });
+    network.publish("stable", [create_package("library", &[])]);
+    network.wait_for_status("stable", "library", NeedsLocalBuild, 60_000);
+    network.wait_until_idle(5_000);
+    assert_eq!(network.count_running("library"), 0);
+}
+
+#[test]
+fn a_serial_level_that_can_pass_waits_for_its_confirming_builds() {
+    let mut network = Network::new(5, |index, task| match (index, task.build.level) {
+        (0..=1, Level::Serial) => Script::with_ending(Ending::OverLimit),
+        (_, Level::Serial) => Script::with_build_ms(300_000),
+        _ => Script::with_ending(Ending::Output(index as u64 + 1)),
+    });
+    network.publish("stable", [create_package("library", &[])]);
+    network.wait_for_status("stable", "library", Installable, 320_000);
+}
+
+#[test]
+fn a_hung_confirming_run_is_restarted_at_eight_times_the_duration_of_the_others() {
+    let mut has_hung = false;
+    let mut network = Network::new(3, move |index, task| match task.build.level {
+        Level::Base => Script::with_ending(Ending::Output(index as u64 + 1)),
+        _ if !std::mem::replace(&mut has_hung, true) => Script::with_ending(Ending::Hang),
+        _ => Script::with_build_ms(20_000),
+    });
+    network.publish("stable", [create_package("library", &[])]);
+    network.wait_for_status("stable", "library", Installable, 200_000);
+}
+
+#[test]
+fn a_run_of_six_builds_is_not_restarted_beside_runs_of_one() {
+    let mut network = Network::new(3, |index, task| match task.build.level {
+        Level::Base => Script::with_ending(Ending::Output(index as u64 + 1)),
+        _ => Script::with_build_ms(if index == 0 { 120_000 } else { 20_000 }),
+    });
+    network.publish("stable", [create_package("library", &[])]);
+    network.wait_for_status("stable", "library", Installable, 130_000);
 }

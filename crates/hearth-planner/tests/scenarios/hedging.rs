@@ -57,8 +57,8 @@ fn a_hung_recipe_does_not_block_its_own_release_for_ever() {
     network.wait_for_status("stable", "program", Installable, 400_000);
 }
 
-#[test]
-fn a_hung_recipe_holds_few_slots_and_only_idle_ones_once_it_is_removed() {
+/// Returns a network 1 s after the removal of a recipe that has hung for 600 s.
+fn create_network_with_removed_hung_recipe() -> Network {
     let mut network = create_network_with_hanging_builds(16);
     network.publish("staging", [create_package("hung", &[])]);
     for _ in 0..60 {
@@ -76,6 +76,20 @@ fn a_hung_recipe_holds_few_slots_and_only_idle_ones_once_it_is_removed() {
     assert_eq!(network.estimate_remaining_ms(), None);
     network.publish("staging", []);
     network.advance(1_000);
+    network
+}
+
+/// An open bug: journal/bugs/log17-removed_hung_recipe_keeps_idle_slots.md.
+#[test]
+#[should_panic(expected = "a removed recipe still has runs")]
+fn a_hung_recipe_holds_few_slots_and_none_once_it_is_removed() {
+    let run_count = create_network_with_removed_hung_recipe().count_running("hung");
+    assert_eq!(run_count, 0, "a removed recipe still has runs");
+}
+
+#[test]
+fn a_hung_recipe_holds_few_slots_and_only_idle_ones_once_it_is_removed() {
+    let mut network = create_network_with_removed_hung_recipe();
     assert!(network.count_running("hung") <= 9);
     let packages = (0..100).map(|index| create_package(&format!("program-{index}"), &[]));
     network.publish("stable", packages);
@@ -163,7 +177,7 @@ fn the_first_finisher_restarts_no_other_run() {
 
 #[test]
 fn runs_that_hang_once_are_restarted_after_another_has_finished() {
-    for has_failover in [false, true] {
+    for (has_failover, has_samples) in [(false, false), (true, false), (true, true)] {
         let mut has_hung = [false; 3];
         let mut network = Network::new(3, move |index, _| {
             match index > 0 && !std::mem::replace(&mut has_hung[index], true) {
@@ -172,9 +186,15 @@ fn runs_that_hang_once_are_restarted_after_another_has_finished() {
             }
         });
         network.publish("stable", [create_package("flaky", &[])]);
-        network.advance(2_000);
+        network.advance(300);
+        let first_sample = (network.now, network.log.state.get_size());
+        network.advance(1_700);
         if has_failover {
             network.restart_scheduler();
+        }
+        if has_samples {
+            let last_sample = (network.now, network.log.state.get_size());
+            network.planner.set_log_sizes([first_sample, last_sample]);
         }
         network.wait_for_status("stable", "flaky", Installable, 45_000);
     }
@@ -258,4 +278,168 @@ fn there_is_no_estimate_while_no_record_reaches_the_log() {
     network.publish("stable", [package]);
     network.advance(66_000);
     assert_eq!(network.estimate_remaining_ms(), None);
+}
+
+#[test]
+fn a_failover_does_not_restart_the_last_run_of_a_new_or_changed_recipe() {
+    // With 60 s, the last run starts after the failover.
+    for (has_history, start_seconds) in [(false, 25), (true, 25), (false, 60)] {
+        let mut network = Network::new(3, |_, task| match task.build.recipe.version.as_str() {
+            "1" => Script::QUICK,
+            _ => Script::with_build_ms(50_000),
+        });
+        let mut package = create_package("long", &[]);
+        network.publish("stable", has_history.then(|| package.clone()));
+        network.advance(5_000);
+        network.builders[2].is_online = false;
+        network.advance(5_000);
+        network.started_runs.clear();
+        std::sync::Arc::make_mut(&mut package.recipe).version = "2".into();
+        network.publish("stable", [package]);
+        let mut log_sizes = Vec::new();
+        for second in 0..start_seconds + 55 {
+            network.builders[2].is_online = second >= start_seconds;
+            network.advance(1_000);
+            log_sizes.push((network.now, network.log.state.get_size()));
+            if second == 53 {
+                network.restart_scheduler();
+                network.planner.set_log_sizes(log_sizes.clone());
+            }
+        }
+        assert_eq!(network.count_started("long"), 3);
+        assert_eq!(network.get_status("stable", "long"), Installable);
+    }
+}
+
+fn assert_last_run_survives_failover_after_outage(has_earlier_sample: bool) {
+    let mut network = Network::new(3, |_, _| Script::with_build_ms(50_000));
+    network.builders[2].is_online = false;
+    network.advance(5_000);
+    let first_sample = has_earlier_sample.then(|| (network.now, network.log.state.get_size()));
+    network.publish("stable", [create_package("long", &[])]);
+    network.advance(25_000);
+    network.builders[2].is_online = true;
+    network.advance(29_000);
+    network.restart_scheduler();
+    let last_sample = (network.now, network.log.state.get_size());
+    (network.planner).set_log_sizes(first_sample.into_iter().chain([last_sample]));
+    network.wait_for_status("stable", "long", Installable, 300_000);
+    assert_eq!(network.count_started("long"), 3, "a run was restarted");
+}
+
+#[test]
+fn a_planner_whose_node_was_down_does_not_restart_the_last_run() {
+    assert_last_run_survives_failover_after_outage(true);
+}
+
+/// An open bug: journal/bugs/core14-restarted_standby_restarts_first_build.md.
+#[test]
+#[should_panic(expected = "a run was restarted")]
+fn a_planner_with_an_empty_data_directory_does_not_restart_the_last_run() {
+    assert_last_run_survives_failover_after_outage(false);
+}
+
+#[test]
+fn inherited_votes_and_not_the_mean_build_time_set_the_timeout_of_a_hung_run() {
+    let mut has_hung = false;
+    let mut network = Network::new(3, move |index, task| match get_name(task) {
+        "long" => Script::with_build_ms(100_000),
+        _ if index == 2 && !std::mem::replace(&mut has_hung, true) => {
+            Script::with_ending(Ending::Hang)
+        }
+        _ => Script::QUICK,
+    });
+    network.publish("stable", [create_package("long", &[])]);
+    network.wait_until_idle(105_000);
+    let first_sample = (network.now, network.log.state.get_size());
+    network.publish("stable", [create_package("quick", &[])]);
+    network.advance(2_000);
+    network.restart_scheduler_with_estimates(network.planner.get_estimates().clone());
+    let last_sample = (network.now, network.log.state.get_size());
+    network.planner.set_log_sizes([first_sample, last_sample]);
+    network.wait_for_status("stable", "quick", Installable, 45_000);
+}
+
+#[test]
+fn hung_runs_are_restarted_after_the_success_of_a_machine_that_was_cut_from_its_dispatcher() {
+    let mut has_hung = [false; 3];
+    let mut network = Network::new(3, move |index, _| {
+        match index > 0 && !std::mem::replace(&mut has_hung[index], true) {
+            true => Script::with_ending(Ending::Hang),
+            false => Script::with_build_ms(15_000),
+        }
+    });
+    network.publish("stable", [create_package("flaky", &[])]);
+    network.advance(1_000);
+    network.builders[0].reaches_dispatcher = false;
+    network.wait_for_status("stable", "flaky", Installable, 120_000);
+    assert_eq!(network.count_started("flaky"), 5);
+}
+
+#[test]
+fn one_hung_run_does_not_put_a_measured_package_behind_hung_recipes() {
+    let mut network = Network::new(4, |index, task| {
+        match get_name(task) == "hung" || (index == 0 && task.build.recipe.version == "2") {
+            true => Script::with_ending(Ending::Hang),
+            false => Script::with_build_ms(10_000),
+        }
+    });
+    let mut package = create_package("program", &[]);
+    network.publish("stable", [package.clone()]);
+    network.wait_until_idle(15_000);
+    for builder in &mut network.builders[1..] {
+        builder.is_online = false;
+    }
+    network.advance(10_000);
+    std::sync::Arc::make_mut(&mut package.recipe).version = "2".into();
+    network.publish("stable", [package]);
+    network.advance(300_000);
+    network.publish("staging", [create_package("hung", &[])]);
+    for builder in &mut network.builders {
+        builder.is_online = true;
+    }
+    network.wait_for_status("stable", "program", Installable, 60_000);
+}
+
+/// Builder 0 takes 30 s for the open action, and the others 50 s. Its recipe took 0.5 s before.
+fn start_recipe_that_a_dependency_made_slower() -> Network {
+    let mut network = Network::new(3, |_, _| Script::QUICK);
+    let mut packages = [
+        create_package("library", &[]),
+        create_package("program", &["library"]),
+    ];
+    network.publish("stable", packages.clone());
+    network.wait_until_idle(10_000);
+    network.started_runs.clear();
+    network.choose_script = Box::new(|index, task| match get_name(task) {
+        "program" => Script::with_build_ms(if index == 0 { 30_000 } else { 50_000 }),
+        _ => Script::QUICK,
+    });
+    std::sync::Arc::make_mut(&mut packages[0].recipe).version = "2".into();
+    network.publish("stable", packages);
+    network
+}
+
+#[test]
+fn a_late_success_restarts_no_run_of_a_recipe_that_a_dependency_made_slower() {
+    let mut network = start_recipe_that_a_dependency_made_slower();
+    network.advance(3_000);
+    network.builders[0].reaches_dispatcher = false;
+    network.wait_for_status("stable", "program", Installable, 300_000);
+    assert_eq!(network.count_started("program"), 3);
+}
+
+/// An open bug: journal/bugs/core18-late_success_restarts_healthy_runs.md.
+#[test]
+#[should_panic(expected = "a run was restarted")]
+fn a_failover_restarts_no_run_of_a_recipe_that_a_dependency_made_slower() {
+    let mut network = start_recipe_that_a_dependency_made_slower();
+    let first_sample = (network.now, network.log.state.get_size());
+    network.advance(35_000);
+    assert_eq!(network.count_started("program"), 3);
+    network.restart_scheduler_with_estimates(network.planner.get_estimates().clone());
+    let last_sample = (network.now, network.log.state.get_size());
+    network.planner.set_log_sizes([first_sample, last_sample]);
+    network.wait_for_status("stable", "program", Installable, 300_000);
+    assert_eq!(network.count_started("program"), 3, "a run was restarted");
 }

@@ -1,6 +1,8 @@
 //! Operators with several machines.
 
+use hearth_core::{KeyIndex, Level};
 use hearth_planner::Dispatcher;
+use hearth_planner::protocol::{JobId, Order};
 use hearth_state::PackageStatus::Installable;
 
 use crate::network::{Ending, GIB, Network, Script, create_package, get_name};
@@ -131,4 +133,88 @@ fn a_failed_run_returns_to_its_machine_if_the_other_is_busy_or_takes_no_runs() {
         network.publish("staging", [create_package("program", &[])]);
         network.wait_for_status("staging", "program", Installable, 8_000);
     }
+}
+
+#[test]
+fn a_record_that_overtakes_its_report_gives_the_build_time() {
+    let mut network = Network::new(3, |index, _| {
+        Script::with_build_ms(if index == 0 { 100_000 } else { 150_000 })
+    });
+    network.publish("stable", [create_package("program", &[])]);
+    network.advance(99_500);
+    network.is_session_cut = true;
+    network.advance(2_000);
+    network.is_session_cut = false;
+    network.wait_for_status("stable", "program", Installable, 55_000);
+}
+
+#[test]
+fn timeouts_without_a_build_time_do_not_multiply_the_timeout_that_follows_from_one() {
+    let mut attempt_count = 0;
+    let mut network = Network::new(3, move |index, _| {
+        attempt_count += u32::from(index == 0);
+        match index == 0 && attempt_count <= 3 {
+            true => Script::with_ending(Ending::Hang),
+            false => Script::with_build_ms(if index == 1 { 500 } else { 100_000 }),
+        }
+    });
+    network.publish("stable", [create_package("program", &[])]);
+    network.advance(2_000);
+    network.restart_scheduler();
+    network.wait_for_status("stable", "program", Installable, 1_200_000);
+}
+
+#[test]
+fn a_machine_that_timed_out_gets_no_later_run_while_another_is_idle() {
+    for broken_index in [0, 1] {
+        let mut network =
+            Network::with_builders(&OPERATORS, move |index, _| match index == broken_index {
+                true => Script::with_ending(Ending::Hang),
+                false => Script::QUICK,
+            });
+        for (name, timeout_ms) in [("first", 30_000), ("second", 3_000)] {
+            network.publish("stable", [create_package(name, &[])]);
+            network.wait_for_status("stable", name, Installable, timeout_ms);
+            network.advance(300_000);
+        }
+    }
+}
+
+#[test]
+fn one_finished_run_without_a_record_does_not_make_the_others_seem_hung() {
+    let mut network = Network::new(3, |index, task| match (index, get_name(task)) {
+        (1.., "long") => Script::with_build_ms(60_000),
+        _ => Script::QUICK,
+    });
+    network.limits.min_lease_ms = 100_000;
+    network.restart_scheduler();
+    network.builders[0].reaches_log = false;
+    network.publish("stable", [create_package("long", &[])]);
+    network.advance(30_000);
+    network.publish("staging", [create_package("program", &[])]);
+    network.advance(10_000);
+    assert_eq!(
+        (network.count_running("long"), network.count_started("long")),
+        (2, 3)
+    );
+}
+
+#[test]
+fn a_run_preempts_on_the_machine_that_its_dispatcher_prefers_after_a_failover() {
+    let mut network = Network::with_builders(&OPERATORS, |_, task| match get_name(task) {
+        "hung" => Script::with_ending(Ending::Hang),
+        _ => Script::QUICK,
+    });
+    network.builders[0].poll.is_accepting_runs = false;
+    network.publish("staging", [create_package("hung", &[])]);
+    network.advance(60_000);
+    network.publish("stable", [create_package("program", &[])]);
+    network.advance(500);
+    let job = JobId::new(network.get_action("stable", "program"), Level::Base);
+    // These are the orders of an earlier planner.
+    for machine in [KeyIndex(0); 3] {
+        (network.dispatcher).handle_order(network.now, Order::RecordTimeout { job, machine });
+    }
+    network.builders[0].poll.is_accepting_runs = true;
+    network.wait_for_status("stable", "program", Installable, 300_000);
 }

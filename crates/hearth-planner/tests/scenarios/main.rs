@@ -11,7 +11,10 @@ mod hedging;
 mod history;
 mod limits;
 mod machines;
-mod network;
+pub(crate) mod network;
 mod preemption;
 mod reports;
 mod storage;
+
+/// Whether each network starts with the latest rules and five replicas. See `../scenarios_latest_rules.rs`.
+const HAS_LATEST_RULES: bool = false;

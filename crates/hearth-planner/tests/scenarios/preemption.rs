@@ -218,3 +218,42 @@ fn a_superseded_action_with_votes_shares_no_reservations_with_hung_builds() {
     network.builders[2].is_online = true;
     wait_for_verdict(&mut network, action, 100_000);
 }
+
+#[test]
+fn a_package_that_fails_on_every_machine_restarts_no_long_build_beside_an_idle_one() {
+    // With 2, only the machines of the first operator fail.
+    for (failing_count, delay_ms) in [6, 2]
+        .into_iter()
+        .flat_map(|count| [40_000, 75_000, 600_000].map(|delay_ms| (count, delay_ms)))
+    {
+        let choose_script = move |index, task: &_| match get_name(task) {
+            "long" => Script::with_build_ms(90_000),
+            _ if index < failing_count => Script::with_ending(Ending::HostError),
+            _ => Script::QUICK,
+        };
+        let mut network = Network::with_builders(&[0, 0, 1, 1, 2, 2], choose_script);
+        network.publish("stable", [create_package("failing", &[])]);
+        network.advance(delay_ms);
+        network.publish("staging", [create_package("long", &[])]);
+        network.wait_for_status("staging", "long", Installable, 95_000);
+        assert_eq!(network.count_started("long"), 3);
+    }
+}
+
+#[test]
+fn one_host_error_on_the_working_machine_does_not_protect_its_hung_run() {
+    let mut has_failed = false;
+    let choose_script = move |index, task: &_| match (index, get_name(task)) {
+        (0, _) => Script::with_ending(Ending::HostError),
+        (_, "hung") => Script::with_ending(Ending::Hang),
+        (1, _) if !std::mem::replace(&mut has_failed, true) => {
+            Script::with_ending(Ending::HostError)
+        }
+        _ => Script::QUICK,
+    };
+    let mut network = Network::with_builders(&[0, 0, 1, 2], choose_script);
+    network.publish("staging", [create_package("hung", &[])]);
+    network.advance(60_000);
+    network.publish("stable", [create_package("program", &[])]);
+    network.wait_for_status("stable", "program", Installable, 90_000);
+}

@@ -9,17 +9,18 @@ use libc::{
 use libc::{EAFNOSUPPORT, ENOSYS, EOPNOTSUPP, EPERM, c_long, sock_filter};
 
 use super::resources::FIXED_LIMITS;
+use super::seal::signal_watch::START_CALLS;
 use super::seal::{
     EMULATED_CALLS, MASK_CALLS, MILLISECOND_TIMEOUTS, POINTER_TIMEOUTS, SIGNAL_CALLS,
     TIMEOUT_OPTIONS, TIMESTAMP_OPTIONS, TIMESTAMP_REQUESTS, is_stub_call,
 };
 use crate::error::{Context, check_errno};
 
-const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
+pub(super) const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
 /// Offsets in `struct seccomp_data`.
 pub(super) const NUMBER: u32 = 0;
-const ARCHITECTURE: u32 = 4;
-const INSTRUCTION_POINTER: u32 = 8;
+pub(super) const ARCHITECTURE: u32 = 4;
+pub(super) const INSTRUCTION_POINTER: u32 = 8;
 pub(super) const ARGUMENTS: u32 = 16;
 /// Calls from here on postdate the profile. Refusing them keeps a build independent of the kernel's
 /// age, and keeps a new call from bypassing the rules below. It also covers the x32 ABI.
@@ -166,12 +167,18 @@ pub(super) fn compile_filter(profile: &SandboxProfile) -> Vec<sock_filter> {
 }
 
 /// Returns the second filter of an isolated build. It notifies of each call that can cause a `SIGKILL`
-/// or start a trace.
-pub(super) fn compile_notification_filter(mmap_rule: Vec<sock_filter>) -> Vec<sock_filter> {
+/// or start a trace, and of the start of each process.
+pub(super) fn compile_notification_filter(
+    profile: &SandboxProfile,
+    mmap_rule: Vec<sock_filter>,
+) -> Vec<sock_filter> {
     let mut filter = Filter(vec![load_word(NUMBER)]);
     filter.add_rule(&[libc::SYS_mmap], mmap_rule);
     let notify = libc::SECCOMP_RET_USER_NOTIF;
     filter.add_unconditional(&[libc::SYS_ptrace], notify);
+    if !profile.is_version_2() {
+        filter.add_unconditional(&START_CALLS, notify);
+    }
     let mut add_rule = |call, index, values: &[u32]| {
         filter.add_conditional(call, index, BPF_JEQ, values, notify, ALLOW)
     };
@@ -236,12 +243,17 @@ impl Filter {
                 &[libc::SYS_futimesat, libc::SYS_utime, libc::SYS_utimes],
                 TRACE,
             );
-            // An ignored signal must not shorten a transfer that waits for all of its data.
-            let [no_wait, wait_all] =
-                [libc::MSG_DONTWAIT, libc::MSG_WAITALL].map(|flag| [flag as u32]);
+            // An ignored signal must neither shorten a transfer nor extend a socket's timeout.
+            let no_wait = [libc::MSG_DONTWAIT as u32];
             self.add_conditional(libc::SYS_sendmsg, 2, BPF_JSET, &no_wait, ALLOW, TRACE);
-            self.add_conditional(libc::SYS_sendto, 3, BPF_JSET, &no_wait, ALLOW, TRACE);
-            self.add_conditional(libc::SYS_recvfrom, 3, BPF_JSET, &wait_all, TRACE, ALLOW);
+            for call in [libc::SYS_recvfrom, libc::SYS_sendmmsg, libc::SYS_sendto] {
+                self.add_conditional(call, 3, BPF_JSET, &no_wait, ALLOW, TRACE);
+            }
+            self.add_unconditional(
+                &[libc::SYS_accept, libc::SYS_accept4, libc::SYS_connect],
+                TRACE,
+            );
+            self.add_unconditional(&[libc::SYS_seccomp], TRACE);
             // A random stream must stay blocking.
             let mut body = vec![
                 load_word(ARGUMENTS + 8),
@@ -284,22 +296,21 @@ impl Filter {
             self.add_conditional(call, index as u32, BPF_JEQ, untraced_timeouts, ALLOW, TRACE);
         }
         let mut socket_options = TIMESTAMP_OPTIONS.map(|(option, _)| option as i32).to_vec();
+        let mut process_options = vec![
+            libc::PR_GET_DUMPABLE,
+            libc::PR_SET_DUMPABLE,
+            libc::PR_SET_PDEATHSIG,
+        ];
         if !profile.is_version_2() {
             socket_options.extend(TIMEOUT_OPTIONS);
+            process_options.push(libc::PR_SET_SECCOMP);
+            self.add_unconditional(&[libc::SYS_exit_group], TRACE);
         }
         for (call, index, values) in [
             (libc::SYS_clock_gettime, 0, &WALL_CLOCKS[..]),
             (libc::SYS_setitimer, 0, &[libc::ITIMER_REAL]),
             (libc::SYS_kill, 1, &[0, libc::SIGKILL]),
-            (
-                libc::SYS_prctl,
-                0,
-                &[
-                    libc::PR_GET_DUMPABLE,
-                    libc::PR_SET_DUMPABLE,
-                    libc::PR_SET_PDEATHSIG,
-                ],
-            ),
+            (libc::SYS_prctl, 0, &process_options),
             (libc::SYS_setsockopt, 2, &socket_options),
         ] {
             let values: Vec<_> = values.iter().map(|value| *value as u32).collect();
@@ -401,7 +412,19 @@ pub(super) fn return_action(action: u32) -> sock_filter {
     create_instruction(BPF_RET | BPF_K, action, 0, 0)
 }
 
-fn create_instruction(code: u32, operand: u32, skip_if_true: u8, skip_if_false: u8) -> sock_filter {
+pub(super) fn encode_instruction(instruction: &sock_filter) -> u64 {
+    u64::from(instruction.code)
+        | u64::from(instruction.jt) << 16
+        | u64::from(instruction.jf) << 24
+        | u64::from(instruction.k) << 32
+}
+
+pub(super) fn create_instruction(
+    code: u32,
+    operand: u32,
+    skip_if_true: u8,
+    skip_if_false: u8,
+) -> sock_filter {
     sock_filter {
         code: code as u16,
         jt: skip_if_true,

@@ -6,12 +6,13 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::CWD;
+use rustix::fs::{CWD, Mode};
 use rustix::mount::{
     MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, mount_remount, move_mount,
     open_tree,
 };
-use rustix::process::{getegid, geteuid};
+use rustix::process::{getegid, geteuid, umask};
+use rustix::thread::CapabilitySet;
 
 use super::namespaces;
 use crate::error::Context;
@@ -20,11 +21,13 @@ use crate::{HostError, Mount};
 /// The new root is assembled over this directory, which exists on every host and holds no store.
 const STAGING_DIRECTORY: &str = "/proc";
 const PACKAGE_DIRECTORY: &str = "/pkg";
+const PACKAGE_MOUNT_ATTRIBUTES: u64 = libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NOSUID;
 
 /// Moves the calling process, which must have one thread, into a mount namespace that has each of
 /// `packages` read-only at `/pkg/<name>`. Each name must be one path component. Consecutive packages
-/// of one name are merged.
-pub fn enter_host_view(packages: &[Mount]) -> Result<(), HostError> {
+/// of one name are merged. `alias` is a symlink to a program below `/pkg`, in a directory whose path
+/// ends with that of the program's directory.
+pub fn enter_host_view(packages: &[Mount], alias: Option<&Path>) -> Result<(), HostError> {
     enter_namespaces().map_err(|error| HostError::NamespacesRestricted(error.to_string()))?;
     let package_directory = Path::new(PACKAGE_DIRECTORY);
     if !(package_directory.symlink_metadata()).is_ok_and(|metadata| metadata.is_dir()) {
@@ -40,8 +43,67 @@ pub fn enter_host_view(packages: &[Mount]) -> Result<(), HostError> {
         let sources = Vec::from_iter(parts.iter().map(|part| part.path.clone()));
         namespaces::expose_merged(&sources, &package_directory.join(&parts[0].name))?;
     }
-    let attributes = libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NOSUID;
-    Ok(namespaces::restrict_mounts(package_directory, attributes)?)
+    namespaces::restrict_mounts(package_directory, PACKAGE_MOUNT_ATTRIBUTES)?;
+    Ok(alias.map_or(Ok(()), mount_package_around_alias)?)
+}
+
+/// Like [`enter_host_view`], for a process whose `/pkg` has its packages already. It does nothing with a
+/// real `/pkg`, without namespaces, or if the process has inherited the mounts around `alias`.
+pub fn extend_host_view(alias: &Path) -> io::Result<()> {
+    let program = fs_err::read_link(alias)?;
+    let read_device = |path: &Path| path.metadata().map(|metadata| metadata.dev()).ok();
+    let is_mounted = (list_alias_directories(&program, alias).last())
+        .is_none_or(|(_, root)| read_device(root) != root.parent().and_then(read_device));
+    // Without CAP_SETFCAP, root can enter a user namespace but cannot map its own id there.
+    let is_unprivileged_root = geteuid().is_root()
+        && !(rustix::thread::capabilities(None)?.effective)
+            .intersects(CapabilitySet::SETFCAP | CapabilitySet::SYS_ADMIN);
+    if is_mounted || is_unprivileged_root || Path::new(PACKAGE_DIRECTORY).is_symlink() {
+        return Ok(());
+    }
+    let ids = (geteuid(), getegid());
+    match enter_namespaces() {
+        Err(_) if ids == (geteuid(), getegid()) => Ok(()),
+        result => result.and_then(|()| mount_package_around_alias(alias)),
+    }
+}
+
+/// Returns each directory of the package above `program`, with the corresponding one above `alias`.
+fn list_alias_directories<'a>(program: &'a Path, alias: &'a Path) -> Vec<(&'a Path, &'a Path)> {
+    let is_in_package =
+        |path: &&Path| (path.parent()).is_some_and(|parent| parent.starts_with(PACKAGE_DIRECTORY));
+    let sources = program.ancestors().skip(1).take_while(is_in_package);
+    sources.zip(alias.ancestors().skip(1)).collect()
+}
+
+/// Covers the symlinks around `alias` with the package's entries, because `find` follows no symlink.
+fn mount_package_around_alias(alias: &Path) -> io::Result<()> {
+    let program = fs_err::read_link(alias)?;
+    let directories = list_alias_directories(&program, alias);
+    let Some(((_, bin_directory), (_, root))) = directories.first().zip(directories.last()) else {
+        return Ok(());
+    };
+    namespaces::mount_tmpfs(root)?;
+    let user_mask = umask(Mode::from_raw_mode(0o022));
+    fs_err::create_dir_all(bin_directory)?;
+    umask(user_mask);
+    fs_err::os::unix::fs::symlink(&program, alias)?;
+    for (source, directory) in &directories {
+        for entry in fs_err::read_dir(source)? {
+            let entry = entry?;
+            let target = directory.join(entry.file_name());
+            if alias.starts_with(&target) {
+                continue;
+            }
+            // A program that starts through a symlink still has its own path in `/proc/self/exe`.
+            if directory == bin_directory && !entry.file_type()?.is_dir() {
+                fs_err::os::unix::fs::symlink(entry.path(), target)?;
+            } else {
+                namespaces::expose_path(&entry.path(), &target)?;
+            }
+        }
+    }
+    namespaces::restrict_mounts(root, PACKAGE_MOUNT_ATTRIBUTES)
 }
 
 struct WorkingDirectory {

@@ -206,7 +206,7 @@ fn execute_shell(
     }
     rustix::thread::set_no_new_privs(true)?;
     if !is_sealed {
-        install_listener(&init_socket, total_memory_bytes)?;
+        install_listener(&init_socket, &request.profile, total_memory_bytes)?;
     }
     init_socket.read_exact(&mut [0])?;
     if matches!(request.profile, SandboxProfile::Serial(_)) {

@@ -8,7 +8,7 @@ use hearth_sandbox::{Console, HostError, Outcome, Resource};
 use rustix::process::{Signal, kill_process};
 
 use crate::signals::list_process_chain;
-use crate::{Fixture, create_mount, list_profiles};
+use crate::{Fixture, ISOLATED_VERSION_2, create_mount, list_profiles};
 
 #[test]
 fn pause_of_init_voids_the_run() {
@@ -170,12 +170,59 @@ fn input_output_errors_that_the_build_causes_are_part_of_its_result() {
     }
 }
 
-pub(crate) fn assert_quota_voids_run(profile: SandboxProfile) {
+#[test]
+fn short_counts_and_faults_that_the_build_causes_are_part_of_its_result() {
+    let code = r#"
+        #include <assert.h>
+        #include <errno.h>
+        #include <fcntl.h>
+        #include <sys/mman.h>
+        #include <sys/resource.h>
+        #include <sys/uio.h>
+        #include <unistd.h>
+        int main(void) {
+          static char buffer[16384];
+          int file = open("file", O_CREAT | O_RDWR, 0644), copy = creat("copy", 0644);
+          ftruncate(file, 8192);
+          char *mapping = mmap(0, 8192, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 4096);
+          assert(read(file, mapping, 8192) == 4096 && lseek(file, 0, SEEK_CUR) == 4096);
+          assert(read(file, "constant", 1) < 0 && errno == EFAULT);
+          assert(readv(file, 0, 1) < 0 && errno == EFAULT);
+          assert(read(file, buffer, sizeof buffer) == 4096);
+          assert(access(mapping + 4096, F_OK) < 0 && errno == EFAULT);
+          // Btrfs rejects the whole buffer.
+          long byte_count = write(copy, mapping, 8192);
+          assert(byte_count == 4096 || byte_count < 0 && errno == EFAULT);
+          setrlimit(RLIMIT_FSIZE, &(struct rlimit){8192, RLIM_INFINITY});
+          assert(pwrite(copy, buffer, sizeof buffer, 0) == 8192);
+          assert(copy_file_range(file, &(off_t){0}, copy, &(off_t){4096}, 8192, 0) == 4096);
+          setrlimit(RLIMIT_FSIZE, &(struct rlimit){RLIM_INFINITY, RLIM_INFINITY});
+          assert(copy_file_range(file, &(off_t){0}, copy, 0, 1 << 20, 0) == 8192);
+          unlink("file"), close(file);
+          assert(write(copy, mapping + 4096, 1) < 0 && errno == EFAULT);
+          return mapping[4096];
+        }"#;
+    for profile in list_profiles() {
+        let mut fixture = Fixture::new(profile);
+        fixture.add_c_program("fail", code, &["-w", "-D_GNU_SOURCE"]);
+        let log = fixture.read_log("/src/fail || echo $?");
+        assert!(log.ends_with("135\n"), "{log}");
+    }
+}
+
+fn assert_quota_voids_run(profile: SandboxProfile) {
     let result = run_with_error(profile, libc::SYS_write, libc::EDQUOT);
     assert!(
         matches!(result, Err(HostError::Exhausted(Resource::Disk))),
         "EDQUOT did not void the run: {result:?}"
     );
+}
+
+#[test]
+fn quota_or_failed_read_voids_an_isolated_run_of_version_2() {
+    assert_quota_voids_run(ISOLATED_VERSION_2);
+    let result = run_with_error(ISOLATED_VERSION_2, libc::SYS_read, libc::EIO);
+    assert!(matches!(result, Err(HostError::Disturbed(_))), "{result:?}");
 }
 
 #[test]

@@ -17,6 +17,8 @@ use hearth_io::remove_tree;
 use hearth_sandbox::{Build, Console, HostError, Input, Limits, Mount, Outcome, run_build};
 use tokio_util::sync::CancellationToken;
 
+const ISOLATED_VERSION_2: SandboxProfile = SandboxProfile::Isolated { version: 2 };
+
 fn list_profiles() -> [SandboxProfile; 2] {
     [SandboxProfile::ISOLATED, SandboxProfile::default()]
 }

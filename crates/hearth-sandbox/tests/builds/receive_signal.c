@@ -1,4 +1,5 @@
 // Waits for a signal in the way that the first argument selects.
+#include <pthread.h>
 #include <signal.h>
 #include <string.h>
 #include <sys/prctl.h>
@@ -21,6 +22,16 @@ int main(int argument_count, char **arguments) {
     if (fork()) return wait(0) < 0;
     ptrace(PTRACE_TRACEME, 0, 0, 0);
   }
+  if (!strcmp(mode, "traced-delivery") || !strcmp(mode, "traced-child")) {
+    int status, child = fork();
+    while (child && wait(&status) > 0) ptrace(PTRACE_CONT, child, 0, WSTOPSIG(status));
+    if (child) return 0;
+    ptrace(PTRACE_TRACEME, 0, 0, 0);
+    if (!strcmp(mode, "traced-delivery")) sigprocmask(SIG_UNBLOCK, &signals, 0), write(1, "ready\n", 6), pause();
+    if (fork()) return wait(0) < 0;
+  }
+  pthread_t thread;
+  if (!strcmp(mode, "threaded")) pthread_create(&thread, 0, (void *)pause, 0);
   write(1, "ready\n", 6);
   if (!strcmp(mode, "signalfd")) return read(signalfd(-1, &signals, 0), &record, sizeof record) < 0;
   return sigwaitinfo(&signals, 0) < 0;

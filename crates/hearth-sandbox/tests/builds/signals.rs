@@ -4,7 +4,7 @@ use hearth_core::SandboxProfile;
 use hearth_sandbox::{Console, HostError};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::{Fixture, list_profiles};
+use crate::{Fixture, ISOLATED_VERSION_2, list_profiles};
 
 /// Returns the chain of processes that the calling thread has started.
 pub(crate) fn list_process_chain() -> Vec<Pid> {
@@ -74,6 +74,33 @@ fn dequeued_outside_signal_voids_a_sealed_run_of_version_2() {
     let profile = SandboxProfile::Isolated { version: 2 }.to_root_profile();
     for script in ["/src/receive sigwait", "/src/receive signalfd"] {
         assert_signal_voids_run(profile.clone(), script, Signal::TERM);
+    }
+}
+
+#[test]
+fn dequeued_outside_signal_voids_an_isolated_run_of_version_2() {
+    for script in ["/src/receive sigwait", "/src/receive signalfd"] {
+        assert_signal_voids_run(ISOLATED_VERSION_2, script, Signal::TERM);
+    }
+}
+
+#[test]
+fn outside_signal_that_the_builds_own_tracer_sees_voids_the_run() {
+    assert_signal_voids_run(
+        SandboxProfile::ISOLATED,
+        "/src/receive traced-delivery",
+        Signal::TERM,
+    );
+}
+
+#[test]
+fn outside_signal_for_a_child_of_a_process_that_the_build_traces_voids_the_run() {
+    for signal in [Signal::TERM, Signal::KILL] {
+        assert_signal_voids_run(
+            SandboxProfile::ISOLATED,
+            "/src/receive traced-child",
+            signal,
+        );
     }
 }
 

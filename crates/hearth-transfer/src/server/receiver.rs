@@ -393,6 +393,11 @@ impl ChunkedUpload {
         let result = self.commit_result.insert(Workload::Disk.run(commit).await);
         result.clone().map(|()| true)
     }
+
+    /// Gives the uploaders `error` in place of the result of the commit.
+    pub fn set_error(&mut self, error: HttpError) {
+        self.commit_result = Some(Err(error));
+    }
 }
 
 impl Drop for ChunkedUpload {

@@ -1,6 +1,6 @@
 use std::ffi::{OsStr, OsString};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context as _, anyhow};
@@ -37,29 +37,38 @@ pub(crate) fn run(arguments: Arguments, _: &Context) -> anyhow::Result<()> {
         let hint = "install its package, or run `hearth upgrade` to fetch what the store lacks";
         return Err(ExitStatus::ProgramNotFound.wrap_with_hint(error, hint));
     };
-    let mut command = create_command(&profile, manifest, owner, program, invoked_path.as_ref());
+    let (mut command, alias) =
+        create_command(&profile, manifest, owner, program, invoked_path.as_ref());
     command.args(program_arguments);
     let enclosing = profile.find_enclosing_profile(true);
-    run_program(command, &profile, manifest, pin, owner, enclosing)
+    run_program(
+        command,
+        alias.as_deref(),
+        &profile,
+        manifest,
+        pin,
+        owner,
+        enclosing,
+    )
 }
 
-/// Returns a command that starts `program` under the file name of `invoked_path`.
+/// Returns a command that starts `program` under the file name of `invoked_path`, and its alias.
 fn create_command(
     profile: &Profile,
     manifest: &Manifest,
     owner: &PackageName,
     program: &OsStr,
     invoked_path: &Path,
-) -> Command {
+) -> (Command, Option<PathBuf>) {
     let path = get_program_path(owner, program);
     let Some(name) = invoked_path.file_name().filter(|name| *name != program) else {
-        return Command::new(path);
+        return (Command::new(path), None);
     };
     if let Ok(alias) = profile.create_alias(manifest, owner, program, name) {
-        return Command::new(alias);
+        return (Command::new(&alias), Some(alias));
     }
     // The home is read-only or full, or the package has another program named `name`.
     let mut command = Command::new(&path);
     command.arg0(path.with_file_name(name));
-    command
+    (command, None)
 }

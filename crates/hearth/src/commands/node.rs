@@ -6,6 +6,7 @@ use serde::de::DeserializeOwned;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::context::Context;
+use crate::reserved_threads::ReservedThread;
 use crate::shutdown::cancel_on_signal;
 
 const PURGE_INTERVAL: Duration = Duration::from_secs(5);
@@ -49,6 +50,10 @@ pub(crate) fn run(arguments: Arguments, _: &Context) -> anyhow::Result<()> {
     }
     let path = &arguments.config;
     let runtime = create_runtime(arguments.role)?;
+    let _reserved_thread = ReservedThread::new(&runtime);
+    if let Role::Log | Role::Mirror = arguments.role {
+        hearth_executor::start_thread_pool();
+    }
     runtime.spawn(purge_memory_forever());
     match arguments.role {
         Role::Log => runtime.block_on(run_node(path, shutdown, hearth_log::run)),

@@ -36,6 +36,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         let (network, publisher) = release.publisher.connect(context)?;
         let (charter, state) = network.fetch_heads().await?;
         require_current_signer(&charter, &state, &from)?;
+        release.warn_if_reference_operator_is_dropped((&charter, &state), &to, context);
         let options = release.to_options(to.clone());
         publisher
             .promote_release(&from, expected_sequence, allow_regressions, &options)

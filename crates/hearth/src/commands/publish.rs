@@ -1,9 +1,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use hearth_api::log::LogState;
 use hearth_api::status::{PackageStatus, ReleaseQuery, ReleaseStatus, StatusClient};
 use hearth_collection::{Publication, PublishError, PublishOptions, Publisher};
-use hearth_core::{ChannelName, OperatorName, PackageName};
+use hearth_core::{ChannelName, Charter, OperatorName, PackageName};
 use hearth_transfer::UploadError;
 use serde::Serialize;
 
@@ -58,7 +59,7 @@ pub(crate) struct ReleaseArguments {
     )]
     lifetime_days: Option<u64>,
     /// An operator that builds every disputed package, so that a waiver can name it [default: that
-    /// of the previous release].
+    /// of the previous release, unless its key has been replaced].
     #[arg(long, value_name = "NAME")]
     reference_operator: Option<OperatorName>,
 }
@@ -95,6 +96,25 @@ impl PublisherArguments {
 }
 
 impl ReleaseArguments {
+    pub(crate) fn warn_if_reference_operator_is_dropped(
+        &self,
+        (charter, state): (&Charter, &LogState),
+        channel: &ChannelName,
+        context: &Context,
+    ) {
+        if let Some((_, release)) = state.releases.get(channel)
+            && release.body.reference_operator.is_some()
+            && self.reference_operator.is_none()
+            && !charter.is_publisher(channel, &release.signer)
+        {
+            context.print_warning(format_args!(
+                "the reference operator of {channel} release {} is not kept, because its key has been replaced; \
+                 name one with --reference-operator",
+                release.body.sequence
+            ));
+        }
+    }
+
     pub(crate) fn to_options(&self, channel: ChannelName) -> PublishOptions {
         PublishOptions {
             message: self.message.clone(),
@@ -130,6 +150,11 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             context,
         )
         .await?;
+        (arguments.release).warn_if_reference_operator_is_dropped(
+            (&charter, &state),
+            &channel,
+            context,
+        );
         let latest_sequence =
             (state.releases.get(&channel)).map_or(0, |(_, each)| each.body.sequence);
         let options = PublishOptions {

@@ -68,12 +68,13 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     let mut command = Command::new(program);
     command.args(program_arguments);
     let enclosing = profile.find_enclosing_profile(false);
-    run_program(command, &profile, manifest, pin, &name, enclosing)
+    run_program(command, None, &profile, manifest, pin, &name, enclosing)
 }
 
 /// Executes `command` in the view of `root`, inside the environment of `enclosing`.
 pub(super) fn run_program(
     command: Command,
+    alias: Option<&Path>,
     profile: &Profile,
     manifest: &Manifest,
     pin: Option<std::fs::File>,
@@ -96,7 +97,7 @@ pub(super) fn run_program(
     let variables = profile.compute_program_variables(&view, enclosing.as_ref())?;
     let pins = pin.into_iter().chain(enclosing_pin.flatten());
     let profile = enclosing.as_ref().unwrap_or(profile);
-    execute_in_view(command, variables, &view, profile, pins)
+    execute_in_view(command, alias, variables, &view, profile, pins)
 }
 
 pub(super) fn get_program_path(package: &PackageName, program: &OsStr) -> PathBuf {

@@ -29,5 +29,5 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     let mut command = Command::new(words.next().or(shell).unwrap_or("/bin/sh".into()));
     command.args(words);
     let variables = profile.compute_shell_variables()?;
-    execute_in_view(command, variables, &view, &profile, pin)
+    execute_in_view(command, None, variables, &view, &profile, pin)
 }

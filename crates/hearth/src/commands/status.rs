@@ -2,6 +2,7 @@ use hearth_api::status::ReleaseQuery;
 use hearth_core::{PackageName, Platform};
 
 use crate::context::Context;
+use crate::exit::ExitStatus;
 use crate::network::NetworkArguments;
 use crate::release_status::{
     StatusArguments, WaitArguments, fetch_status, format_status, require_finished,
@@ -31,12 +32,20 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         package,
         platform,
         release,
-        wait,
+        mut wait,
         network,
     } = arguments;
     let network = network.connect(context)?;
     let logged = context.block_on(async {
-        let (client, channel, query) = release.select_release(network, context).await?;
+        let start_time = std::time::Instant::now();
+        let selection = release.select_release(network, context);
+        let Ok(selection) = tokio::time::timeout(wait.compute_max_duration(), selection).await
+        else {
+            let error = anyhow::anyhow!("the log did not answer within --timeout");
+            return Err(ExitStatus::Unavailable.wrap_error(error));
+        };
+        let (client, channel, query) = selection?;
+        wait.elapsed_time = start_time.elapsed();
         let platform = Some(platform.unwrap_or_else(Platform::get_host));
         let query = ReleaseQuery {
             package,

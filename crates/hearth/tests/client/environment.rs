@@ -436,3 +436,60 @@ fn upgrade_restores_the_headers_of_an_interrupted_removal() {
     assert_eq!(run_script(&network, script), "intact");
     network.assert_valid_store();
 }
+
+/// Publishes `runner`, which executes its arguments, and `tool`, which evaluates its argument and then
+/// prints the files that `find` sees in `../lib`.
+fn publish_alias_packages(network: &TestNetwork, version: &str) {
+    let script = r#"eval "$1"; find "$(dirname "$0")/../lib" -type f -exec cat {} +"#;
+    let tool_files = [("bin/tool", script), ("lib/version", version)];
+    network.publish(&[
+        create_package(network, "tool", &[], &tool_files),
+        create_package(network, "runner", &[], &[("bin/runner", r#"exec "$@""#)]),
+    ]);
+}
+
+#[test]
+fn alias_sees_its_files_in_the_view_of_another_program() {
+    let Some(network) = start_network() else {
+        return;
+    };
+    publish_alias_packages(&network, "1");
+    network.run("install tool runner");
+    let script = "ln -s $bin/tool alias; $bin/runner ./alias; hearth shell ./alias";
+    assert_eq!(run_script(&network, script), "1 1");
+    let script = r#"./alias 'readlink /proc/self/ns/mnt; ./alias "readlink /proc/self/ns/mnt"'"#;
+    let output = run_script(&network, script);
+    let namespaces = Vec::from_iter(output.split(' '));
+    assert_eq!(namespaces[0], namespaces[1]);
+}
+
+#[test]
+fn gc_removes_only_the_alias_directories_of_removed_trees() {
+    let Some(network) = start_network() else {
+        return;
+    };
+    let count_entries = |filter: &str| {
+        let directory = "home/data/profiles/default/aliases";
+        let script = format!("find {directory} -mindepth 1 -maxdepth 1 {filter} | wc -l");
+        run_script(&network, &script)
+    };
+    publish_alias_packages(&network, "1");
+    network.run("install tool");
+    let recorded_path = run_script(&network, "ln -s $bin/tool alias; ./alias 'echo $0; exit'");
+    for (previous, version) in [("1", "2"), ("2", "3"), ("3", "1")] {
+        publish_alias_packages(&network, version);
+        let script = "./alias '(hearth upgrade && hearth gc --keep 0) >/dev/null'; ./alias";
+        assert_eq!(
+            run_script(&network, script),
+            format!("{previous} {version}")
+        );
+        assert_eq!(count_entries("-type d"), "2");
+        network.run("gc --keep 0");
+        assert_eq!(count_entries("-type d"), "1");
+        let script = format!("hearth shell {recorded_path} 'cat ${{0%/*}}/../lib/version; exit'");
+        assert_eq!(run_script(&network, &script), version);
+    }
+    network.run("remove tool");
+    network.run("gc --keep 0");
+    assert_eq!(count_entries(""), "0");
+}

@@ -109,3 +109,28 @@ fn channels_share_builds_exactly_while_they_share_a_domain() {
         assert!(report.contains(finding), "{report}");
     }
 }
+
+#[test]
+fn release_inherits_the_reference_operator_only_from_a_current_key() {
+    let workspace = Workspace::new();
+    let directory = workspace.get_path("network");
+    let _guard = DevnetGuard(&directory);
+    workspace.run("devnet up --directory network");
+    workspace.run("init --trust-file network/trust.toml --channel stable");
+    workspace.run(&format!("key generate {NEW_KEY_FILE}"));
+    let publish = "publish collection --channel stable --key-file";
+    let publish_for_operator = |options: &str| {
+        run_json(&workspace, &format!("{publish} {options}"))["release"]["reference_operator"]
+            .take()
+    };
+    write_collection(&workspace, 0);
+    let operator = publish_for_operator(&format!("{OLD_KEY_FILE} --reference-operator operator-1"));
+    assert!(!operator.is_null());
+    write_collection(&workspace, 1);
+    assert_eq!(publish_for_operator(OLD_KEY_FILE), operator);
+
+    set_publisher(&workspace, "stable", OLD_KEY_FILE);
+    let stderr = workspace.run_for_stderr(&format!("{publish} {NEW_KEY_FILE}"));
+    assert_eq!(publish_for_operator(NEW_KEY_FILE), Value::Null);
+    assert!(stderr.contains("--reference-operator"), "{stderr}");
+}

@@ -146,9 +146,9 @@ impl Trial<'_> {
             let keys = self.list_machines(operator);
             if keys.len() > 1 && self.rng.random() {
                 let (key, error) = (self.draw_item(&keys), self.draw_error());
-                match self.rng.random_range(0..8) {
-                    0 => self.cut_link([Endpoint::Machine(key), Endpoint::Log], NEVER),
-                    1 => self.cut_link([Endpoint::Machine(key), Endpoint::Mirrors], NEVER),
+                match self.has_machine_cuts.then(|| self.rng.random_range(0..8)) {
+                    Some(0) => self.cut_link([Endpoint::Machine(key), Endpoint::Log], NEVER),
+                    Some(1) => self.cut_link([Endpoint::Machine(key), Endpoint::Mirrors], NEVER),
                     _ => self.break_machine(key, error, NEVER),
                 }
             }

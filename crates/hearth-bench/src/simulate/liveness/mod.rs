@@ -37,6 +37,12 @@ pub struct LivenessCommand {
     /// Add false reports by builders, broken machines, and cuts by the direction of the connection.
     #[arg(long)]
     extended_faults: bool,
+    /// Cut a quarter of the permanently faulty machines from the log or the mirrors instead of breaking them.
+    #[arg(long, requires = "extended_faults")]
+    machine_cuts: bool,
+    /// Judge by the latest rules, with this many replicas. Without it, the rules have version 0.
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=5))]
+    replica_count: Option<u8>,
     /// Print each seed's network, releases and faults.
     #[arg(long)]
     trace: bool,
@@ -88,6 +94,7 @@ struct Trial<'a> {
     rng: Xoshiro256PlusPlus,
     is_traced: bool,
     has_extended_faults: bool,
+    has_machine_cuts: bool,
 }
 
 /// Returns the time that the verdicts took after healing, over its bound.
@@ -98,6 +105,7 @@ fn run_seed(seed: u64, command: &LivenessCommand) -> Result<f64> {
         seed,
         scheduler_count: rng.random_range(1..=3),
         slow_forgers: rng.random(),
+        replica_count: command.replica_count,
         ..SimulateOptions::default()
     };
     let ground_truth = GroundTruth::new(&workload)?;
@@ -114,6 +122,7 @@ fn run_seed(seed: u64, command: &LivenessCommand) -> Result<f64> {
         rng,
         is_traced: command.trace,
         has_extended_faults: command.extended_faults,
+        has_machine_cuts: command.machine_cuts,
     };
     trial.start_network()?;
     if command.extended_faults {

@@ -119,6 +119,11 @@ impl AddressSpace {
     ) -> io::Result<Self> {
         let (image, program) = (process.program.stub_variant.get_image(), &process.program);
         let low_address = program.stub_variant.get_private_address() + LOW_TRAMPOLINES_OFFSET;
+        // The sixth word is `e_shoff`, and the section headers end the kernel's image.
+        let vdso_bytes = match tracee.read_words::<6>(stub_address) {
+            Some([.., offset]) if offset >= PAGE_BYTES && !shared.is_version_2 => 2 * PAGE_BYTES,
+            _ => PAGE_BYTES,
+        };
         let writer = tracee.open_code(&shared.mounts.procfs);
         (writer.write_code(stub_address, image.bytes)).context("write the stub")?;
         let cached_sites = shared.call_sites.0.get(&program.path);
@@ -127,7 +132,7 @@ impl AddressSpace {
             stub_variant: program.stub_variant,
             is_version_2: shared.is_version_2,
             trampoline_ranges: [
-                stub_address + image.bytes.len() as u64..stub_address + PAGE_BYTES,
+                stub_address + image.bytes.len() as u64..stub_address + vdso_bytes,
                 low_address..low_address + PAGE_BYTES,
             ],
             watch_start: process.get_watch_start(),
@@ -144,6 +149,7 @@ impl AddressSpace {
         registers.r13 = shared.file_clock.get_segment_id() as u64;
         registers.r14 = address_space.watch_start;
         registers.r15 = shared.is_serial.into();
+        registers.rbx = process.has_own_filter.into();
         Ok(address_space)
     }
 
@@ -159,6 +165,10 @@ impl AddressSpace {
     /// Is false only for init's child before it executes the shell, and for 32-bit programs.
     pub(super) fn has_stub(&self) -> bool {
         self.stub_address != 0
+    }
+
+    pub(super) fn get_stub_address(&self) -> u64 {
+        self.stub_address
     }
 
     pub(super) fn is_in_stub(&self, address: u64) -> bool {

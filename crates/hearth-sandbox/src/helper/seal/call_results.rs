@@ -6,10 +6,12 @@ use libc::c_long;
 use rustix::fs::{FileType, fstat};
 use rustix::process::{self, getrlimit};
 
-use super::disk_errors::{DISK_ERRORS, find_failed_file_call, find_failed_page_fault};
+use super::disk_errors::{DISK_ERRORS, find_failed_file_call};
 use super::input_locks::InputLocks;
+use super::page_faults::find_failed_page_fault;
+use super::partial_failures::check_partial_result;
 use super::signal_target::{SignalTargets, restore_signal_code};
-use super::signals::is_outside_sender;
+use super::signals::OwnKills;
 use super::stub::{get_output_descriptor_index, is_stub_call};
 use super::tracee::{RED_ZONE_BYTES, Registers, SYSCALL_STOP_SIGNAL, Tracee};
 use crate::Resource;
@@ -32,6 +34,7 @@ impl CallResults {
         &mut self,
         tracee: Tracee,
         status: i32,
+        own_kills: &mut OwnKills,
         signal_targets: &SignalTargets,
     ) -> Option<Report> {
         if !libc::WIFSTOPPED(status) {
@@ -47,18 +50,21 @@ impl CallResults {
         if status != libc::W_STOPCODE(SYSCALL_STOP_SIGNAL) || !tracee.is_at_call_exit().ok()? {
             return None;
         }
-        let registers = tracee.get_registers().ok()?;
+        let mut registers = tracee.get_registers().ok()?;
         let (number, result) = (registers.orig_rax as c_long, registers.rax as i64);
+        if let Some(report) = check_partial_result(tracee, &mut registers) {
+            return Some(report);
+        } else if registers.rax as i64 != result {
+            tracee.set_registers(&registers).ok()?;
+        }
         let has_error = |error: i32| result == -i64::from(error);
         let arguments = [registers.rdi, registers.rsi, registers.rdx];
         match number {
             libc::SYS_rt_sigtimedwait if result > 0 => {
                 restore_signal_code(tracee, registers.rsi);
-                let [_, code, sender] = tracee.read_words(registers.rsi)?;
-                is_outside_sender(code as i32, sender as i32)
-                    .then_some(Report::Signalled(result as i32))
+own_kills.read_outside_signal(tracee, tracee, registers.rsi).map(Report::Signalled)
             }
-            libc::SYS_read if result > 0 => find_outside_record(tracee, &registers, signal_targets),
+            libc::SYS_read if result > 0 => find_outside_record(tracee, &registers, own_kills, signal_targets),
             libc::SYS_flock => self.finish_lock_call(tracee, Some(result)),
             // Under a finite limit, the build's own share cannot be told from that of the whole user.
             libc::SYS_mq_open if has_error(libc::EMFILE) => {
@@ -87,7 +93,7 @@ fn get_file_type(tracee: Tracee, descriptor: u64) -> Option<FileType> {
     Some(FileType::from_raw_mode(status.st_mode))
 }
 
-fn get_signal_buffer_address(registers: &Registers) -> u64 {
+pub(super) fn get_signal_buffer_address(registers: &Registers) -> u64 {
     (registers.rsp).wrapping_sub(RED_ZONE_BYTES + size_of::<libc::siginfo_t>() as u64)
 }
 
@@ -125,6 +131,7 @@ pub(super) fn is_signal_descriptor(tracee: Tracee, descriptor: u64) -> bool {
 fn find_outside_record(
     tracee: Tracee,
     registers: &Registers,
+    own_kills: &mut OwnKills,
     signal_targets: &SignalTargets,
 ) -> Option<Report> {
     const RECORD_BYTES: usize = size_of::<libc::signalfd_siginfo>();
@@ -135,8 +142,10 @@ fn find_outside_record(
     }
     (0..registers.rax).step_by(RECORD_BYTES).find_map(|offset| {
         signal_targets.restore_record(tracee, registers.rsi + offset);
-        let [signal, code_and_sender] = tracee.read_words(registers.rsi + offset)?;
-        is_outside_sender(code_and_sender as i32, (code_and_sender >> 32) as i32)
+        let [signal, code_and_sender, user_id] = tracee.read_words(registers.rsi + offset)?;
+        let details = [code_and_sender, code_and_sender >> 32, user_id].map(|field| field as i32);
+        own_kills
+            .is_outside_signal(tracee, signal as i32, details)
             .then_some(Report::Signalled(signal as i32))
     })
 }

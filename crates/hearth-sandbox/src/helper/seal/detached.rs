@@ -25,6 +25,10 @@ impl DetachedProcesses {
         }
     }
 
+    pub(super) fn remove_process(&mut self, process: Tracee) {
+        self.0.remove(&process);
+    }
+
     /// Each reports `POLLHUP` once its process is reaped.
     pub(super) fn list_descriptors(&self) -> impl Iterator<Item = PollFd<'_>> {
         (self.0.values()).map(|descriptor| PollFd::new(descriptor, PollFlags::empty()))

@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 use std::io::Read;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 
 use goblin::container::{Ctx, Endian};
@@ -15,7 +15,6 @@ use rustix::fs::{FileType, Mode, OFlags, PROC_SUPER_MAGIC, fstat, fstatfs};
 
 use super::stub::{get_output_descriptor_index, is_stub_call};
 use super::tracee::Tracee;
-use crate::host::read_text;
 use crate::protocol::Report;
 
 /// A failed read, corrupt metadata and a wrong checksum.
@@ -110,43 +109,10 @@ fn read_file_start(path: &Path) -> Option<Vec<u8>> {
 }
 
 /// Returns whether `descriptor` is a character device or in procfs.
-fn is_kernel_file(tracee: Tracee, descriptor: u64) -> bool {
+pub(super) fn is_kernel_file(tracee: Tracee, descriptor: u64) -> bool {
     // Another thread may have closed a terminal.
     tracee.open_descriptor(descriptor).is_none_or(|file| {
         fstat(&file).is_ok_and(|status| FileType::from_raw_mode(status.st_mode).is_char_device())
             || fstatfs(&file).is_ok_and(|status| status.f_type == PROC_SUPER_MAGIC)
     })
-}
-
-/// Call it at a stop for SIGBUS. The build itself causes one only beyond the end of a mapped file.
-pub(super) fn find_failed_page_fault(tracee: Tracee) -> Option<Report> {
-    let signal = (tracee.get_signal().ok()).filter(|signal| signal.si_code == libc::BUS_ADRERR)?;
-    // SAFETY: the union holds only integers.
-    let address = unsafe { signal.si_addr() } as u64;
-    let mappings = read_text(format!("/proc/{}/maps", tracee.0));
-    let (offset, inode, path) =
-        (mappings.lines()).find_map(|line| locate_in_mapping(line, address))?;
-    // Only a descriptor leads to a removed file.
-    let descriptors = std::fs::read_dir(format!("/proc/{}/fd", tracee.0)).ok()?;
-    let links = (descriptors.flatten().map(|entry| entry.path())).filter(|link| {
-        link.read_link()
-            .is_ok_and(|target| target.as_os_str() == path)
-    });
-    let status = (std::iter::once(path.into()).chain(links))
-        .find_map(|path| path.metadata().ok().filter(|status| status.ino() == inode))?;
-    (offset < status.len()).then(|| {
-        let path = path.escape_debug();
-        Report::Disturbed(format!(
-            "the disk could not read or allocate a page of {path}"
-        ))
-    })
-}
-
-/// Returns the file offset of `address`, the inode and the path, if the `line` of `maps` covers it.
-fn locate_in_mapping(line: &str, address: u64) -> Option<(u64, u64, &str)> {
-    let [range, _, offset, _, inode, path] = Vec::from_iter(line.splitn(6, ' ')).try_into().ok()?;
-    let (start, end) = range.split_once('-')?;
-    let [start, end, offset] = [start, end, offset].map(|text| u64::from_str_radix(text, 16).ok());
-    let offset = address.checked_sub(start?)? + offset?;
-    (address < end?).then_some((offset, inode.parse().ok()?, path.trim_start()))
 }

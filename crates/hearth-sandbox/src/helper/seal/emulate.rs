@@ -10,13 +10,15 @@ use super::call_results::{add_signal_buffer, is_signal_descriptor};
 use super::directory::OpenDirectory;
 use super::disk_errors::find_failed_file_call;
 use super::file_clock::{MICROSECOND, SECOND};
+use super::partial_failures::check_partial_result;
 use super::process::Task;
 use super::receives::convert_receive;
 use super::restarts::{CallTimeout, INTERRUPTED_RESULT};
 use super::scheduling::is_process_absent;
-use super::socket_timeouts::{TIMEOUT_OPTIONS, read_socket_timeout};
+use super::socket_timeouts::{TIMEOUT_OPTIONS, read_socket_timeout, sets_socket_timeout};
 use super::stub::{self, NOTIFICATION_CALL, is_stub_call};
 use super::tracee::{Registers, Tracee, encode_words, rewind_call};
+use super::transfers::has_transferred_data;
 use super::waits::Wait;
 use crate::Resource;
 use crate::helper::init::{DOMAIN_NAME, HOST_NAME};
@@ -78,6 +80,10 @@ pub(super) enum Disposition {
 /// What happens at the exit of a call. Its arguments are restored in every case.
 pub(super) enum Completion {
     RestoreArguments,
+    RestoreMemory {
+        address: u64,
+        bytes: Vec<u8>,
+    },
     Wait(Wait),
     ReplaceTimestamps,
     /// If `is_drained`, the supervisor discards what the build writes to the stream.
@@ -88,11 +94,8 @@ pub(super) enum Completion {
     RepeatCall,
     /// The call continues if a signal has shortened it.
     ContinueTransfer,
-    /// The same for the call `number`, whose `result` the stub reports with this one.
-    ContinueWrite {
-        number: c_long,
-        result: i64,
-    },
+    /// The same for the call with these registers, whose result the stub reports with this one.
+    ContinueWrite(Box<Registers>),
 }
 
 impl<'a, 'b> Call<'a, 'b> {
@@ -146,6 +149,12 @@ impl<'a, 'b> Call<'a, 'b> {
             return self.open_file();
         }
         let disposition = self.decide_disposition()?;
+        if matches!(disposition, Disposition::RunUntilExit(_))
+            && let Some(timeout) = self.read_socket_timeout()
+        {
+            let timed_calls = &mut self.shared.restarts.timed_calls;
+            timed_calls.start_call(tracee, self.original_registers.orig_rax, timeout.duration)?;
+        }
         self.resume_with(disposition)
     }
 
@@ -180,15 +189,21 @@ impl<'a, 'b> Call<'a, 'b> {
         };
         let is_transfer = matches!(
             completion,
-            Completion::ContinueTransfer | Completion::ContinueWrite { .. }
+            Completion::ContinueTransfer
+                | Completion::ContinueWrite(_)
+                | Completion::Wait(Wait {
+                    is_socket_call: true,
+                    ..
+                })
         );
         match completion {
-            Completion::ContinueWrite { number, result } => {
-                (self.registers.orig_rax, self.registers.rax) = (number as u64, result as u64);
-            }
+            Completion::ContinueWrite(registers) => self.registers = *registers,
             Completion::Wait(wait) => self.finish_wait(wait, result as i64),
             Completion::ConnectRandomStream { is_drained } if result as i64 >= 0 => {
                 self.connect_random_stream(result as i32, is_drained)?
+            }
+            Completion::RestoreMemory { address, bytes } => {
+                self.tracee.write_memory(address, &bytes);
             }
             Completion::RepeatCall => rewind_call(&mut self.registers),
             Completion::ReplaceTimestamps if result as i64 >= 0 => self.replace_timestamps(result),
@@ -218,7 +233,8 @@ impl<'a, 'b> Call<'a, 'b> {
     }
 
     pub(super) fn read_socket_timeout(&self) -> Option<CallTimeout> {
-        read_socket_timeout(self.tracee, self.task.process.borrow().id, &self.registers)
+        (self.shared.file_clock.has_socket_timeouts())
+            .then(|| read_socket_timeout(self.tracee, &self.registers))?
     }
 
     pub(super) fn get_arguments(&self) -> [u64; 5] {
@@ -344,6 +360,20 @@ impl<'a, 'b> Call<'a, 'b> {
             libc::SYS_prlimit64 if third == 0 && fourth != 0 && !is_process_absent(first) => {
                 write_result(fourth, &encode_unlimited(), 0)
             }
+            libc::SYS_seccomp | libc::SYS_prctl
+                if self.number == libc::SYS_seccomp || first as i32 == libc::PR_SET_SECCOMP =>
+            {
+                let mut process = self.task.process.borrow_mut();
+                process.has_own_filter = true;
+                tracee.write_memory(
+                    process
+                        .program
+                        .get_variable_address(stub::OWN_FILTER_OFFSET),
+                    &[1],
+                );
+                drop(process);
+                self.extend_own_filter().unwrap_or(Disposition::Run)
+            }
             // The entries in `/proc` of a process that really is not dumpable belong to the host's root.
             libc::SYS_prctl => {
                 let mut process = self.task.process.borrow_mut();
@@ -358,6 +388,10 @@ impl<'a, 'b> Call<'a, 'b> {
                     _ => fail_with(libc::EINVAL),
                 }
             }
+            libc::SYS_exit_group => {
+                self.task.process.borrow_mut().prepare_exit(tracee);
+                Disposition::Run
+            }
             // A loop around `kill -0` polls for the end of a process.
             libc::SYS_kill => {
                 if first as i32 > 0 && is_process_absent(first) {
@@ -366,10 +400,10 @@ impl<'a, 'b> Call<'a, 'b> {
                 Disposition::Run
             }
             libc::SYS_setsockopt if TIMEOUT_OPTIONS.contains(&(third as i32)) => {
-                match second as i32 {
-                    libc::SOL_SOCKET => self.install_socket_filter().unwrap_or(Disposition::Run),
-                    _ => Disposition::Run,
+                if sets_socket_timeout(&self.registers) {
+                    self.shared.file_clock.announce_socket_timeouts();
                 }
+                Disposition::Run
             }
             libc::SYS_signalfd | libc::SYS_signalfd4 => {
                 self.install_socket_filter().unwrap_or(Disposition::Run)
@@ -399,6 +433,9 @@ impl<'a, 'b> Call<'a, 'b> {
                 self.start_transfer()
             }
             libc::SYS_recvfrom | libc::SYS_sendmsg | libc::SYS_sendto => self.start_transfer(),
+            number if !self.shared.is_version_2 && stub::get_length_argument(number).is_some() => {
+                self.start_transfer()
+            }
             libc::SYS_fcntl => self.keep_random_stream_blocking(),
             libc::SYS_ioctl if second as u32 == libc::FIONBIO as u32 => {
                 self.keep_random_stream_blocking()
@@ -452,12 +489,27 @@ impl<'a, 'b> Call<'a, 'b> {
                     self.shared.file_clock.end_step()?;
                 }
             }
-            stub::EVENT_SHORT_WRITE => {
-                let (number, result) = (self.number, self.registers.r9 as i64 >> 32);
-                return Ok(Disposition::RunUntilExit(Completion::ContinueWrite {
-                    number,
-                    result,
-                }));
+            stub::EVENT_SHORT_WRITE | stub::EVENT_FINAL_RESULT => {
+                let [_, r9] = self
+                    .tracee
+                    .read_words(self.registers.rsp)
+                    .unwrap_or_default();
+                let mut registers = Registers {
+                    orig_rax: detail,
+                    rax: (self.registers.r9 as i64 >> 32) as u64,
+                    r9: r9 & u64::from(u32::MAX),
+                    ..self.registers
+                };
+                self.shared.disk_fault = check_partial_result(self.tracee, &mut registers);
+                let may_continue = event == stub::EVENT_SHORT_WRITE
+                    && (registers.rax == INTERRUPTED_RESULT
+                        || has_transferred_data(self.tracee, &registers));
+                return Ok(match may_continue {
+                    true => {
+                        Disposition::RunUntilExit(Completion::ContinueWrite(Box::new(registers)))
+                    }
+                    false => Disposition::Return(registers.rax as i64),
+                });
             }
             stub::EVENT_ADDRESS_CONFLICT => {
                 let message = format!(

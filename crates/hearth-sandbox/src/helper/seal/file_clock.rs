@@ -16,7 +16,7 @@ use std::time::Duration;
 use rustix::fs::{AtFlags, CWD, MemfdFlags, Stat, Timespec, Timestamps, UTIME_NOW};
 use rustix::time::ClockId;
 
-use super::stub::{MAX_STEP_COUNT, SharedData, Step, classify_call};
+use super::stub::{MAX_STEP_COUNT, SharedData, Step, classify_call, get_length_argument};
 use crate::error::{Context, check_errno};
 
 pub(super) const MICROSECOND: u64 = 1_000;
@@ -87,6 +87,9 @@ impl FileClock {
         data.procfs_device_pair = [rustix::fs::major(device), rustix::fs::minor(device)];
         data.call_classes =
             std::array::from_fn(|call| classify_call(call as i64).map_or(0, |class| class as u8));
+        data.length_arguments = std::array::from_fn(|call| {
+            get_length_argument(call as i64).map_or(0, |argument| argument as u8)
+        });
         let mut clock = Self {
             segment_id,
             data,
@@ -112,6 +115,15 @@ impl FileClock {
 
     pub(super) fn get_segment_id(&self) -> i32 {
         self.segment_id
+    }
+
+    pub(super) fn has_socket_timeouts(&self) -> bool {
+        self.data.has_socket_timeouts.load(Ordering::Relaxed)
+    }
+
+    /// Makes the stub test the descriptor of each later read and write for a timeout.
+    pub(super) fn announce_socket_timeouts(&self) {
+        self.data.has_socket_timeouts.store(true, Ordering::Relaxed);
     }
 
     fn get_steps(&self) -> &[Step] {

@@ -49,7 +49,8 @@ impl GoSymbolSection {
             (sections.iter())
                 .find(|section| get_string(&names, section.sh_name) == Some(name.as_bytes()))
         };
-        find_section(".go.buildinfo")?;
+        // The first exists from Go 1.13.
+        find_section(".go.buildinfo").or_else(|| find_section(".noptrdata"))?;
         // An external linker merges the second into the third.
         let section = [".gopclntab", ".data.rel.ro.gopclntab", ".data.rel.ro"]
             .into_iter()

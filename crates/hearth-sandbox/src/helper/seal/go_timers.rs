@@ -4,7 +4,7 @@
 //! the system calls show neither a timer's duration nor its owner. The supervisor instead sets a
 //! breakpoint in each function that arms a timer of the program, and in those that run expired timers.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 
 use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, Register};
@@ -20,8 +20,9 @@ const BREAKPOINT_INSTRUCTION: u8 = 0xcc;
 const CARRY_AND_ZERO_FLAGS: u64 = 0x41;
 /// Stopped timers are not reported. Beyond this many timers, the older half is discarded.
 const MAX_TIMER_COUNT: usize = 1 << 18;
+const MAX_HEAP_INDEX: u64 = 1 << 28;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum TimerFunction {
     Sleep,
     Start,
@@ -32,6 +33,28 @@ enum TimerFunction {
     Expire,
     SetDeadline,
     ExpireDeadline,
+    /// These have the program's own duration or deadline. The runtime's values depend on real time.
+    RequestTimer,
+    RequestReset,
+    RequestDeadline,
+    /// These serve Go before 1.14, where a goroutine runs the timers, and only a callback shows an expiry.
+    StartCallback,
+    StopCallback,
+    RunCallback,
+    /// Before Go 1.12.
+    SetAbsoluteDeadline,
+    /// These get no breakpoint, and only show the runtime's version.
+    ServeTimers,
+    Modify,
+}
+
+impl TimerFunction {
+    fn is_optional(self) -> bool {
+        matches!(
+            self,
+            Self::RequestTimer | Self::RequestReset | Self::RequestDeadline
+        )
+    }
 }
 
 /// The compiler inlines none of these: they are linked by name, or too large.
@@ -45,8 +68,42 @@ fn classify_function(name: &[u8]) -> Option<TimerFunction> {
         b"runtime.(*timer).unlockAndRun" => TimerFunction::Expire,
         b"internal/poll.runtime_pollSetDeadline" => TimerFunction::SetDeadline,
         b"runtime.netpolldeadlineimpl" => TimerFunction::ExpireDeadline,
+        b"time.NewTimer" | b"time.AfterFunc" => TimerFunction::RequestTimer,
+        b"time.(*Timer).Reset" | b"time.(*Ticker).Reset" => TimerFunction::RequestReset,
+        b"internal/poll.setDeadlineImpl" => TimerFunction::RequestDeadline,
+        b"runtime.timerproc" => TimerFunction::ServeTimers,
+        b"runtime.modtimer" => TimerFunction::Modify,
+        b"time.stopTimer" => TimerFunction::StopCallback,
+        b"runtime.goroutineReady" | b"time.sendTime" | b"time.goFunc" => TimerFunction::RunCallback,
         _ => return None,
     })
+}
+
+/// Returns those of a program's `functions` that need a breakpoint, or `None` if none runs timers.
+fn select_functions(
+    functions: &[(u64, TimerFunction)],
+) -> Option<impl Iterator<Item = (u64, TimerFunction)>> {
+    let has_function = |function| functions.iter().any(|each| each.1 == function);
+    let has_goroutine = has_function(TimerFunction::ServeTimers);
+    let has_absolute_deadlines = has_goroutine && !has_function(TimerFunction::Modify);
+    let selected = functions.iter().filter_map(move |&(address, function)| {
+        let function = match function {
+            TimerFunction::Start if has_goroutine => TimerFunction::StartCallback,
+            TimerFunction::SetDeadline if has_absolute_deadlines => {
+                TimerFunction::SetAbsoluteDeadline
+            }
+            TimerFunction::StopCallback | TimerFunction::RunCallback if !has_goroutine => {
+                return None;
+            }
+            TimerFunction::ServeTimers | TimerFunction::Modify => return None,
+            function => function,
+        };
+        Some((address, function))
+    });
+    (has_goroutine
+        || has_function(TimerFunction::Expire)
+        || has_function(TimerFunction::ExpireOnProcessor))
+    .then_some(selected)
 }
 
 pub(super) struct Breakpoint {
@@ -57,7 +114,7 @@ pub(super) struct Breakpoint {
     has_stack_arguments: bool,
 }
 
-/// Sets all breakpoints, or none if `program` is not from Go 1.14 or later or has an unknown prologue.
+/// Sets all breakpoints, or none if `program` has an unknown runtime or prologue.
 pub(super) fn install_breakpoints(
     tracee: Tracee,
     program: &Program,
@@ -68,22 +125,18 @@ pub(super) fn install_breakpoints(
         program.entry_address,
         classify_function,
     )?;
-    let breakpoints = functions.into_iter().map(|(address, function)| {
-        let (jump, has_stack_arguments) =
-            decode_stack_check(&tracee.read_memory(address, 32), address)?;
-        Some(Breakpoint {
-            function,
-            jump,
-            has_stack_arguments,
-        })
-    });
-    let breakpoints: Vec<_> = breakpoints.collect::<Option<_>>()?;
-    (breakpoints.iter()).find(|each| {
-        matches!(
-            each.function,
-            TimerFunction::Expire | TimerFunction::ExpireOnProcessor
-        )
-    })?;
+    let mut breakpoints = Vec::new();
+    for (address, function) in select_functions(&functions)? {
+        match decode_stack_check(&tracee.read_memory(address, 32), address) {
+            Some((jump, has_stack_arguments)) => breakpoints.push(Breakpoint {
+                function,
+                jump,
+                has_stack_arguments,
+            }),
+            None if function.is_optional() => {}
+            None => return None,
+        }
+    }
     for breakpoint in &breakpoints {
         (writer.write_code(breakpoint.jump.ip(), &[BREAKPOINT_INSTRUCTION])).ok()?;
     }
@@ -114,7 +167,16 @@ fn decode_stack_check(code: &[u8], address: u64) -> Option<(Instruction, bool)> 
     }
 }
 
+/// Returns whether `breakpoints` are those of a program from before Go 1.14.
+pub(super) fn has_timer_goroutine(breakpoints: &[Breakpoint]) -> bool {
+    breakpoints
+        .iter()
+        .any(|each| each.function == TimerFunction::RunCallback)
+}
+
 pub(super) type GoTimers = HashMap<TimerKey, GoTimer>;
+/// Before Go 1.14: the timers and their periods, by their callback's argument, `when` and address.
+pub(super) type GoCallbacks = BTreeMap<[u64; 3], (GoTimer, u64)>;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum TimerKey {
@@ -132,6 +194,13 @@ pub(super) enum TimerKey {
         descriptor: u64,
         is_read: bool,
     },
+    /// The timer that the goroutine is about to arm.
+    RequestedTimer {
+        goroutine: u64,
+    },
+    RequestedDeadline {
+        goroutine: u64,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -141,6 +210,8 @@ pub(super) struct GoTimer {
     /// For a ticker, also the period.
     duration: u64,
     monotonic_deadline: u64,
+    /// For a ticker, the duration of the skipped ticks that have not counted.
+    skipped_duration: u64,
 }
 
 /// Call it at a stop for SIGTRAP. Returns whether a breakpoint has caused it.
@@ -205,53 +276,101 @@ impl TimerCall<'_> {
     ) -> Option<()> {
         let [first, second, third, _, fifth] = arguments;
         let now = read_clock(ClockId::Monotonic);
-        // The thread has just computed `when` from its latest reading.
+        // The thread has computed `when` from its latest reading, unless the goroutine was preempted.
         let reading = (self.process.program.read_monotonic_reading(self.tracee)?).min(now);
+        let request_key = TimerKey::RequestedTimer { goroutine };
+        let mut take_duration = |when: u64| {
+            (self.process.go_timers.remove(&request_key))
+                .map_or(when.saturating_sub(reading), |request| request.duration)
+        };
         match function {
+            // (duration)
+            TimerFunction::RequestTimer => self.arm_timer(request_key, 0, first),
+            // (timer, duration)
+            TimerFunction::RequestReset => self.arm_timer(request_key, 0, second),
+            // (file, deadline time.Time, mode)
+            TimerFunction::RequestDeadline => {
+                let key = TimerKey::RequestedDeadline { goroutine };
+                self.process.go_timers.remove(&key);
+                let start_time = self.create_timer(0, 0).start.own_time;
+                self.arm_timer(key, 0, decode_wall_time(second)?.saturating_sub(start_time));
+            }
             // (duration)
             TimerFunction::Sleep if first as i64 > 0 => {
                 self.arm_timer(TimerKey::Sleep { goroutine }, now + first, first);
             }
-            TimerFunction::Sleep => {}
+            TimerFunction::Sleep | TimerFunction::ServeTimers | TimerFunction::Modify => {}
             // (timer), before Go 1.23
             TimerFunction::Start => {
                 let [_, when, period] = self.tracee.read_words(first)?;
-                self.arm_timer(
-                    TimerKey::Address(first),
-                    when,
-                    when.saturating_sub(reading).max(period),
-                );
+                let duration = take_duration(when).max(period);
+                self.arm_timer(TimerKey::Address(first), when, duration);
             }
+            // (timer)
+            TimerFunction::StartCallback => {
+                let (key @ [_, when, _], period) = read_callback_key(self.tracee, first)?;
+                let duration = take_duration(when).max(period);
+                let timer = self.create_timer(when, duration);
+                let callbacks = &mut self.process.go_callbacks;
+                if callbacks.len() >= MAX_TIMER_COUNT {
+                    callbacks.pop_last();
+                }
+                callbacks.insert(key, (timer, period));
+            }
+            TimerFunction::StopCallback => {
+                let (key @ [argument, ..], period) = read_callback_key(self.tracee, first)?;
+                let callbacks = &mut self.process.go_callbacks;
+                // The runtime advances a ticker's `when` before the callback. No other has its channel.
+                let first_key = if period == 0 { key } else { [argument, 0, 0] };
+                callbacks
+                    .extract_if(first_key..=key, |_, _| true)
+                    .for_each(drop);
+            }
+            // (argument any, sequence)
+            TimerFunction::RunCallback => self.run_callback(second, now)?,
             // (when, period, function, argument any)
             TimerFunction::Create => {
                 let key = TimerKey::Created {
                     argument: fifth,
                     when: first,
                 };
-                self.arm_timer(key, first, first.saturating_sub(reading).max(second));
+                let duration = take_duration(first).max(second);
+                self.arm_timer(key, first, duration);
             }
             // (timer, when)
-            TimerFunction::Reset => self.arm_timer(
-                TimerKey::Address(first),
-                second,
-                second.saturating_sub(reading),
-            ),
+            TimerFunction::Reset => {
+                let duration = take_duration(second);
+                self.arm_timer(TimerKey::Address(first), second, duration);
+            }
             // (processor, timer, now)
             TimerFunction::ExpireOnProcessor => self.run_timer(second, 8, third, now)?,
             // (timer, now). It is the third field of a `time.Timer`.
             TimerFunction::Expire => self.run_timer(first.wrapping_sub(16), 32, second, now)?,
             // (descriptor, duration, mode), where the mode is 'r', 'w' or their sum
-            TimerFunction::SetDeadline => {
-                let duration = (second as i64).max(0) as u64;
+            TimerFunction::SetDeadline | TimerFunction::SetAbsoluteDeadline => {
+                let time = (second as i64).max(0) as u64;
+                let (when, duration) = match function {
+                    TimerFunction::SetDeadline => (now + time, time),
+                    _ => (time, time.saturating_sub(reading)),
+                };
+                let request =
+                    (self.process.go_timers).remove(&TimerKey::RequestedDeadline { goroutine });
+                let timer = GoTimer {
+                    monotonic_deadline: when,
+                    ..request.unwrap_or_else(|| self.create_timer(when, duration))
+                };
+                // The deadline has passed before the call, so the runtime arms no timer.
+                if duration == 0 && timer.duration != 0 {
+                    self.finish_wait(timer, round_duration(timer.duration));
+                }
                 for (is_read, other_mode) in [(true, b'w'), (false, b'r')] {
                     if third != u64::from(other_mode) {
-                        self.arm_timer(
+                        self.insert_timer(
                             TimerKey::Deadline {
                                 descriptor: first,
                                 is_read,
                             },
-                            now + duration,
-                            duration,
+                            timer,
                         );
                     }
                 }
@@ -272,21 +391,29 @@ impl TimerCall<'_> {
         Some(())
     }
 
-    fn arm_timer(&mut self, key: TimerKey, monotonic_deadline: u64, duration: u64) {
+    fn create_timer(&self, monotonic_deadline: u64, duration: u64) -> GoTimer {
         let mut start = self.process.clock.start_wait(self.file_time);
         start.own_time = start.own_time.max(self.process.timeout_end_time);
+        GoTimer {
+            start,
+            real_start_time: read_clock(ClockId::Realtime),
+            duration: (duration as i64).max(0) as u64,
+            monotonic_deadline,
+            skipped_duration: 0,
+        }
+    }
+
+    fn arm_timer(&mut self, key: TimerKey, monotonic_deadline: u64, duration: u64) {
+        self.insert_timer(key, self.create_timer(monotonic_deadline, duration));
+    }
+
+    fn insert_timer(&mut self, key: TimerKey, timer: GoTimer) {
         let timers = &mut self.process.go_timers;
         if timers.len() >= MAX_TIMER_COUNT {
             let mut times = Vec::from_iter(timers.values().map(|timer| timer.real_start_time));
             let median_time = *times.select_nth_unstable(MAX_TIMER_COUNT / 2).1;
             timers.retain(|_, timer| timer.real_start_time > median_time);
         }
-        let timer = GoTimer {
-            start,
-            real_start_time: read_clock(ClockId::Realtime),
-            duration: (duration as i64).max(0) as u64,
-            monotonic_deadline,
-        };
         timers.insert(key, timer);
     }
 
@@ -319,10 +446,46 @@ impl TimerCall<'_> {
             return Some(());
         };
         let (key, duration) = (TimerKey::Address(address), (skipped_count + 1) * period);
-        self.finish_wait(timer, duration);
-        self.arm_timer(key, when + duration, period);
-        self.process.go_timers.get_mut(&key)?.start.own_time = timer.start.own_time + duration;
+        let next_timer = self.finish_tick(timer, period, duration);
+        self.insert_timer(key, next_timer);
         Some(())
+    }
+
+    /// Handles the expiry of the earliest timer whose callback has `argument`.
+    fn run_callback(&mut self, argument: u64, now: u64) -> Option<()> {
+        if let Some(timer) = self.process.go_timers.remove(&TimerKey::Sleep {
+            goroutine: argument,
+        }) {
+            self.finish_wait(timer, round_duration(timer.duration));
+            return Some(());
+        }
+        let due_keys = [argument, 0, 0]..=[argument, now, u64::MAX];
+        let ([_, when, address], (timer, period)) =
+            (self.process.go_callbacks.extract_if(due_keys, |_, _| true)).next()?;
+        if period == 0 {
+            self.finish_wait(timer, round_duration(timer.duration));
+            return Some(());
+        }
+        let (key @ [_, next_when, _], _) = read_callback_key(self.tracee, address)?;
+        let duration = next_when
+            .checked_sub(when)
+            .filter(|duration| *duration <= (now - when).saturating_add(period))?;
+        let next_timer = self.finish_tick(timer, period, duration);
+        self.process.go_callbacks.insert(key, (next_timer, period));
+        Some(())
+    }
+
+    /// Handles a tick that the next one follows after `real_duration`, and returns the timer of that.
+    fn finish_tick(&mut self, timer: GoTimer, period: u64, real_duration: u64) -> GoTimer {
+        let own_time = self.create_timer(0, period).start.own_time;
+        let elapsed = own_time.saturating_sub(timer.start.own_time);
+        let max_duration = timer.skipped_duration + real_duration;
+        let duration = compute_tick_duration(period, elapsed, max_duration);
+        self.finish_wait(timer, duration);
+        let mut next_timer = self.create_timer(timer.monotonic_deadline + real_duration, period);
+        next_timer.start.own_time = timer.start.own_time + duration;
+        next_timer.skipped_duration = max_duration.saturating_sub(duration);
+        next_timer
     }
 
     fn finish_wait(&mut self, timer: GoTimer, duration: u64) {
@@ -332,9 +495,40 @@ impl TimerCall<'_> {
         process.clock.advance_own_time(end_time);
         if round_duration(timer.duration) >= SECOND {
             process.clock.finish_sleep(timer.start, duration);
-            process.start_watch(timer.real_start_time);
+            process.start_watch(self.tracee, timer.real_start_time);
         }
     }
+}
+
+/// Returns the key in [`GoCallbacks`] and the period of the timer at `address`.
+fn read_callback_key(tracee: Tracee, address: u64) -> Option<([u64; 3], u64)> {
+    // From Go 1.10, the index in the heap is the second word. It is -1 or far below any `when`.
+    let ([
+        _,
+        ..=MAX_HEAP_INDEX | u64::MAX,
+        when,
+        period,
+        _,
+        _,
+        argument,
+    ]
+    | [_, when, period, _, _, argument, _]) = tracee.read_words(address)?;
+    Some(([argument, when, address], period))
+}
+
+/// Decodes the first word of a `time.Time`. Returns `None` unless the value has a monotonic reading.
+fn decode_wall_time(word: u64) -> Option<u64> {
+    const SECONDS_FROM_1885_TO_1970: u64 = 2_682_288_000;
+    let seconds = (word.checked_sub(1 << 63)? >> 30).saturating_sub(SECONDS_FROM_1885_TO_1970);
+    Some(seconds * SECOND + word % (1 << 30))
+}
+
+/// Returns the logical time between a tick and the previous one, since which the clock has advanced by
+/// `elapsed`. A skipped tick counts only once the clock has passed it, because real lateness depends on
+/// the machine's load. A few readings beyond a tick do not pass it.
+fn compute_tick_duration(period: u64, elapsed: u64, max_duration: u64) -> u64 {
+    let elapsed = elapsed.saturating_sub(MILLISECOND.min(period / 2));
+    elapsed.min(max_duration).div_ceil(period).max(1) * period
 }
 
 /// A duration that a program computes from a deadline lacks the real time since it computed that.

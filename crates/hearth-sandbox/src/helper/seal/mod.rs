@@ -19,6 +19,10 @@ mod file_clock;
 mod go_symbols;
 mod go_timers;
 mod input_locks;
+mod missing_files;
+mod own_filter;
+mod page_faults;
+mod partial_failures;
 mod paths;
 mod placement;
 mod process;
@@ -29,12 +33,15 @@ mod random_device;
 mod receives;
 mod restarts;
 mod scheduling;
+mod sender_queries;
 mod signal_target;
 pub(super) mod signal_watch;
 mod signals;
+mod socket_errors;
 mod socket_timeouts;
 mod stub;
 mod substitute;
+mod timed_calls;
 mod timestamps;
 mod tracee;
 mod transfers;
@@ -100,6 +107,7 @@ struct Shared<'a> {
     has_moved_lower_directory: bool,
     own_kills: OwnKills,
     call_results: CallResults,
+    restarts: Restarts,
     /// Version 2 uses the first, and later versions the second.
     directories: DirectorySnapshots,
     listings: DirectoryListings,
@@ -116,7 +124,6 @@ pub(super) struct Supervisor<'a> {
     shared: Shared<'a>,
     tasks: HashMap<Tracee, Task>,
     placement: Placement,
-    restarts: Restarts,
     /// New tasks that stopped before their parent reported them. They stay stopped until it does.
     unclaimed_tasks: HashSet<Tracee>,
 }
@@ -152,6 +159,7 @@ impl<'a> Supervisor<'a> {
             has_moved_lower_directory: false,
             own_kills: OwnKills::default(),
             call_results: CallResults::default(),
+            restarts: Restarts::new(&request.profile),
             directories: DirectorySnapshots::default(),
             call_sites: CallSiteCache::default(),
             random_stream_token: Arc::default(),
@@ -162,7 +170,6 @@ impl<'a> Supervisor<'a> {
             limits: &request.limits,
             shared,
             placement: Placement::new()?,
-            restarts: Restarts::new(&request.profile),
             tasks: HashMap::from([(shell, task)]),
             unclaimed_tasks: HashSet::new(),
         })
@@ -189,7 +196,8 @@ impl<'a> Supervisor<'a> {
             if let Some(report) = self.shared.call_results.find_host_fault(
                 tracee,
                 status,
-                &self.restarts.signal_targets,
+                own_kills,
+                &self.shared.restarts.signal_targets,
             ) {
                 return Ok(report);
             }
@@ -221,7 +229,7 @@ impl<'a> Supervisor<'a> {
 
     /// Queues every available status. `waitid` prefers newer tasks, which on one CPU starve the others.
     fn collect_statuses(&mut self) {
-        if self.shared.is_serial && !self.shared.is_version_2 {
+        if !self.shared.is_version_2 {
             // The error is ECHILD, after the last task has exited.
             while let Ok(Some(event)) = self.shared.own_kills.poll_task() {
                 self.shared.deferred_statuses.push_back(event);
@@ -231,7 +239,7 @@ impl<'a> Supervisor<'a> {
 
     /// Returns the next wait status, and meanwhile enforces the deadlines of repeated calls.
     fn wait_for_task(&mut self, child_signals: &OwnedFd) -> io::Result<(Tracee, i32)> {
-        while let Some(timeout) = self.restarts.interrupt_expired_calls() {
+        while let Some(timeout) = self.shared.restarts.interrupt_expired_calls() {
             if let Some(event) = self.shared.own_kills.poll_task()? {
                 return Ok(event);
             }
@@ -263,10 +271,10 @@ impl<'a> Supervisor<'a> {
             self.unclaimed_tasks.insert(tracee);
             return Ok(());
         };
-        if let Some(has_timeout) = self.restarts.finish_call(tracee, status)? {
+        if let Some(has_timeout) = self.shared.restarts.finish_call(tracee, status)? {
             Call::new(&mut self.shared, tracee, task)?.handle_restarted_exit(has_timeout);
         }
-        if (self.restarts).handle_stop(tracee, status, |call| {
+        if (self.shared.restarts).handle_stop(tracee, status, |call| {
             task.waits.measure_interrupted_wait(call)
         })? {
             return Ok(());
@@ -294,7 +302,7 @@ impl<'a> Supervisor<'a> {
             _ if signal == tracee::SYSCALL_STOP_SIGNAL => {
                 if Call::new(&mut self.shared, tracee, task)?.handle_exit()? {
                     let measure_wait = |call| task.waits.measure_interrupted_wait(call);
-                    if (self.restarts).rewind_interrupted_call(tracee, measure_wait)? {
+                    if (self.shared.restarts).rewind_interrupted_call(tracee, measure_wait)? {
                         return tracee.resume_until_call_exit();
                     }
                     task.count_interrupted_wait();
@@ -346,7 +354,7 @@ impl<'a> Supervisor<'a> {
 
     fn handle_exit(&mut self, tracee: Tracee, status: i32) -> io::Result<()> {
         self.unclaimed_tasks.remove(&tracee);
-        self.restarts.remove_thread(tracee);
+        self.shared.restarts.remove_thread(tracee);
         let Some(mut task) = self.tasks.remove(&tracee) else {
             return Ok(());
         };
@@ -393,6 +401,7 @@ impl Shared<'_> {
                 .check_rewrites(&mut self.file_clock, process.id)?;
         }
         drop(process);
+        task.process.borrow_mut().collect_failed_lookups(tracee);
         Ok(task.create_child(child, flags, self.file_clock.get_time()))
     }
 }

@@ -9,7 +9,8 @@ use super::address_space::AddressSpace;
 use super::clock::{ProcessClock, READ_DURATION, WaitStart};
 use super::emulate::Completion;
 use super::fault_mask::FaultMask;
-use super::go_timers::GoTimers;
+use super::go_timers::{GoCallbacks, GoTimers};
+use super::missing_files::MissingFiles;
 use super::programs::Program;
 use super::random::RandomStream;
 use super::stub::{NEXT_READING_OFFSET, READING_LIMIT_OFFSET};
@@ -43,10 +44,13 @@ pub(super) struct Process {
     pub clock: ProcessClock,
     pub timers: Timers,
     pub go_timers: GoTimers,
+    pub go_callbacks: GoCallbacks,
     pub writer: WriterState,
     pub is_non_dumpable: bool,
-    /// Its calls that can wait on a socket are trapped.
+    /// Its reads are trapped.
     pub has_socket_filter: bool,
+    /// The program has installed a seccomp filter, which may forbid the stub's additional calls.
+    pub has_own_filter: bool,
     /// The latest result of the call `time`, in seconds.
     pub time_call_result: Option<u64>,
     /// The latest end of any thread's timeout.
@@ -59,6 +63,7 @@ pub(super) struct Process {
     /// The sleeps in question were the parent's, as when a loop runs `grep` on a log.
     is_watch_inherited: bool,
     has_finished_parent_poll: bool,
+    missing_files: MissingFiles,
     /// The parent's clocks at the fork.
     fork_time: WaitStart,
     has_executed: bool,
@@ -112,8 +117,10 @@ impl Task {
                 clock: parent.clock.copy_for_fork(),
                 is_non_dumpable: parent.is_non_dumpable,
                 has_socket_filter: parent.has_socket_filter,
+                has_own_filter: parent.has_own_filter,
                 watch_start: parent.watch_start,
                 is_watch_inherited: parent.watch_start != 0,
+                missing_files: parent.missing_files.create_child(),
                 fork_time: parent.clock.start_child(file_time),
                 ..Process::default()
             }))
@@ -150,6 +157,7 @@ impl Process {
         self.clock.start_program(file_time);
         self.writer = WriterState::default();
         self.go_timers.clear();
+        self.go_callbacks.clear();
         (self.has_executed, self.has_forked, self.is_non_dumpable) = (true, false, false);
     }
 
@@ -196,19 +204,61 @@ impl Process {
         self.watch_start
     }
 
+    pub(super) fn collect_failed_lookups(&mut self, tracee: Tracee) {
+        (self.missing_files).collect_lookups(tracee, self.id, &self.program);
+    }
+
+    /// Call it at the entry of `exit_group`. A parent that waits for this process does not poll for its files.
+    pub(super) fn prepare_exit(&mut self, tracee: Tracee) {
+        self.collect_failed_lookups(tracee);
+        let Some(parent) = self.parent.upgrade() else {
+            return;
+        };
+        let (mut parent, child_index) = (parent.borrow_mut(), self.missing_files.child_index);
+        if parent.missing_files.is_possible_producer(child_index)
+            && Tracee(parent.id).is_waiting_for_child()
+            && Tracee(parent.id).is_only_thread()
+        {
+            let parent_tracee = Tracee(parent.id);
+            parent.collect_failed_lookups(parent_tracee);
+            parent.missing_files.discard_existing_paths();
+        }
+    }
+
+    /// Call it before a write, which may create a file that this process or an ancestor has not found.
+    pub(super) fn discard_failed_lookups(&mut self, tracee: Tracee) {
+        self.missing_files.record_own_write(tracee, &self.program);
+        let mut child_index = self.missing_files.child_index;
+        for ancestor in self.list_ancestors() {
+            let missing_files = &mut ancestor.borrow_mut().missing_files;
+            missing_files.record_child_write(child_index);
+            child_index = missing_files.child_index;
+        }
+    }
+
     /// Records that a sleep began at `real_time`. The ancestors are told now, because they continue
     /// without a stop when this process exits.
-    pub(super) fn start_watch(&mut self, real_time: u64) {
-        if std::mem::take(&mut self.is_watch_inherited) || self.watch_start == 0 {
-            self.set_watch_start(real_time);
-        }
+    pub(super) fn start_watch(&mut self, tracee: Tracee, real_time: u64) {
+        self.collect_failed_lookups(tracee);
+        let mut real_time = self.start_own_watch(real_time);
         for ancestor in self.list_ancestors() {
             let mut ancestor = ancestor.borrow_mut();
             ancestor.revoke_readings();
-            if std::mem::take(&mut ancestor.is_watch_inherited) || ancestor.watch_start == 0 {
-                ancestor.set_watch_start(real_time);
-            }
+            real_time = ancestor.start_own_watch(real_time);
         }
+    }
+
+    /// Returns `real_time`, or the earlier time at which a file appeared that the process had not found.
+    fn start_own_watch(&mut self, real_time: u64) -> u64 {
+        let change_time = (self.missing_files.find_first_change_time()).unwrap_or(u64::MAX);
+        let real_time = real_time.min(change_time);
+        if std::mem::take(&mut self.is_watch_inherited)
+            || self.watch_start == 0
+            || change_time < self.watch_start
+        {
+            self.set_watch_start(real_time);
+        }
+        real_time
     }
 
     pub(super) fn stop_watch(&mut self) {
@@ -227,6 +277,7 @@ impl Process {
             self.clock.finish_poll();
             self.has_finished_parent_poll |= self.is_watch_inherited;
         }
+        self.missing_files.discard_lookups();
         self.stop_watch();
     }
 
@@ -258,6 +309,7 @@ impl Process {
             parent.finish_poll();
         }
         parent.clock.finish_child(self.fork_time, &self.clock);
+        parent.missing_files.finish_child(&self.missing_files);
         parent.writer.end_batch();
         drop(parent);
         let has_other_effects = self.has_forked || self.writer.has_written();

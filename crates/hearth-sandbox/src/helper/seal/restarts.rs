@@ -17,10 +17,13 @@ use rustix::time::Timespec;
 use super::call_results::add_signal_buffer;
 use super::receives::{convert_receive, finish_receive};
 use super::signal_target::SignalTargets;
+use super::socket_errors::{NextStep, create_poll_call, is_tcp_send, select_next_step};
 use super::socket_timeouts::{get_message_flags, read_socket_timeout};
+use super::timed_calls::TimedCalls;
 use super::tracee::{Registers, SYSCALL_STOP_SIGNAL, Tracee, rewind_call};
 use super::transfers::{
-    has_transferred_data, is_blocking_stream, is_file_copy, skip_transferred_bytes,
+    has_transferred_data, is_blocking_stream, is_endless_read, is_file_copy,
+    skip_transferred_bytes, suppress_pipe_signal,
 };
 use super::waits::{RESTART_RESULTS, decode_time};
 
@@ -62,15 +65,16 @@ struct Restart {
     deadline: Option<Deadline>,
     /// The result at which the call continues without a signal, as with the next buffer of a vector.
     buffer_end: Option<u64>,
+    /// The thread runs a `poll`, after which the call continues.
+    is_polling: bool,
+    /// The remainder of a `sendfile`, which has no `MSG_NOSIGNAL`, has raised SIGPIPE.
+    has_spurious_pipe_signal: bool,
 }
 
 impl Restart {
-    /// Returns the time at which the tracer must end the call. It cannot see when a running call sends
-    /// data, so it leaves a timeout that progress has renewed to the kernel.
+    /// Returns the time at which the tracer must end the call.
     fn get_interruption_time(&self) -> Option<Instant> {
-        let deadline = self.deadline.filter(|_| self.phase == Phase::Running)?;
-        (!deadline.timeout.is_renewed_by_progress || self.registers.rax == INTERRUPTED_RESULT)
-            .then_some(deadline.time)
+        Some(self.deadline.filter(|_| self.phase == Phase::Running)?.time)
     }
 }
 
@@ -80,6 +84,7 @@ pub(super) struct Restarts {
     /// The threads whose latest call is a receive that is complete, whatever its length.
     completed_receives: HashSet<Tracee>,
     pub signal_targets: SignalTargets,
+    pub timed_calls: TimedCalls,
 }
 
 impl Restarts {
@@ -89,6 +94,7 @@ impl Restarts {
             calls: HashMap::new(),
             completed_receives: HashSet::new(),
             signal_targets: SignalTargets::default(),
+            timed_calls: TimedCalls::default(),
         }
     }
 
@@ -96,10 +102,11 @@ impl Restarts {
         self.calls.remove(&tracee);
         self.completed_receives.remove(&tracee);
         self.signal_targets.requeue_signal(tracee);
+        self.timed_calls.remove_thread(tracee);
     }
 
     /// Interrupts each repeated call that has expired. Returns the time until the next deadline.
-    pub(super) fn interrupt_expired_calls(&self) -> Option<Timespec> {
+    pub(super) fn interrupt_expired_calls(&mut self) -> Option<Timespec> {
         let timeouts = self.calls.iter().filter_map(|(tracee, call)| {
             let timeout = (call.get_interruption_time()?).checked_duration_since(Instant::now());
             if timeout.is_none() {
@@ -108,7 +115,11 @@ impl Restarts {
             }
             timeout
         });
-        timeouts.min()?.try_into().ok()
+        timeouts
+            .chain(self.timed_calls.poll_calls())
+            .min()?
+            .try_into()
+            .ok()
     }
 
     /// At the exit of a repeated call, sets the result of the whole call and returns whether it has a
@@ -122,6 +133,7 @@ impl Restarts {
             && libc::WSTOPSIG(status) == SYSCALL_STOP_SIGNAL
             && tracee.is_at_call_exit()?
         {
+            self.timed_calls.finish_call(tracee)?;
             match finish_receive(tracee)? {
                 true => self.completed_receives.insert(tracee),
                 false => self.completed_receives.remove(&tracee),
@@ -133,6 +145,14 @@ impl Restarts {
             return Ok(None);
         };
         let mut result = tracee.get_registers()?.rax;
+        let is_socket_ready = call.is_polling && result as i64 > 0;
+        if is_socket_ready {
+            result = 0;
+        }
+        let is_remainder = call.registers.rax != INTERRUPTED_RESULT;
+        call.has_spurious_pipe_signal = is_remainder
+            && (call.registers.orig_rax as c_long, result)
+                == (libc::SYS_sendfile, -libc::EPIPE as u64);
         // A repeated `connect` fails with EALREADY where the first fails with EINPROGRESS.
         if let Some(deadline) = call.deadline
             && [INTERRUPTED_RESULT, -libc::EALREADY as u64].contains(&result)
@@ -146,20 +166,30 @@ impl Restarts {
             && deadline.timeout.is_renewed_by_progress
             && result as i64 > 0
         {
-            deadline.time = Instant::now() + deadline.timeout.duration;
+            let elapsed = self
+                .timed_calls
+                .measure_sleep(tracee, call.registers.orig_rax);
+            deadline.time = Instant::now() + deadline.timeout.duration.saturating_sub(elapsed);
             if is_interrupted {
                 call.buffer_end = Some(result);
             }
         }
         call.registers.rax = match call.registers.rax {
             INTERRUPTED_RESULT => result,
+            // The reset has arrived just after `select_next_step`, and no later call can report it.
+            _ if result == -libc::ECONNRESET as u64 && is_tcp_send(tracee, &call.registers) => {
+                result
+            }
             written_bytes => written_bytes + (result as i64).max(0) as u64,
         };
         // Another thread may dequeue the signal that has ended this part.
-        if call.deadline.is_none()
-            && (result as i64 > 0 || RESTART_RESULTS.contains(&(result as i64)))
-            && has_transferred_data(tracee, &call.registers)
-            && is_transfer_interrupted(tracee, &call.registers)
+        if !has_expired(&self.timed_calls, tracee, &call.registers, call.deadline)
+            && (is_socket_ready
+                || (result as i64 > 0
+                    || result == INTERRUPTED_RESULT
+                    || RESTART_RESULTS.contains(&(result as i64)))
+                    && has_transferred_data(tracee, &call.registers)
+                    && is_transfer_interrupted(tracee, &call.registers))
         {
             call.buffer_end = Some(call.registers.rax);
         }
@@ -194,7 +224,13 @@ impl Restarts {
                 return Ok(false);
             };
             match call.phase {
-                Phase::Rewound => call.phase = Phase::Running,
+                Phase::Rewound => {
+                    call.phase = Phase::Running;
+                    if call.deadline.is_some() {
+                        self.timed_calls
+                            .restart_call(tracee, call.registers.orig_rax)?;
+                    }
+                }
                 Phase::Running => {}
                 Phase::Returned => {
                     call.phase = Phase::Resumed;
@@ -210,11 +246,24 @@ impl Restarts {
             }
         } else if (event, signal) == (libc::PTRACE_EVENT_STOP, libc::SIGTRAP) {
             // SIGCONT and the tracer's own interrupt cause this stop, which the program does not see.
+            if self
+                .timed_calls
+                .clear_expiry(tracee, tracee.get_registers()?.orig_rax)
+            {
+                self.rewind_interrupted_call(tracee, measure_wait)?;
+            }
             if !self.calls.contains_key(&tracee) {
                 return Ok(false);
             }
+        } else if (event, signal) == (0, libc::SIGPIPE)
+            && let Some(call) = self.calls.get_mut(&tracee)
+            && call.has_spurious_pipe_signal
+        {
+            call.has_spurious_pipe_signal = false;
         } else if event == 0 && self.is_enabled {
-            let is_forwarded = self.signal_targets.forward_signal(tracee)?;
+            let is_forwarded = self
+                .signal_targets
+                .forward_signal(tracee, &self.timed_calls)?;
             // A failed write raises these signals itself, so each repetition would raise another.
             let is_spurious = |registers: &Registers| {
                 is_forwarded
@@ -269,22 +318,24 @@ impl Restarts {
         {
             return Ok(false);
         }
-        if let Some(Restart { deadline, .. }) = previous {
-            let is_expired = deadline.is_some_and(|deadline| deadline.time <= Instant::now());
-            return Ok(!(has_data && is_expired) && self.repeat_call(tracee, registers, deadline)?);
-        }
-        let Some(timeout) = read_timeout(tracee, &registers).or(has_data.then_some(None)) else {
-            return Ok(false);
-        };
-        let deadline = timeout.map(|timeout| {
+        let compute_deadline = |timeout: CallTimeout| {
             let elapsed = match has_data && timeout.is_renewed_by_progress {
-                true => Duration::ZERO,
-                false => measure_wait(number),
+                true => self.timed_calls.measure_sleep(tracee, registers.orig_rax),
+                false => (self.timed_calls.measure_wait(tracee, registers.orig_rax))
+                    .unwrap_or_else(|| measure_wait(number)),
             };
             let time = Instant::now() + timeout.duration.saturating_sub(elapsed);
             Deadline { time, timeout }
-        });
-        self.repeat_call(tracee, registers, deadline)
+        };
+        let deadline = match previous {
+            Some(call) => call.deadline,
+            None => match read_timeout(tracee, &registers) {
+                None if !has_data => return Ok(false),
+                timeout => timeout.flatten().map(compute_deadline),
+            },
+        };
+        let is_final = has_data && has_expired(&self.timed_calls, tracee, &registers, deadline);
+        Ok(!is_final && self.repeat_call(tracee, registers, deadline)?)
     }
 
     /// Rewinds the thread to run the remainder of the call in `registers`. Returns false if there is none.
@@ -303,6 +354,16 @@ impl Restarts {
         }
         let buffer_end =
             (remainder.orig_rax != registers.orig_rax).then(|| registers.rax + remainder.rdx);
+        let mut poll_call = None;
+        if registers.rax != INTERRUPTED_RESULT {
+            suppress_pipe_signal(tracee, &mut remainder);
+            poll_call = match select_next_step(tracee, &registers) {
+                NextStep::Return => return Ok(false),
+                NextStep::Poll(events) => create_poll_call(tracee, &registers, events),
+                NextStep::Transfer => None,
+            };
+        }
+        remainder = poll_call.unwrap_or(remainder);
         add_signal_buffer(&mut remainder);
         convert_receive(tracee, &mut remainder);
         rewind_call(&mut remainder);
@@ -312,18 +373,33 @@ impl Restarts {
             registers,
             deadline,
             buffer_end,
+            is_polling: poll_call.is_some(),
+            has_spurious_pipe_signal: false,
         };
         self.calls.insert(tracee, call);
         Ok(true)
     }
 }
 
-/// Returns whether the transfer in `registers` is incomplete, and only a signal can have ended it.
+fn has_expired(
+    timed_calls: &TimedCalls,
+    tracee: Tracee,
+    registers: &Registers,
+    deadline: Option<Deadline>,
+) -> bool {
+    deadline.is_some_and(|deadline| {
+        deadline.time <= Instant::now() || timed_calls.has_expired(tracee, registers.orig_rax)
+    })
+}
+
+/// Returns whether the transfer in `registers` is incomplete, and only a signal or its timeout can have
+/// ended it.
 fn is_transfer_interrupted(tracee: Tracee, registers: &Registers) -> bool {
     get_message_flags(registers) & libc::MSG_DONTWAIT == 0
         && skip_transferred_bytes(tracee, &mut { *registers })
-        && (is_blocking_stream(tracee, registers.rdi) || is_file_copy(tracee, registers))
-        && read_timeout(tracee, registers).is_none()
+        && (is_endless_read(tracee, registers)
+            || is_blocking_stream(tracee, registers.rdi)
+            || is_file_copy(tracee, registers))
 }
 
 /// Returns whether the call in `registers` has received data from a socket.
@@ -332,10 +408,20 @@ fn has_received_data(registers: &Registers) -> bool {
         && registers.rax as i64 > 0
 }
 
+/// The arguments are the sets `SigIgn` and `SigCgt` of a `status` file.
+pub(super) fn compute_ignored_signals(ignored_signals: u64, caught_signals: u64) -> u64 {
+    let default_signals: u64 = DEFAULT_IGNORED_SIGNALS
+        .iter()
+        .map(|signal| 1 << (signal - 1))
+        .sum();
+    ignored_signals | default_signals & !caught_signals
+}
+
 pub(super) fn is_signal_ignored(tracee: Tracee, signal: i32) -> bool {
-    let [is_ignored, is_caught] = tracee.test_signal_sets(["SigIgn:\t", "SigCgt:\t"], signal);
-    is_ignored == Some(true)
-        || DEFAULT_IGNORED_SIGNALS.contains(&signal) && is_caught == Some(false)
+    matches!(
+        tracee.read_status_fields(["SigIgn:\t", "SigCgt:\t"], 16),
+        [Some(ignored), Some(caught)] if compute_ignored_signals(ignored, caught) >> (signal - 1) & 1 == 1
+    )
 }
 
 /// Returns the optional timeout of the call in `registers`, or `None` if the call is no wait.
@@ -352,7 +438,7 @@ fn read_timeout(tracee: Tracee, registers: &Registers) -> Option<Option<CallTime
         libc::SYS_semop => return Some(None),
         libc::SYS_rt_sigtimedwait => (read_duration(registers.rdx), libc::EAGAIN),
         libc::SYS_semtimedop => (read_duration(registers.r10), libc::EAGAIN),
-        _ => return read_socket_timeout(tracee, tracee.read_process_id()?, registers).map(Some),
+        _ => return read_socket_timeout(tracee, registers).map(Some),
     };
     Some(duration.map(|duration| CallTimeout {
         duration,

@@ -10,6 +10,7 @@ use std::mem::offset_of;
 
 use libc::{siginfo_t, signalfd_siginfo};
 
+use super::timed_calls::TimedCalls;
 use super::tracee::{Registers, Tracee};
 use crate::host::read_text;
 
@@ -48,7 +49,11 @@ impl SignalTargets {
     }
 
     /// Call it at the stop for a signal. Returns whether another thread receives the signal instead.
-    pub(super) fn forward_signal(&mut self, tracee: Tracee) -> io::Result<bool> {
+    pub(super) fn forward_signal(
+        &mut self,
+        tracee: Tracee,
+        timed_calls: &TimedCalls,
+    ) -> io::Result<bool> {
         let mut signal = tracee.get_signal()?;
         if signal.si_signo == libc::SIGCHLD {
             self.pending_signals.remove(&tracee);
@@ -57,7 +62,7 @@ impl SignalTargets {
             signal.si_code = std::mem::take(&mut signal.si_errno);
             return tracee.set_signal(&signal).map(|()| false);
         }
-        let Some((process_id, target)) = self.find_target(tracee, &signal) else {
+        let Some((process_id, target)) = self.find_target(tracee, &signal, timed_calls) else {
             return Ok(false);
         };
         if signal.si_signo == libc::SIGCHLD
@@ -110,7 +115,12 @@ impl SignalTargets {
     }
 
     /// Returns the process and the thread that must handle `signal`, unless `tracee` may.
-    fn find_target(&self, tracee: Tracee, signal: &siginfo_t) -> Option<(i32, Tracee)> {
+    fn find_target(
+        &self,
+        tracee: Tracee,
+        signal: &siginfo_t,
+        timed_calls: &TimedCalls,
+    ) -> Option<(i32, Tracee)> {
         if signal.si_code == libc::SI_TKILL {
             return None;
         }
@@ -143,7 +153,10 @@ impl SignalTargets {
             && !target.get_registers().is_ok_and(may_lose_signal)
             && !target.is_exiting()
             && target.test_signal_sets(["SigCgt:\t", "SigBlk:\t"], signal.si_signo)
-                == [Some(true), Some(false)];
+                == [
+                    Some(true),
+                    Some(timed_calls.has_blocked_signal(target, signal.si_signo)),
+                ];
         is_eligible.then_some((process_id, target))
     }
 }

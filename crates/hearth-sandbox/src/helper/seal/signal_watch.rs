@@ -19,7 +19,9 @@ use super::call_results::{CallResults, add_signal_buffer, remove_signal_buffer};
 use super::detached::DetachedProcesses;
 use super::receives::convert_receive;
 use super::restarts::Restarts;
+use super::sender_queries::SenderQueries;
 use super::signals::{OwnKills, SIGNAL_CALLS};
+use super::socket_timeouts::{read_socket_timeout, sets_socket_timeout};
 use super::tracee::{SYSCALL_STOP_SIGNAL, Tracee};
 use crate::Resource;
 use crate::error::{Context, check_errno};
@@ -37,14 +39,21 @@ const ATTACH_REQUESTS: [u32; 3] = [
     libc::PTRACE_SEIZE as _,
 ];
 const OPTION_REQUESTS: [u32; 2] = [libc::PTRACE_SEIZE as _, libc::PTRACE_SETOPTIONS as _];
+/// A new program makes one of these, and so does the child of a `fork` in glibc or musl.
+pub(in crate::helper) const START_CALLS: [c_long; 3] = [
+    libc::SYS_arch_prctl,
+    libc::SYS_set_robust_list,
+    libc::SYS_set_tid_address,
+];
 const KILL_REQUEST: u32 = libc::PTRACE_KILL as _;
 
 /// Installs the filter in the shell's process, and names its listener to [`SignalWatch::attach`].
 pub(in crate::helper) fn install_listener(
     mut init: &UnixStream,
+    profile: &SandboxProfile,
     total_memory_bytes: u64,
 ) -> io::Result<()> {
-    let filter = compile_notification_filter(compile_allocation_rule(total_memory_bytes));
+    let filter = compile_notification_filter(profile, compile_allocation_rule(total_memory_bytes));
     let listener = install_filter(&filter, libc::SECCOMP_FILTER_FLAG_NEW_LISTENER)?;
     // `execve` closes the descriptor.
     init.write_all(&(listener as i32).to_ne_bytes())
@@ -69,12 +78,17 @@ pub(in crate::helper) struct SignalWatch {
     child_signals: OwnedFd,
     own_kills: OwnKills,
     restarts: Restarts,
-    /// False in version 2, where the additional stops would make signals interrupt more calls.
-    is_tracing_calls: bool,
+    is_version_2: bool,
+    /// Version 2 stops none of their calls: a thread that leaves a stop dequeues the signals of others.
+    threaded_processes: HashSet<Tracee>,
+    has_socket_timeouts: bool,
     call_results: CallResults,
     /// The time at which each thread began its latest call.
     call_start_times: HashMap<Tracee, Instant>,
     detached_processes: DetachedProcesses,
+    /// The threads that the build has asked to trace. Seizing one again could make that request fail.
+    requested_threads: HashSet<Tracee>,
+    sender_queries: SenderQueries,
     /// The traced threads that lead a process.
     processes: HashSet<Tracee>,
     /// Each thread to detach from at its next stop, with the ids of the calls that wait for that.
@@ -99,10 +113,14 @@ impl SignalWatch {
             child_signals,
             own_kills: OwnKills::default(),
             restarts: Restarts::new(profile),
-            is_tracing_calls: !profile.is_version_2(),
+            is_version_2: profile.is_version_2(),
+            threaded_processes: HashSet::new(),
+            has_socket_timeouts: false,
             call_results: CallResults::default(),
             call_start_times: HashMap::new(),
             detached_processes: DetachedProcesses::default(),
+            requested_threads: HashSet::new(),
+            sender_queries: SenderQueries::default(),
             processes: HashSet::from([shell]),
             pending_detaches: HashMap::new(),
         })
@@ -174,12 +192,16 @@ impl SignalWatch {
                 let is_caller = request == libc::PTRACE_TRACEME as u64;
                 let target = Tracee(if is_caller { call.pid } else { target as u32 } as i32);
                 self.record_trace_request(caller, request as u32, target, fourth);
-                if ATTACH_REQUESTS.contains(&(request as u32)) && target.interrupt().is_ok() {
+                let is_attaching = ATTACH_REQUESTS.contains(&(request as u32));
+                self.requested_threads
+                    .extend(is_attaching.then_some(target));
+                if is_attaching && target.interrupt().is_ok() {
                     let ids = self.pending_detaches.entry(target).or_default();
                     ids.push(call.id);
                     return None;
                 }
             }
+            number if START_CALLS.contains(&number) => self.watch_new_process(caller),
             number => {
                 (self.own_kills).record_call(
                     caller,
@@ -190,6 +212,30 @@ impl SignalWatch {
         }
         self.continue_call(call.id);
         None
+    }
+
+    /// Adds a descendant of a detached process. `caller` waits for the listener.
+    fn watch_new_process(&mut self, caller: Tracee) {
+        if self.processes.contains(&caller)
+            || self.requested_threads.contains(&caller)
+            || !caller.is_process()
+        {
+            return;
+        }
+        if caller.seize(0).and_then(|()| caller.interrupt()).is_ok() {
+            self.detached_processes.remove_process(caller);
+            self.processes.insert(caller);
+            self.own_kills.record_unseen_start(caller);
+        } else if let Some(tracer) = caller.read_tracer() {
+            // It can have inherited `PTRACE_O_EXITKILL`.
+            self.own_kills.record_fatal_threads(caller, vec![tracer]);
+            self.detached_processes.add_process(caller);
+        }
+    }
+
+    fn is_tracing_calls(&self, tracee: Tracee) -> bool {
+        !self.is_version_2
+            || self.processes.contains(&tracee) && !self.threaded_processes.contains(&tracee)
     }
 
     fn continue_call(&self, id: u64) {
@@ -215,20 +261,31 @@ impl SignalWatch {
         if let Some(signal) = (self.own_kills).find_outside_signal(tracee, status, is_process) {
             return Some(Report::Signalled(signal));
         }
-        if let Some(report) =
-            self.call_results
-                .find_host_fault(tracee, status, &self.restarts.signal_targets)
-        {
+        if let Some(report) = self.call_results.find_host_fault(
+            tracee,
+            status,
+            &mut self.own_kills,
+            &self.restarts.signal_targets,
+        ) {
             return Some(report);
         }
         if libc::WIFSTOPPED(status) {
+            let is_detaching = waiting_calls.is_some();
+            if let Some(signal) =
+                self.sender_queries
+                    .finish_query(tracee, status, is_detaching, &mut self.own_kills)
+            {
+                return Some(Report::Signalled(signal));
+            }
             // This fails only if the thread was killed, and then its exit status follows.
-            let _ = self.handle_stop(tracee, status, waiting_calls.is_some());
+            let _ = self.handle_stop(tracee, status, is_detaching);
         } else if tracee == self.shell {
             return Some(create_exit_report(status));
         } else {
             self.restarts.remove_thread(tracee);
             self.call_start_times.remove(&tracee);
+            self.sender_queries.remove_thread(tracee);
+            self.threaded_processes.remove(&tracee);
         }
         (waiting_calls.into_iter().flatten()).for_each(|id| self.continue_call(id));
         None
@@ -245,6 +302,11 @@ impl SignalWatch {
             _ => None,
         };
         (self.processes).extend(new_thread.filter(|thread| thread.is_process()));
+        if event == libc::PTRACE_EVENT_CLONE {
+            self.threaded_processes.insert(tracee);
+        } else if event == libc::PTRACE_EVENT_EXEC {
+            self.threaded_processes.remove(&tracee);
+        }
         self.restarts.finish_call(tracee, status)?;
         let start_time = self.call_start_times.get(&tracee).copied();
         let measure_wait = |_| start_time.map_or(Duration::ZERO, |time| time.elapsed());
@@ -258,6 +320,9 @@ impl SignalWatch {
             if !is_detaching {
                 self.restarts
                     .rewind_interrupted_call(tracee, measure_wait)?;
+                if !self.requested_threads.is_empty() {
+                    self.sender_queries.start_query(tracee)?;
+                }
             }
         } else if signal == SYSCALL_STOP_SIGNAL && !is_detaching {
             self.handle_call_entry(tracee)?;
@@ -275,7 +340,7 @@ impl SignalWatch {
             tracee.detach(delivered_signal)
         } else if event == libc::PTRACE_EVENT_STOP && signal != libc::SIGTRAP {
             tracee.stay_in_group_stop()
-        } else if self.is_tracing_calls {
+        } else if self.is_tracing_calls(tracee) {
             tracee.resume_until_call(delivered_signal)
         } else {
             tracee.resume(delivered_signal)
@@ -285,12 +350,25 @@ impl SignalWatch {
     fn handle_call_entry(&mut self, tracee: Tracee) -> io::Result<()> {
         self.call_start_times.insert(tracee, Instant::now());
         let mut registers = tracee.get_registers()?;
+        self.has_socket_timeouts |= !self.is_version_2 && sets_socket_timeout(&registers);
+        if self.has_socket_timeouts
+            && let Some(timeout) = read_socket_timeout(tracee, &registers)
+        {
+            (self.restarts.timed_calls).start_call(tracee, registers.orig_rax, timeout.duration)?;
+        }
         if registers.orig_rax as c_long == libc::SYS_flock {
             self.call_results
                 .input_locks
                 .record_call(tracee, registers.rdi, registers.rsi);
+        } else if registers.orig_rax as c_long == libc::SYS_timer_settime {
+            self.own_kills.record_timer(
+                tracee,
+                registers.rdi as i32,
+                registers.rsi as i32,
+                registers.rdx,
+            );
         } else if add_signal_buffer(&mut registers)
-            || convert_receive(tracee, &mut registers).is_some()
+            || !self.is_version_2 && convert_receive(tracee, &mut registers).is_some()
         {
             tracee.set_registers(&registers)?;
         }
@@ -301,8 +379,9 @@ impl SignalWatch {
 /// A call that waited for the listener would fail with EINTR, which programs do not expect of it.
 fn restart_notified_call(tracee: Tracee) -> io::Result<()> {
     let mut registers = tracee.get_registers()?;
-    let mut calls =
-        (SIGNAL_CALLS.iter().map(|(call, _)| *call)).chain([libc::SYS_prctl, libc::SYS_ptrace]);
+    let mut calls = (SIGNAL_CALLS.iter().map(|(call, _)| *call))
+        .chain([libc::SYS_prctl, libc::SYS_ptrace])
+        .chain(START_CALLS);
     if registers.rax as i64 == ERESTARTSYS && calls.any(|call| call == registers.orig_rax as i64) {
         registers.rax = ERESTARTNOINTR as u64;
         tracee.set_registers(&registers)?;

@@ -8,9 +8,10 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use libc::c_long;
-use rustix::process::{Pid, test_kill_process, test_kill_process_group};
+use rustix::process::{Pid, Resource, getrlimit, test_kill_process, test_kill_process_group};
 
 use super::tracee::{SYSCALL_STOP_SIGNAL, Tracee, list_tasks, wait_with_flags};
+use super::waits::decode_time;
 use crate::host::{read_text, sum_fields};
 
 /// The calls that send a signal, each with the index of that argument.
@@ -25,11 +26,6 @@ pub(in crate::helper) const SIGNAL_CALLS: [(c_long, usize); 6] = [
 /// A `SIGKILL` for a process group explains the exits of its members for this long.
 const GROUP_KILL_DURATION: Duration = Duration::from_secs(10);
 
-/// Returns whether a signal with this `si_code` and `si_pid` came from outside the pid namespace.
-pub(super) fn is_outside_sender(code: i32, sender_id: i32) -> bool {
-    [libc::SI_USER, libc::SI_TKILL, libc::SI_QUEUE].contains(&code) && sender_id == 0
-}
-
 #[derive(Default)]
 pub(super) struct OwnKills {
     process_ids: HashSet<i32>,
@@ -38,9 +34,93 @@ pub(super) struct OwnKills {
     fatal_threads: HashMap<i32, HashSet<Tracee>>,
     /// The process of each traced thread that is no main thread.
     thread_processes: HashMap<Tracee, Tracee>,
+    /// The set of signals that each process has received during its `fork`.
+    inherited_signals: HashMap<i32, u64>,
+    /// The earliest expiry of each armed timer that sends `SIGKILL`, by process id and timer id.
+    kill_timers: HashMap<(i32, i32), Instant>,
 }
 
 impl OwnKills {
+    /// Call it when `tracee` takes `signal`. The other arguments are its `si_code`, `si_pid` and `si_uid`.
+    pub(super) fn is_outside_signal(
+        &mut self,
+        tracee: Tracee,
+        signal: i32,
+        [code, sender_id, user_id]: [i32; 3],
+    ) -> bool {
+        // The kernel reports these values for a signal whose `siginfo_t` it has not stored.
+        let may_lack_details = [code, sender_id, user_id] == [libc::SI_USER, 0, 0];
+        [libc::SI_USER, libc::SI_TKILL, libc::SI_QUEUE].contains(&code)
+            && sender_id == 0
+            && !(may_lack_details
+                && (self.take_inherited_signal(tracee, signal) || has_lowered_signal_limit(tracee)))
+    }
+
+    /// The same for the `siginfo_t` at `address` in the memory of `reader`. Returns its signal.
+    pub(super) fn read_outside_signal(
+        &mut self,
+        tracee: Tracee,
+        reader: Tracee,
+        address: u64,
+    ) -> Option<i32> {
+        let [signal, code, sender] = reader.read_words(address)?;
+        let details = [code, sender, sender >> 32].map(|field| field as i32);
+        Some(signal as i32).filter(|signal| self.is_outside_signal(tracee, *signal, details))
+    }
+
+    /// A signal for a process group that arrives during `fork` reaches the child without a `siginfo_t`.
+    /// The parent's copy names the sender.
+    fn record_inherited_signals(&mut self, process: Tracee) {
+        if let [Some(pending_signals @ 1..)] = process.read_status_fields(["ShdPnd:\t"], 16) {
+            let signals = (process.list_queued_signals())
+                .fold(pending_signals, |signals, signal| {
+                    signals & !(1 << (signal - 1))
+                });
+            self.inherited_signals.insert(process.0, signals);
+        }
+    }
+
+    /// Call it for a process whose start the sandbox has not seen, and which can have inherited any signal.
+    pub(super) fn record_unseen_start(&mut self, process: Tracee) {
+        self.inherited_signals.insert(process.0, u64::MAX);
+    }
+
+    fn take_inherited_signal(&mut self, tracee: Tracee, signal: i32) -> bool {
+        let bit = 1u64.wrapping_shl((signal as u32).wrapping_sub(1));
+        (tracee
+            .read_process_id()
+            .and_then(|id| self.inherited_signals.get_mut(&id)))
+        .is_some_and(|signals| std::mem::replace(signals, *signals & !bit) & bit != 0)
+    }
+
+    /// Call it at the entry of `timer_settime`.
+    pub(super) fn record_timer(
+        &mut self,
+        caller: Tracee,
+        timer_id: i32,
+        flags: i32,
+        address: u64,
+    ) -> Option<()> {
+        let process_id = caller.read_process_id()?;
+        let [_, _, seconds, nanoseconds] = caller.read_words(address)?;
+        let duration = Duration::from_nanos(decode_time(seconds, nanoseconds, 1)?);
+        let is_armed = !duration.is_zero()
+            && read_text(format!("/proc/{process_id}/timers"))
+                .contains(&format!("ID: {timer_id}\nsignal: {}/", libc::SIGKILL));
+        let delay = if flags & libc::TIMER_ABSTIME == 0 {
+            duration
+        } else {
+            Duration::ZERO
+        };
+        match is_armed {
+            true => self
+                .kill_timers
+                .insert((process_id, timer_id), Instant::now() + delay),
+            false => self.kill_timers.remove(&(process_id, timer_id)),
+        };
+        Some(())
+    }
+
     /// Returns the next wait status of any task.
     pub(super) fn wait_for_task(&mut self) -> io::Result<(Tracee, i32)> {
         self.take_status(0)?
@@ -64,6 +144,7 @@ impl OwnKills {
             libc::PTRACE_EVENT_STOP if !task.is_process() => {
                 (self.thread_processes).extend(task.read_process_id().map(|id| (task, Tracee(id))));
             }
+            libc::PTRACE_EVENT_STOP => self.record_inherited_signals(task),
             libc::PTRACE_EVENT_EXEC if self.is_replaced_thread(task) => {
                 let entries = self
                     .fatal_threads
@@ -85,10 +166,11 @@ impl OwnKills {
     }
 
     /// Returns whether another thread has taken over the id of `main_thread` in `execve`. Its own id
-    /// then disappears without a wait status.
+    /// then disappears without a wait status. For other calls than `waitid`, that id briefly names
+    /// the dead main thread.
     fn is_replaced_thread(&self, main_thread: Tracee) -> bool {
         (self.thread_processes.iter())
-            .any(|(thread, process)| *process == main_thread && get_group(*thread).is_none())
+            .any(|(thread, process)| *process == main_thread && !thread.is_waitable())
     }
 
     /// Returns whether the call is trapped for this purpose only.
@@ -106,6 +188,10 @@ impl OwnKills {
                 if second == libc::SIGKILL {
                     self.record_fatal_threads(caller, list_parent_threads(caller));
                 }
+            }
+            libc::SYS_timer_settime => {
+                self.record_timer(caller, first, second, arguments[2]);
+                return false;
             }
             _ if !is_kill => return false,
             libc::SYS_pidfd_send_signal => {
@@ -159,7 +245,9 @@ impl OwnKills {
             None => !self.group_kill_times.is_empty(),
         };
         let mut fatal_threads = self.fatal_threads.get(&task.0).into_iter().flatten();
+        let mut timers = self.kill_timers.iter();
         if is_group_killed
+            || timers.any(|(key, time)| key.0 == task.0 && *time <= Instant::now())
             || fatal_threads.any(|thread| thread.is_exiting() || self.is_replaced_thread(*thread))
             || has_reached_cpu_limit(task)
         {
@@ -180,11 +268,15 @@ impl OwnKills {
             let is_delivery = status >> 16 == 0 && signal != SYSCALL_STOP_SIGNAL;
             let details = is_delivery.then(|| tracee.get_signal())?.ok()?;
             // SAFETY: the union holds only integers.
-            let sender_id = unsafe { details.si_pid() };
-            return is_outside_sender(details.si_code, sender_id).then_some(signal);
+            let sender = unsafe { [details.si_code, details.si_pid(), details.si_uid() as i32] };
+            return self
+                .is_outside_signal(tracee, signal, sender)
+                .then_some(signal);
         }
         let is_killed = libc::WIFSIGNALED(status) && libc::WTERMSIG(status) == libc::SIGKILL;
         self.fatal_threads.remove(&tracee.0);
+        self.inherited_signals.remove(&tracee.0);
+        self.kill_timers.retain(|key, _| key.0 != tracee.0);
         (!self.process_ids.remove(&tracee.0) && is_process && is_killed).then_some(libc::SIGKILL)
     }
 }
@@ -220,9 +312,21 @@ fn list_parent_threads(task: Tracee) -> Vec<Tracee> {
 
 /// Returns the hard `RLIMIT_CPU` of `process` in seconds, unless it is unlimited.
 pub(super) fn read_cpu_limit(process: Tracee) -> Option<i64> {
+    read_limits(process, "Max cpu time")[1]
+}
+
+/// Returns the soft and the hard value of the row `name` in `limits`. `None` stands for unlimited.
+pub(super) fn read_limits(process: Tracee, name: &str) -> [Option<i64>; 2] {
     let limits = read_text(format!("/proc/{}/limits", process.0));
-    let values = (limits.lines()).find_map(|line| line.strip_prefix("Max cpu time"))?;
-    values.split_whitespace().nth(1)?.parse().ok()
+    let values = (limits.lines()).find_map(|line| line.strip_prefix(name));
+    [0, 1].map(|index| values?.split_whitespace().nth(index)?.parse().ok())
+}
+
+/// At `RLIMIT_SIGPENDING`, the kernel stores no `siginfo_t`, except that of `kill`.
+fn has_lowered_signal_limit(process: Tracee) -> bool {
+    let inherited_limit = getrlimit(Resource::Sigpending).current.unwrap_or(u64::MAX);
+    read_limits(process, "Max pending signals")[0]
+        .is_some_and(|limit| (limit as u64) < inherited_limit)
 }
 
 fn has_reached_cpu_limit(process: Tracee) -> bool {

@@ -1,7 +1,8 @@
 //! Finds the timeout of a call that waits on a socket with `SO_RCVTIMEO` or `SO_SNDTIMEO`.
 //!
-//! These calls are too frequent to stop for in every process. One that sets such an option gets a
-//! further seccomp filter, which its descendants inherit. So does one that creates a `signalfd`.
+//! Reads and writes are too frequent to stop for. Once the build has set such an option, the stub tests
+//! each descriptor for it. A process that creates a `signalfd` gets a further seccomp filter, which its
+//! descendants inherit.
 
 use libc::{BPF_JEQ, c_long};
 use rustix::fs::{OFlags, fcntl_getfl};
@@ -11,44 +12,63 @@ use rustix::net::sockopt::{Timeout, socket_domain, socket_timeout};
 use super::emulate::{Call, Completion, Disposition};
 use super::restarts::CallTimeout;
 use super::tracee::{Registers, Tracee};
-use crate::helper::filter::{ALLOW, NUMBER, jump_if, load_word, return_action};
+use crate::helper::filter::{ALLOW, NUMBER, encode_instruction, jump_if, load_word, return_action};
 
-pub(in crate::helper) const TIMEOUT_OPTIONS: [i32; 2] = [libc::SO_RCVTIMEO, libc::SO_SNDTIMEO];
-/// The calls that the further filter traps. The stub makes `write` and `writev` without a stop.
-const TRAPPED_CALLS: [(c_long, Timeout); 10] = [
-    (libc::SYS_accept, Timeout::Recv),
-    (libc::SYS_accept4, Timeout::Recv),
-    (libc::SYS_connect, Timeout::Send),
-    (libc::SYS_read, Timeout::Recv),
-    (libc::SYS_readv, Timeout::Recv),
-    (libc::SYS_recvfrom, Timeout::Recv),
-    (libc::SYS_recvmmsg, Timeout::Recv),
-    (libc::SYS_recvmsg, Timeout::Recv),
-    (libc::SYS_sendmsg, Timeout::Send),
-    (libc::SYS_sendto, Timeout::Send),
-];
+/// The last two are `SO_RCVTIMEO_NEW` and `SO_SNDTIMEO_NEW`.
+pub(in crate::helper) const TIMEOUT_OPTIONS: [i32; 4] =
+    [libc::SO_RCVTIMEO, libc::SO_SNDTIMEO, 66, 67];
+
+pub(super) fn sets_socket_timeout(registers: &Registers) -> bool {
+    (registers.orig_rax as c_long, registers.rsi as i32) == (libc::SYS_setsockopt, libc::SOL_SOCKET)
+        && TIMEOUT_OPTIONS.contains(&(registers.rdx as i32))
+}
 
 pub(super) fn get_message_flags(registers: &Registers) -> i32 {
     match registers.orig_rax as c_long {
-        libc::SYS_recvfrom | libc::SYS_recvmmsg | libc::SYS_sendto => registers.r10 as i32,
+        libc::SYS_recvfrom | libc::SYS_recvmmsg | libc::SYS_sendmmsg | libc::SYS_sendto => {
+            registers.r10 as i32
+        }
         libc::SYS_recvmsg | libc::SYS_sendmsg => registers.rdx as i32,
         _ => 0,
     }
 }
 
 /// Returns `None` unless the call in `registers` can block on a socket that has a timeout.
-pub(super) fn read_socket_timeout(
+pub(super) fn read_socket_timeout(tracee: Tracee, registers: &Registers) -> Option<CallTimeout> {
+    let read_option =
+        |descriptor, direction| read_timeout_option(tracee, registers, descriptor, direction);
+    match registers.orig_rax as c_long {
+        libc::SYS_accept
+        | libc::SYS_accept4
+        | libc::SYS_read
+        | libc::SYS_readv
+        | libc::SYS_preadv2
+        | libc::SYS_recvfrom
+        | libc::SYS_recvmmsg
+        | libc::SYS_recvmsg => read_option(registers.rdi, Timeout::Recv),
+        libc::SYS_connect
+        | libc::SYS_sendmmsg
+        | libc::SYS_sendmsg
+        | libc::SYS_sendto
+        | libc::SYS_write
+        | libc::SYS_writev
+        | libc::SYS_pwritev2 => read_option(registers.rdi, Timeout::Send),
+        libc::SYS_sendfile => read_option(registers.rdi, Timeout::Send)
+            .or_else(|| read_option(registers.rsi, Timeout::Recv)),
+        libc::SYS_splice => read_option(registers.rdx, Timeout::Send)
+            .or_else(|| read_option(registers.rdi, Timeout::Recv)),
+        _ => None,
+    }
+}
+
+fn read_timeout_option(
     tracee: Tracee,
-    process_id: i32,
     registers: &Registers,
+    descriptor: u64,
+    direction: Timeout,
 ) -> Option<CallTimeout> {
-    let number = registers.orig_rax as c_long;
-    let direction = match number {
-        libc::SYS_write | libc::SYS_writev | libc::SYS_sendfile => Timeout::Send,
-        _ => TRAPPED_CALLS.iter().find(|(call, _)| *call == number)?.1,
-    };
-    let flags = get_message_flags(registers);
-    let socket = (tracee.duplicate_descriptor(process_id, registers.rdi as i32)).ok()?;
+    let (number, flags) = (registers.orig_rax as c_long, get_message_flags(registers));
+    let socket = tracee.open_descriptor(descriptor)?;
     let duration = socket_timeout(&socket, direction).ok()??;
     let is_unix_socket = socket_domain(&socket).ok()? == AddressFamily::UNIX;
     let expiry_error = match number {
@@ -56,6 +76,7 @@ pub(super) fn read_socket_timeout(
         _ => libc::EAGAIN,
     };
     let is_blocking = flags & (libc::MSG_DONTWAIT | libc::MSG_ERRQUEUE) == 0
+        && (number != libc::SYS_splice || registers.r9 as u32 & libc::SPLICE_F_NONBLOCK == 0)
         && !fcntl_getfl(&socket).ok()?.contains(OFlags::NONBLOCK);
     is_blocking.then_some(CallTimeout {
         duration,
@@ -72,24 +93,14 @@ impl Call<'_, '_> {
             return None;
         }
         let mut filter = vec![load_word(NUMBER)];
-        for (call, _) in TRAPPED_CALLS {
+        for call in [libc::SYS_read, libc::SYS_readv] {
             filter.extend([
                 jump_if(BPF_JEQ, call as u32, 0, 1),
                 return_action(libc::SECCOMP_RET_TRACE),
             ]);
         }
         filter.push(return_action(ALLOW));
-        // A `struct sock_fprog`, and the instructions to which it points.
-        let mut words = vec![filter.len() as u64, 0];
-        words.extend(filter.iter().map(|each| {
-            u64::from(each.code)
-                | u64::from(each.jt) << 16
-                | u64::from(each.jf) << 24
-                | u64::from(each.k) << 32
-        }));
-        self.replace_argument(2, &words)?;
-        words[1] = self.get_arguments()[2] + size_of::<libc::sock_fprog>() as u64;
-        self.replace_argument(2, &words)?;
+        self.replace_filter_argument(&Vec::from_iter(filter.iter().map(encode_instruction)))?;
         self.replace_call(
             libc::SYS_seccomp,
             &[

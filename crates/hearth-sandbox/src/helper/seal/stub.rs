@@ -10,7 +10,7 @@
 
 use std::mem::offset_of;
 use std::ops::Range;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use libc::c_long;
 
@@ -18,6 +18,8 @@ use super::clock::READ_DURATION;
 use super::disk_errors::DISK_ERRORS;
 
 pub(super) const PAGE_BYTES: u64 = 4096;
+/// A read that a disk error has shortened ends at a multiple of this.
+pub(super) const SECTOR_BYTES: u64 = 512;
 /// Within a 32-bit jump of a static executable, above its heap, and below the address sanitizer's
 /// shadow memory.
 const PRIVATE_ADDRESS: u64 = 0x7800_0000;
@@ -33,9 +35,16 @@ pub(super) const WATCH_START_OFFSET: u64 = offset_of!(PrivateData, watch_start) 
 pub(super) const LATEST_FILE_TIME_OFFSET: u64 = offset_of!(PrivateData, latest_file_time) as u64;
 pub(super) const NEXT_READING_OFFSET: u64 = offset_of!(PrivateData, next_reading) as u64;
 pub(super) const READING_LIMIT_OFFSET: u64 = offset_of!(PrivateData, reading_limit) as u64;
+pub(super) const OWN_FILTER_OFFSET: u64 = offset_of!(PrivateData, has_own_filter) as u64;
 pub(super) const MONOTONIC_READINGS_OFFSET: u64 =
     offset_of!(PrivateData, monotonic_readings) as u64;
+pub(super) const MISSING_PATH_COUNT_OFFSET: u64 =
+    offset_of!(PrivateData, missing_path_count) as u64;
+pub(super) const MISSING_PATHS_OFFSET: u64 = offset_of!(PrivateData, missing_paths) as u64;
 
+/// A power of two.
+pub(super) const MISSING_PATH_SLOT_COUNT: usize = 8;
+pub(super) const MISSING_PATH_BYTES: usize = 240;
 pub(super) const MAX_STEP_COUNT: usize = 2 << 20;
 const CALL_COUNT: usize = 448;
 /// An open with any of these flags can change a file.
@@ -54,8 +63,10 @@ pub(super) const EVENT_NO_SPACE: u64 = 3;
 pub(super) const EVENT_ADDRESS_CONFLICT: u64 = 4;
 /// The call in the low 16 bits of r9 has returned EINTR or a short count, which is in the high half.
 pub(super) const EVENT_SHORT_WRITE: u64 = 5;
+/// The same after the thread has seen a signal, and for EFAULT.
+pub(super) const EVENT_FINAL_RESULT: u64 = 6;
 /// The call in the low 16 bits of r9 failed with one of [`DISK_ERRORS`].
-pub(super) const EVENT_DISK_ERROR: u64 = 6;
+pub(super) const EVENT_DISK_ERROR: u64 = 7;
 
 /// The stub's variables in one address space. All times are nanoseconds.
 #[repr(C)]
@@ -72,7 +83,16 @@ struct PrivateData {
     monotonic_readings: [u64; 256],
     /// In a relocated stub, the address of the whole `SharedData` minus that of its first page's alias.
     segment_displacement: u64,
+    /// See `Process::has_own_filter`. The stub then leaves every read and write to the supervisor.
+    has_own_filter: u8,
+    /// The hash of the last component of the latest entry in `missing_paths`.
+    missing_name_hash: u32,
+    missing_path_count: u64,
+    /// A ring buffer of the paths for which a status call or an open has failed with ENOENT.
+    missing_paths: [[u8; MISSING_PATH_BYTES]; MISSING_PATH_SLOT_COUNT],
 }
+
+const _: () = assert!(size_of::<PrivateData>() as u64 <= LOW_TRAMPOLINES_OFFSET);
 
 /// Written by the supervisor, and mapped read-only in every process.
 #[repr(C)]
@@ -84,6 +104,9 @@ pub(super) struct SharedData {
     pub procfs_device: u64,
     pub procfs_device_pair: [u32; 2],
     pub call_classes: [u8; CALL_COUNT],
+    pub length_arguments: [u8; CALL_COUNT],
+    /// Some process has set a timeout on a socket.
+    pub has_socket_timeouts: AtomicBool,
     /// A modification time of `first_time_token + index` stands for `steps[index]`.
     pub first_time_token: u64,
     pub step_count: AtomicU64,
@@ -161,6 +184,32 @@ pub(super) fn classify_call(call: c_long) -> Option<CallClass> {
     })
 }
 
+/// Where a call that transfers data has the requested length. 0 stands for any other call.
+#[derive(Clone, Copy)]
+pub(super) enum LengthArgument {
+    Third = 1,
+    Fourth,
+    Fifth,
+    Vector,
+}
+
+pub(super) fn get_length_argument(call: c_long) -> Option<LengthArgument> {
+    Some(match call {
+        libc::SYS_read | libc::SYS_pread64 | libc::SYS_write | libc::SYS_pwrite64 => {
+            LengthArgument::Third
+        }
+        libc::SYS_sendfile => LengthArgument::Fourth,
+        libc::SYS_splice | libc::SYS_copy_file_range => LengthArgument::Fifth,
+        libc::SYS_readv
+        | libc::SYS_preadv
+        | libc::SYS_preadv2
+        | libc::SYS_writev
+        | libc::SYS_pwritev
+        | libc::SYS_pwritev2 => LengthArgument::Vector,
+        _ => return None,
+    })
+}
+
 /// Returns the index of the argument that holds the descriptor to which `call` writes.
 pub(super) fn get_output_descriptor_index(call: c_long) -> Option<usize> {
     match call {
@@ -211,10 +260,34 @@ macro_rules! assemble_stub {
             version = const $version,
             is_relocated = const ($address == RELOCATED_PRIVATE_ADDRESS) as u8,
             segment_displacement = const $address + offset_of!(PrivateData, segment_displacement) as u64,
+            missing_name_hash = const $address + offset_of!(PrivateData, missing_name_hash) as u64,
+            missing_path_count = const $address + MISSING_PATH_COUNT_OFFSET,
+            missing_paths = const $address + MISSING_PATHS_OFFSET,
+            missing_path_slot_count = const MISSING_PATH_SLOT_COUNT,
+            missing_path_bytes = const MISSING_PATH_BYTES,
+            enoent = const libc::ENOENT,
+            at_fdcwd = const libc::AT_FDCWD,
+            chdir = const libc::SYS_chdir,
+            fstat = const libc::SYS_fstat,
             mremap = const libc::SYS_mremap,
             nanosleep = const libc::SYS_nanosleep,
-            write = const libc::SYS_write,
-            writev = const libc::SYS_writev,
+            read = const libc::SYS_read,
+            readv = const libc::SYS_readv,
+            splice = const libc::SYS_splice,
+            lseek = const libc::SYS_lseek,
+            getsockopt = const libc::SYS_getsockopt,
+            receive_timeout = const libc::SO_RCVTIMEO,
+            send_timeout = const libc::SO_SNDTIMEO,
+            low_water_mark = const libc::SO_RCVLOWAT,
+            sector_bytes = const SECTOR_BYTES,
+            length_third = const LengthArgument::Third as u8,
+            length_fourth = const LengthArgument::Fourth as u8,
+            length_fifth = const LengthArgument::Fifth as u8,
+            length_arguments = const $address + get_shared_offset(offset_of!(SharedData, length_arguments)),
+            has_socket_timeouts = const $address + get_shared_offset(offset_of!(SharedData, has_socket_timeouts)),
+            has_own_filter = const $address + OWN_FILTER_OFFSET,
+            event_final_result = const EVENT_FINAL_RESULT,
+            efault = const libc::EFAULT,
             sendfile = const libc::SYS_sendfile,
             eintr = const libc::EINTR,
             event_short_write = const EVENT_SHORT_WRITE,

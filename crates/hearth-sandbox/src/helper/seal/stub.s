@@ -7,8 +7,9 @@
 
 // Makes the call with the marker that the seccomp filter allows: the low half of the instruction
 // pointer in the high half of r9. No call that the stub handles has a wider sixth argument.
-.macro hearth_marked_syscall
-    lea r11, [rip + 9f]
+// With `is_trapped` of 1, the marker is invalid.
+.macro hearth_marked_syscall is_trapped=0
+    lea r11, [rip + 9f + \is_trapped]
     shl r11, 32
     mov r9d, [rsp + 8]
     or r9, r11
@@ -27,6 +28,39 @@
 .macro hearth_notify_about_call event
     mov r9d, [rsp]
     hearth_notify \event
+.endm
+
+// Reports the result in rax with the event in rcx, and sets rax to the result of the whole call.
+.macro hearth_report_result
+    shl rax, 32
+    add ecx, [rsp]
+    lea r9, [rax + rcx]
+    mov eax, {notification_call}
+    syscall
+.endm
+
+// Sets rax to the OR of the first two words of the socket option r11d of descriptor rdi, or to 0.
+.macro hearth_read_socket_option
+    mov [rsp - 8], rsi
+    mov [rsp - 16], rdx
+    mov [rsp - 24], r10
+    mov r9, r8
+    mov esi, 1                          // SOL_SOCKET
+    mov edx, r11d
+    lea r10, [rsp - 40]
+    lea r8, [rsp - 48]
+    xor eax, eax
+    mov [r10], rax
+    mov [r10 + 8], rax
+    mov dword ptr [r8], 16
+    mov al, {getsockopt}
+    syscall
+    mov rax, [r10]
+    or rax, [r10 + 8]
+    mov r8, r9
+    mov r10, [rsp - 24]
+    mov rdx, [rsp - 16]
+    mov rsi, [rsp - 8]
 .endm
 
 // Sets rax to the timestamp at `address`, in nanoseconds. The seconds must be below 2^33.
@@ -80,6 +114,88 @@
     call .L{image}_hearth_fix_times
     xor eax, eax
     jmp .L{image}_hearth_return
+.endm
+
+// Adds the path of a status call or an open to `missing_paths`. It replaces the latest entry if their
+// last components are equal, so that a search of PATH takes one slot. A call that has succeeded
+// empties that entry if it has the same path. The result in rax is preserved.
+.macro hearth_record_missing_path
+    mov [rsp - 8], rax
+    cmp rax, -{enoent}
+    je 3f
+    test rax, rax
+    js 8f
+    cmp dword ptr [{missing_path_count}], 0
+    je 8f
+3:
+    mov rax, [rsp]
+    cmp rax, {call_count}
+    jae 8f
+    cmp eax, {fstat}
+    je 8f
+    movzx eax, byte ptr [{call_classes} + rax]
+    mov r11, rdi
+    cmp al, {class_stat}
+    je 3f
+    cmp al, {class_open}
+    je 3f
+    mov ecx, 1 << {class_stat_at} | 1 << {class_statx} | 1 << {class_open_at}
+    bt ecx, eax
+    jnc 8f
+    cmp edi, {at_fdcwd}
+    jne 8f
+    mov r11, rsi
+3:
+    test r11, r11
+    jz 8f
+    xor ecx, ecx                        // the length, with the terminator
+4:
+    xor r9d, r9d                        // the hash of the component
+5:
+    movzx eax, byte ptr [r11 + rcx]
+    inc ecx
+    cmp al, 0x2f
+    je 4b
+    imul r9d, r9d, 127
+    add r9d, eax
+    test al, al
+    jnz 5b
+    cmp ecx, {missing_path_bytes}
+    ja 8f
+    mov eax, [{missing_path_count}]
+    cmp qword ptr [rsp - 8], 0
+    jl 5f
+    dec eax
+    and eax, {missing_path_slot_count} - 1
+    imul eax, eax, {missing_path_bytes}
+4:
+    mov r9b, [r11 + rcx - 1]
+    cmp [{missing_paths} - 1 + rax + rcx], r9b
+    jne 8f
+    dec ecx
+    jnz 4b
+    mov [{missing_paths} + rax], cl
+    jmp 8f
+5:
+    test eax, eax
+    jz 6f
+    cmp r9d, [{missing_name_hash}]
+    je 7f
+6:
+    inc eax
+    mov [{missing_name_hash}], r9d
+    mov [{missing_path_count}], eax
+7:
+    dec eax
+    and eax, {missing_path_slot_count} - 1
+    imul eax, eax, {missing_path_bytes}
+7:
+    mov r9b, [r11 + rcx - 1]
+    mov [{missing_paths} - 1 + rax + rcx], r9b
+    dec ecx
+    jnz 7b
+8:
+    mov rax, [rsp - 8]
 .endm
 
 .macro hearth_segment type, start, end, alignment
@@ -170,7 +286,7 @@ hearth_stub_{image}_path: .asciz "/dev/.hearth/substitute"
 .endm
 
 // Runs before the program's entry point, which is in r12. r13 holds the id of the shared segment,
-// and r14 the value of `watch_start`. If r15 is not 0, `cpuid` is made to fault.
+// r14 the value of `watch_start`, and rbx that of `has_own_filter`. If r15 is not 0, `cpuid` is made to fault.
 hearth_stub_{image}_bootstrap:
     mov edi, {private_address}
     mov esi, 8192 + 4096 * {is_relocated}
@@ -197,6 +313,13 @@ hearth_stub_{image}_bootstrap:
 .endif
     syscall
     hearth_check_mapping {einval}
+.if {version} >= 3
+    test ebx, ebx
+    jz 2f
+    mov [{has_own_filter}], bl
+    xor ebx, ebx
+2:
+.endif
     test r14, r14
     jz 2f
     mov [{watch_start}], r14
@@ -303,11 +426,9 @@ hearth_stub_{image}_entry:
     jae .L{image}_hearth_unmarked_call
     movzx ecx, byte ptr [{call_classes} + rax]
 .if {version} >= 3
+    mov r11d, {receive_timeout}
     cmp ecx, {class_read}
-    jne 2f
-    hearth_marked_syscall
-    jmp .L{image}_hearth_check_space
-2:
+    je .L{image}_hearth_run_transfer
 .endif
     cmp ecx, {class_stat_at}
     je .L{image}_hearth_stat_at
@@ -332,7 +453,7 @@ hearth_stub_{image}_entry:
 2:
 .endif
     cmp ecx, {class_runtime_wait}
-    je .L{image}_hearth_run_write
+    je .L{image}_hearth_run_marked_call
 .L{image}_hearth_unmarked_call:                 // the filter decides, as for any other code
     mov rax, [rsp]
     mov r9, [rsp + 8]
@@ -402,23 +523,52 @@ hearth_stub_{image}_entry:
 .L{image}_hearth_announce_write:
     hearth_notify_about_call {event_write}
 .L{image}_hearth_run_write:
+.if {version} >= 3
+    mov r11d, {send_timeout}
+.L{image}_hearth_run_transfer:                  // the supervisor times a call on a socket that has the option r11d
+    mov eax, [rsp]
+    cmp byte ptr [{length_arguments} + rax], 0
+    je .L{image}_hearth_run_marked_call
+    cmp byte ptr [{has_own_filter}], 0
+    jne 2f
+    cmp byte ptr [{has_socket_timeouts}], 0
+    je .L{image}_hearth_run_marked_call
+    cmp eax, {sendfile}
+    je 2f
+    cmp eax, {splice}
+    je 2f
+    hearth_read_socket_option
+    jz .L{image}_hearth_run_marked_call
+2:
+    hearth_marked_syscall 1
+    jmp .L{image}_hearth_check_space
+.endif
+.L{image}_hearth_run_marked_call:
     hearth_marked_syscall
 .if {version} >= 3
-    // A signal that another thread has dequeued ends the call without a stop, so the stub reports that.
-    jrcxz .L{image}_hearth_check_space  // the supervisor clears rcx if this thread has seen a signal
+    // A disk error, or a signal that another thread has dequeued, ends the call without a stop.
+    cmp byte ptr [{has_own_filter}], 0
+    jne .L{image}_hearth_check_space
+    mov dword ptr [rsp - 64], {event_final_result} << 16
+    jrcxz 2f                            // the supervisor clears rcx if this thread has seen a signal
+    mov dword ptr [rsp - 64], {event_short_write} << 16
     cmp eax, -{eintr}
-    je 4f
+    je 6f
+2:
     test eax, eax
     jle .L{image}_hearth_check_space
-    mov ecx, [rsp]
+    mov r9d, [rsp]
+    movzx ecx, byte ptr [{length_arguments} + r9]
     mov r11, rdx                        // the requested length
-    cmp ecx, {write}
+    cmp ecx, {length_third}
+    jb .L{image}_hearth_check_space
     je 3f
     mov r11, r10
-    cmp ecx, {sendfile}
+    cmp ecx, {length_fourth}
     je 3f
-    cmp ecx, {writev}
-    jne .L{image}_hearth_check_space
+    mov r11, r8
+    cmp ecx, {length_fifth}
+    je 3f
     xor r11d, r11d
     imul ecx, edx, 16
 2:
@@ -428,12 +578,41 @@ hearth_stub_{image}_entry:
 3:
     cmp rax, r11
     je .L{image}_hearth_check_space
+    cmp r9d, {readv}
+    je 2f
+    cmp r9d, {read}
+    jne 6f
+2:                                      // most short reads are at the end of a file or a pipe's content
+    mov [rsp - 56], rax
+    mov [rsp - 8], rsi
+    mov r9, rdx
+    xor esi, esi
+    mov edx, 1                          // SEEK_CUR
+    mov eax, {lseek}
+    syscall
+    mov rdx, r9
+    mov rsi, [rsp - 8]
+    mov rcx, rax
+    test rax, rax
+    js 4f
+    mov rax, [rsp - 56]
+    test ecx, {sector_bytes} - 1
+    jz 6f
+    cmp dword ptr [rsp], {read}
+    jne 6f
+    lea ecx, [rsi + rax]                // a page of the buffer can have failed
+    test ecx, 4095
+    jmp 5f
 4:
-    shl rax, 32
-    mov r9d, [rsp]
-    lea r9, [r9 + rax + ({event_short_write} << 16)]
-    mov eax, {notification_call}
-    syscall                             // returns the result of the whole call
+    mov r11d, {low_water_mark}
+    hearth_read_socket_option
+    cmp eax, 0x7fffffff                 // that of a random stream
+    mov rax, [rsp - 56]
+5:
+    jnz .L{image}_hearth_check_space
+6:
+    mov ecx, [rsp - 64]
+    hearth_report_result
 .endif
 .L{image}_hearth_check_space:
     cmp rax, -{enospc}
@@ -445,6 +624,18 @@ hearth_stub_{image}_entry:
     mov rax, -{enospc}                  // the supervisor returns only for "/dev/full"
 .L{image}_hearth_return:
 .if {version} >= 3
+    hearth_record_missing_path
+    cmp dword ptr [rsp], {chdir}        // the recorded paths can be relative
+    jne 2f
+    mov qword ptr [{missing_path_count}], 0
+2:
+    cmp rax, -{efault}
+    jne 2f
+    cmp byte ptr [{has_own_filter}], 0
+    jne 2f
+    mov ecx, {event_final_result} << 16
+    hearth_report_result
+2:
     cmp rax, -{disk_error_0}
     je 2f
     cmp rax, -{disk_error_1}
@@ -662,9 +853,12 @@ hearth_stub_{image}_end:
 .purgem hearth_marked_syscall
 .purgem hearth_notify
 .purgem hearth_notify_about_call
+.purgem hearth_report_result
+.purgem hearth_read_socket_option
 .purgem hearth_load_time
 .purgem hearth_relocate
 .purgem hearth_fix_status
+.purgem hearth_record_missing_path
 .purgem hearth_segment
 .purgem hearth_symbol
 .purgem hearth_check_mapping

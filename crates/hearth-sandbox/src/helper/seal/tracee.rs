@@ -41,20 +41,14 @@ pub(super) fn wait_with_flags(
     inspect_killed_task: impl FnOnce(Tracee),
 ) -> io::Result<Option<(Tracee, i32)>> {
     let flags = flags | libc::__WALL | libc::WEXITED | libc::WNOWAIT;
-    // SAFETY: `event` holds only integers, and `waitid` sets the fields that are read.
-    let wait = |id_type, id: i32, flags| unsafe {
-        let mut event: libc::siginfo_t = std::mem::zeroed();
-        check_errno(libc::waitid(id_type, id as u32, &raw mut event, flags))
-            .map(|_| (event.si_pid(), event.si_code, event.si_status()))
-    };
     loop {
-        let (id, code, value) = wait(libc::P_ALL, 0, flags).context("waitid")?;
+        let (id, code, value) = wait_for_event(libc::P_ALL, 0, flags).context("waitid")?;
         let status = match code {
             _ if id == 0 => return Ok(None),
             libc::CLD_EXITED => value << 8,
             libc::CLD_KILLED | libc::CLD_DUMPED => value,
             // The task can be killed between the two calls, and its exit must then be inspected first.
-            _ => match wait(
+            _ => match wait_for_event(
                 libc::P_PID,
                 id,
                 libc::__WALL | libc::WSTOPPED | libc::WNOHANG,
@@ -66,8 +60,18 @@ pub(super) fn wait_with_flags(
         if status == libc::SIGKILL {
             inspect_killed_task(Tracee(id));
         }
-        wait(libc::P_PID, id, libc::__WALL | libc::WEXITED).context("waitid")?;
+        wait_for_event(libc::P_PID, id, libc::__WALL | libc::WEXITED).context("waitid")?;
         return Ok(Some((Tracee(id), status)));
+    }
+}
+
+/// Calls `waitid`, and returns `si_pid`, `si_code` and `si_status`.
+fn wait_for_event(id_type: libc::idtype_t, id: i32, flags: i32) -> io::Result<(i32, i32, i32)> {
+    // SAFETY: `event` holds only integers, and `waitid` sets the fields that are read.
+    unsafe {
+        let mut event: libc::siginfo_t = std::mem::zeroed();
+        check_errno(libc::waitid(id_type, id as u32, &raw mut event, flags))
+            .map(|_| (event.si_pid(), event.si_code, event.si_status()))
     }
 }
 
@@ -178,6 +182,29 @@ impl Tracee {
         }
     }
 
+    /// Returns the pending signals of the thread's process that have a `siginfo_t`.
+    pub(super) fn list_queued_signals(self) -> impl Iterator<Item = i32> {
+        const PTRACE_PEEKSIGINFO_SHARED: u32 = 1;
+        (0..).map_while(move |index| {
+            let range = libc::ptrace_peeksiginfo_args {
+                off: index,
+                flags: PTRACE_PEEKSIGINFO_SHARED,
+                nr: 1,
+            };
+            // SAFETY: the structure holds only integers, and the request writes at most one such structure.
+            unsafe {
+                let mut signal: libc::siginfo_t = std::mem::zeroed();
+                let count = libc::ptrace(
+                    libc::PTRACE_PEEKSIGINFO,
+                    self.0,
+                    &raw const range,
+                    &raw mut signal,
+                );
+                (count == 1).then_some(signal.si_signo)
+            }
+        })
+    }
+
     pub(super) fn set_signal(self, signal: &libc::siginfo_t) -> io::Result<()> {
         let pointer = std::ptr::from_ref(signal);
         // SAFETY: the request reads one such structure.
@@ -223,6 +250,22 @@ impl Tracee {
         })
     }
 
+    pub(super) fn is_only_thread(self) -> bool {
+        self.read_status_fields(["Threads:\t"], 10) == [Some(1)]
+    }
+
+    /// Returns whether the thread is blocked until a child exits. The `wait` of dash uses `sigsuspend`.
+    pub(super) fn is_waiting_for_child(self) -> bool {
+        let read_entry = |name| read_text(format!("/proc/{}/{name}", self.0));
+        read_entry("status").contains("\nState:\tS")
+            && matches!(
+                read_entry("syscall").split(' ').next().map(str::parse),
+                Some(Ok(libc::SYS_wait4
+                    | libc::SYS_waitid
+                    | libc::SYS_rt_sigsuspend))
+            )
+    }
+
     /// Returns whether each of the sets `names` of the thread's `status` file has `signal`.
     pub(super) fn test_signal_sets<const COUNT: usize>(
         self,
@@ -236,12 +279,24 @@ impl Tracee {
         self.read_status_fields(["Tgid:\t"], 10)[0].map(|id| id as i32)
     }
 
+    /// Returns `None` if no thread traces this one.
+    pub(super) fn read_tracer(self) -> Option<Self> {
+        let [id] = self.read_status_fields(["TracerPid:\t"], 10);
+        id.filter(|id| *id != 0).map(|id| Self(id as i32))
+    }
+
     /// Returns whether the thread has begun to exit, or is gone.
     pub(super) fn is_exiting(self) -> bool {
         let status = read_text(format!("/proc/{0}/task/{0}/stat", self.0));
         let flags = (status.rsplit_once(") "))
             .and_then(|(_, fields)| fields.split(' ').nth(6)?.parse::<u32>().ok());
         flags.is_none_or(|flags| flags & libc::PF_EXITING as u32 != 0)
+    }
+
+    /// Returns whether `waitid` can still report the exit of this id. It consumes no status.
+    pub(super) fn is_waitable(self) -> bool {
+        let flags = libc::__WALL | libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
+        wait_for_event(libc::P_PID, self.0, flags).is_ok()
     }
 
     pub(super) fn get_registers(self) -> io::Result<Registers> {
@@ -306,6 +361,17 @@ impl Tracee {
         count == bytes.len() as isize
     }
 
+    /// Returns the address and the content of the `byte_count` bytes that `write_below_stack` would replace.
+    pub(super) fn read_below_stack(
+        self,
+        stack_pointer: u64,
+        byte_count: usize,
+    ) -> Option<(u64, Vec<u8>)> {
+        let address = stack_pointer.checked_sub(RED_ZONE_BYTES + byte_count as u64)?;
+        let bytes = self.read_memory(address, byte_count);
+        (bytes.len() == byte_count).then_some((address, bytes))
+    }
+
     /// Copies `words` to the unused part of the stack, and returns their address.
     pub(super) fn write_below_stack(self, stack_pointer: u64, words: &[u64]) -> Option<u64> {
         let address = stack_pointer.checked_sub(RED_ZONE_BYTES + size_of_val(words) as u64)?;
@@ -361,7 +427,11 @@ impl Tracee {
 
     /// Duplicates the descriptor in the argument `descriptor` of a call.
     pub(super) fn open_descriptor(self, descriptor: u64) -> Option<OwnedFd> {
-        (self.duplicate_descriptor(self.read_process_id()?, descriptor as i32)).ok()
+        let duplicate = |process_id| {
+            self.duplicate_descriptor(process_id, descriptor as i32)
+                .ok()
+        };
+        duplicate(self.0).or_else(|| duplicate(self.read_process_id()?))
     }
 
     pub(super) fn get_descriptor_status(self, process_id: i32, descriptor: i32) -> Option<Stat> {

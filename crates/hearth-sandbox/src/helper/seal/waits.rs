@@ -12,6 +12,7 @@ use rustix::time::ClockId;
 use super::clock::{ProcessClock, WaitStart};
 use super::emulate::{Call, Completion, Disposition};
 use super::file_clock::{MICROSECOND, MILLISECOND, SECOND, read_clock, to_nanoseconds};
+use super::go_timers::has_timer_goroutine;
 use super::process::{Process, Task};
 use super::stub::LATEST_FILE_TIME_OFFSET;
 
@@ -52,7 +53,7 @@ pub(super) struct Wait {
     is_sleep: bool,
     /// What the call returns when the time is up.
     expiry_result: i64,
-    is_socket_call: bool,
+    pub is_socket_call: bool,
     wall_deadline: Option<WallDeadline>,
 }
 
@@ -200,15 +201,23 @@ impl Call<'_, '_> {
 
     /// Returns whether Go's scheduler makes the call, while [`super::go_timers`] sees the program's waits.
     fn is_go_runtime_wait(&self) -> bool {
-        let is_runtime_call = match self.number {
+        let process = self.task.process.borrow();
+        let Some(breakpoints) = process.program.get_go_breakpoints() else {
+            return false;
+        };
+        match self.number {
             libc::SYS_futex => {
                 self.get_arguments()[1] as i32 & libc::FUTEX_CMD_MASK == libc::FUTEX_WAIT
             }
             // `syscall.Nanosleep` has a return address there.
             libc::SYS_nanosleep => self.get_arguments()[0] == self.get_stack_pointer(),
+            // Before Go 1.11, the scheduler sleeps with these.
+            libc::SYS_select | libc::SYS_pselect6 => {
+                has_timer_goroutine(breakpoints)
+                    && self.get_arguments() == [0, 0, 0, 0, self.get_stack_pointer()]
+            }
             number => number == libc::SYS_epoll_pwait,
-        };
-        is_runtime_call && (self.task.process.borrow().program.get_go_breakpoints()).is_some()
+        }
     }
 
     /// Returns `None` if the call has no valid timeout, so that the kernel alone handles it.
@@ -312,7 +321,7 @@ impl Call<'_, '_> {
                     true => process.clock.finish_sleep(wait.start, wait.duration),
                     false => waits.long_timeout = Some(wait),
                 }
-                process.start_watch(wait.real_start_time);
+                process.start_watch(self.tracee, wait.real_start_time);
             }
             waits.advance_end_time(&mut process, wait.start.own_time + wait.duration);
         }

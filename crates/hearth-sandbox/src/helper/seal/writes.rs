@@ -215,6 +215,7 @@ impl Call<'_, '_> {
         clock.advance_to(time.max(process.clock.get_due_file_time()))?;
         process.clock.observe_file_time(clock.get_time());
         process.writer.has_written = true;
+        process.discard_failed_lookups(self.tracee);
         process.writer.has_batch_edit |= step == SECOND;
         process.stop_watch();
         Ok(())

@@ -10,6 +10,9 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 
 use crate::host::{read_text, sum_fields};
 
+/// The names that the kernel gives to mapped files outside any directory.
+const MEMORY_FILE_PREFIXES: [&str; 3] = ["/memfd:", "/[aio]", "/anon_hugepage"];
+
 #[derive(Default)]
 pub(super) struct ProcessUsage {
     pub task_count: u64,
@@ -29,6 +32,7 @@ type UnnamedFiles = BTreeMap<(u64, u64), u64>;
 impl ProcessUsage {
     pub(super) fn measure() -> io::Result<Self> {
         let mut usage = Self::default();
+        let disk_device = stat("/build")?.st_dev;
         let (mut open_files, mut mapped_files) = (UnnamedFiles::new(), UnnamedFiles::new());
         for process_id in list_numbers(Path::new("/proc")).filter(|id| *id != 1) {
             let directory = PathBuf::from(format!("/proc/{process_id}/task"));
@@ -42,7 +46,11 @@ impl ProcessUsage {
                     usage.resident_bytes.0 += sum_fields(&status, &["RssAnon", "VmSwap"]) << 10;
                     usage.resident_bytes.1 += sum_fields(&status, &["RssShmem"]) << 10;
                     add_open_files(&mut open_files, &thread, process_id, thread_id);
-                    add_mapped_files(&mut mapped_files, &read_text(thread.join("maps")));
+                    add_mapped_files(
+                        &mut mapped_files,
+                        &read_text(thread.join("maps")),
+                        disk_device,
+                    );
                     usage.threads.push(thread);
                     break;
                 }
@@ -50,7 +58,6 @@ impl ProcessUsage {
         }
         // The length of a mapping is only an estimate, which the size of an open file replaces.
         mapped_files.append(&mut open_files);
-        let disk_device = stat("/build")?.st_dev;
         for ((device, _), bytes) in mapped_files {
             match device == disk_device {
                 true => usage.deleted_file_bytes += bytes,
@@ -106,15 +113,18 @@ fn stat_duplicate(process_id: i32, thread_id: i32, descriptor: i32) -> Result<St
     fstat(pidfd_getfd(thread, descriptor, PidfdGetfdFlags::empty())?)
 }
 
-fn add_mapped_files(files: &mut UnnamedFiles, maps: &str) {
-    for (file, end_offset) in maps.lines().filter_map(parse_unnamed_mapping) {
+fn add_mapped_files(files: &mut UnnamedFiles, maps: &str, disk_device: u64) {
+    for (file, end_offset) in maps
+        .lines()
+        .filter_map(|line| parse_unnamed_mapping(line, disk_device))
+    {
         let bytes = files.entry(file).or_default();
         *bytes = end_offset.max(*bytes);
     }
 }
 
 /// Returns the device and inode of a mapped file that has no name, and where the mapping ends in it.
-fn parse_unnamed_mapping(line: &str) -> Option<((u64, u64), u64)> {
+fn parse_unnamed_mapping(line: &str, disk_device: u64) -> Option<((u64, u64), u64)> {
     let fields: Vec<_> = line
         .strip_suffix(" (deleted)")?
         .split_whitespace()
@@ -128,7 +138,14 @@ fn parse_unnamed_mapping(line: &str) -> Option<((u64, u64), u64)> {
     }
     let parse_hex = |digits: &str| u64::from_str_radix(digits, 16).ok();
     let ((start, end), (major, minor)) = (range.split_once('-')?, device.split_once(':')?);
-    let device = makedev(parse_hex(major)? as u32, parse_hex(minor)? as u32);
+    // On Btrfs, `maps` shows the device of the file system, and `stat` that of the subvolume.
+    let device = match MEMORY_FILE_PREFIXES
+        .iter()
+        .any(|prefix| path.starts_with(prefix))
+    {
+        true => makedev(parse_hex(major)? as u32, parse_hex(minor)? as u32),
+        false => disk_device,
+    };
     let length = parse_hex(end)?.checked_sub(parse_hex(start)?)?;
     // The bound keeps the sum over all files from overflowing.
     let end_offset = parse_hex(offset)?.saturating_add(length).min(1 << 40);

@@ -51,3 +51,73 @@ fn times_after_a_polling_loop_do_not_depend_on_its_iteration_count() {
         assert_eq!(fast_log, slow_log, "{polling_loop}");
     }
 }
+
+#[test]
+fn file_that_appears_between_the_first_check_and_the_first_sleep_ends_a_polling_loop() {
+    // The exchange with the producer stands for a delay of the loop's process.
+    let exchange = "echo >&3; read -r line <&4";
+    let loops = [
+        format!("until [ -f done ]; do {exchange}; sleep 0.3; done"),
+        format!("until grep -qs ready /build/done; do {exchange}; sleep 0.3; done"),
+        format!("until (cat done 2> /dev/null | grep -q ready); do {exchange}; sleep 0.3; done"),
+        format!("bash -c 'until [ -f done ]; do {exchange}; sleep 0.3; done'"),
+        "perl -e '$end = time + 60; until (time > $end or -f q(done)) {
+            syswrite STDOUT, qq(\\n); <STDIN>; select undef, undef, undef, 0.3 }' >&3 <&4"
+            .into(),
+    ];
+    let run_loop = |polling_loop: &str| {
+        run_sealed(&format!(
+            "mkfifo request reply; exec 3<> request 4<> reply; echo ready > draft
+            (read -r line <&3; mv draft done; echo >&4) &
+            {polling_loop}
+            wait; date +%s.%N"
+        ))
+    };
+    let expected_log = run_loop(exchange);
+    for polling_loop in loops {
+        assert_eq!(run_loop(&polling_loop), expected_log, "{polling_loop}");
+    }
+}
+
+#[test]
+fn sleep_counts_after_the_script_has_created_a_missing_file() {
+    for creation in [
+        "[ -f file ] || echo > file",
+        "[ -f file ] || touch file",
+        "grep -qs . file || sh -c 'touch file; true'",
+        "sh -c '[ -f file ] || touch file'",
+        "echo > other; [ -f file ] || ln other file",
+        "echo > other; [ -f file ] || ln -s other file",
+        "mkdir directory; echo > directory/file; [ -f file ] || cd directory",
+    ] {
+        let log = run_sealed(&format!("{creation}; sleep 0.3; [ -f file ]; date +%1N"));
+        assert_eq!(log, "3\n", "{creation}");
+    }
+}
+
+/// Runs `wait_script`, which checks for `done`, starts its producer through descriptor 3 and waits for it.
+fn assert_later_sleep_counts(producer_delay: &str, wait_script: &str) {
+    let log = run_sealed(&format!(
+        "mkfifo request; exec 3<> request; echo ready > draft
+        (read -r line <&3; {producer_delay}; mv draft done) &
+        {wait_script}; sleep 0.3; [ -f done ]; date +%1N"
+    ));
+    assert_eq!(log, "3\n");
+}
+
+#[test]
+fn sleep_counts_after_a_wait_for_the_producer_of_a_missing_file() {
+    assert_later_sleep_counts(
+        "until grep -q '^State:.S' /proc/$$/status; do :; done",
+        "[ -f done ] || echo >&3; wait",
+    );
+}
+
+#[test]
+fn sleep_counts_after_a_lookup_has_found_the_missing_file() {
+    // `rm` takes the directory's lock, so the rename is complete before the sleep.
+    assert_later_sleep_counts(
+        ":",
+        "[ -f done ] || echo >&3; until [ -f done ]; do :; done; rm request",
+    );
+}

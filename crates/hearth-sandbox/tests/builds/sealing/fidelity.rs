@@ -61,6 +61,66 @@ fn only_a_handled_signal_shortens_a_write_in_a_threaded_process() {
 }
 
 #[test]
+fn ignored_signal_shortens_no_transfer_that_has_a_timeout() {
+    check_signal_behavior("timed-transfers", &list_profiles());
+}
+
+#[test]
+fn shutdown_ends_a_blocked_sendfile_without_a_signal() {
+    check_signal_behavior("sendfile-shutdown", &list_profiles());
+}
+
+#[test]
+fn repeated_send_leaves_a_reset_for_the_next_call() {
+    check_signal_behavior("tcp-send", &list_profiles());
+}
+
+#[test]
+fn repeated_receive_leaves_a_reset_for_the_next_call() {
+    check_signal_behavior("tcp-receive", &list_profiles());
+}
+
+#[test]
+fn concurrent_seek_extends_no_read_of_equal_blocks() {
+    check_signal_behavior("concurrent-seek", &list_profiles());
+}
+
+#[test]
+fn ignored_signal_shortens_no_read_of_a_random_device() {
+    check_signal_behavior("random-reads", &list_profiles());
+}
+
+#[test]
+fn ignored_signal_extends_no_socket_timeout() {
+    check_signal_behavior("socket-deadlines", &list_profiles());
+}
+
+#[test]
+fn handler_that_is_installed_during_a_timed_call_interrupts_it() {
+    check_signal_behavior("late-handler", &list_profiles());
+}
+
+#[test]
+fn short_read_passes_the_programs_own_seccomp_filter() {
+    check_signal_behavior("own-filter", &list_profiles());
+}
+
+#[test]
+fn own_allow_list_admits_the_stubs_calls() {
+    check_signal_behavior("allow-list", &list_profiles());
+}
+
+#[test]
+fn own_filter_preserves_the_data_below_a_coroutine_stack() {
+    check_signal_behavior("coroutine-filter", &list_profiles());
+}
+
+#[test]
+fn ignored_signal_shortens_no_transfer_under_a_descriptor_limit_of_zero() {
+    check_signal_behavior("tcp-descriptor-limit", &list_profiles());
+}
+
+#[test]
 fn passed_descriptor_ends_a_receive_that_waits_for_all_data() {
     check_signal_behavior("receive-boundary", &list_profiles());
 }

@@ -3,18 +3,26 @@
 #include <assert.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <netinet/in.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/sem.h>
 #include <sys/sendfile.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 #include <time.h>
+#include <ucontext.h>
 #include <unistd.h>
 #include <x86intrin.h>
 
@@ -115,6 +123,197 @@ static void check_threaded_write(void) {
   pipe(pipe_ends), ualarm(100000, 100000);
   long length = write(pipe_ends[1], data, sizeof data);
   assert(length > 0 && length < sizeof data && handler_thread);
+}
+
+static void set_timeouts(int socket, int milliseconds) {
+  struct timeval timeout = {milliseconds / 1000, milliseconds % 1000 * 1000};
+  setsockopt(socket, SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
+  setsockopt(socket, SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof timeout);
+}
+
+static void check_timed_transfers(void) {
+  static char data[1 << 20];
+  int sockets[2];
+  socketpair(AF_UNIX, SOCK_STREAM, 0, sockets);
+  if (!fork()) {
+    close(sockets[0]);
+    for (int index = 0; index < 32; index++) write(sockets[1], "", 1), usleep(20000);
+    while (read(sockets[1], data, 1 << 16) > 0) usleep(10000);
+    _exit(0);
+  }
+  set_timeouts(sockets[0], 60000);
+  struct msghdr message = {.msg_iov = &(struct iovec){data, 16}, .msg_iovlen = 1, .msg_control = data + 64, .msg_controllen = 64};
+  assert(recv(sockets[0], data, 16, MSG_WAITALL) == 16);
+  assert(recvmsg(sockets[0], &message, MSG_WAITALL) == 16);
+  assert(write(sockets[0], data, sizeof data) == sizeof data);
+  assert(send(sockets[0], data, sizeof data, 0) == sizeof data);
+  sigset_t signals;
+  assert(!sigprocmask(SIG_BLOCK, 0, &signals) && !sigismember(&signals, SIGCHLD));
+}
+
+// Each child gets a signal after 5 s of a timeout of 6 s, which the parent sets after the fork.
+static void check_socket_deadlines(void) {
+  static char data[1 << 20];
+  pid_t children[8];
+  int status;
+  for (int index = 0; index < 8; index++) {
+    int sockets[2], pipe_ends[2];
+    socketpair(AF_UNIX, SOCK_STREAM, 0, sockets), pipe(pipe_ends);
+    if (index == 6) *sockets = socket(AF_UNIX, SOCK_STREAM, 0), bind(*sockets, &(struct sockaddr){AF_UNIX}, 2), listen(*sockets, 1);
+    if (!(children[index] = fork())) {
+      struct timespec start, end;
+      read(pipe_ends[0], data, 1), clock_gettime(CLOCK_MONOTONIC, &start);
+      switch (index) {
+        case 0: while (send(*sockets, data, sizeof data, MSG_DONTWAIT) > 0) {}  // falls through
+        case 1: write(*sockets, data, sizeof data); break;
+        case 2: case 7: writev(*sockets, &(struct iovec){data, sizeof data}, 1); break;
+        case 3: read(*sockets, data, 1); break;
+        case 4: recv(*sockets, data, 1, 0); break;
+        case 5: splice(*sockets, 0, pipe_ends[1], 0, 1, 0); break;
+        case 6: accept(*sockets, 0, 0);
+      }
+      clock_gettime(CLOCK_MONOTONIC, &end);
+      assert(end.tv_sec - start.tv_sec >= 5 && end.tv_sec - start.tv_sec < 11);
+      _exit(0);
+    }
+    set_timeouts(*sockets, 6000), write(pipe_ends[1], "", 1);
+  }
+  sleep(5);
+  for (int index = 0; index < 8; index++) kill(children[index], index == 7 ? SIGCONT : SIGWINCH);
+  while (wait(&status) > 0) assert(status == 0);
+}
+
+static void *install_handler(void *unused) {
+  for (int count = 0; count < 3; usleep(5000)) count = is_sleeping(getpid()) ? count + 1 : 0;
+  sigaction(SIGWINCH, &(struct sigaction){.sa_sigaction = record_signal, .sa_flags = SA_SIGINFO}, 0);
+  kill(getpid(), SIGWINCH), pause();
+}
+
+static void check_late_handler(void) {
+  int sockets[2];
+  pthread_t thread;
+  socketpair(AF_UNIX, SOCK_STREAM, 0, sockets), set_timeouts(sockets[0], 30000);
+  pthread_create(&thread, 0, install_handler, 0);
+  assert(read(sockets[0], &(char){0}, 1) < 0 && errno == EINTR && handler_thread == getpid());
+}
+
+static void wait_until_sleeping(pid_t thread) {
+  for (int count = 0; count < 10; usleep(10000)) count = is_sleeping(thread) ? count + 1 : 0;
+}
+
+static void check_sendfile_shutdown(void) {
+  static char data[8 << 20];
+  int sockets[2], file = memfd_create("data", 0);
+  write(file, data, sizeof data), socketpair(AF_UNIX, SOCK_STREAM, 0, sockets);
+  if (!fork()) {
+    close(sockets[0]), read(sockets[1], data, 1), wait_until_sleeping(getppid());
+    _exit(shutdown(sockets[1], SHUT_RD));
+  }
+  assert(sendfile(sockets[0], file, &(off_t){0}, sizeof data) > 0);
+}
+
+// The peer sends an ignored signal during a transfer. It then resets the connection, or completes the transfer.
+static void check_tcp_transfer(int is_receive, int is_reset, int timeout_milliseconds, int has_descriptor_limit) {
+  static char data[4 << 20];
+  struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+  socklen_t length = sizeof address;
+  int listener = socket(AF_INET, SOCK_STREAM, 0), client = socket(AF_INET, SOCK_STREAM, 0), pipe_ends[2];
+  setsockopt(listener, SOL_SOCKET, SO_RCVBUF, &(int){1 << 17}, sizeof(int));
+  setsockopt(client, SOL_SOCKET, SO_SNDBUF, &(int){1 << 17}, sizeof(int));
+  bind(listener, (void *)&address, length), listen(listener, 1), getsockname(listener, (void *)&address, &length);
+  assert(!connect(client, (void *)&address, length));
+  set_timeouts(client, timeout_milliseconds), pipe(pipe_ends);
+  if (!fork()) {
+    int server = accept(listener, 0, 0);
+    write(server, "part", 4), write(pipe_ends[1], "", 1), read(server, data, 1);
+    wait_until_sleeping(getppid()), kill(getppid(), SIGCHLD), wait_until_sleeping(getppid());
+    if (is_reset) setsockopt(server, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
+    else if (is_receive) write(server, data, sizeof data - 4);
+    else recv(server, data, sizeof data, MSG_WAITALL);
+    _exit(0);
+  }
+  if (has_descriptor_limit) assert(!setrlimit(RLIMIT_NOFILE, &(struct rlimit){0, 0}));
+  read(pipe_ends[0], data, 1), write(client, "", 1);
+  struct msghdr message = {.msg_iov = (struct iovec[]){{data, 1 << 20}, {data, 3 << 20}}, .msg_iovlen = 2};
+  long count = is_receive ? recvmsg(client, &message, MSG_WAITALL) : writev(client, message.msg_iov, 2);
+  assert(count > 0 && (count < sizeof data) == is_reset);
+  if (is_reset) assert((is_receive ? read(client, data, 1) : write(client, data, 1)) < 0 && errno == ECONNRESET);
+  wait(0);
+}
+
+static void *repeat_seek(void *file) {
+  for (;;) lseek(*(int *)file, 512, SEEK_SET);
+}
+
+static void check_concurrent_seek(void) {
+  static char data[4096];
+  static int file;
+  pthread_t thread;
+  file = open("blocks", O_RDWR | O_CREAT, 0600), write(file, data, 1024);
+  pthread_create(&thread, 0, repeat_seek, &file);
+  for (int index = 0; index < 5000; index++) assert(read(file, data, sizeof data) <= 512);
+}
+
+static void check_random_reads(void) {
+  static char data[8 << 20];
+  int device = open("/dev/urandom", O_RDONLY);
+  for (int index = 0; index < 10; index++) {
+    assert(read(device, data, sizeof data) == sizeof data);
+    assert(readv(device, (struct iovec[]){{data, sizeof data}, {data, sizeof data}}, 2) == 2 * sizeof data);
+  }
+}
+
+// The stub must make no call of its own for a short read.
+static void check_own_filter(char *program, int is_installed) {
+  struct sock_filter filter[] = {
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_lseek, 2, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_getsockopt, 1, 0),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+  };
+  int sockets[2];
+  char buffer[2];
+  socketpair(AF_UNIX, SOCK_STREAM, 0, sockets), set_timeouts(sockets[0], 30000);
+  if (!is_installed)
+    assert(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){5, filter}));
+  assert(write(sockets[1], "", 1) == 1 && read(sockets[0], buffer, 2) == 1);
+  if (!is_installed) assert(!execl(program, program, "own-filter", "installed", NULL));
+}
+
+#define ALLOW_CALL(number) BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 1), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)
+
+// After a sleep the stub reports each write, and it calls `gettid` for a monotonic reading.
+static void check_allow_list(int uses_prctl) {
+  struct sock_filter filter[] = {
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+      ALLOW_CALL(SYS_write), ALLOW_CALL(SYS_clock_gettime), ALLOW_CALL(SYS_exit_group),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_getppid, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EDOM),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+  };
+  struct sock_fprog program = {sizeof filter / sizeof *filter, filter};
+  int status, file = creat("file", 0644);
+  if (!fork()) {
+    usleep(100000), prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    assert(!(uses_prctl ? prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) : syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &program)));
+    _exit(write(file, "", 1) != 1 || clock_gettime(CLOCK_MONOTONIC, &(struct timespec){0}) || syscall(SYS_getppid) != -1 || errno != EDOM);
+  }
+  assert(wait(&status) > 0 && status == 0);
+}
+
+static void install_long_filter(void) {
+  static struct sock_filter filter[] = {[0 ... 1199] = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  assert(!prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){1200, filter}));
+}
+
+static void check_coroutine_filter(void) {
+  static ucontext_t coroutine, caller;
+  struct { volatile char data[16384]; char stack[8192]; } locals = {0};
+  prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), getcontext(&coroutine);
+  coroutine.uc_stack = (stack_t){locals.stack, 0, sizeof locals.stack}, coroutine.uc_link = &caller;
+  makecontext(&coroutine, install_long_filter, 0), swapcontext(&caller, &coroutine);
+  for (int index = 0; index < sizeof locals.data; index++) assert(!locals.data[index]);
 }
 
 static void send_descriptor(int socket) {
@@ -239,6 +438,32 @@ int main(int argument_count, char **arguments) {
     start_signal_sender();
     pthread_create(&thread, 0, create_files, 0);
     check_threaded_write();
+  } else if (!strcmp(mode, "timed-transfers")) {
+    start_signal_sender();
+    pthread_create(&thread, 0, create_files, 0);
+    check_timed_transfers();
+  } else if (!strcmp(mode, "random-reads")) {
+    start_signal_sender();
+    pthread_create(&thread, 0, create_files, 0);
+    check_random_reads();
+  } else if (!strcmp(mode, "socket-deadlines")) {
+    check_socket_deadlines();
+  } else if (!strcmp(mode, "sendfile-shutdown")) {
+    check_sendfile_shutdown();
+  } else if (!strcmp(mode, "tcp-send") || !strcmp(mode, "tcp-receive")) {
+    for (int index = 0; index < 4; index++) check_tcp_transfer(!strcmp(mode, "tcp-receive"), index % 2, index / 2 * 60000, 0);
+  } else if (!strcmp(mode, "tcp-descriptor-limit")) {
+    check_tcp_transfer(1, 0, 0, 1);
+  } else if (!strcmp(mode, "coroutine-filter")) {
+    check_coroutine_filter();
+  } else if (!strcmp(mode, "concurrent-seek")) {
+    check_concurrent_seek();
+  } else if (!strcmp(mode, "late-handler")) {
+    check_late_handler();
+  } else if (!strcmp(mode, "own-filter")) {
+    check_own_filter(arguments[0], argument_count > 2);
+  } else if (!strcmp(mode, "allow-list")) {
+    check_allow_list(0), check_allow_list(1);
   } else if (!strcmp(mode, "receive-boundary")) {
     pthread_create(&thread, 0, create_files, 0);
     check_receive_boundary();

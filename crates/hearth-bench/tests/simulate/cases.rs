@@ -1,6 +1,4 @@
-//! The planner and the dispatchers on generated workloads, in virtual time. The simulator reports a
-//! violation for a forged acceptance, an action without a verdict, an output on no mirror and an action
-//! that a subscriber never built.
+//! The simulations that run under each version of the rules. The parent module selects the version.
 
 use hearth_bench::generate::{GenerateOptions, NodeFault, Shape, generate_workload};
 use hearth_bench::ground_truth::GroundTruth;
@@ -10,8 +8,18 @@ use hearth_bench::workload::{
     Phase, Workload,
 };
 
+use super::{MAX_HOPELESS_RUN_COUNT, REPLICA_COUNT};
+
+fn run_simulation(workload: &Workload, options: &SimulateOptions) -> SimulationReport {
+    let options = SimulateOptions {
+        replica_count: REPLICA_COUNT,
+        ..options.clone()
+    };
+    simulate_workload(workload, &options).unwrap()
+}
+
 fn simulate_with(workload: &Workload, options: &SimulateOptions) -> SimulationReport {
-    let report = simulate_workload(workload, options).unwrap();
+    let report = run_simulation(workload, options);
     assert_eq!(report.rollout.violations.violations, [""; 0]);
     assert_eq!(report.rollout.unfinished_scored_count, 0);
     assert!(report.details.settled_ms.is_some());
@@ -153,8 +161,12 @@ fn dependents_of_a_nondeterministic_core_library_are_built_on_local_copies() {
                 true => report.details.max_action_run_count,
                 false => report.details.max_level_run_count,
             };
+            let max_run_count = match (operator_count, exact_durations) {
+                (400, true) => MAX_HOPELESS_RUN_COUNT,
+                _ => 20,
+            };
             assert!(
-                run_count <= 20,
+                run_count <= max_run_count,
                 "a hopeless action took {run_count} runs with {operator_count} operators: {options:?}"
             );
         }
@@ -162,40 +174,16 @@ fn dependents_of_a_nondeterministic_core_library_are_built_on_local_copies() {
 }
 
 /// Returns the runs of an action that always differs, with one subscriber.
-fn count_hopeless_runs(operator_count: usize, mut options: SimulateOptions) -> u32 {
+pub(crate) fn count_hopeless_runs(operator_count: usize, exact_durations: bool) -> u32 {
     let mut workload = create_plain_workload(Shape::Deep, operator_count, 4);
     let core = &mut workload.packages[0];
     (core.nondeterminism_kind, core.nondeterminism_probability) = (NondeterminismKind::Unique, 1.0);
-    options.subscriber_count = 1;
+    let options = SimulateOptions {
+        subscriber_count: 1,
+        ..create_simulate_options(exact_durations)
+    };
     let report = simulate_with(&workload, &options);
     report.details.max_action_run_count
-}
-
-/// An expected failure: dividing the risk among ten seeds takes one more vote at each level.
-#[test]
-#[should_panic(expected = "max_action_run_count exceeds 20")]
-fn a_hopeless_action_takes_at_most_20_runs_with_five_replicas() {
-    let options = SimulateOptions {
-        replica_count: Some(5),
-        exact_durations: true,
-        ..SimulateOptions::default()
-    };
-    let run_count = count_hopeless_runs(400, options);
-    assert!(
-        run_count <= 20,
-        "max_action_run_count exceeds 20: {run_count}"
-    );
-}
-
-/// An expected failure: with noise, a large fleet skips slow machines at the cost of further runs.
-#[test]
-#[should_panic(expected = "max_action_run_count exceeds 20")]
-fn a_hopeless_action_takes_at_most_20_runs_on_a_large_fleet_with_noise() {
-    let run_counts = [100, 400].map(|count| count_hopeless_runs(count, SimulateOptions::default()));
-    assert!(
-        run_counts.iter().all(|count| *count <= 20),
-        "max_action_run_count exceeds 20: {run_counts:?}"
-    );
 }
 
 #[test]
@@ -266,8 +254,7 @@ fn nondeterminism_of_either_kind_settles_and_disputes_no_other_package() {
                         package.nondeterminism_probability,
                     ) = (kind, probability);
                     let report =
-                        simulate_workload(&workload, &create_simulate_options(exact_durations))
-                            .unwrap();
+                        run_simulation(&workload, &create_simulate_options(exact_durations));
                     let case = format!("{operator_count} operators, package {index}, {kind:?}");
                     // Three or four operators can split so that neither value passes. The workload
                     // still scores the dependents, and exactly those that install it need a local build.

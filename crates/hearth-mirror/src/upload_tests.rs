@@ -1,0 +1,81 @@
+use hearth_blob::{Tree, encode_nar, get_header_size};
+use hearth_core::ActionId;
+use hearth_transfer::Encoding;
+
+use super::*;
+use crate::node::tests::open_mirror;
+use crate::repair::Cause;
+use crate::store::Retention;
+
+const OPERATOR: OperatorId = OperatorId(0);
+
+/// Returns a bound output that is in the repair queue of `mirror`, and its archive.
+fn queue_output(mirror: &Mirror) -> (BlobRef, Vec<u8>) {
+    let nar = Tree::from_contents(b"output".to_vec()).to_nar();
+    let (blob, retention) = (
+        BlobRef::from_nar(&nar),
+        Retention::Recomputable(ActionId([0; 32])),
+    );
+    let row = (mirror.store).update(|update| update.retain_blob(blob, retention, || 0));
+    mirror.queue_blob(blob.id, row.unwrap().unwrap(), Cause::Replication);
+    (blob, nar)
+}
+
+#[tokio::test]
+async fn a_file_that_is_evicted_before_it_is_recorded_is_no_disk_error() {
+    let (_root, mirror) = open_mirror();
+    let ((blob, nar), insertions) = (queue_output(&mirror), mirror.insertions.subscribe());
+    mirror.store.directory.insert_nar(&nar).unwrap();
+    (mirror
+        .store
+        .update(|update| update.evict_output(blob.id, true)))
+    .unwrap();
+    assert_eq!(
+        mirror.record_insertion(blob, None).unwrap(),
+        Insertion::Deleted
+    );
+    let result = mirror.end_upload(OPERATOR, blob, Some(100)).await;
+    assert_eq!(result.unwrap_err().status, StatusCode::SERVICE_UNAVAILABLE);
+    assert!(insertions.is_empty());
+    assert!(mirror.repairs.lock().is_needed(blob.id));
+    assert_eq!(mirror.check_health(), Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_chunk_fails_if_its_file_is_deleted_before_it_is_recorded() {
+    let (_root, mirror) = open_mirror();
+    let ((blob, nar), receiver) = (queue_output(&mirror), &mirror.uploads.receiver);
+    let stored = encode_nar(blob, &nar).unwrap();
+    let stored_size = stored.len() as u64;
+    let encoding = Encoding {
+        header_hash: blake3::hash(&stored[..get_header_size(blob.size)]).into(),
+        stored_size,
+    };
+    // The open transaction delays the recording, and a blocking task keeps the clock paused.
+    let (evictor, (lock_sender, lock_receiver)) = (mirror.clone(), tokio::sync::oneshot::channel());
+    tokio::task::spawn_blocking(move || {
+        evictor.store.update(|update| {
+            lock_sender.send(()).unwrap();
+            while !evictor.store.directory.contains(blob.id) && Arc::strong_count(&evictor) > 1 {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            update.evict_output(blob.id, true)
+        })
+    });
+    lock_receiver.await.unwrap();
+    let upload = receiver.begin_upload(blob, encoding).unwrap().unwrap();
+    let eviction = CancellationToken::new();
+    tokio::spawn((mirror.clone()).complete_upload(OPERATOR, blob, stored_size, upload, eviction));
+    let send_chunk = |body| {
+        let request = ChunkRequest {
+            encoding,
+            stream_index: 0,
+            offset: 0,
+            next_chunk_bytes: stored_size,
+        };
+        receiver.receive_chunk(blob, 0, request, body)
+    };
+    send_chunk(Body::empty()).await.unwrap();
+    let error = send_chunk(Body::from(stored)).await.unwrap_err();
+    assert!(error.to_string().contains("evicted"), "{error}");
+}

@@ -1,0 +1,132 @@
+//! The files that a process has looked up and not found.
+//!
+//! A file can appear between the first check of a polling loop and its first sleep. Only the failed
+//! lookup then distinguishes the loop from a deliberate sleep.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use super::file_clock::to_nanoseconds;
+use super::programs::Program;
+use super::stub::{
+    MISSING_PATH_BYTES, MISSING_PATH_COUNT_OFFSET, MISSING_PATH_SLOT_COUNT, MISSING_PATHS_OFFSET,
+    StubVariant,
+};
+use super::tracee::Tracee;
+
+const MAX_LOOKUP_COUNT: usize = 32;
+
+struct FailedLookup {
+    path: PathBuf,
+    /// The number of children that the process had created before the lookup.
+    child_count: u64,
+}
+
+#[derive(Default)]
+pub(super) struct MissingFiles {
+    /// The latest lookups of the process and its exited children, oldest first.
+    lookups: VecDeque<FailedLookup>,
+    child_count: u64,
+    /// The `child_index` of each child that has not exited.
+    running_children: BTreeSet<u64>,
+    /// The parent's `child_count` before it created this process.
+    pub child_index: u64,
+    /// After a lookup with a lower `child_count`, the process or a later child may have created the file.
+    min_child_count: u64,
+}
+
+impl MissingFiles {
+    pub(super) fn create_child(&mut self) -> Self {
+        self.running_children.insert(self.child_count);
+        self.child_count += 1;
+        Self {
+            child_index: self.child_count - 1,
+            ..Self::default()
+        }
+    }
+
+    /// Takes the paths that the stub has recorded.
+    pub(super) fn collect_lookups(&mut self, tracee: Tracee, process_id: i32, program: &Program) {
+        let count = take_path_count(tracee, program);
+        for index in count.saturating_sub(MISSING_PATH_SLOT_COUNT)..count {
+            let offset = (index % MISSING_PATH_SLOT_COUNT * MISSING_PATH_BYTES) as u64;
+            let address = program.get_variable_address(MISSING_PATHS_OFFSET + offset);
+            if let Some(path) = tracee.read_path(process_id, libc::AT_FDCWD, address) {
+                self.add_lookup(path, self.child_count);
+            }
+        }
+    }
+
+    fn add_lookup(&mut self, path: PathBuf, child_count: u64) {
+        if self.lookups.len() == MAX_LOOKUP_COUNT {
+            self.lookups.pop_front();
+        }
+        self.lookups.push_back(FailedLookup { path, child_count });
+    }
+
+    fn list_paths(&self) -> impl Iterator<Item = &PathBuf> {
+        (self.lookups.iter())
+            .filter(|lookup| lookup.child_count >= self.min_child_count)
+            .map(|lookup| &lookup.path)
+    }
+
+    pub(super) fn finish_child(&mut self, child: &Self) {
+        self.running_children.remove(&child.child_index);
+        for path in child.list_paths() {
+            self.add_lookup(path.clone(), child.child_index);
+        }
+    }
+
+    /// Returns whether `child_index` is the newest running child, and may have changed a file.
+    pub(super) fn is_possible_producer(&self, child_index: u64) -> bool {
+        self.running_children.last() == Some(&child_index) && self.min_child_count > child_index
+    }
+
+    pub(super) fn discard_existing_paths(&mut self) {
+        (self.lookups).retain(|lookup| lookup.path.symlink_metadata().is_err());
+    }
+
+    pub(super) fn discard_lookups(&mut self) {
+        self.lookups.clear();
+    }
+
+    pub(super) fn record_own_write(&mut self, tracee: Tracee, program: &Program) {
+        take_path_count(tracee, program);
+        self.discard_lookups();
+        self.min_child_count = self.child_count;
+    }
+
+    /// Call it when the child with `child_index` or one of its descendants is about to change a file.
+    pub(super) fn record_child_write(&mut self, child_index: u64) {
+        self.min_child_count = self.min_child_count.max(child_index + 1);
+    }
+
+    /// Returns the earliest real change time of the missing files that exist now.
+    pub(super) fn find_first_change_time(&self) -> Option<u64> {
+        (self.list_paths())
+            .filter_map(|path| Some((path, path.symlink_metadata().ok()?)))
+            // The stub does not report the creation of a link, which may be the process's own.
+            .filter(|(path, metadata)| {
+                metadata.is_file()
+                    && metadata.nlink() == 1
+                    && !path.ancestors().any(Path::is_symlink)
+            })
+            .map(|(_, metadata)| {
+                to_nanoseconds(metadata.ctime() as u64, metadata.ctime_nsec() as u64)
+            })
+            .min()
+    }
+}
+
+/// Returns the number of paths that the stub has recorded, and resets it.
+fn take_path_count(tracee: Tracee, program: &Program) -> usize {
+    if matches!(program.stub_variant, StubVariant::Version2) {
+        return 0;
+    }
+    let address = program.get_variable_address(MISSING_PATH_COUNT_OFFSET);
+    match tracee.read_words(address) {
+        Some([count]) if count != 0 && tracee.write_memory(address, &[0; 8]) => count as usize,
+        _ => 0,
+    }
+}
