@@ -48,7 +48,9 @@ pub enum Claim {
 
 impl Claim {
     pub(crate) fn from_state(state: &LogState) -> Self {
-        let releases = (state.releases.iter())
+        let releases = state
+            .releases
+            .iter()
             .map(|(name, (index, signed))| (name.clone(), (*index, signed.body.clone())));
         Self::Heads(hash_heads(
             &state.amendments,

@@ -79,8 +79,9 @@ pub struct SentNodes {
 impl SentNodes {
     /// Returns whether `index` was absent.
     fn insert(&mut self, index: u32) -> bool {
-        let (word_index, mask) = (index as usize / 64, 1 << (index % 64));
-        (self.words).resize(self.words.len().max(word_index + 1), 0);
+        let word_index = index as usize / 64;
+        let mask = 1 << (index % 64);
+        self.words.resize(self.words.len().max(word_index + 1), 0);
         let was_absent = self.words[word_index] & mask == 0;
         self.words[word_index] |= mask;
         was_absent
@@ -116,7 +117,8 @@ impl ClosureEncoder {
         }
         let table_id = self.table_id;
         if sent_nodes.table_id != table_id {
-            (sent_nodes.table_id, sent_nodes.words) = (table_id, Vec::new());
+            sent_nodes.table_id = table_id;
+            sent_nodes.words = Vec::new();
         }
         let mut encoded = EncodedClosures {
             table_id,
@@ -181,10 +183,11 @@ impl ClosureDecoder {
             self.nodes.insert(index, node);
         }
         for (task, gaps) in tasks.zip(encoded.index_gaps) {
-            let (mut closure, mut index) =
-                (Vec::with_capacity(gaps.len().min(self.nodes.len())), 0u32);
+            let mut closure = Vec::with_capacity(gaps.len().min(self.nodes.len()));
+            let mut index = 0u32;
             for gap in gaps {
-                index = (index.checked_add(gap))
+                index = index
+                    .checked_add(gap)
                     .filter(|_| gap > 0 || closure.is_empty())
                     .ok_or(ClosureError::UnorderedIndexes(index))?;
                 let node = self.nodes.get(&index);
@@ -258,7 +261,8 @@ mod tests {
     #[test]
     fn each_receiver_gets_each_node_once() {
         let encoder = &mut ClosureEncoder::default();
-        let (mut first, mut second) = (Receiver::default(), Receiver::default());
+        let mut first = Receiver::default();
+        let mut second = Receiver::default();
         assert_eq!(first.send_tasks(encoder, &[0..150, 50..200]), Ok(200));
         assert_eq!(second.send_tasks(encoder, &[100..250, 0..0]), Ok(150));
         assert_eq!(first.send_tasks(encoder, &[0..250, 0..1]), Ok(50));
@@ -286,7 +290,8 @@ mod tests {
 
     #[test]
     fn a_lost_message_is_an_error_and_never_gives_the_node_of_another_table() {
-        let (mut encoder, mut receiver) = (ClosureEncoder::default(), Receiver::default());
+        let mut encoder = ClosureEncoder::default();
+        let mut receiver = Receiver::default();
         assert_eq!(receiver.send_tasks(&mut encoder, &[0..5, 0..5]), Ok(5));
         let mut encoder = ClosureEncoder::default();
         encoder.encode_closures(

@@ -16,11 +16,16 @@ pub fn create_confirmation<S: Store, G: Deref<Target = State<S>>>(
     let logged = state.get_release(&request.channel, request.release_sequence)?;
     let mut missing_packages = BTreeSet::new();
     for (logged, name) in logged.iter().cycle().zip(&request.packages) {
-        if (state.find_package_platform(&logged.release, name, &request.platform)?).is_none() {
+        if state
+            .find_package_platform(&logged.release, name, &request.platform)?
+            .is_none()
+        {
             missing_packages.insert(name.clone());
         }
     }
-    let size = (request.checkpoint.filter(|_| request.is_as_of_checkpoint))
+    let size = request
+        .checkpoint
+        .filter(|_| request.is_as_of_checkpoint)
         .map_or(u64::MAX, |(size, _)| size);
     let summarize_action = |id| {
         let state = lock_state();
@@ -30,12 +35,15 @@ pub fn create_confirmation<S: Store, G: Deref<Target = State<S>>>(
                 .iter()
                 .filter(|(index, _)| *index < size)
                 .count();
-            let votes = (action.records.iter())
+            let votes = action
+                .records
+                .iter()
                 .filter(|record| record.leaf_index < size && record.vote_status.is_counted())
                 .map(|record| action.to_vote(record));
-            let counts_repeats = (state.get_draw_at(id, &action, size))
+            let counts_repeats = state
+                .get_draw_at(id, &action, size)
                 .is_some_and(|draw| draw.create_judge().counts_repeated_runs());
-            let repeats = (action.records.iter()).filter(|record| {
+            let repeats = action.records.iter().filter(|record| {
                 counts_repeats
                     && record.leaf_index < size
                     && record.vote_status == VoteStatus::Repeated

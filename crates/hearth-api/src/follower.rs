@@ -96,30 +96,25 @@ impl LogFollower {
         if let Some(tree) = &self.tree
             && (!self.is_tree_confirmed || self.log.check_divergence().is_err())
         {
-            (self
-                .log
-                .confirm_applied_tree(tree.size(), tree.compute_root()))
-            .await?;
+            self.log
+                .confirm_applied_tree(tree.size(), tree.compute_root())
+                .await?;
             self.is_tree_confirmed = true;
         }
-        (self.replacement).take_if(|(_, since)| since.elapsed() > REPLACEMENT_DURATION);
+        self.replacement
+            .take_if(|(_, since)| since.elapsed() > REPLACEMENT_DURATION);
         let replica_index = self.replacement.as_ref().map(|(index, _)| index);
-        let (start, started_at) = (self.next_index, Instant::now());
-        let page = match self.requires_attestation {
-            true => {
-                (self.log.fetch_attested_leaves(
-                    replica_index,
-                    start,
-                    self.tree.as_mut(),
-                    POLL_WAIT,
-                ))
+        let start = self.next_index;
+        let started_at = Instant::now();
+        let page = if self.requires_attestation {
+            self.log
+                .fetch_attested_leaves(replica_index, start, self.tree.as_mut(), POLL_WAIT)
                 .await?
-            }
-            false => {
-                (self.log.fetch_leaves_from(replica_index, start, POLL_WAIT))
-                    .await?
-                    .0
-            }
+        } else {
+            self.log
+                .fetch_leaves_from(replica_index, start, POLL_WAIT)
+                .await?
+                .0
         };
         if let Some(check) = self.lag_check.take_if(|check| check.is_finished())
             && let Some(Ok(Some((index, size)))) = check.now_or_never()
@@ -129,7 +124,8 @@ impl LogFollower {
         }
         if self.lag_check.is_none() && !page.leaves.is_empty() {
             self.check_count += 1;
-            let (log, index) = (self.log.clone(), self.check_count);
+            let log = self.log.clone();
+            let index = self.check_count;
             self.lag_check = Some(tokio::spawn(async move {
                 let size = log.fetch_replica_size(index, MAX_LAG).await;
                 tokio::time::sleep(MAX_LAG).await;
@@ -265,7 +261,8 @@ impl LogClient {
         // One replica may understate or overstate the size, so the second smallest counts.
         let size_index = usize::from(self.get_charter().replicas.len() > 1);
         let wait = async {
-            let (mut sizes, mut replica_ids) = (Vec::new(), Vec::new());
+            let mut sizes = Vec::new();
+            let mut replica_ids = Vec::new();
             loop {
                 let required_size = sizes.get(size_index).copied();
                 let fetch = async {

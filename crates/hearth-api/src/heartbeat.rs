@@ -41,9 +41,12 @@ impl HeartbeatTable {
         schedulers: &[Scheduler],
         heartbeat: &Signed<Heartbeat>,
     ) -> Option<usize> {
-        let index = (schedulers.iter()).position(|scheduler| scheduler.key == heartbeat.signer)?;
+        let index = schedulers
+            .iter()
+            .position(|scheduler| scheduler.key == heartbeat.signer)?;
         let mut heartbeats = self.0.lock();
-        let is_newer = (heartbeats.get(&heartbeat.signer))
+        let is_newer = heartbeats
+            .get(&heartbeat.signer)
             .is_none_or(|stored| stored.body.sequence < heartbeat.body.sequence);
         (is_newer && heartbeat.verify(network).is_ok()).then(|| {
             heartbeats.insert(heartbeat.signer, heartbeat.clone());
@@ -53,7 +56,8 @@ impl HeartbeatTable {
 
     pub fn list_heartbeats(&self, schedulers: &[Scheduler]) -> Vec<Signed<Heartbeat>> {
         let heartbeats = self.0.lock();
-        (schedulers.iter())
+        schedulers
+            .iter()
             .filter_map(|scheduler| heartbeats.get(&scheduler.key).cloned())
             .collect()
     }

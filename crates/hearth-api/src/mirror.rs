@@ -193,7 +193,8 @@ mod tests {
     #[test]
     fn a_restoration_header_is_valid_only_in_its_network() {
         let mirror_url = "https://mirror.example.org".into();
-        let (notice, network) = (RestorationNotice { mirror_url }, NetworkId([1; 32]));
+        let notice = RestorationNotice { mirror_url };
+        let network = NetworkId([1; 32]);
         let value = notice.clone().sign_header(&network, &SecretKey::generate());
         let verify_header = |network| RestorationNotice::verify_header(&network, value.as_bytes());
         assert_eq!(verify_header(network).unwrap().body, notice);

@@ -26,7 +26,10 @@ pub fn list_regressions<S: Store, G: Deref<Target = State<S>>>(
     target: &ChannelName,
 ) -> Result<Regressions, StoreError> {
     let is_valid = |logged: &LoggedRelease| logged.error.is_none();
-    let Some(logged) = (lock_state().get_release(channel, Some(sequence))?).filter(is_valid) else {
+    let Some(logged) = lock_state()
+        .get_release(channel, Some(sequence))?
+        .filter(is_valid)
+    else {
         return Ok(Regressions::default());
     };
     let baseline = lock_state().get_release(target, None)?.filter(is_valid);
@@ -36,7 +39,9 @@ pub fn list_regressions<S: Store, G: Deref<Target = State<S>>>(
         statuses.extend(reader.compare_outputs(&logged, baseline)?);
     }
     let mut packages = Vec::from_iter(
-        (statuses.into_iter()).map(|((name, platform), status)| (name, platform, status)),
+        statuses
+            .into_iter()
+            .map(|((name, platform), status)| (name, platform, status)),
     );
     let count = packages.len();
     packages.sort_by_key(|(.., status)| {
@@ -59,7 +64,9 @@ impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> StateReader<F> {
     fn list_members(&self, release: &Release) -> Result<PackageMap<DerivationId>, StoreError> {
         let packages = list_packages(self, release.root).map_err(io::Error::other)?;
         let graph = PackageGraph::new(packages).map_err(io::Error::other)?;
-        let keys = (graph.get_packages().iter())
+        let keys = graph
+            .get_packages()
+            .iter()
             .map(|each| (each.recipe.name.clone(), each.recipe.platform.clone()));
         Ok(keys.zip(graph.compute_derivation_ids()).collect())
     }
@@ -68,7 +75,8 @@ impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> StateReader<F> {
         &self,
         logged: &LoggedRelease,
     ) -> Result<PackageMap<Arc<Derivation>>, StoreError> {
-        let (view, mut rows) = (self.0().view_release(logged)?, PackageMap::new());
+        let view = self.0().view_release(logged)?;
+        let mut rows = PackageMap::new();
         for (_, derivation) in view.unfinished {
             let recipe = self.0().get_package(&derivation.package)?.recipe.clone();
             rows.insert((recipe.name.clone(), recipe.platform.clone()), derivation);
@@ -82,7 +90,8 @@ impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> StateReader<F> {
         logged: &LoggedRelease,
         baseline: &LoggedRelease,
     ) -> Result<PackageMap<PackageStatus>, StoreError> {
-        let (unfinished, mut statuses) = (self.list_unfinished(baseline)?, PackageMap::new());
+        let unfinished = self.list_unfinished(baseline)?;
+        let mut statuses = PackageMap::new();
         for (key, derivation) in self.list_unfinished(logged)? {
             if !self.0().has_package(&baseline.release, &key.0, &key.1)? {
                 continue;
@@ -96,7 +105,9 @@ impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> StateReader<F> {
                         .is_none_or(|row| row.is_output_accepted(name))
             };
             let package = self.0().get_package(&derivation.package)?;
-            if (package.recipe.list_output_names())
+            if package
+                .recipe
+                .list_output_names()
                 .any(|name| !derivation.is_output_accepted(name) && was_accepted(name))
             {
                 statuses.insert(key, derivation.status);
@@ -116,7 +127,8 @@ impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> StateReader<F> {
         let mut target_yanks = YankFinder::new(&*self.0(), target)?;
         let mut source_yanks =
             YankFinder::new(&*self.0(), &release.channel)?.subtract_yanks(&target_yanks);
-        let (mut statuses, mut accepted_ids) = (PackageMap::new(), PackageMap::new());
+        let mut statuses = PackageMap::new();
+        let mut accepted_ids = PackageMap::new();
         if source_yanks.is_empty() && target_yanks.is_empty() {
             return Ok(statuses);
         }

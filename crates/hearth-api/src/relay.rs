@@ -57,7 +57,8 @@ pub async fn fetch_relayed_response(
         path: path.to_owned(),
         body: body.to_vec(),
     };
-    let request = (http.post([follower_url, RELAY_PATH].concat()))
+    let request = http
+        .post([follower_url, RELAY_PATH].concat())
         .header(NETWORK_HEADER, network.to_string())
         .body(encode(&query))
         .timeout(RELAY_TIMEOUT);

@@ -38,7 +38,8 @@ pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
     let Some(logged) = lock_state().get_release(channel, query.sequence)? else {
         return Ok(Err(UnknownName::Release(channel.clone())));
     };
-    let (mut view, mut package) = (lock_state().view_release(&logged)?, None);
+    let mut view = lock_state().view_release(&logged)?;
+    let mut package = None;
     let mut finder = YankFinder::new(&*lock_state(), channel)?;
     let mut yanks = finder.list_yanks(&*lock_state(), &logged.release, platform)?;
     if let Some(name) = query.package.as_ref().filter(|_| logged.error.is_none()) {
@@ -62,12 +63,11 @@ pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
         view = ReleaseView::new(derivations);
     }
     let report_packages = |filter: fn(PackageStatus) -> bool| {
-        (view
-            .rank_by_dependents(|derivation| filter(derivation.status))
-            .into_iter())
-        .take(MAX_LISTED_PACKAGE_COUNT)
-        .map(|(_, derivation, count)| report_package(&*lock_state(), derivation, count))
-        .collect::<Result<_, _>>()
+        view.rank_by_dependents(|derivation| filter(derivation.status))
+            .into_iter()
+            .take(MAX_LISTED_PACKAGE_COUNT)
+            .map(|(_, derivation, count)| report_package(&*lock_state(), derivation, count))
+            .collect::<Result<_, _>>()
     };
     // Inside the struct expression the guard would live until its end. A second read lock on the same
     // thread deadlocks once a writer waits.
@@ -124,7 +124,8 @@ fn list_producers<'a>(
     logged: &LoggedRelease,
     blobs: impl Iterator<Item = &'a BlobId>,
 ) -> Result<Vec<DerivationId>, StoreError> {
-    let (release, mut roots) = (&logged.release, BTreeSet::new());
+    let release = &logged.release;
+    let mut roots = BTreeSet::new();
     for blob in blobs {
         if let Some((action, _)) = state.find_producer(blob)?
             && let Some(origin) = state.get_action(&action)?.and_then(|action| action.origin)

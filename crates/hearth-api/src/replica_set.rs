@@ -97,14 +97,19 @@ impl Downloads {
             _ => MAX_SHARED_DOWNLOAD_HEDGE_DELAY,
         };
         compute_download_time(std::mem::take(&mut self.recent_byte_count)) >= HEDGE_DELAY
-            && (self.start_times.get(&index)).is_some_and(|start| start.elapsed() < max_delay)
+            && self
+                .start_times
+                .get(&index)
+                .is_some_and(|start| start.elapsed() < max_delay)
     }
 }
 
 impl ReplicaSet {
     /// Makes later calls prefer the other replicas.
     pub(crate) fn skip_replica(&self, id: u64) {
-        (self.silent_until.lock()).insert(id, Instant::now() + SILENT_REPLICA_SKIP_DURATION);
+        self.silent_until
+            .lock()
+            .insert(id, Instant::now() + SILENT_REPLICA_SKIP_DURATION);
     }
 
     /// Returns the first replica from `start` on that is not in `busy_indexes`, preferring those that were not
@@ -154,25 +159,28 @@ impl ReplicaSet {
             is_append,
         } = options;
         let (ids, urls): (Vec<u64>, Vec<String>) = endpoints.into_iter().unzip();
-        let (downloads, mut latest_index) = (&Mutex::new(Downloads::default()), 0);
+        let downloads = &Mutex::new(Downloads::default());
+        let mut latest_index = 0;
         // A call does not undo a change of the preference that was made while it ran.
         let first_index = preferred_index.load(Relaxed);
         let set_preference = |index| {
             let _ = preferred_index.compare_exchange(first_index, index, Relaxed, Relaxed);
         };
-        let (deadline, mut attempts, mut busy_indexes) = (
-            Instant::now() + timeout + upload_time,
-            FuturesUnordered::new(),
-            BTreeSet::new(),
-        );
-        let (mut next_index, mut next_time) = (first_index % ids.len(), Instant::now());
+        let deadline = Instant::now() + timeout + upload_time;
+        let mut attempts = FuturesUnordered::new();
+        let mut busy_indexes = BTreeSet::new();
+        let mut next_index = first_index % ids.len();
+        let mut next_time = Instant::now();
         // A hint does not move `next_index`, and is not followed by another, so a minority that
         // still names its old leader cannot keep the call from the majority.
         let mut hinted_index = None;
-        let (started_at, mut failure_count, mut timeout_count) = (Instant::now(), 0, 0);
+        let started_at = Instant::now();
+        let mut failure_count = 0;
+        let mut timeout_count = 0;
         // One follower at a time may forward the request.
         let mut forwarder_index = None;
-        let (mut probe, mut probed_id) = (std::pin::pin!(Fuse::terminated()), None);
+        let mut probe = std::pin::pin!(Fuse::terminated());
+        let mut probed_id = None;
         let mut last_overload = None;
         let mut overload_backoff = Backoff::new(FIRST_OVERLOAD_DELAY, MAX_OVERLOAD_DELAY);
         loop {
@@ -182,17 +190,20 @@ impl ReplicaSet {
             });
             if let Some(index) = selected.filter(|_| next_time <= Instant::now()) {
                 let mut request = create_request(&urls[index]);
-                let (is_hinted, mut forwarded_to) = (hinted_index.take().is_some(), None);
+                let is_hinted = hinted_index.take().is_some();
+                let mut forwarded_to = None;
                 if let Some(id) = self.get_unreachable_id().filter(|id| *id != ids[index])
                     && is_append
                     && forwarder_index.is_none()
                 {
                     request = request.header(UNREACHABLE_HEADER, id);
-                    (forwarder_index, forwarded_to) = (Some(index), Some(id));
+                    forwarder_index = Some(index);
+                    forwarded_to = Some(id);
                 }
-                let first_timeout = match is_append && (is_hinted || busy_indexes.is_empty()) {
-                    true => FIRST_COMMIT_TIMEOUT,
-                    false => FIRST_ATTEMPT_TIMEOUT,
+                let first_timeout = if is_append && (is_hinted || busy_indexes.is_empty()) {
+                    FIRST_COMMIT_TIMEOUT
+                } else {
+                    FIRST_ATTEMPT_TIMEOUT
                 };
                 let attempt_timeout = (first_timeout * (1 << timeout_count.min(4))).min(timeout);
                 let attempt = send_once(
@@ -243,7 +254,8 @@ impl ReplicaSet {
                         .lock()
                         .take_if(|(id, _)| *id == ids[index]);
                     set_preference(index);
-                    let (id, url) = (ids[index], urls[index].clone());
+                    let id = ids[index];
+                    let url = urls[index].clone();
                     return Ok((
                         value,
                         Responder {
@@ -271,7 +283,13 @@ impl ReplicaSet {
             }
             // A body that began in time may finish, and the other replicas are retried meanwhile.
             let is_late = Instant::now() >= deadline;
-            if is_late && (downloads.lock().start_times.values()).all(|start| *start >= deadline) {
+            if is_late
+                && downloads
+                    .lock()
+                    .start_times
+                    .values()
+                    .all(|start| *start >= deadline)
+            {
                 set_preference(index + 1);
                 let is_redirect = source.get_status() == Some(StatusCode::MISDIRECTED_REQUEST);
                 let (index, source) = last_overload
@@ -305,9 +323,10 @@ impl ReplicaSet {
                     compute_retry_delay(failure_count, ids.len(), started_at.elapsed())
                 }
             };
-            next_time = match is_late {
-                true => Instant::now() + delay,
-                false => deadline.min(Instant::now() + delay),
+            next_time = if is_late {
+                Instant::now() + delay
+            } else {
+                deadline.min(Instant::now() + delay)
             };
         }
     }
@@ -345,18 +364,24 @@ async fn send_once(
     replica_index: usize,
     downloads: &Mutex<Downloads>,
 ) -> (Option<u64>, Result<Bytes, RequestError>) {
-    let (deadline, mut leader_id) = (Mutex::new(Instant::now() + timeout), None);
+    let deadline = Mutex::new(Instant::now() + timeout);
+    let mut leader_id = None;
     let count_chunk = |length: usize| {
         let mut downloads = downloads.lock();
         downloads.recent_byte_count += length;
-        (downloads.start_times.entry(replica_index)).or_insert_with(Instant::now);
+        downloads
+            .start_times
+            .entry(replica_index)
+            .or_insert_with(Instant::now);
         let credit = compute_download_time(length * downloads.start_times.len());
         let mut deadline = deadline.lock();
         *deadline = (*deadline + credit).min(Instant::now() + timeout);
     };
     let receive_body = async {
         let response = request.send().await?;
-        leader_id = (response.headers().get(LEADER_HEADER))
+        leader_id = response
+            .headers()
+            .get(LEADER_HEADER)
             .and_then(|value| value.to_str().ok()?.parse().ok());
         read_body_with_progress(
             check_status(response).await?,

@@ -172,7 +172,9 @@ pub struct Task {
 
 impl Task {
     pub fn list_input_blobs(&self) -> impl Iterator<Item = BlobRef> {
-        (self.closure.iter()).filter_map(|node| node.content.get_blob())
+        self.closure
+            .iter()
+            .filter_map(|node| node.content.get_blob())
     }
 }
 

@@ -46,9 +46,11 @@ impl Network {
 
     fn build_package(&mut self, channel: &ChannelName, name: &str, runs: &Runs) {
         let log = &mut self.0;
-        let member =
-            (log.state).find_member(channel, &name.parse().unwrap(), &Platform::get_host());
-        let (id, index) = (member.unwrap().unwrap().1, log.state.get_size());
+        let member = log
+            .state
+            .find_member(channel, &name.parse().unwrap(), &Platform::get_host());
+        let id = member.unwrap().unwrap().1;
+        let index = log.state.get_size();
         let Some(candidate) = log.state.find_candidate(&id).unwrap() else {
             return;
         };
@@ -99,7 +101,8 @@ impl Network {
             package: package.map(|name| name.parse().unwrap()),
             ..ReleaseQuery::default()
         };
-        let (channel, platform) = ("staging".parse().unwrap(), Platform::get_host());
+        let channel = "staging".parse().unwrap();
+        let platform = Platform::get_host();
         report_release(|| &self.0.state, &channel, &query, &platform)
             .unwrap()
             .unwrap()
@@ -112,7 +115,9 @@ impl Network {
         let state = RefCell::new(&mut self.0.state);
         let lock_state = || RefMut::map(state.borrow_mut(), |state| &mut **state);
         let regressions = list_regressions(lock_state, (&source, sequence), &target).unwrap();
-        let rows = (regressions.packages.iter())
+        let rows = regressions
+            .packages
+            .iter()
             .map(|(name, _, status)| format!("{name} {}", status.as_str()));
         Vec::from_iter(rows).join(", ")
     }
@@ -198,7 +203,8 @@ fn any_lost_output_is_reported_in_any_release() {
     let mut network = Network::new();
     network.publish_library("staging", "1", AGREEING);
     network.publish_library("staging", "2", &[Some([3, 4]); 3]);
-    let (state, channel) = (&network.0.state, "staging".parse().unwrap());
+    let state = &network.0.state;
+    let channel = "staging".parse().unwrap();
     let count_lost = |sequence, variant| {
         let logged = state
             .get_release(&channel, Some(sequence))

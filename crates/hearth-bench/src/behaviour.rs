@@ -93,9 +93,10 @@ pub(crate) fn choose_run_script(
     rng: &mut impl Rng,
 ) -> RunScript {
     if is_forgery_target(behaviour, package, action_id, has_collusion_started) {
-        return match forges_only_documentation(package, action_id) {
-            true => RunScript::Build(OutputVariant::Forged),
-            false => RunScript::Forge,
+        return if forges_only_documentation(package, action_id) {
+            RunScript::Build(OutputVariant::Forged)
+        } else {
+            RunScript::Forge
         };
     }
     let variant = choose_honest_variant(package, level, rng);

@@ -45,7 +45,8 @@ pub fn compute_lower_bound(
     roster: &FleetRoster,
 ) -> LowerBound {
     let path_lengths = compute_path_lengths(workload, ground_truth);
-    let mut paths: Vec<_> = (ground_truth.list_scored())
+    let mut paths: Vec<_> = ground_truth
+        .list_scored()
         .map(|package| path_lengths[package])
         .collect();
 
@@ -53,17 +54,18 @@ pub fn compute_lower_bound(
         event.kind == EventKind::CollusionStart
             && (event.phase, event.at_ms) <= (Phase::Rebuild, ground_truth.get_change_start_ms())
     });
-    let operators = (workload
+    let operators = workload
         .fleet
         .operators
         .iter()
-        .zip(&roster.capped_capacities))
-    .map(|(operator, &weight)| {
-        let honest_share = compute_honest_share(operator.behaviour, has_collusion_started);
-        (honest_share, weight, weight / operator.compute_capacity())
-    })
-    .collect::<Vec<_>>();
-    let honest_weight: f64 = (operators.iter())
+        .zip(&roster.capped_capacities)
+        .map(|(operator, &weight)| {
+            let honest_share = compute_honest_share(operator.behaviour, has_collusion_started);
+            (honest_share, weight, weight / operator.compute_capacity())
+        })
+        .collect::<Vec<_>>();
+    let honest_weight: f64 = operators
+        .iter()
         .filter_map(|&(honest_share, weight, _)| (honest_share > 0.0).then_some(weight))
         .sum();
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(0);
@@ -71,17 +73,20 @@ pub fn compute_lower_bound(
         .map(|index| {
             // Colluders forge the same actions, so one fraction decides for all of them.
             let fraction = index as f64 / DRAW_SAMPLE_COUNT as f64;
-            let costs: Vec<_> = (operators.iter())
+            let costs: Vec<_> = operators
+                .iter()
                 .map(|&(honest_share, _, cost)| (fraction < honest_share).then_some(cost))
                 .collect();
             compute_acceptance_cost(&roster.rule, &costs, &Seed(rng.random()))
         })
         .collect();
-    let mut works: Vec<_> = (ground_truth.list_scored())
+    let mut works: Vec<_> = ground_truth
+        .list_scored()
         .filter_map(|package| Some(workload.packages[package].cpu_ms * samples.choose(&mut rng)?))
         .collect();
     works.sort_by(f64::total_cmp);
-    let mut cumulative_works: Vec<_> = (works.iter())
+    let mut cumulative_works: Vec<_> = works
+        .iter()
         .scan(0.0, |sum, work| {
             *sum += work / honest_weight;
             Some(*sum)
@@ -127,13 +132,16 @@ fn compute_honest_share(behaviour: Behaviour, has_collusion_started: bool) -> f6
 
 /// Returns, per package, the longest chain of invalidated actions on the fastest machine.
 fn compute_path_lengths(workload: &Workload, ground_truth: &GroundTruth) -> Vec<f64> {
-    let fastest_speed = (workload.fleet.list_machines())
+    let fastest_speed = workload
+        .fleet
+        .list_machines()
         .map(|(_, machine)| machine.speed)
         .fold(0.0, f64::max);
     let mut lengths = vec![0.0; workload.packages.len()];
     for (index, package) in workload.packages.iter().enumerate() {
         if ground_truth.is_invalidated[index] {
-            let longest_input = (workload.dependencies[index].iter())
+            let longest_input = workload.dependencies[index]
+                .iter()
                 .map(|&dependency| lengths[dependency])
                 .fold(0.0, f64::max);
             lengths[index] = package.cpu_ms / fastest_speed + longest_input;
@@ -147,7 +155,8 @@ fn compute_path_lengths(workload: &Workload, ground_truth: &GroundTruth) -> Vec<
 fn compute_acceptance_cost(rule: &DrawRule, costs: &[Option<f64>], seed: &Seed) -> f64 {
     let mut sorted_costs: Vec<_> = costs.iter().flatten().copied().collect();
     sorted_costs.sort_by(f64::total_cmp);
-    let mut least_cost = (sorted_costs.get(..rule.count_threshold()))
+    let mut least_cost = sorted_costs
+        .get(..rule.count_threshold())
         .map_or(f64::INFINITY, |cheapest| cheapest.iter().sum());
     if rule.forgery_risk() == 0.0 {
         // Whatever passes the draw clause passes the count clause.
@@ -162,7 +171,8 @@ fn compute_acceptance_cost(rule: &DrawRule, costs: &[Option<f64>], seed: &Seed) 
             .chain(costs[operator.0 as usize].map(Some));
         for (total_cost, previous) in std::mem::take(&mut states).into_values() {
             for cost in choices.clone() {
-                let (total_cost, mut walk) = (total_cost + cost.unwrap_or(0.0), previous);
+                let total_cost = total_cost + cost.unwrap_or(0.0);
+                let mut walk = previous;
                 walk.add_operator(operator, cost.is_some());
                 if walk.has_passed() {
                     least_cost = least_cost.min(total_cost);
@@ -170,7 +180,8 @@ fn compute_acceptance_cost(rule: &DrawRule, costs: &[Option<f64>], seed: &Seed) 
                     let merge_state = |state: &mut (f64, Walk<'_, f64>)| {
                         *state = (total_cost.min(state.0), state.1.merge_optimistically(&walk));
                     };
-                    (states.entry((total_cost * STEPS_PER_COST) as u32))
+                    states
+                        .entry((total_cost * STEPS_PER_COST) as u32)
                         .and_modify(merge_state)
                         .or_insert((total_cost, walk));
                 }

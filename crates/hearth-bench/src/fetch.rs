@@ -48,12 +48,15 @@ impl FetchCommand {
     #[tokio::main]
     pub async fn run(self) -> Result<ExitCode> {
         let directory = BlobDirectory::open_read_only(&self.mirror_directory);
-        let blobs = (directory.list_ids()?.into_iter())
+        let blobs = directory
+            .list_ids()?
+            .into_iter()
             .map(|id| directory.read_blob_ref(id))
             .collect::<Result<Vec<_>, _>>()?;
         let get_path =
             |id: hearth_core::BlobId| Some(self.output_directory.as_ref()?.join(id.to_string()));
-        let jobs = (blobs.iter())
+        let jobs = blobs
+            .iter()
             .map(|&blob| {
                 (
                     blob,
@@ -69,7 +72,8 @@ impl FetchCommand {
         let fetcher =
             Fetcher::with_options(build_client(&ClientOptions::default())?, sources, options);
 
-        let (started_at, mut finished_blobs) = (Instant::now(), Vec::new());
+        let started_at = Instant::now();
+        let mut finished_blobs = Vec::new();
         let result = fetcher
             .fetch_many(jobs, |index| finished_blobs.push(blobs[index]))
             .await;
@@ -83,7 +87,8 @@ impl FetchCommand {
             error: result.err().map(|error| error.to_string()),
             violations: Violations::default(),
         };
-        let wrong_blobs: Vec<_> = (finished_blobs.par_iter())
+        let wrong_blobs: Vec<_> = finished_blobs
+            .par_iter()
             .filter(|&&blob| {
                 get_path(blob.id).is_some_and(|path| hash_path(&path).ok() != Some(blob))
             })

@@ -83,7 +83,8 @@ impl GroundTruth {
         let packages = workload.packages.iter();
         let mut is_blocked: Vec<_> = packages.clone().map(|item| item.never_agrees()).collect();
         workload.mark_dependents(&mut is_blocked);
-        let is_scored = (packages.enumerate())
+        let is_scored = packages
+            .enumerate()
             .map(|(index, package)| {
                 is_invalidated[index] && package.is_deterministic() && !is_blocked[index]
             })
@@ -121,7 +122,9 @@ impl GroundTruth {
 
     /// Counts the invalidated actions that never agree or are downstream of one that does not.
     pub fn count_blocked(&self) -> usize {
-        (self.is_invalidated.iter().zip(&self.is_blocked))
+        self.is_invalidated
+            .iter()
+            .zip(&self.is_blocked)
             .filter(|&(&is_invalidated, &is_blocked)| is_invalidated && is_blocked)
             .count()
     }
@@ -141,7 +144,10 @@ fn select_renamed_packages(workload: &Workload, revision: &Revision) -> Vec<usiz
         }
     }
     let is_invalidated = revision.mark_invalidated(workload);
-    (workload.packages.iter().enumerate())
+    workload
+        .packages
+        .iter()
+        .enumerate()
         .filter(|&(index, package)| {
             is_invalidated[index]
                 && package.cpu_ms > 0.0
@@ -194,7 +200,11 @@ fn list_revisions(workload: &Workload) -> Result<Vec<Revision>> {
             revision.channel = revisions[find_revision(&revisions, superseded)?]
                 .channel
                 .clone();
-        } else if (revisions.iter().skip(1)).any(|other| other.channel == *submitter) {
+        } else if revisions
+            .iter()
+            .skip(1)
+            .any(|other| other.channel == *submitter)
+        {
             revision.channel = format!("{submitter}-{}", revisions.len());
         }
         revisions.push(revision);

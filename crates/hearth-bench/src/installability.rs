@@ -45,7 +45,8 @@ impl Installability {
         // For each package, the local outputs that its install builds. A local build needs all of
         // its dependencies, and an accepted output only those that are installed with it.
         let mut local_builds = Vec::<Vec<u32>>::with_capacity(bindings.len());
-        let (mut installable_count, mut local_build_ms) = (0, Vec::new());
+        let mut installable_count = 0;
+        let mut local_build_ms = Vec::new();
         for (index, (package, &binding)) in workload.packages.iter().zip(bindings).enumerate() {
             let is_local = binding == OutputBinding::Local;
             let mut builds = Vec::from_iter(is_local.then_some(index as u32));

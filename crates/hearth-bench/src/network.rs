@@ -47,7 +47,8 @@ pub(crate) fn create_operator(
 }
 
 pub(crate) fn create_publisher(devnet: &Devnet, http: &reqwest::Client) -> Publisher {
-    let (genesis, key) = (devnet.genesis.clone(), devnet.publisher_key.clone());
+    let genesis = devnet.genesis.clone();
+    let key = devnet.publisher_key.clone();
     Publisher::new(http.clone(), genesis, key, UrlOverrides::default())
 }
 
@@ -130,7 +131,9 @@ pub(crate) async fn wait_for_entry<T>(
             start += entries.len() as u64;
         }
     };
-    (tokio::time::timeout(ENTRY_TIMEOUT, follow_log).await).with_context(|| {
-        format!("an expected entry did not reach the log within {ENTRY_TIMEOUT:?}")
-    })?
+    tokio::time::timeout(ENTRY_TIMEOUT, follow_log)
+        .await
+        .with_context(|| {
+            format!("an expected entry did not reach the log within {ENTRY_TIMEOUT:?}")
+        })?
 }

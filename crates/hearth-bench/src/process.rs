@@ -30,7 +30,8 @@ pub(crate) fn read_peak_memory_bytes(pid: u32) -> Result<u64> {
 /// Returns a size in `/proc/<pid>/status`, such as `RssAnon`.
 pub(crate) fn read_memory_bytes(pid: u32, field: &str) -> Result<u64> {
     let status = fs_err::read_to_string(format!("/proc/{pid}/status"))?;
-    let kibibytes = (status.lines())
+    let kibibytes = status
+        .lines()
         .find_map(|line| {
             line.strip_prefix(field)?
                 .strip_prefix(':')?

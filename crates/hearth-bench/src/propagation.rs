@@ -38,17 +38,20 @@ impl Propagation {
         let is_local = |package: usize| bindings[package] == OutputBinding::Local;
         let has_local_input =
             |package: usize| workload.dependencies[package].iter().copied().any(is_local);
-        let propagated_count = (ground_truth.list_invalidated())
+        let propagated_count = ground_truth
+            .list_invalidated()
             .filter(|&package| is_local(package) && has_local_input(package))
             .count();
         let budget = compute_budget(ground_truth.count_invalidated(), min_budget);
         let revision_counts = count_by_revision(workload, ground_truth, state, min_budget)?;
-        let is_base_spent =
-            (revision_counts.first()).is_some_and(|base| base.propagated_count >= base.budget);
+        let is_base_spent = revision_counts
+            .first()
+            .is_some_and(|base| base.propagated_count >= base.budget);
         let mut is_deferred = Vec::from_iter((0..bindings.len()).map(|package| {
-            let is_spent = match ground_truth.is_invalidated[package] {
-                true => propagated_count >= budget,
-                false => is_base_spent,
+            let is_spent = if ground_truth.is_invalidated[package] {
+                propagated_count >= budget
+            } else {
+                is_base_spent
             };
             min_budget.is_some() && is_spent && has_local_input(package) && is_unscheduled(package)
         }));
@@ -96,7 +99,8 @@ fn count_by_revision(
     state: &State<impl Store>,
     min_budget: Option<u32>,
 ) -> Result<Vec<RevisionCounts>> {
-    let (mut counts, mut known_ids) = (Vec::new(), HashSet::new());
+    let mut counts = Vec::new();
+    let mut known_ids = HashSet::new();
     if min_budget.is_none() {
         return Ok(counts);
     }
@@ -104,13 +108,15 @@ fn count_by_revision(
     for revision in &ground_truth.revisions {
         let ids = compute_derivation_ids(&apply_revision(&base_recipes, revision)?);
         let is_local = |package: &usize| {
-            (state.get_derivation(&ids[*package]))
+            state
+                .get_derivation(&ids[*package])
                 .is_ok_and(|row| OutputBinding::from_derivation(&row) == OutputBinding::Local)
         };
         let added = Vec::from_iter((0..ids.len()).filter(|&index| known_ids.insert(ids[index])));
         counts.push(RevisionCounts {
             budget: compute_budget(added.len(), min_budget),
-            propagated_count: (added.into_iter())
+            propagated_count: added
+                .into_iter()
                 .filter(|index| {
                     is_local(index) && workload.dependencies[*index].iter().any(is_local)
                 })

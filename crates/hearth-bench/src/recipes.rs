@@ -21,9 +21,10 @@ pub(crate) fn create_base_recipes(workload: &Workload) -> Result<Vec<Arc<Package
     for (package, dependencies) in workload.packages.iter().zip(&workload.dependencies) {
         let mut recipe = create_recipe(&package.name, package.output_bytes)?;
         for &index in dependencies {
-            let kind = match package.build_deps.contains(&workload.packages[index].name) {
-                true => DependencyKind::Build,
-                false => DependencyKind::Runtime,
+            let kind = if package.build_deps.contains(&workload.packages[index].name) {
+                DependencyKind::Build
+            } else {
+                DependencyKind::Runtime
             };
             recipe
                 .dependencies

@@ -114,11 +114,12 @@ impl RemoteOptions {
                 .into_iter()
                 .zip(self.get_addresses(role));
             for (index, (node_index, address)) in nodes.enumerate() {
-                let port = (address
+                let port = address
                     .rsplit_once(':')
-                    .and_then(|(_, port)| port.parse().ok()))
-                .with_context(|| format!("address {address:?} is not HOST:PORT"))?;
-                let (node, url) = (&mut devnet.nodes[node_index], format!("http://{address}"));
+                    .and_then(|(_, port)| port.parse().ok())
+                    .with_context(|| format!("address {address:?} is not HOST:PORT"))?;
+                let node = &mut devnet.nodes[node_index];
+                let url = format!("http://{address}");
                 let listen = SocketAddr::from((Ipv4Addr::UNSPECIFIED, port));
                 node.config
                     .insert("listen".into(), listen.to_string().into());

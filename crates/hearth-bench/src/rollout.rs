@@ -112,15 +112,19 @@ impl RolloutReport {
         lower_bound: LowerBound,
         mut measurements: RolloutMeasurements,
     ) -> Self {
-        let mut times: Vec<_> = (ground_truth.list_scored())
+        let mut times: Vec<_> = ground_truth
+            .list_scored()
             .map(|package| measurements.installable_ms[package].unwrap_or(f64::INFINITY))
             .collect();
-        let mut demands: Vec<_> = (times.iter().zip(ground_truth.list_scored()))
+        let mut demands: Vec<_> = times
+            .iter()
+            .zip(ground_truth.list_scored())
             .map(|(&time, package)| (time, workload.packages[package].demand))
             .collect();
         let [p50_ms, p90_ms, p99_ms, p100_ms] = [0.5, 0.9, 0.99, 1.0]
             .map(|quantile| select_quantile(&mut times, quantile).filter(|time| time.is_finite()));
-        let mut all_times: Vec<_> = (ground_truth.list_invalidated())
+        let mut all_times: Vec<_> = ground_truth
+            .list_invalidated()
             .map(|package| {
                 measurements.installable_with_local_builds_ms[package].unwrap_or(f64::INFINITY)
             })
@@ -136,7 +140,8 @@ impl RolloutReport {
         let run_count = measurements.run_count as f64;
         let invalidated_count = ground_truth.count_invalidated();
         let blocked_count = ground_truth.count_blocked();
-        let bound_count = (ground_truth.list_invalidated())
+        let bound_count = ground_truth
+            .list_invalidated()
             .filter(|&package| measurements.bindings[package] != OutputBinding::Unbound)
             .count();
         let propagation = &measurements.propagation;
@@ -185,7 +190,8 @@ impl RolloutReport {
             disputed_count: measurements.disputed_count,
             propagated_count: propagation.propagated_count,
             propagation_budget: propagation.budget,
-            deferred_count: (ground_truth.list_invalidated())
+            deferred_count: ground_truth
+                .list_invalidated()
                 .filter(|&package| propagation.is_deferred[package])
                 .count(),
             blocked_count,

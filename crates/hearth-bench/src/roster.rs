@@ -41,10 +41,15 @@ pub struct FleetRoster {
 impl FleetRoster {
     pub fn new(fleet: &Fleet, policy: PolicyName) -> Self {
         let policy = policy.to_draw_policy();
-        let capacities: Vec<_> = (fleet.operators.iter().map(Operator::compute_capacity)).collect();
+        let capacities: Vec<_> = fleet
+            .operators
+            .iter()
+            .map(Operator::compute_capacity)
+            .collect();
         let weights = choose_weights(&capacities, &policy).weights;
         Self {
-            capped_capacities: (weights.iter())
+            capped_capacities: weights
+                .iter()
                 .map(|&weight| f64::from(weight) / WEIGHT_PER_CAPACITY)
                 .collect(),
             rule: DrawRule::new(weights.clone(), &policy, Format::LATEST),

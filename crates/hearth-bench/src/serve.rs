@@ -90,10 +90,8 @@ impl ServeCommand {
             mixed_sizes.take(scale(MIXED_BLOB_COUNT)).collect(),
         )?;
 
-        let (core, http) = (
-            self.core.to_string(),
-            build_client(&ClientOptions::default())?,
-        );
+        let core = self.core.to_string();
+        let http = build_client(&ClientOptions::default())?;
         let wrapper = ["taskset", "-c", &core];
         let nginx = start_nginx(&self.nginx, &wrapper, root.path()).await?;
         let mirror = ServerProcess::start_mirror(&wrapper, directory.get_root(), &[])?;
@@ -165,7 +163,9 @@ impl ServeCommand {
         let start_cpu_seconds = read_cpu_seconds(server.child.id())?;
         let deadline = Instant::now() + Duration::from_secs_f64(self.duration_seconds);
         let tasks = (0..CONNECTION_COUNT).map(|_| {
-            let (http, url, requests) = (http.clone(), server.url.clone(), requests.clone());
+            let http = http.clone();
+            let url = server.url.clone();
+            let requests = requests.clone();
             tokio::spawn(async move {
                 let mut unit_count = 0;
                 while Instant::now() < deadline {

@@ -63,7 +63,8 @@ impl ScriptedSource {
             injector: FaultInjector::default(),
         });
         let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), None)?;
-        let (url, shutdown) = (listener.get_url(), CancellationToken::new());
+        let url = listener.get_url();
+        let shutdown = CancellationToken::new();
         let router = Router::new()
             .fallback(handle_request)
             .with_state(proxy.clone());
@@ -112,7 +113,9 @@ impl FaultInjector {
         let (body, declared_length) =
             self.create_body(behaviour, bytes.map_err(HttpError::unavailable)?);
         parts.headers.remove(CONTENT_LENGTH);
-        (parts.headers).extend(declared_length.map(|length| (CONTENT_LENGTH, length.into())));
+        parts
+            .headers
+            .extend(declared_length.map(|length| (CONTENT_LENGTH, length.into())));
         Ok(Response::from_parts(parts, body))
     }
 
@@ -203,11 +206,13 @@ async fn handle_request(
         .body(body);
     let respond = async {
         let upstream = request.send().await.map_err(HttpError::unavailable)?;
-        let (status, mut headers) = (upstream.status(), upstream.headers().clone());
+        let status = upstream.status();
+        let mut headers = upstream.headers().clone();
         headers.remove(CONNECTION);
         headers.remove(TRANSFER_ENCODING);
         let mut response = Response::new(Body::from_stream(upstream.bytes_stream()));
-        (*response.status_mut(), *response.headers_mut()) = (status, headers);
+        *response.status_mut() = status;
+        *response.headers_mut() = headers;
         Ok(response)
     };
     proxy.injector.apply_behaviour(behaviour, respond).await

@@ -42,7 +42,8 @@ impl MirrorCommand {
             self.directory.join(TRUST_FILE_NAME),
         );
         config.memory_cache_bytes = self.memory_cache_bytes.unwrap_or(config.memory_cache_bytes);
-        let (listener, mirror) = (Listener::bind(self.listen, None)?, Mirror::open(config)?);
+        let listener = Listener::bind(self.listen, None)?;
+        let mirror = Mirror::open(config)?;
         println!("{}", listener.get_url());
         listener
             .serve(mirror.create_router(), CancellationToken::new())

@@ -79,20 +79,24 @@ async fn measure_pair(directory: &Path) -> Result<PairReport> {
         blobs.insert_path(blob, &path)?;
         Ok(DeltaBase { blob, path })
     };
-    let (base, target) = (insert_tree("old")?, insert_tree("new")?.blob);
+    let base = insert_tree("old")?;
+    let target = insert_tree("new")?.blob;
     ensure!(base.blob != target, "the trees in {directory:?} are equal");
 
     let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), None)?;
-    let (source, shutdown) = (Source::parse(&listener.get_url()), CancellationToken::new());
+    let source = Source::parse(&listener.get_url());
+    let shutdown = CancellationToken::new();
     let router = BlobServer::with_deltas(blobs, CACHE_BYTES, Arc::new(())).create_router();
     tokio::spawn(listener.serve(router, shutdown.clone()));
     let _shutdown = shutdown.drop_guard();
     let http = build_client(&ClientOptions::default())?;
     let measure_download = async |base| -> Result<_> {
         let fetcher = Fetcher::new(http.clone(), vec![source.clone()]);
-        let (started_at, initial_cpu_seconds) =
-            (Instant::now(), read_cpu_seconds(std::process::id())?);
-        (fetcher.fetch_with_base(target, Destination::Discard, base)).await?;
+        let started_at = Instant::now();
+        let initial_cpu_seconds = read_cpu_seconds(std::process::id())?;
+        fetcher
+            .fetch_with_base(target, Destination::Discard, base)
+            .await?;
         Ok(Download {
             byte_count: get_header_size(target.size) as u64
                 + fetcher.get_source_reports()[0].byte_count,

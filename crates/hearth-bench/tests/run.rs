@@ -108,8 +108,10 @@ fn caches_carry_a_rollout_although_some_are_faulty() {
     ];
     for (index, operator) in workload.fleet.operators.iter_mut().enumerate() {
         let machine = &mut operator.machines[0];
-        (machine.serves_cache, machine.churn) = (true, None);
-        (machine.download_mbit_s, machine.upload_mbit_s) = (Some(1_000.0), Some(1_000.0));
+        machine.serves_cache = true;
+        machine.churn = None;
+        machine.download_mbit_s = Some(1_000.0);
+        machine.upload_mbit_s = Some(1_000.0);
         machine.cache_behaviour = behaviours.get(index).copied().unwrap_or_default();
     }
     let (status, report) = run_workload(&workload);
@@ -172,7 +174,8 @@ fn more_colluders_than_the_policy_allows_fail_the_run() {
 
 #[test]
 fn a_saved_setup_is_restored_for_its_own_options_only() {
-    let (workload, directory) = (create_workload(10), tempfile::tempdir().unwrap());
+    let workload = create_workload(10);
+    let directory = tempfile::tempdir().unwrap();
     workload.save(directory.path(), &workload.metadata).unwrap();
     for options in [["--save-setup", "setup"], ["--restore-setup", "setup"]] {
         let output = run_command(directory.path(), &options);

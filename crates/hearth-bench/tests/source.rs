@@ -26,7 +26,8 @@ async fn fetch_through(
         behaviour,
         SourceBehaviour::Stall | SourceBehaviour::StallMidstream
     );
-    let request = (build_client(&ClientOptions::default()).unwrap())
+    let request = build_client(&ClientOptions::default())
+        .unwrap()
         .get(format!("{}/blobs/00/{}", source.url, "0".repeat(64)))
         .timeout(Duration::from_millis(if is_stall { 300 } else { 30_000 }));
     Ok(fetch_bytes(request, 1_000).await?.to_vec())

@@ -144,10 +144,14 @@ fn links_are_scaled_and_omitting_them_changes_nothing_else() {
     let mut options = GenerateOptions::new(Shape::Deep, 0.03);
     let mut workload = generate_workload(&options).unwrap();
     // A tenth of the 25 machines with the fastest link serve a cache, and a fifth of those are faulty.
-    let caches = (workload.fleet.operators.iter_mut())
+    let caches = workload
+        .fleet
+        .operators
+        .iter_mut()
         .flat_map(|operator| &mut operator.machines)
         .filter(|machine| machine.serves_cache);
-    let (mut cache_count, mut faulty_count) = (0, 0);
+    let mut cache_count = 0;
+    let mut faulty_count = 0;
     for machine in caches {
         assert_eq!(machine.upload_mbit_s, Some(200.0));
         machine.serves_cache = false;
@@ -157,7 +161,10 @@ fn links_are_scaled_and_omitting_them_changes_nothing_else() {
     }
     assert_eq!((cache_count, faulty_count), (3, 1));
     assert_eq!(workload.fleet.mirror_mbit_s.take(), Some(200.0));
-    let links: Vec<_> = (workload.fleet.operators.iter_mut())
+    let links: Vec<_> = workload
+        .fleet
+        .operators
+        .iter_mut()
         .flat_map(|operator| &mut operator.machines)
         .map(|machine| {
             machine
@@ -211,10 +218,12 @@ fn bound_counts_colluders_for_the_actions_that_they_do_not_forge() {
         let mut workload = generate_workload(&options).unwrap();
         // Forging raises the bound only if the cheapest quorum, the largest operators, has a colluder.
         let operators = &mut workload.fleet.operators;
-        let colluder =
-            (operators.iter()).find(|each| matches!(each.behaviour, Behaviour::Collude { .. }));
+        let colluder = operators
+            .iter()
+            .find(|each| matches!(each.behaviour, Behaviour::Collude { .. }));
         let behaviour = colluder.unwrap().behaviour;
-        let largest = (operators.iter_mut())
+        let largest = operators
+            .iter_mut()
             .max_by(|left, right| left.compute_capacity().total_cmp(&right.compute_capacity()));
         largest.unwrap().behaviour = behaviour;
         workload
@@ -254,12 +263,15 @@ fn uniform_has_the_assumed_causes_and_embeds_a_twentieth_of_the_edges() {
             .filter(|package| package.nondeterminism_cause == cause);
         assert!((packages.count() as f64 / 1_500.0 - expected_share).abs() < 0.04);
     }
-    let edges = (workload.packages.iter())
+    let edges = workload
+        .packages
+        .iter()
         .flat_map(|package| package.deps.iter().map(|name| package.embeds(name)));
     let embedded_count = edges.clone().filter(|&is_embedded| is_embedded).count();
     assert!((19..=20).contains(&(edges.count() / embedded_count)));
 
-    (options.irreducible, options.embed_all) = (true, true);
+    options.irreducible = true;
+    options.embed_all = true;
     for package in &mut workload.packages {
         package.nondeterminism_cause = NondeterminismCause::Irreducible;
         package.embedded_deps = None;

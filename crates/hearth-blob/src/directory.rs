@@ -123,7 +123,8 @@ impl BlobDirectory {
     /// Returns whether the blob's file exists and is not empty, as a power loss leaves an unsynced
     /// one. It may have other damage.
     pub fn contains(&self, id: BlobId) -> bool {
-        (self.get_path(id).metadata())
+        self.get_path(id)
+            .metadata()
             .is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0)
     }
 

@@ -83,9 +83,10 @@ impl Builder {
             if let Err(error) = run_blocking(move || saved_cache.save_usage()).await {
                 tracing::warn!(%error, "cannot save the cache's monthly usage");
             }
-            let result = match cache.is_within_monthly_limit() {
-                true => self.send_announcements(port).await,
-                false => Err(anyhow::anyhow!("it has reached `max_monthly_bytes`")),
+            let result = if cache.is_within_monthly_limit() {
+                self.send_announcements(port).await
+            } else {
+                Err(anyhow::anyhow!("it has reached `max_monthly_bytes`"))
             };
             if was_listed.replace(result.is_ok()) != Some(result.is_ok()) {
                 match result {
@@ -135,7 +136,8 @@ impl Builder {
 
     /// Fetches the list whenever a poll's response states another version. It never returns.
     pub(crate) async fn follow_cache_list(&self) {
-        let (mut offers, mut version) = (self.list_offer.subscribe(), None);
+        let mut offers = self.list_offer.subscribe();
+        let mut version = None;
         let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
         loop {
             let is_new = |offer: &ListOffer| match offer.version {
@@ -169,9 +171,11 @@ impl Builder {
             fetch_borsh(request.timeout(LIST_TIMEOUT), MAX_CACHE_LIST_BYTES).await?;
         // No scheduler is trusted to keep this builder out of its own host and its local network.
         let scope = resolve_cache_scope(&self.get_charter()).await;
-        (list.entries).retain(|entry| scope.admits_address(entry.get_address()));
+        list.entries
+            .retain(|entry| scope.admits_address(entry.get_address()));
         let key = self.options.key.public_key();
-        (self.volunteers).set_entries(&list.entries, &key, list.reader_operator);
+        self.volunteers
+            .set_entries(&list.entries, &key, list.reader_operator);
         Ok(list.version)
     }
 }

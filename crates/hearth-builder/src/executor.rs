@@ -85,8 +85,11 @@ impl HostExecutor {
     }
 
     async fn fetch_run(&self, run: &Run) -> Result<Arc<FetchedRun>, RunError> {
-        let (machine, task) = (self.0.clone(), run.assignment.task.clone());
-        let is_repeat = (machine.local_inputs).is_repeat((run.action, task.build.level));
+        let machine = self.0.clone();
+        let task = run.assignment.task.clone();
+        let is_repeat = machine
+            .local_inputs
+            .is_repeat((run.action, task.build.level));
         let create_plan = move || {
             let cache = is_repeat
                 .then(|| machine.derived.create_temporary_cache())
@@ -109,7 +112,9 @@ impl HostExecutor {
         }
         let reserve = self.0.resources.reserve_resources(plan.get_needs());
         Ok(Arc::new(FetchedRun {
-            _reservation: (run.run_wait_phase(RunPhase::WaitingForResources, reserve)).await?,
+            _reservation: run
+                .run_wait_phase(RunPhase::WaitingForResources, reserve)
+                .await?,
             private_cache,
             machine: self.0.clone(),
             plan,
@@ -127,13 +132,17 @@ impl FetchedRun {
         if self.private_cache.is_some() || run.assignment.task.local_builds.is_empty() {
             return Ok(pins);
         }
-        let actions = (self.clone()).run_step(|execution| Ok(execution.list_missing_copies()));
+        let actions = self
+            .clone()
+            .run_step(|execution| Ok(execution.list_missing_copies()));
         for action in actions.await? {
             let lock = self.machine.local_inputs.lock_copy(action);
             let _guard = run
                 .run_wait_phase(RunPhase::WaitingForLocalInput, lock)
                 .await;
-            let build = (self.clone()).run_step(move |execution| execution.select_copy(action));
+            let build = self
+                .clone()
+                .run_step(move |execution| execution.select_copy(action));
             pins.push(build.await?);
         }
         Ok(pins)
@@ -210,7 +219,9 @@ async fn reproduce_bound_outputs(
     fetched: Arc<FetchedRun>,
     outcome: JobOutcome,
 ) -> anyhow::Result<JobOutcome> {
-    let history = (run.run_fetch_phase(run.builder.log.fetch_action(&run.action, None))).await?;
+    let history = run
+        .run_fetch_phase(run.builder.log.fetch_action(&run.action, None))
+        .await?;
     let bindings = Vec::from_iter(
         history
             .entries
@@ -247,7 +258,9 @@ impl Executor for HostExecutor {
         let (fetched, job) = run.run_fetch_phase(prepare).await?;
         let run_job = || {
             let job = job.clone();
-            (fetched.clone()).run_step(move |execution| execution.run_job(&job))
+            fetched
+                .clone()
+                .run_step(move |execution| execution.run_job(&job))
         };
         let mut outcome = confirm_outcome(run, run_job).await?;
         if run.confirms_outputs {
@@ -260,7 +273,9 @@ impl Executor for HostExecutor {
             JobOutcome::Success { trees, log } => {
                 let task = &run.assignment.task;
                 if !task.local_builds.is_empty() {
-                    (self.0.local_inputs).record_success((run.action, task.build.level));
+                    self.0
+                        .local_inputs
+                        .record_success((run.action, task.build.level));
                 }
                 if let Some(log) = log {
                     run.publisher.start_uploading_log(run.action, log);
@@ -269,7 +284,9 @@ impl Executor for HostExecutor {
                     outcome: Outcome::Success {
                         outputs: trees.get_outputs(),
                     },
-                    contents: (trees.0.into_iter())
+                    contents: trees
+                        .0
+                        .into_iter()
                         .map(|(_, blob, tree)| (blob, Content::Path(tree.into_path())))
                         .collect(),
                 }
@@ -346,7 +363,8 @@ mod tests {
 
     #[tokio::test]
     async fn repeated_runs_build_their_own_local_inputs() {
-        let ((executor, _directory), mut outcomes) = (create_executor(), Vec::new());
+        let (executor, _directory) = create_executor();
+        let mut outcomes = Vec::new();
         for _ in 0..4 {
             let run = Run::new(create_builder("", None), create_local_assignment(100));
             outcomes.push(executor.execute(&run).await.unwrap().outcome);
@@ -358,8 +376,10 @@ mod tests {
 
     #[tokio::test]
     async fn extra_runs_select_the_usual_output_of_a_mostly_reproducible_job() {
-        let ((executor, _directory), mut outcomes) = (create_executor(), Vec::new());
-        let (builder, mut assignment) = (create_builder("", None), create_assignment(0));
+        let (executor, _directory) = create_executor();
+        let mut outcomes = Vec::new();
+        let builder = create_builder("", None);
+        let mut assignment = create_assignment(0);
         assignment.timeout_ms = 3_600_000;
         let task = Arc::make_mut(&mut assignment.task);
         Arc::make_mut(&mut task.build.recipe).job = Job::Synthetic(SyntheticJob {
@@ -442,8 +462,8 @@ mod tests {
                 root_scripts: Vec::new(),
                 profile,
             });
-            let (run, attempt_count) =
-                (Run::new(create_builder("", None), assignment), Cell::new(0));
+            let run = Run::new(create_builder("", None), assignment);
+            let attempt_count = Cell::new(0);
             let run_job = || async {
                 attempt_count.set(attempt_count.get() + 1);
                 let log = vec![attempt_count.get()];

@@ -100,7 +100,10 @@ fn get_output_name(node: &ClosureNode) -> OutputRef {
 }
 
 fn list_input_nodes(run: &Run) -> impl Iterator<Item = (BlobRef, &ClosureNode)> {
-    (run.assignment.task.closure.iter())
+    run.assignment
+        .task
+        .closure
+        .iter()
         .filter_map(|node| Some((node.content.get_blob()?, &***node)))
 }
 
@@ -140,7 +143,10 @@ impl InputCache {
             let tree = path.with_extension("");
             if let Some(blob) = parse_file_name(&path) {
                 let input = Arc::downgrade(&cache.pin_inputs(&[blob])[0]);
-                (cache.bases.lock()).extend(read_output_name(&path).map(|name| (name, input)));
+                cache
+                    .bases
+                    .lock()
+                    .extend(read_output_name(&path).map(|name| (name, input)));
             } else if path != tree.with_extension(NAME_EXTENSION) || !tree.exists() {
                 remove_tree(&path)?;
             }
@@ -176,10 +182,14 @@ impl InputCache {
     /// whose delta base it is.
     pub fn list_inputs(&self) -> Vec<(BlobRef, Option<OutputRef>)> {
         let inputs = self.inputs.lock();
-        let mut names: HashMap<_, _> = (self.bases.lock().iter())
+        let mut names: HashMap<_, _> = self
+            .bases
+            .lock()
+            .iter()
             .filter_map(|(name, base)| Some((base.upgrade()?.blob, name.clone())))
             .collect();
-        (inputs.list_values())
+        inputs
+            .list_values()
             .filter(|input| input.is_fetched.load(Relaxed))
             .map(|input| (input.blob, names.remove(&input.blob)))
             .collect()
@@ -200,7 +210,8 @@ impl InputCache {
     pub async fn fetch_closure(&self, run: &Run) -> Result<Vec<Arc<CachedInput>>, RunError> {
         let (blobs, nodes): (Vec<_>, Vec<_>) = list_input_nodes(run).unzip();
         let find_name = |index: usize| Some(get_output_name(nodes[index]));
-        (run.run_fetch_phase(self.download_inputs(run, &blobs, find_name))).await
+        run.run_fetch_phase(self.download_inputs(run, &blobs, find_name))
+            .await
     }
 
     /// Returns the tree of each of `blobs`, which are inputs and sources of `run`.
@@ -222,7 +233,9 @@ impl InputCache {
     ) -> Result<Vec<Arc<CachedInput>>, RunError> {
         let inputs = self.pin_inputs(blobs);
         let count_missing_bytes = || {
-            let missing_inputs = (inputs.iter()).filter(|input| !input.is_fetched.load(Relaxed));
+            let missing_inputs = inputs
+                .iter()
+                .filter(|input| !input.is_fetched.load(Relaxed));
             missing_inputs.fold(0, |sum, input| input.blob.size.saturating_add(sum))
         };
         let download = self.fetch_trees(run.get_fetcher(), &inputs, find_name);
@@ -270,7 +283,9 @@ impl InputCache {
         find_name: impl Fn(usize) -> Option<OutputRef>,
     ) -> Result<(), RunError> {
         // A deduplicated cache verifies a tree only when it downloads it.
-        let mut remaining: Vec<_> = (inputs.iter().enumerate())
+        let mut remaining: Vec<_> = inputs
+            .iter()
+            .enumerate()
             .filter(|(_, input)| !(self.is_deduplicated && input.is_fetched.load(Relaxed)))
             .map(|(index, input)| (input, find_name(index)))
             .collect();
@@ -279,7 +294,10 @@ impl InputCache {
             // It waits for a lock only while it holds none, so calls cannot deadlock.
             let mut locked_inputs = Vec::new();
             for (input, name) in std::mem::take(&mut remaining) {
-                match (awaited_guard.take()).or_else(|| input.verified.try_lock().ok()) {
+                match awaited_guard
+                    .take()
+                    .or_else(|| input.verified.try_lock().ok())
+                {
                     Some(verified) => locked_inputs.push(LockedInput {
                         input,
                         name,
@@ -288,7 +306,10 @@ impl InputCache {
                     None => remaining.push((input, name)),
                 }
             }
-            let step_length = (locked_inputs.len().div_ceil(TREE_CONCURRENCY)).min(MAX_STEP_LENGTH);
+            let step_length = locked_inputs
+                .len()
+                .div_ceil(TREE_CONCURRENCY)
+                .min(MAX_STEP_LENGTH);
             let mut checks = Vec::new();
             while !locked_inputs.is_empty() {
                 let start = locked_inputs.len().saturating_sub(step_length);
@@ -309,7 +330,9 @@ impl InputCache {
     async fn check_trees<'a>(&self, mut inputs: Vec<LockedInput<'a>>) -> Vec<LockedInput<'a>> {
         if !self.is_deduplicated {
             let previous = Vec::from_iter(
-                (inputs.iter()).map(|locked| (locked.input.clone(), locked.verified.clone())),
+                inputs
+                    .iter()
+                    .map(|locked| (locked.input.clone(), locked.verified.clone())),
             );
             let verify_tree = |(input, previous): (Arc<CachedInput>, _)| {
                 VerifiedTree::verify(&input.path, input.blob, previous)
@@ -321,11 +344,16 @@ impl InputCache {
                 *locked.verified = tree;
             }
         }
-        let is_present = |locked: &mut LockedInput| match self.is_deduplicated {
-            true => locked.input.is_fetched.load(Relaxed),
-            false => locked.verified.is_some(),
+        let is_present = |locked: &mut LockedInput| {
+            if self.is_deduplicated {
+                locked.input.is_fetched.load(Relaxed)
+            } else {
+                locked.verified.is_some()
+            }
         };
-        (inputs.extract_if(.., is_present)).for_each(|locked| self.release_input(locked));
+        inputs
+            .extract_if(.., is_present)
+            .for_each(|locked| self.release_input(locked));
         inputs
     }
 
@@ -344,10 +372,13 @@ impl InputCache {
         fetcher: &VolunteerFetcher,
         locked_inputs: Vec<LockedInput<'_>>,
     ) -> Result<(), RunError> {
-        let (mut jobs, mut downloads, mut pinned_bases) = (Vec::new(), Vec::new(), Vec::new());
+        let mut jobs = Vec::new();
+        let mut downloads = Vec::new();
+        let mut pinned_bases = Vec::new();
         let mut temporary = None;
         for (index, locked) in locked_inputs.into_iter().enumerate() {
-            let (CachedInput { blob, path, .. }, name) = (&**locked.input, locked.name.as_ref());
+            let CachedInput { blob, path, .. } = &**locked.input;
+            let name = locked.name.as_ref();
             let mut download_path = None;
             if !self.is_deduplicated || !path.exists() {
                 let directory = match &temporary {
@@ -361,13 +392,15 @@ impl InputCache {
                 }
                 download_path = Some(directory.path().join(index.to_string()));
             }
-            let base =
-                (name.and_then(|name| self.pin_base(name))).filter(|base| base.blob != *blob);
+            let base = name
+                .and_then(|name| self.pin_base(name))
+                .filter(|base| base.blob != *blob);
             jobs.push(PlacedJob {
                 blob: *blob,
                 placement: name
                     .map_or_else(|| PlacementKey::from_blob(blob.id), PlacementKey::from_name),
-                destination: (download_path.clone())
+                destination: download_path
+                    .clone()
                     .map_or(Destination::Discard, Destination::Path),
                 base: base.as_ref().map(|base| DeltaBase {
                     blob: base.blob,
@@ -394,7 +427,10 @@ impl InputCache {
         fetched?;
         committed?;
         let is_empty = |directory: &TempDir| {
-            (directory.path().read_dir()).is_ok_and(|mut entries| entries.next().is_none())
+            directory
+                .path()
+                .read_dir()
+                .is_ok_and(|mut entries| entries.next().is_none())
         };
         let empty_directory = temporary.filter(is_empty);
         self.download_directories.lock().extend(empty_directory);
@@ -403,7 +439,8 @@ impl InputCache {
 
     fn take_download_directory(&self) -> io::Result<TempDir> {
         let directory = self.download_directories.lock().pop();
-        (directory.filter(|directory| directory.path().exists()))
+        directory
+            .filter(|directory| directory.path().exists())
             .map_or_else(|| tempfile::tempdir_in(&self.scratch_directory), Ok)
     }
 
@@ -482,7 +519,8 @@ mod tests {
         ) -> Result<Arc<CachedInput>, RunError> {
             let fetcher = VolunteerFetcher::from_fallback(fetcher.clone());
             let mut inputs = self.pin_inputs(&[blob]);
-            (self.fetch_trees(&fetcher, &inputs, |_| name.clone())).await?;
+            self.fetch_trees(&fetcher, &inputs, |_| name.clone())
+                .await?;
             Ok(inputs.remove(0))
         }
     }
@@ -526,7 +564,10 @@ mod tests {
         let fetch_trees = async |indexes: Vec<usize>| {
             let blobs = Vec::from_iter(indexes.into_iter().map(|index| blobs[index]));
             let inputs = cache.pin_inputs(&blobs);
-            (cache.fetch_trees(&fetcher, &inputs, |_| None).await).unwrap();
+            cache
+                .fetch_trees(&fetcher, &inputs, |_| None)
+                .await
+                .unwrap();
             for (input, blob) in inputs.iter().zip(blobs) {
                 assert_eq!(hearth_blob::hash_path(&input.path).unwrap(), blob);
             }

@@ -149,7 +149,9 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let probes = repeat_probes(pending_profiles, probe, add_profile);
     tokio::spawn(shutdown.clone().run_until_cancelled_owned(probes));
     let mut registry = builder.metrics.create_registry();
-    let cache_task = (config.serve_cache.as_ref())
+    let cache_task = config
+        .serve_cache
+        .as_ref()
         .map(|cache| {
             start_cache(
                 &builder,
@@ -162,9 +164,12 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         .transpose()?;
     if let Some(address) = config.listen {
         let monitored = builder.clone();
-        let check_health = move || match monitored.metrics.is_disconnected.load(Relaxed) {
-            true => Err("no scheduler accepts this builder's polls".to_owned()),
-            false => Ok(()),
+        let check_health = move || {
+            if monitored.metrics.is_disconnected.load(Relaxed) {
+                Err("no scheduler accepts this builder's polls".to_owned())
+            } else {
+                Ok(())
+            }
         };
         let router = create_monitoring_router(registry, check_health);
         tokio::spawn(Listener::bind(address, config.tls.as_ref())?.serve(router, shutdown.clone()));

@@ -171,7 +171,10 @@ impl<E: Executor> Poller<E> {
             }
         };
         let backlog = self.builder.get_uploader().estimate_backlog();
-        (self.builder.metrics.upload_backlog_seconds).set(backlog.as_secs() as i64);
+        self.builder
+            .metrics
+            .upload_backlog_seconds
+            .set(backlog.as_secs() as i64);
         let poll = Poll {
             sequence: self.sequence,
             platform: options.platform.clone(),
@@ -259,7 +262,9 @@ impl<E: Executor> Poller<E> {
             scheduler_index: self.scheduler_index,
             version,
         });
-        (self.builder.list_offer).send_if_modified(|old| std::mem::replace(old, offer) != offer);
+        self.builder
+            .list_offer
+            .send_if_modified(|old| std::mem::replace(old, offer) != offer);
         if !response.assignments.is_empty() {
             let tasks = response.assignments.iter_mut().map(|each| &mut each.task);
             let decoder = &mut self.closure_decoder;
@@ -294,7 +299,8 @@ impl<E: Executor> Poller<E> {
     }
 
     fn reset_closure_decoder(&mut self) {
-        (self.closure_decoder, self.closure_decoder_id) = (Default::default(), rand::random());
+        self.closure_decoder = Default::default();
+        self.closure_decoder_id = rand::random();
     }
 
     /// Abandons the polls in flight. The next one repeats everything that they reported.
@@ -319,7 +325,8 @@ impl<E: Executor> Poller<E> {
     }
 
     fn start_run(&mut self, assignment: Assignment, is_final: bool) {
-        let (lease, level) = (assignment.lease, assignment.task.build.level);
+        let lease = assignment.lease;
+        let level = assignment.task.build.level;
         let max_run_count = MAX_ACTIVE_RUNS_PER_SLOT * self.builder.options.slot_count as usize;
         if self.leases.contains_key(&lease)
             || self.finished_leases.contains(&lease)
@@ -331,7 +338,9 @@ impl<E: Executor> Poller<E> {
         // A failure at the serial level would make the action local.
         run.is_final = is_final && level == Level::Base;
         run.confirms_outputs = is_final && level == Level::Serial;
-        let (action, cancel, clock) = (run.action, run.cancel.clone(), run.clock.clone());
+        let action = run.action;
+        let cancel = run.cancel.clone();
+        let clock = run.clock.clone();
         self.leases.insert(
             lease,
             Lease {
@@ -341,7 +350,8 @@ impl<E: Executor> Poller<E> {
                 cancel,
             },
         );
-        let (executor, slots) = (self.executor.clone(), self.slots.clone());
+        let executor = self.executor.clone();
+        let slots = self.slots.clone();
         self.runs.spawn(async move {
             let publisher = run.publisher.watch_lifetime();
             let result = run.complete(&*executor, slots).await;

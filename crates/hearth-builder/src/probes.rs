@@ -14,7 +14,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 pub(crate) fn probe_profiles(
     probe: impl Fn(&SandboxProfile) -> Result<(), HostError>,
 ) -> (Vec<SandboxProfile>, Vec<SandboxProfile>) {
-    let (mut supported_profiles, mut pending_profiles) = (Vec::new(), Vec::new());
+    let mut supported_profiles = Vec::new();
+    let mut pending_profiles = Vec::new();
     for profile in SandboxProfile::list_executable() {
         let Err(error) = probe(&profile) else {
             supported_profiles.push(profile);
@@ -62,7 +63,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_profile_is_added_once_a_temporary_error_of_its_probe_ends() {
         let profiles = Vec::from_iter(SandboxProfile::list_executable());
-        let (unsupported, delayed) = (profiles[0].clone(), profiles[1].clone());
+        let unsupported = profiles[0].clone();
+        let delayed = profiles[1].clone();
         let attempt_count = Arc::new(AtomicU32::new(0));
         let probe = move |profile: &SandboxProfile| {
             if *profile == unsupported {

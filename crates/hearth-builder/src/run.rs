@@ -92,9 +92,11 @@ impl BuildClock {
     async fn wait_for_timeout(&self, timeout: Duration) {
         let mut start_times = self.0.subscribe();
         loop {
-            let remaining = (start_times.borrow_and_update()).map_or(Duration::MAX, |started_at| {
-                timeout.saturating_sub(started_at.elapsed())
-            });
+            let remaining = start_times
+                .borrow_and_update()
+                .map_or(Duration::MAX, |started_at| {
+                    timeout.saturating_sub(started_at.elapsed())
+                });
             if tokio::time::timeout(remaining, start_times.changed())
                 .await
                 .is_err()
@@ -213,7 +215,8 @@ impl Run {
         executor: &impl Executor,
         slots: Arc<Semaphore>,
     ) -> RunResult {
-        let (action, Build { recipe, level, .. }) = (self.action, &self.assignment.task.build);
+        let action = self.action;
+        let Build { recipe, level, .. } = &self.assignment.task.build;
         let execute = async {
             let platform = &self.builder.options.platform;
             if recipe.platform != *platform {
@@ -310,7 +313,8 @@ mod tests {
     impl Executor for DownloadingExecutor {
         async fn execute(&self, run: &Run) -> Result<BuildResult, RunError> {
             let download = tokio::time::sleep(Duration::from_secs(self.download_seconds)).map(Ok);
-            (run.run_fetch_phase(run.run_download(download, || self.missing_bytes))).await?;
+            run.run_fetch_phase(run.run_download(download, || self.missing_bytes))
+                .await?;
             tokio::time::sleep(Duration::from_secs(30)).await;
             Err(RunError::LimitExceeded(String::new()))
         }
@@ -324,7 +328,8 @@ mod tests {
             ([103, 95, 0], LONG_DOWNLOAD_BYTES, ([195, 135, 165], 2)),
             ([100, 0, 0], LONG_DOWNLOAD_BYTES - 1, ([130, 160, 190], 1)),
         ] {
-            let (builder, slots) = (create_builder("", None), Arc::new(Semaphore::new(1)));
+            let builder = create_builder("", None);
+            let slots = Arc::new(Semaphore::new(1));
             let start = Instant::now();
             let time_run = async |download_seconds| {
                 let executor = DownloadingExecutor {

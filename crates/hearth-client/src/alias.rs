@@ -30,7 +30,8 @@ impl Profile {
         program: &OsStr,
         name: &OsStr,
     ) -> io::Result<PathBuf> {
-        (self.create_alias_directory(manifest, owner, program, name)).map(|(_, alias)| alias)
+        self.create_alias_directory(manifest, owner, program, name)
+            .map(|(_, alias)| alias)
     }
 
     /// Returns the entry of `aliases`, and the alias below it.
@@ -41,9 +42,11 @@ impl Profile {
         program: &OsStr,
         name: &OsStr,
     ) -> io::Result<(PathBuf, PathBuf)> {
-        let (view, store) = (View::new(manifest, Some(owner)), self.get_store());
-        let bin_directory =
-            (view.resolve_bin_directory(&store, owner)).ok_or(io::ErrorKind::NotFound)?;
+        let view = View::new(manifest, Some(owner));
+        let store = self.get_store();
+        let bin_directory = view
+            .resolve_bin_directory(&store, owner)
+            .ok_or(io::ErrorKind::NotFound)?;
         let target = bin_directory.join(program);
         let alias_path = bin_directory.join(name);
         let find_file = |path| view.find_host_path(&store, &view.resolve_symlinks(&store, path)?);
@@ -54,8 +57,9 @@ impl Profile {
             return Err(io::ErrorKind::AlreadyExists.into());
         }
         let mut paths = Vec::new();
-        for directory in
-            (bin_directory.ancestors()).filter(|path| path.starts_with(PACKAGE_DIRECTORY))
+        for directory in bin_directory
+            .ancestors()
+            .filter(|path| path.starts_with(PACKAGE_DIRECTORY))
         {
             let mut names = match view.find_host_path(&store, directory) {
                 Some(path) => list_file_names(&path),
@@ -67,7 +71,10 @@ impl Profile {
         // Each tree and set of entries has its own directory, because an earlier generation may still
         // run, and its children inherit the mounts on that directory.
         let tree_path = view.find_host_path(&store, &bin_directory);
-        let tree_id = (view.packages.iter().find(|each| each.name == owner))
+        let tree_id = view
+            .packages
+            .iter()
+            .find(|each| each.name == owner)
             .and_then(|package| package.list_parts().pop_first())
             .ok_or(io::ErrorKind::NotFound)?;
         let origin = Path::new(&format!("{tree_id}/{owner}"))
@@ -79,15 +86,21 @@ impl Profile {
             .chain(&paths);
         let key_parts = Vec::from_iter(key_parts.map(|path| path.as_os_str().as_encoded_bytes()));
         let key = hash_in_domain("alias", &key_parts);
-        let root = (self.get_directory().join(ALIASES_DIRECTORY_NAME)).join(hex::encode(&key[..8]));
+        let root = self
+            .get_directory()
+            .join(ALIASES_DIRECTORY_NAME)
+            .join(hex::encode(&key[..8]));
         let get_link_path =
             |path: &Path| PathBuf::from_iter(root.iter().chain(path.iter().skip(1)));
         let alias = get_link_path(&alias_path);
         // `remove_unused_aliases` has replaced the directory, and its tree is installed again.
         if root.is_symlink() {
-            fs_err::remove_file(&root).or_else(|error| match root.is_symlink() {
-                true => Err(error),
-                false => Ok(()),
+            fs_err::remove_file(&root).or_else(|error| {
+                if root.is_symlink() {
+                    Err(error)
+                } else {
+                    Ok(())
+                }
             })?;
         }
         fs_err::create_dir_all(get_link_path(&bin_directory))?;
@@ -145,7 +158,8 @@ fn parse_origin(origin: &Path) -> Option<(TreeId, PackageName, &OsStr, &OsStr)> 
     let [tree_id, owner, program, name] = Vec::from_iter(origin)[..] else {
         return None;
     };
-    let (tree_id, owner) = (tree_id.to_str()?, owner.to_str()?);
+    let tree_id = tree_id.to_str()?;
+    let owner = owner.to_str()?;
     Some((tree_id.parse().ok()?, owner.parse().ok()?, program, name))
 }
 

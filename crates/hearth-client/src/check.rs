@@ -40,9 +40,10 @@ pub fn check_store(
     if !directories.data.try_exists()? {
         // A mistyped home must not pass as an empty store.
         let trust_path = directories.get_trust_path();
-        return match trust_path.try_exists()? {
-            true => Ok(StoreReport::default()),
-            false => Err(ClientError::NotInitialized(trust_path)),
+        return if trust_path.try_exists()? {
+            Ok(StoreReport::default())
+        } else {
+            Err(ClientError::NotInitialized(trust_path))
         };
     }
     let store = Store::new(&directories.data);
@@ -53,7 +54,8 @@ pub fn check_store(
         ..StoreReport::default()
     };
     report.record_error(crate::yanks::list_yanks(directories, Default::default()));
-    let (mut union_parts, mut are_all_generations_read) = (BTreeMap::new(), true);
+    let mut union_parts = BTreeMap::new();
+    let mut are_all_generations_read = true;
     for profile in Profile::list_profiles(directories)? {
         report.record_error(profile.read_current());
         for number in profile.list_generation_numbers()? {
@@ -94,11 +96,17 @@ pub fn check_store(
     };
     let mut findings = Findings::default();
     findings.add_results(check_trees(&output_ids));
-    let (mut obsolete_ids, mut checkable_ids) = (Vec::new(), Vec::new());
+    let mut obsolete_ids = Vec::new();
+    let mut checkable_ids = Vec::new();
     for id in union_ids {
         match union_parts.get(&id) {
             // A union shares the files of its parts.
-            Some(parts) if (findings.corrupt_trees.keys()).any(|each| parts.contains(each)) => {
+            Some(parts)
+                if findings
+                    .corrupt_trees
+                    .keys()
+                    .any(|each| parts.contains(each)) =>
+            {
                 obsolete_ids.push(id)
             }
             Some(parts) if parts.iter().all(|part| ids.binary_search(part).is_ok()) => {
@@ -128,7 +136,9 @@ pub fn check_store(
     {
         return Err(error.into());
     }
-    (report.problems).extend(findings.errors.iter().map(io::Error::to_string));
+    report
+        .problems
+        .extend(findings.errors.iter().map(io::Error::to_string));
     report.problems.sort();
     report.problems.dedup();
     Ok(report)
@@ -196,7 +206,9 @@ fn hash_union(
 ) -> io::Result<BlobId> {
     let path = writer.get_staging_path(id);
     hearth_io::remove_tree(&path)?;
-    let result = (store.write_union(parts, &path)).and_then(|()| Ok(hash_path(&path)?.id));
+    let result = store
+        .write_union(parts, &path)
+        .and_then(|()| Ok(hash_path(&path)?.id));
     hearth_io::remove_tree(&path)?;
     result
 }

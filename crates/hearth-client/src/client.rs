@@ -146,7 +146,10 @@ impl Client {
 
     fn create_evidence_sources(&self, charter: &Charter) -> Vec<SourceLocation> {
         let mut locations = self.settings.list_locations(&self.directories);
-        let mut mirrors: Vec<_> = (charter.services.mirror_urls.iter())
+        let mut mirrors: Vec<_> = charter
+            .services
+            .mirror_urls
+            .iter()
             .map(|url| SourceLocation::parse(url))
             .filter(|mirror| self.settings.use_mirrors && !locations.contains(mirror))
             .collect();
@@ -183,8 +186,9 @@ impl Client {
         on_preview: impl Fn(Preview, &Charter) + Clone + Send + Sync + 'static,
     ) -> Result<VerifiedGraph, ClientError> {
         loop {
-            let graph =
-                (self.query_sources(query.clone(), &get_recency, on_preview.clone())).await?;
+            let graph = self
+                .query_sources(query.clone(), &get_recency, on_preview.clone())
+                .await?;
             if query.revoked_keys.is_empty() {
                 query.revoked_keys = self.fetch_unseen_revocations(&graph, query.detail).await;
                 if !query.revoked_keys.is_empty() {
@@ -203,7 +207,9 @@ impl Client {
         detail: Detail,
     ) -> BTreeSet<KeyIndex> {
         let detailed_packages = graph.list_roots().filter(|_| detail != Detail::Minimal);
-        let keys: BTreeSet<_> = (graph.list_waived().chain(detailed_packages))
+        let keys: BTreeSet<_> = graph
+            .list_waived()
+            .chain(detailed_packages)
             .flat_map(|package| &package.records)
             .filter(|record| !record.is_revoked)
             .map(|record| record.key_index)
@@ -233,7 +239,8 @@ impl Client {
         get_recency: impl Fn(&VerifiedGraph) -> Recency,
         on_preview: impl Fn(Preview, &Charter) + Clone + Send + Sync + 'static,
     ) -> Result<VerifiedGraph, ClientError> {
-        let (directories, network) = (self.directories.clone(), self.genesis.compute_network_id());
+        let directories = self.directories.clone();
+        let network = self.genesis.compute_network_id();
         let (directory, state) = run_blocking(move || {
             migrate_profile_yanks(&directories, |trusted| *trusted == network)?;
             let directory = StateDirectory::lock(get_state_directory(&directories, &network))?;

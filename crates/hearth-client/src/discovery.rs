@@ -84,7 +84,8 @@ impl Drop for Daemon {
 async fn browse_peers(network: &NetworkId) -> anyhow::Result<BTreeSet<SocketAddr>> {
     // A peer sends each address only over its own protocol. A single daemon would list the answer
     // over one protocol as known, which suppresses that over the other (RFC 6762, section 7.1).
-    let (mut daemons, mut events) = (Vec::new(), SelectAll::new());
+    let mut daemons = Vec::new();
+    let mut events = SelectAll::new();
     for other_protocol in [IfKind::IPv6, IfKind::IPv4] {
         let daemon = Daemon(ServiceDaemon::new()?);
         daemon.0.disable_interface(other_protocol)?;
@@ -93,17 +94,22 @@ async fn browse_peers(network: &NetworkId) -> anyhow::Result<BTreeSet<SocketAddr
     }
     let interfaces = if_addrs::get_if_addrs()?;
     let rank_address = |address: &SocketAddr| {
-        let is_local = (interfaces.iter()).any(|each| is_in_subnet(address.ip(), &each.addr));
+        let is_local = interfaces
+            .iter()
+            .any(|each| is_in_subnet(address.ip(), &each.addr));
         (!is_local, address.is_ipv6(), *address)
     };
-    let (mut deadline, mut addresses) = (Instant::now() + BROWSE_TIMEOUT, BTreeMap::new());
+    let mut deadline = Instant::now() + BROWSE_TIMEOUT;
+    let mut addresses = BTreeMap::new();
     while addresses.len() < MAX_HINT_COUNT
         && Instant::now() < deadline
         && let Ok(Some(event)) = timeout_at(deadline, events.next()).await
     {
         if let ServiceEvent::ServiceResolved(service) = event
             && service.get_property_val_str(NETWORK_PROPERTY) == Some(&network.to_string())
-            && let Some(address) = (service.get_addresses().iter())
+            && let Some(address) = service
+                .get_addresses()
+                .iter()
                 .map(|ip| SocketAddr::new(ip.to_ip_addr(), service.get_port()))
                 .filter(|address| is_lan_peer_address(*address))
                 .chain(addresses.get(service.get_fullname()).copied())
@@ -153,10 +159,8 @@ impl Advertisement {
         if ips.is_empty() {
             service = service.enable_addr_auto();
         }
-        let (daemon, full_name) = (
-            Daemon(ServiceDaemon::new()?),
-            service.get_fullname().to_owned(),
-        );
+        let daemon = Daemon(ServiceDaemon::new()?);
+        let full_name = service.get_fullname().to_owned();
         if address.is_ipv4() {
             daemon.0.disable_interface(IfKind::IPv6)?;
         }

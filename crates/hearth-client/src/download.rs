@@ -86,7 +86,10 @@ impl Client {
 /// Appends the `candidates` whose locations are not among `sources`.
 fn add_new_sources(sources: &mut Vec<Source>, candidates: impl IntoIterator<Item = Source>) {
     for candidate in candidates {
-        if (sources.iter()).all(|source| source.location != candidate.location) {
+        if sources
+            .iter()
+            .all(|source| source.location != candidate.location)
+        {
             sources.push(candidate);
         }
     }
@@ -141,12 +144,15 @@ impl<'a> Downloader<'a> {
     ) -> Result<Vec<BlobRef>, ClientError> {
         let store = Store::new(&self.client.directories.data);
         let mut seen_ids = HashSet::new();
-        let missing_blobs: Vec<_> = (closure.iter().filter(|package| !package.is_built_locally))
+        let missing_blobs: Vec<_> = closure
+            .iter()
+            .filter(|package| !package.is_built_locally)
             .filter_map(|package| package.output)
             .filter(|blob| seen_ids.insert(blob.id) && !store.contains(blob.id))
             .collect();
         if !missing_blobs.is_empty() && !self.is_staging_known {
-            let (writer, own_ids) = (self.writer.clone(), self.staged_ids.clone());
+            let writer = self.writer.clone();
+            let own_ids = self.staged_ids.clone();
             self.staged_ids =
                 run_blocking(move || writer.recover_staged(&seen_ids, &own_ids)).await?;
             self.is_staging_known = true;
@@ -196,7 +202,10 @@ impl<'a> Downloader<'a> {
 
     /// Maps each output of `closure` to the installed output of the same name, if there is one.
     fn find_bases(&self, store: &Store, closure: &[ClosurePackage]) -> HashMap<BlobRef, DeltaBase> {
-        let installed_blobs: HashMap<_, _> = (self.installed.packages.values())
+        let installed_blobs: HashMap<_, _> = self
+            .installed
+            .packages
+            .values()
             .filter(|package| package.local_run.is_none())
             .filter_map(|package| Some(((&package.name, &package.output_name), package.output?)))
             .collect();
@@ -205,7 +214,9 @@ impl<'a> Downloader<'a> {
             let path = store.get_path(blob.id);
             Some((package.output?, DeltaBase { blob, path }))
         };
-        (closure.iter().filter_map(find_base))
+        closure
+            .iter()
+            .filter_map(find_base)
             .filter(|(blob, base)| *blob != base.blob)
             .collect()
     }
@@ -242,7 +253,8 @@ impl<'a> Downloader<'a> {
             self.staged_ids.insert(blobs[index].id);
         };
         let fetch =
-            (self.fetcher).fetch_until_cancelled(&self.cancellation, jobs, bases, record_blob);
+            self.fetcher
+                .fetch_until_cancelled(&self.cancellation, jobs, bases, record_blob);
         tokio::select! {
             result = fetch => result,
             never = report_progress => never,

@@ -39,7 +39,9 @@ impl Profile {
         match name {
             "PATH" => vec![current.join(BIN_DIRECTORY)],
             "PYTHONPATH" => vec![prefix.join(PYTHON_DIRECTORY)],
-            _ => (BUILD_SEARCH_PATHS.iter().filter(|(each, _)| *each == name))
+            _ => BUILD_SEARCH_PATHS
+                .iter()
+                .filter(|(each, _)| *each == name)
                 .flat_map(|(_, subdirectories)| subdirectories.iter().map(|each| prefix.join(each)))
                 .collect(),
         }
@@ -69,7 +71,9 @@ impl Profile {
             .iter()
             .any(|each| each.get_name() == self.get_name());
         let is_implicit = *self.get_name() == ProfileName::default() || is_launcher && is_in_path;
-        (profiles.into_iter().next())
+        profiles
+            .into_iter()
+            .next()
             .filter(|first| is_implicit && first.get_name() != self.get_name())
     }
 
@@ -82,9 +86,12 @@ impl Profile {
     ) -> io::Result<Variables> {
         let store = self.get_store();
         let get_mount_path = |name: &str| Path::new(PACKAGE_DIRECTORY).join(name);
-        let mut program_paths: Vec<_> = (view.packages[..view.primary_count].iter())
+        let mut program_paths: Vec<_> = view.packages[..view.primary_count]
+            .iter()
             .filter(|package| {
-                (package.list_stored_paths(&store).iter())
+                package
+                    .list_stored_paths(&store)
+                    .iter()
                     .any(|tree| tree.join("bin").symlink_metadata().is_ok())
             })
             .map(|package| get_mount_path(package.name.as_str()).join("bin"))
@@ -107,12 +114,15 @@ impl Profile {
         let list_build_paths = |variable, subdirectories: &[&str]| {
             let mut paths = list_enclosing_paths(variable);
             for (name, tree) in &trees {
-                let existing = (subdirectories.iter()).filter(|each| has_directory(tree, each));
+                let existing = subdirectories
+                    .iter()
+                    .filter(|each| has_directory(tree, each));
                 paths.extend(existing.map(|each| get_mount_path(name).join(each)));
             }
             paths
         };
-        let python_paths = (list_python_directories(&trees).into_iter())
+        let python_paths = list_python_directories(&trees)
+            .into_iter()
             .map(|(name, subdirectory)| get_mount_path(name).join(subdirectory));
         let paths = [
             ("PATH", program_paths),
@@ -163,7 +173,8 @@ impl Profile {
 
 fn list_inherited_paths(name: &str) -> Vec<PathBuf> {
     // Splitting an empty value would give one empty entry, which means the working directory.
-    let value = (std::env::var_os(name).filter(|value| !value.is_empty()))
+    let value = std::env::var_os(name)
+        .filter(|value| !value.is_empty())
         .or((name == "PATH").then(|| DEFAULT_PATH.into()));
     value.iter().flat_map(std::env::split_paths).collect()
 }
@@ -173,7 +184,8 @@ fn list_inherited_paths(name: &str) -> Vec<PathBuf> {
 pub(crate) fn has_directory(tree: &Path, subdirectory: impl AsRef<Path>) -> bool {
     subdirectory.as_ref().ancestors().all(|ancestor| {
         let path: PathBuf = tree.join(ancestor).components().collect();
-        (path.symlink_metadata()).is_ok_and(|metadata| metadata.is_dir())
+        path.symlink_metadata()
+            .is_ok_and(|metadata| metadata.is_dir())
     })
 }
 
@@ -193,10 +205,12 @@ pub(crate) fn list_library_trees<'a>(store: &Store, view: &View<'a>) -> Vec<(&'a
         name.starts_with(b"ld-linux") || name.starts_with(b"ld-musl")
     };
     let has_loader = |tree: &Path| {
-        (["lib", "lib64"].iter())
+        ["lib", "lib64"]
+            .iter()
             .any(|each| list_file_names(&tree.join(each)).iter().any(is_loader))
     };
-    (view.packages.iter())
+    view.packages
+        .iter()
         .map(|package| (package.name.as_str(), package.list_stored_paths(store)))
         .filter(|(_, trees)| !trees.iter().any(|tree| has_loader(tree)))
         .flat_map(|(name, trees)| trees.into_iter().map(move |tree| (name, tree)))
@@ -206,7 +220,8 @@ pub(crate) fn list_library_trees<'a>(store: &Store, view: &View<'a>) -> Vec<(&'a
 /// Returns the package name and the subdirectory of each `site-packages` in `trees`. If they have an
 /// interpreter, those of other Python versions are omitted, and so is its own, which it finds.
 pub(crate) fn list_python_directories<'a>(trees: &[(&'a str, PathBuf)]) -> Vec<(&'a str, PathBuf)> {
-    let (mut directories, mut interpreter_directory) = (Vec::new(), None);
+    let mut directories = Vec::new();
+    let mut interpreter_directory = None;
     for (package, tree) in trees {
         let mut names = list_file_names(&tree.join("lib"));
         names.retain(|name| name.as_encoded_bytes().starts_with(b"python3"));

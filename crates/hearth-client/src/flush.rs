@@ -24,9 +24,10 @@ pub(crate) fn sync_trees(
     total_bytes: u64,
     directory: &fs_err::File,
 ) -> io::Result<()> {
-    let max_count = match has_ordered_metadata(directory.path()) {
-        true => compute_max_fsync_count(&read_meminfo(), total_bytes),
-        false => 0,
+    let max_count = if has_ordered_metadata(directory.path()) {
+        compute_max_fsync_count(&read_meminfo(), total_bytes)
+    } else {
+        0
     };
     let mut entry_paths = Vec::new();
     for entry in paths.flat_map(|path| walkdir::WalkDir::new(path).follow_root_links(false)) {
@@ -56,7 +57,9 @@ fn read_meminfo() -> String {
 
 fn count_other_dirty_bytes(meminfo: &str, own_bytes: u64) -> u64 {
     let parse_kibibytes = |line: &str| {
-        let value = (line.strip_prefix("Dirty:")).or(line.strip_prefix("Writeback:"))?;
+        let value = line
+            .strip_prefix("Dirty:")
+            .or(line.strip_prefix("Writeback:"))?;
         value.split_whitespace().next()?.parse::<u64>().ok()
     };
     let dirty_bytes = meminfo.lines().filter_map(parse_kibibytes).sum::<u64>() << 10;
@@ -70,16 +73,24 @@ fn compute_max_fsync_count(meminfo: &str, own_bytes: u64) -> usize {
 }
 
 fn sync_entries(paths: &[PathBuf]) -> io::Result<()> {
-    let chunk_length = (paths.len().div_ceil(MAX_THREAD_COUNT)).max(MIN_FSYNCS_PER_THREAD);
+    let chunk_length = paths
+        .len()
+        .div_ceil(MAX_THREAD_COUNT)
+        .max(MIN_FSYNCS_PER_THREAD);
     let sync_chunk = |paths: &[PathBuf]| {
-        (paths.iter()).try_for_each(|path| fs_err::File::open(path)?.sync_all())
+        paths
+            .iter()
+            .try_for_each(|path| fs_err::File::open(path)?.sync_all())
     };
     std::thread::scope(|scope| {
-        let threads: Vec<_> = (paths.chunks(chunk_length))
+        let threads: Vec<_> = paths
+            .chunks(chunk_length)
             .map(|chunk| std::thread::Builder::new().spawn_scoped(scope, || sync_chunk(chunk)))
             .collect::<io::Result<_>>()?;
         threads.into_iter().try_for_each(|thread| {
-            (thread.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            thread
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
         })
     })
 }

@@ -122,7 +122,9 @@ impl Client {
         let is_upgrade = operation == Operation::Upgrade;
         let keeps_pins = options.keeps_pins(operation);
         let packages = BTreeSet::from_iter(options.packages.iter().map(|name| &name.package));
-        let mut names: BTreeSet<_> = (manifest.roots.keys())
+        let mut names: BTreeSet<_> = manifest
+            .roots
+            .keys()
             .filter(|name| packages.contains(&name.package) || is_upgrade && packages.is_empty())
             .collect();
         let is_installed =

@@ -29,11 +29,11 @@ impl Profile {
     pub(crate) fn select_interpreter(&self) -> io::Result<PathBuf> {
         let executable = std::env::current_exe()?;
         // Linux appends this to the path of a file that was replaced.
-        let replacement = (executable
+        let replacement = executable
             .as_os_str()
             .as_bytes()
-            .strip_suffix(b" (deleted)"))
-        .map(|path| PathBuf::from(OsStr::from_bytes(path)));
+            .strip_suffix(b" (deleted)")
+            .map(|path| PathBuf::from(OsStr::from_bytes(path)));
         let siblings = list_parsed_names(&self.get_profiles_directory())?.into_iter();
         let existing = std::iter::once(self.clone())
             .chain(siblings.map(|name| self.get_sibling(name)))
@@ -53,7 +53,9 @@ impl Profile {
     }
 
     fn copy_executable(&self) -> io::Result<PathBuf> {
-        let path = (self.get_profiles_directory()).with_file_name(INTERPRETER_FILE_NAME);
+        let path = self
+            .get_profiles_directory()
+            .with_file_name(INTERPRETER_FILE_NAME);
         let mut file = PendingFile::create_in(&path.with_file_name(""))?;
         io::copy(&mut fs_err::File::open("/proc/self/exe")?, &mut file)?;
         file.as_file()
@@ -115,7 +117,11 @@ pub(crate) fn write_launchers(
     remove_tree(&original)?;
     remove_tree(&link)?;
     let mut options = fs_err::OpenOptions::new();
-    let mut file = (options.write(true).create_new(true).mode(0o555)).open(&original)?;
+    let mut file = options
+        .write(true)
+        .create_new(true)
+        .mode(0o555)
+        .open(&original)?;
     file.write_all(script)?;
     file.sync_all()?;
     // A script that is open for writing cannot be executed.

@@ -46,7 +46,8 @@ impl Profile {
     /// Returns whether `/pkg` is a symlink to a view of this profile.
     pub fn is_linked(&self) -> bool {
         let view_path = Path::new(PACKAGE_DIRECTORY).canonicalize().ok();
-        (view_path.zip(self.get_directory().canonicalize().ok()))
+        view_path
+            .zip(self.get_directory().canonicalize().ok())
             .is_some_and(|(view_path, directory)| view_path.starts_with(directory))
     }
 
@@ -73,7 +74,8 @@ impl Profile {
         if generation.number == 0 {
             return Ok(());
         }
-        let (store, manifest) = (self.get_store(), &generation.manifest);
+        let store = self.get_store();
+        let manifest = &generation.manifest;
         let directory = self.get_generation_path(generation.number);
         let _lock = DirectoryLock::acquire_blocking(&directory)?;
         let launcher = format_launcher(&self.select_interpreter()?);
@@ -172,7 +174,8 @@ struct PackageEntry {
 }
 
 fn write_prefix(directory: &Path, store: &Store, view: &View) -> io::Result<()> {
-    let (mut omitted_names, mut omitted_trees) = (BTreeSet::new(), String::new());
+    let mut omitted_names = BTreeSet::new();
+    let mut omitted_trees = String::new();
     for package in &view.packages {
         let id = package.compute_tree_id();
         if !store.contains(id) {
@@ -193,13 +196,14 @@ fn write_prefix(directory: &Path, store: &Store, view: &View) -> io::Result<()> 
     };
     let view_link = Path::new("../..").join(VIEW_DIRECTORY);
     for subdirectory in ["include", "lib", "share"] {
-        let sources = (trees
+        let sources = trees
             .iter()
-            .filter(|(_, tree)| has_directory(tree, subdirectory)))
-        .map(|(name, _)| create_entry(name, subdirectory.as_ref()));
+            .filter(|(_, tree)| has_directory(tree, subdirectory))
+            .map(|(name, _)| create_entry(name, subdirectory.as_ref()));
         link_union(&directory.join(subdirectory), sources.collect(), &view_link)?;
     }
-    let sources = (list_python_directories(&trees).into_iter())
+    let sources = list_python_directories(&trees)
+        .into_iter()
         .map(|(name, subdirectory)| create_entry(name, &subdirectory));
     link_union(
         &directory.join(PYTHON_DIRECTORY),
@@ -229,7 +233,10 @@ fn link_union(directory: &Path, sources: Vec<PackageEntry>, view_link: &Path) ->
                 store_path: entry.path(),
                 view_path: source.view_path.join(entry.file_name()),
             };
-            (children.entry(entry.file_name()).or_default()).push((child, entry.file_type()?));
+            children
+                .entry(entry.file_name())
+                .or_default()
+                .push((child, entry.file_type()?));
         }
     }
     for (name, mut candidates) in children {
@@ -247,11 +254,12 @@ fn link_union(directory: &Path, sources: Vec<PackageEntry>, view_link: &Path) ->
             continue;
         }
         // A symlink to `/pkg/...` would dangle on a host without that directory.
-        let target = (file_type
+        let target = file_type
             .is_symlink()
-            .then(|| fs_err::read_link(&first.store_path)))
-        .transpose()?;
-        let view_path = (target.as_deref())
+            .then(|| fs_err::read_link(&first.store_path))
+            .transpose()?;
+        let view_path = target
+            .as_deref()
             .and_then(|target| target.strip_prefix(PACKAGE_DIRECTORY).ok())
             .unwrap_or(&first.view_path);
         symlink(view_link.join(view_path), directory.join(name))?;

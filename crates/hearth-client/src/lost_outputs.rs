@@ -54,8 +54,10 @@ impl LossMonitor<'_> {
     }
 
     async fn fetch_reasons(&self) -> Option<Vec<(BlobRef, String)>> {
-        let (channel, sequence) =
-            (self.release.as_ref()).filter(|_| self.client.settings.use_mirrors)?;
+        let (channel, sequence) = self
+            .release
+            .as_ref()
+            .filter(|_| self.client.settings.use_mirrors)?;
         let query = ReleaseQuery {
             sequence: *sequence,
             ..ReleaseQuery::default()

@@ -115,7 +115,8 @@ pub fn collect_garbage(
 ) -> Result<GcReport, ClientError> {
     let store = Store::new(&directories.data);
     let writer = store.lock(|| reporter.report_lock_wait())?;
-    let (mut report, mut live) = (GcReport::default(), LiveSet::default());
+    let mut report = GcReport::default();
+    let mut live = LiveSet::default();
     let mut old_generations = Vec::new();
     for profile in Profile::list_profiles(directories)? {
         profile.remove_tombstones(&writer)?;
@@ -141,10 +142,10 @@ pub fn collect_garbage(
     let used_ids = find_used_trees(&store)?;
     for (profile, number) in old_generations.into_iter().rev() {
         let generation = profile.read_generation(number);
-        let is_used = (generation
+        let is_used = generation
             .iter()
-            .flat_map(|each| each.manifest.list_trees()))
-        .any(|(id, _)| used_ids.contains(&id) && !live.tree_ids.contains(&id));
+            .flat_map(|each| each.manifest.list_trees())
+            .any(|(id, _)| used_ids.contains(&id) && !live.tree_ids.contains(&id));
         if !is_used && profile.remove_generation(&writer, number)? {
             report.removed_generation_count += 1;
         } else {
@@ -155,7 +156,8 @@ pub fn collect_garbage(
     let is_live = |id| live.tree_ids.contains(&id) || used_ids.contains(&id);
     dead_ids.retain(|id| !is_live(*id));
     // A union consists of hard links to the files of its parts.
-    let dead_paths = (dead_ids.par_iter())
+    let dead_paths = dead_ids
+        .par_iter()
         .filter(|id| !matches!(id, TreeId::Union(_)))
         .map(|id| store.get_path(*id));
     report.removed_bytes = dead_paths.map(|path| measure_files(&path)).sum();

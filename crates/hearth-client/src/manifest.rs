@@ -84,9 +84,12 @@ impl InstalledPackage {
     }
 
     pub fn get_tree_id(&self) -> Option<TreeId> {
-        self.output.map(|blob| match self.local_run.is_some() {
-            true => TreeId::Local(blob.id),
-            false => TreeId::Fetched(blob.id),
+        self.output.map(|blob| {
+            if self.local_run.is_some() {
+                TreeId::Local(blob.id)
+            } else {
+                TreeId::Fetched(blob.id)
+            }
         })
     }
 }
@@ -130,7 +133,8 @@ impl Manifest {
         root: &OutputRef,
         id: &ClosureId,
     ) -> Option<&InstalledPackage> {
-        (self.shadowed_packages.get(root))
+        self.shadowed_packages
+            .get(root)
             .and_then(|packages| packages.get(id))
             .or_else(|| self.packages.get(id))
     }
@@ -141,8 +145,9 @@ impl Manifest {
         let mut packages = BTreeMap::new();
         for (name, root) in &self.roots {
             for id in self.list_closure([root.closure_id]) {
-                let package =
-                    (self.find_package_of(name, &id)).expect("`packages` holds each closure");
+                let package = self
+                    .find_package_of(name, &id)
+                    .expect("`packages` holds each closure");
                 let entry = packages
                     .entry((id, &package.version))
                     .or_insert((package, None));
@@ -168,7 +173,8 @@ impl Manifest {
 
     /// Returns the ids of `roots` and of everything that they need at run time.
     pub fn list_closure(&self, roots: impl IntoIterator<Item = ClosureId>) -> BTreeSet<ClosureId> {
-        let (mut closure, mut stack) = (BTreeSet::new(), Vec::from_iter(roots));
+        let mut closure = BTreeSet::new();
+        let mut stack = Vec::from_iter(roots);
         while let Some(id) = stack.pop() {
             if closure.insert(id) {
                 stack.extend(
@@ -184,7 +190,8 @@ impl Manifest {
 
     /// Returns the closure of `names`, which are keys of `roots`, dependencies first.
     pub(crate) fn to_closure(&self, names: &BTreeSet<OutputRef>) -> Vec<ClosurePackage> {
-        let (mut closure, mut visited_ids) = (Vec::new(), HashSet::new());
+        let mut closure = Vec::new();
+        let mut visited_ids = HashSet::new();
         let mut stack: Vec<_> = names
             .iter()
             .map(|name| (name, self.roots[name].closure_id, false))
@@ -193,7 +200,9 @@ impl Manifest {
             if !is_expanded && !visited_ids.insert(id) {
                 continue;
             }
-            let package = (self.find_package_of(root, &id)).expect("`packages` holds each closure");
+            let package = self
+                .find_package_of(root, &id)
+                .expect("`packages` holds each closure");
             let dependencies = package.runtime_dependencies.iter();
             if is_expanded {
                 closure.push(ClosurePackage {
@@ -254,7 +263,9 @@ impl Manifest {
                 replaces_accepted_output: package.is_built_locally
                     && get_content(graph, package).is_some_and(|each| !each.is_local()),
             };
-            let previous = (self.packages.insert(package.closure_id, installed))
+            let previous = self
+                .packages
+                .insert(package.closure_id, installed)
                 .filter(|previous| previous.action != package.action);
             replaced.extend(previous.map(|previous| (package.closure_id, previous)));
         }
@@ -295,7 +306,8 @@ impl Manifest {
     pub(crate) fn remove_unreachable(&mut self) {
         let reachable_ids = self.list_root_closure();
         self.packages.retain(|id, _| reachable_ids.contains(id));
-        (self.shadowed_packages).retain(|name, _| self.roots.contains_key(name));
+        self.shadowed_packages
+            .retain(|name, _| self.roots.contains_key(name));
     }
 
     pub(crate) fn list_pinned_closure(&self) -> BTreeSet<ClosureId> {
@@ -311,7 +323,8 @@ impl Manifest {
 /// Returns the packages of the build graph of `root` whose waived variant is an input of their
 /// dependents. That happens only in version 1; a version 2 witness builds its own copy.
 fn list_waived_inputs(graph: &VerifiedGraph, root: &PackageName) -> BTreeSet<PackageName> {
-    let (mut required_names, mut waived_names) = (BTreeSet::from([root]), BTreeSet::new());
+    let mut required_names = BTreeSet::from([root]);
+    let mut waived_names = BTreeSet::new();
     for package in graph.packages.iter().rev() {
         if required_names.contains(&package.recipe.name) {
             required_names.extend(package.recipe.dependencies.keys().map(|name| &name.package));

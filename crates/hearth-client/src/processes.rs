@@ -50,7 +50,10 @@ impl Scanner {
     fn scan_mounts(&mut self, directory: &Path) {
         let read_link = |name| std::fs::read_link(directory.join(name)).ok();
         let namespace = read_link("ns/mnt").zip(read_link("root"));
-        if (namespace.as_ref()).is_some_and(|key| self.scanned_namespaces.contains(key)) {
+        if namespace
+            .as_ref()
+            .is_some_and(|key| self.scanned_namespaces.contains(key))
+        {
             return;
         }
         let Ok(mounts) = std::fs::read(directory.join("mountinfo")) else {
@@ -65,11 +68,13 @@ impl Scanner {
     /// Returns the tree that a line of `mountinfo` mounts.
     fn parse_mount(&self, directory: &Path, line: &str) -> Option<TreeId> {
         let mut fields = line.split(' ').skip(3);
-        let (source, mount_point) = (fields.next()?, fields.next()?);
+        let source = fields.next()?;
+        let mount_point = fields.next()?;
         // The parts of a union that the store lacks are mounted entry by entry.
         let parse_name = |path: &Path| path.file_name()?.to_str()?.parse::<TreeId>().ok();
-        let (id, root) =
-            (Path::new(source).ancestors()).find_map(|path| Some((parse_name(path)?, path)))?;
+        let (id, root) = Path::new(source)
+            .ancestors()
+            .find_map(|path| Some((parse_name(path)?, path)))?;
         let relative_path = Path::new(source).strip_prefix(root.parent()?).ok()?;
         // `source` is relative to its file system, so only the inode tells two stores apart.
         let tree = self.store_directory.join(relative_path).metadata().ok()?;
@@ -82,9 +87,14 @@ impl Scanner {
     fn scan_open_files(&mut self, directory: &Path) {
         let maps = std::fs::read(directory.join("maps")).unwrap_or_default();
         let maps = String::from_utf8_lossy(&maps);
-        let mapped_paths = (maps.lines()).filter_map(|line| Some(line[line.find('/')?..].into()));
+        let mapped_paths = maps
+            .lines()
+            .filter_map(|line| Some(line[line.find('/')?..].into()));
         let descriptors = std::fs::read_dir(directory.join("fd"));
-        let links = (descriptors.into_iter().flatten().flatten())
+        let links = descriptors
+            .into_iter()
+            .flatten()
+            .flatten()
             .map(|entry| entry.path())
             .chain([directory.join("cwd")]);
         let parse_id = |path: PathBuf| {

@@ -281,16 +281,18 @@ impl Profile {
         generation: &Generation,
     ) -> io::Result<()> {
         self.update_links(generation)?;
-        let (link, target) = (self.get_current_path(), generation.number.to_string());
+        let link = self.get_current_path();
+        let target = generation.number.to_string();
         replace_symlink(&link, Path::new(&target)).map_err(|error| {
-            match link
+            if link
                 .read_link()
                 .is_ok_and(|actual| actual == Path::new(&target))
             {
-                true => io::Error::other(format!(
+                io::Error::other(format!(
                     "generation {target} is current, but may not be after a power loss: {error}"
-                )),
-                false => error,
+                ))
+            } else {
+                error
             }
         })
     }

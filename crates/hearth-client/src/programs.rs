@@ -21,7 +21,9 @@ impl Manifest {
         store: &Store,
         is_selected: impl Fn(&PackageName) -> bool,
     ) -> Vec<OsString> {
-        let mut names: Vec<_> = (self.list_root_packages().iter())
+        let mut names: Vec<_> = self
+            .list_root_packages()
+            .iter()
             .filter(|package| is_selected(package.name))
             .filter_map(|package| self.find_bin_directory(store, package))
             .flat_map(|directory| list_file_names(&directory))
@@ -35,17 +37,20 @@ impl Manifest {
     pub fn find_program_owner(&self, store: &Store, program: &OsStr) -> Option<&PackageName> {
         let packages = self.list_root_packages().into_iter();
         let owners = packages.filter(|package| {
-            (self.find_bin_directory(store, package))
+            self.find_bin_directory(store, package)
                 .is_some_and(|directory| directory.join(program).symlink_metadata().is_ok())
         });
-        (owners.map(|package| package.name)).min_by_key(|name| name.as_str() != program)
+        owners
+            .map(|package| package.name)
+            .min_by_key(|name| name.as_str() != program)
     }
 
     fn find_bin_directory(&self, store: &Store, root: &ViewPackage) -> Option<PathBuf> {
         let path = store.get_path(root.compute_tree_id()).join("bin");
-        match path.is_symlink() {
-            true => View::new(self, Some(root.name)).find_bin_directory(store, root.name),
-            false => Some(path),
+        if path.is_symlink() {
+            View::new(self, Some(root.name)).find_bin_directory(store, root.name)
+        } else {
+            Some(path)
         }
     }
 }
@@ -69,11 +74,14 @@ impl View<'_> {
     }
 
     pub(crate) fn resolve_symlinks(&self, store: &Store, path: &Path) -> Option<PathBuf> {
-        let find_entry = |path: &Path| match path == Path::new(PACKAGE_DIRECTORY) {
-            true => Ok(Some(PathEntry::Directory)),
-            false => (self.find_host_path(store, path))
-                .map(|path| PathEntry::from_metadata(&path, &path.symlink_metadata()?))
-                .transpose(),
+        let find_entry = |path: &Path| {
+            if path == Path::new(PACKAGE_DIRECTORY) {
+                Ok(Some(PathEntry::Directory))
+            } else {
+                self.find_host_path(store, path)
+                    .map(|path| PathEntry::from_metadata(&path, &path.symlink_metadata()?))
+                    .transpose()
+            }
         };
         resolve_path(path, find_entry).ok()?
     }
@@ -85,7 +93,10 @@ impl View<'_> {
         };
         let mut components = relative_path.iter();
         let name = components.next()?;
-        let package = (self.packages.iter()).find(|each| each.name.as_str() == name)?;
+        let package = self
+            .packages
+            .iter()
+            .find(|each| each.name.as_str() == name)?;
         let mut host_path = store.get_path(package.compute_tree_id());
         host_path.extend(components);
         Some(host_path)

@@ -86,19 +86,26 @@ impl Project {
     pub(crate) fn read_file(&self) -> Result<ProjectFile, Diagnostic> {
         let path = self.get_file_path();
         let file: ProjectFile = load_toml(&path)?;
-        match file.packages.is_empty() {
-            true => Err(Diagnostic::new(&path, "`packages` is empty")),
-            false => Ok(file),
+        if file.packages.is_empty() {
+            Err(Diagnostic::new(&path, "`packages` is empty"))
+        } else {
+            Ok(file)
         }
     }
 
     pub(crate) fn read_lock(&self) -> Result<Option<LockFile>, Diagnostic> {
         let path = self.get_lock_path();
-        let lock: Option<LockFile> = (path.symlink_metadata().is_ok().then(|| load_toml(&path)))
+        let lock: Option<LockFile> = path
+            .symlink_metadata()
+            .is_ok()
+            .then(|| load_toml(&path))
             .transpose()
-            .map_err(|error| match path.is_symlink() {
-                true => error.with_hint("this is a symlink; repair its target, or delete it"),
-                false => error,
+            .map_err(|error| {
+                if path.is_symlink() {
+                    error.with_hint("this is a symlink; repair its target, or delete it")
+                } else {
+                    error
+                }
             })?;
         match lock.as_ref().map(|lock| lock.version) {
             None | Some(LOCK_FILE_VERSION) => Ok(lock),

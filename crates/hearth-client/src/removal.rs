@@ -43,15 +43,17 @@ pub(crate) fn move_or_remove(path: &Path, trash_path: &Path) -> io::Result<()> {
 
 /// Completes an interrupted deletion of `path`, if there was one.
 pub(crate) fn remove_tombstone(path: &Path) -> io::Result<()> {
-    match has_tombstone(path) {
-        true => remove_tree(path),
-        false => Ok(()),
+    if has_tombstone(path) {
+        remove_tree(path)
+    } else {
+        Ok(())
     }
 }
 
 /// Calls [`remove_tombstone`] for each name in `directory` that parses as `T`.
 pub(crate) fn remove_tombstones<T: FromStr + Ord + ToString>(directory: &Path) -> io::Result<()> {
-    (list_parsed_names::<T>(directory)?.iter())
+    list_parsed_names::<T>(directory)?
+        .iter()
         .try_for_each(|name| remove_tombstone(&directory.join(name.to_string())))
 }
 

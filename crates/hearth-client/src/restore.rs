@@ -24,7 +24,8 @@ impl Client {
         let current_number = profile.read_current()?.number;
         let mut numbers = profile.list_generation_numbers()?;
         numbers.sort_by_key(|number| *number != current_number);
-        let (delta_bases, mut failed_blobs) = (Manifest::default(), HashSet::new());
+        let delta_bases = Manifest::default();
+        let mut failed_blobs = HashSet::new();
         // `fsck` reports a damaged generation.
         for generation in numbers
             .into_iter()
@@ -36,7 +37,8 @@ impl Client {
             }
             let mut closure =
                 manifest.to_closure(&BTreeSet::from_iter(manifest.roots.keys().cloned()));
-            let (writer, charter) = (locked.writer.clone(), self.read_charter()?);
+            let writer = locked.writer.clone();
+            let charter = self.read_charter()?;
             let mut downloader = Downloader::new(self, writer.clone(), &delta_bases);
             if generation.number != current_number {
                 downloader.disable_waiting();
@@ -83,13 +85,17 @@ fn restore_local_output(
     writer: &StoreWriter,
     package: &ClosurePackage,
 ) -> io::Result<()> {
-    let Some(blob) = (package.output)
+    let Some(blob) = package
+        .output
         .filter(|blob| package.is_built_locally && !store.contains(TreeId::Local(blob.id)))
     else {
         return Ok(());
     };
     let paths = LocalStore::list_copy_paths(&store.get_local_builds_path(), &package.output_name)?;
-    match (paths.iter()).find(|path| hash_path(path).is_ok_and(|actual| actual == blob)) {
+    match paths
+        .iter()
+        .find(|path| hash_path(path).is_ok_and(|actual| actual == blob))
+    {
         Some(source) => writer.insert_tree(TreeId::Local(blob.id), |path| {
             copy_verified_tree(source, path, blob.id)
         }),

@@ -71,7 +71,8 @@ impl Packer {
         let is_skipped = |id: &BlobId| match self.skipped_ids.contains(id) {
             _ if self.shutdown.is_cancelled() => false,
             true => !is_retry_due || self.pack_tree(*id).is_err(),
-            false => (self.pack_tree(*id))
+            false => self
+                .pack_tree(*id)
                 .inspect_err(|error| tracing::error!("output {id} is not shared: {error:#}"))
                 .is_err(),
         };

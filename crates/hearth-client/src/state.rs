@@ -28,7 +28,8 @@ impl SavedState {
     /// Returns the charter of the last query, or that of `log` if it is later.
     pub(crate) fn get_charter(&self, log: &LogClient) -> Charter {
         let stored = log.get_charter();
-        (self.charter.as_ref())
+        self.charter
+            .as_ref()
             .filter(|charter| charter.sequence >= stored.sequence)
             .unwrap_or(&stored)
             .clone()

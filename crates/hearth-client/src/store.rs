@@ -54,7 +54,9 @@ impl Store {
     }
 
     pub fn contains(&self, id: impl Into<TreeId>) -> bool {
-        (self.get_path(id).symlink_metadata()).is_ok_and(|metadata| !is_tombstone(&metadata))
+        self.get_path(id)
+            .symlink_metadata()
+            .is_ok_and(|metadata| !is_tombstone(&metadata))
     }
 
     pub(crate) fn list_trees(&self) -> io::Result<Vec<TreeId>> {
@@ -170,11 +172,14 @@ impl StoreWriter {
                 None => remove_tree(&entry.path()).err().map(Err),
             }
         };
-        let found_ids: Vec<_> =
-            (entries.par_iter().filter_map(select_entry)).collect::<io::Result<_>>()?;
+        let found_ids: Vec<_> = entries
+            .par_iter()
+            .filter_map(select_entry)
+            .collect::<io::Result<_>>()?;
         let recover_tree =
             |id| Ok((own_ids.contains(&id) || self.rewrite_staged(id)?).then_some(id));
-        (found_ids.into_par_iter())
+        found_ids
+            .into_par_iter()
             .filter_map(|id| recover_tree(id).transpose())
             .collect()
     }
@@ -188,9 +193,10 @@ impl StoreWriter {
         let copy_path = path.with_extension("copy");
         let is_intact = copy_verified_tree(&path, &copy_path, id).is_ok();
         remove_tree(&path)?;
-        match is_intact {
-            true => fs_err::rename(copy_path, path)?,
-            false => remove_tree(&copy_path)?,
+        if is_intact {
+            fs_err::rename(copy_path, path)?
+        } else {
+            remove_tree(&copy_path)?
         }
         Ok(is_intact)
     }
@@ -203,7 +209,8 @@ impl StoreWriter {
     /// Flushes the file system repeatedly until the result is dropped, so that little is left
     /// for [`Self::sync_staged`] of `total_bytes`. Nothing relies on these flushes.
     pub(crate) fn start_writeback(&self, total_bytes: u64) -> mpsc::Sender<()> {
-        let ((sender, receiver), directory) = (mpsc::channel(), self.get_staging_directory());
+        let (sender, receiver) = mpsc::channel();
+        let directory = self.get_staging_directory();
         std::thread::spawn(move || {
             let mut delay = WRITEBACK_INTERVAL;
             while receiver.recv_timeout(delay) == Err(mpsc::RecvTimeoutError::Timeout) {
@@ -231,7 +238,8 @@ impl StoreWriter {
             fs_err::rename(self.get_staging_path(*id), self.store.get_path(*id))?;
         }
         // Only a writable directory can move to another parent.
-        (ids.par_iter()).try_for_each(|id| self.store.protect_tree(*id))?;
+        ids.par_iter()
+            .try_for_each(|id| self.store.protect_tree(*id))?;
         self.sync_renames(ids)
     }
 

@@ -36,7 +36,8 @@ impl Client {
         let profile = self
             .lock_profile(&project.compute_profile_name(), reporter.clone())
             .await?;
-        let (file, network) = (project.read_file()?, self.genesis.compute_network_id());
+        let file = project.read_file()?;
+        let network = self.genesis.compute_network_id();
         let create_lock_error = |message: &str, hint| {
             Diagnostic::new(&project.get_lock_path(), message).with_hint(hint)
         };
@@ -46,11 +47,11 @@ impl Client {
         let old_lock = project
             .read_lock()
             .or_else(|error| is_replaceable.then_some(None).ok_or(error))?;
-        let channel = (file
+        let channel = file
             .channel
             .as_ref()
-            .or(old_lock.as_ref().map(|lock| &lock.channel)))
-        .unwrap_or(&self.settings.channel);
+            .or(old_lock.as_ref().map(|lock| &lock.channel))
+            .unwrap_or(&self.settings.channel);
         let kept_lock = old_lock
             .as_ref()
             .filter(|lock| mode != LockMode::Update && lock.channel == *channel);
@@ -86,7 +87,8 @@ impl Client {
 
         let mut transaction =
             Transaction::new(self, &profile, Operation::Sync, options, &*reporter);
-        let locked_sequence = (old_lock.as_ref())
+        let locked_sequence = old_lock
+            .as_ref()
             .filter(|lock| lock.network == network && lock.channel == *channel)
             .map_or(0, |lock| lock.release);
         transaction.locked_sequence = locked_sequence;
@@ -110,7 +112,8 @@ impl Client {
                     .await?;
             }
         }
-        let (manifest, mut installed_sequence) = (transaction.get_manifest_mut(), 0);
+        let manifest = transaction.get_manifest_mut();
+        let mut installed_sequence = 0;
         for root in manifest.roots.values_mut() {
             (root.is_pinned, installed_sequence) = (true, root.release_sequence);
         }
@@ -166,17 +169,21 @@ impl Client {
         locked: &BTreeMap<OutputRef, LockedPackage>,
         options: &InstallOptions,
     ) -> Result<Option<Manifest>, ClientError> {
-        let (store, policy_id) = (Store::new(&self.directories.data), self.compute_policy_id());
+        let store = Store::new(&self.directories.data);
+        let policy_id = self.compute_policy_id();
         let mut yanks = self.read_yanks()?;
         yanks.retain(|yank| yank.channel == lock.channel && !options.allows_yanked);
         let adds_yank = |manifest: &Manifest, root: &OutputRef| {
             let current = &own_profile.current.manifest;
             !yanks.is_empty()
-                && (manifest.to_closure(&[root.clone()].into()).iter()).any(|each| {
-                    current
-                        .find_added_yank(&yanks, &root.package, each)
-                        .is_some()
-                })
+                && manifest
+                    .to_closure(&[root.clone()].into())
+                    .iter()
+                    .any(|each| {
+                        current
+                            .find_added_yank(&yanks, &root.package, each)
+                            .is_some()
+                    })
         };
         for profile in [own_profile.profile.clone()]
             .into_iter()
@@ -199,10 +206,13 @@ impl Client {
                 });
                 manifest.remove_unreachable();
                 // A diverging sibling has the closure id of the accepted output, but other bytes.
-                let has_invalid_sibling = match profile.get_name() == own_profile.profile.get_name()
-                {
-                    true => manifest.has_separate_sibling(),
-                    false => (manifest.packages.values()).any(|each| each.replaces_accepted_output),
+                let has_invalid_sibling = if profile.get_name() == own_profile.profile.get_name() {
+                    manifest.has_separate_sibling()
+                } else {
+                    manifest
+                        .packages
+                        .values()
+                        .any(|each| each.replaces_accepted_output)
                 };
                 if manifest.roots.len() == locked.len() && !has_invalid_sibling {
                     let has_version = |(name, package): (_, &LockedPackage)| {

@@ -155,11 +155,16 @@ impl<'a> Transaction<'a> {
                 self.add_query(query.clone()).await?;
             }
             let known_count = self.skipped_roots.len();
-            let changed_roots = (self.report.skipped.iter().flat_map(|each| &each.packages))
+            let changed_roots = self
+                .report
+                .skipped
+                .iter()
+                .flat_map(|each| &each.packages)
                 .flat_map(|package| current.list_roots_of(package))
                 .filter_map(|(name, _)| describe_change(name, current, &self.manifest))
                 .filter(|change| change.is_changed);
-            (self.skipped_roots).extend(changed_roots.map(|change| change.name));
+            self.skipped_roots
+                .extend(changed_roots.map(|change| change.name));
             if self.skipped_roots.len() == known_count {
                 return Ok(());
             }
@@ -218,7 +223,8 @@ impl<'a> Transaction<'a> {
     }
 
     async fn stage_query(&mut self, query: &Query) -> Result<(), ClientError> {
-        let (client, current) = (self.client, &self.profile.current);
+        let client = self.client;
+        let current = &self.profile.current;
         let unchanged = client.confirm_installed(query, current, self.get_unchanged_recency());
         // A sync does not start from the current generation.
         if self.operation != Operation::Sync
@@ -232,8 +238,9 @@ impl<'a> Transaction<'a> {
         let mut roots = graph.roots.clone();
         for root in &graph.roots {
             if roots.contains(root)
-                && let Err(error) =
-                    (self.check_pin(&graph, root)).and_then(|()| self.check_root(&graph, root))
+                && let Err(error) = self
+                    .check_pin(&graph, root)
+                    .and_then(|()| self.check_root(&graph, root))
             {
                 self.skip_roots(&mut roots, [root.package.clone()].into(), error)?;
             }
@@ -277,11 +284,20 @@ impl<'a> Transaction<'a> {
         };
         let is_waived = |each: &ClosurePackage| each.name == *package && each.waived_by.is_some();
         let mut variants = closure.iter().filter(|each| is_waived(each));
-        (query.unavailable_variants).insert(variants.find_map(|each| each.output)?.id);
-        let graph = (self.client)
+        query
+            .unavailable_variants
+            .insert(variants.find_map(|each| each.output)?.id);
+        let graph = self
+            .client
             .fetch_graph_with_preview(query.clone(), |_| Recency::Current, |_, _| {})
             .await;
-        (graph.ok()?.to_closure().ok()?.iter().any(is_waived)).then_some(query)
+        graph
+            .ok()?
+            .to_closure()
+            .ok()?
+            .iter()
+            .any(is_waived)
+            .then_some(query)
     }
 
     /// Fails if `name` is pinned and `graph` has another build of it, as the release with the same
@@ -289,8 +305,10 @@ impl<'a> Transaction<'a> {
     fn check_pin(&self, graph: &VerifiedGraph, name: &OutputRef) -> Result<(), ClientError> {
         let manifest = &self.profile.current.manifest;
         let is_changed = || {
-            let root =
-                (manifest.roots.get(name)).filter(|root| root.is_pinned && self.keeps_pins)?;
+            let root = manifest
+                .roots
+                .get(name)
+                .filter(|root| root.is_pinned && self.keeps_pins)?;
             let version = &graph.get_package(&name.package)?.recipe.version;
             Some(
                 graph.get_output(name)?.closure_id? != root.closure_id
@@ -323,9 +341,10 @@ impl<'a> Transaction<'a> {
             let added_yank = manifest.find_added_yank(&yanks, &root.package, &package);
             if let Some(yank) = added_yank.cloned().or_else(find_combination_yank) {
                 let yank = Box::new(yank);
-                return Err(match graph.freshness.is_conclusive() {
-                    true => ClientError::Yanked(yank),
-                    false => ClientError::UnconfirmedYank(yank),
+                return Err(if graph.freshness.is_conclusive() {
+                    ClientError::Yanked(yank)
+                } else {
+                    ClientError::UnconfirmedYank(yank)
                 });
             }
             if graph.unseen_yanks.contains(&package.name)
@@ -373,7 +392,9 @@ impl<'a> Transaction<'a> {
         let mut retained_ids = self
             .manifest
             .list_closure(other_roots.map(|(_, root)| root.closure_id));
-        let siblings = (self.manifest).list_waived_siblings(graph, &retained_ids, closure);
+        let siblings = self
+            .manifest
+            .list_waived_siblings(graph, &retained_ids, closure);
         if !siblings.is_empty() {
             *closure = graph.to_closure_of(roots.iter().chain(&siblings))?;
         }
@@ -381,7 +402,10 @@ impl<'a> Transaction<'a> {
         let pinned_ids = self.manifest.list_pinned_closure();
         retained_ids.extend(pinned_ids.iter().filter(|id| {
             self.keeps_pins
-                && (self.manifest.packages.get(id))
+                && self
+                    .manifest
+                    .packages
+                    .get(id)
                     .is_some_and(|each| each.local_run.is_none() && each.waived_by.is_none())
         }));
         let change = ProfileChange {
@@ -393,9 +417,12 @@ impl<'a> Transaction<'a> {
         };
         self.local_builder.build_outputs(&change, closure).await?;
         // The policy may still permit a variant that `query` excludes.
-        let requested_roots = match query.unavailable_variants.is_empty() {
-            true => &self.requested_roots,
-            false => &(self.requested_roots.iter())
+        let requested_roots = if query.unavailable_variants.is_empty() {
+            &self.requested_roots
+        } else {
+            &self
+                .requested_roots
+                .iter()
                 .filter(|name| {
                     self.manifest
                         .roots
@@ -403,9 +430,9 @@ impl<'a> Transaction<'a> {
                         .is_none_or(|root| !root.is_pinned)
                 })
                 .cloned()
-                .collect(),
+                .collect()
         };
-        if let Some(name) = (self.manifest).find_other_variant(
+        if let Some(name) = self.manifest.find_other_variant(
             graph,
             roots,
             requested_roots,
@@ -481,9 +508,11 @@ impl<'a> Transaction<'a> {
 
     /// Moves the staged trees into the store, and switches the profile if its content changed.
     pub(crate) async fn commit(self) -> Result<InstallReport, ClientError> {
-        let (mut report, current) = (self.report, self.profile.current.clone());
+        let mut report = self.report;
+        let current = self.profile.current.clone();
         let (profile, writer) = (self.profile.profile.clone(), self.profile.writer.clone());
-        report.yanks = (self.client)
+        report.yanks = self
+            .client
             .fetch_installed_yanks(&self.manifest, &report.releases)
             .await?;
         if self.roots.is_empty() && report.skipped.len() == 1 && report.yanks.is_empty() {
@@ -492,14 +521,23 @@ impl<'a> Transaction<'a> {
         report.sources = self.downloader.get_source_reports();
         report.fetched_blob_count = self.staged_blobs.len();
         report.fetched_bytes = self.staged_blobs.iter().map(|blob| blob.size).sum();
-        report.packages = (self.roots.iter())
+        report.packages = self
+            .roots
+            .iter()
             .filter_map(|name| describe_change(name, &current.manifest, &self.manifest))
             .collect();
         if report.closure.iter().any(is_variant)
-            || (current.manifest.packages.values()).any(|each| each.local_run.is_some())
+            || current
+                .manifest
+                .packages
+                .values()
+                .any(|each| each.local_run.is_some())
         {
             // A change can replace a variant in the closure of another root.
-            let other_changes = (self.manifest.roots.keys())
+            let other_changes = self
+                .manifest
+                .roots
+                .keys()
                 .filter(|name| !self.roots.contains(name))
                 .filter_map(|name| describe_change(name, &current.manifest, &self.manifest))
                 .filter(|change| change.is_changed);
@@ -571,9 +609,10 @@ fn list_failed_roots(
     let mut failed_outputs = BTreeSet::new();
     for package in closure {
         let has_failed = names.contains(&package.name)
-            && match concerns_variant {
-                true => is_variant(package),
-                false => !concerns_blob || is_unavailable(package),
+            && if concerns_variant {
+                is_variant(package)
+            } else {
+                !concerns_blob || is_unavailable(package)
             };
         let mut inputs = package.runtime_dependencies.iter();
         if has_failed || inputs.any(|each| failed_outputs.contains(&(&each.package, &each.output)))
@@ -581,7 +620,8 @@ fn list_failed_roots(
             failed_outputs.insert((&package.name, &package.output_name));
         }
     }
-    (roots.iter())
+    roots
+        .iter()
         .filter(|root| failed_outputs.contains(&(&root.package, &root.output)))
         .map(|root| root.package.clone())
         .collect()

@@ -92,7 +92,8 @@ impl Store {
                 directories.push((path, entry.metadata()?.modified()?));
             }
         }
-        (directories.iter())
+        directories
+            .iter()
             .try_for_each(|(path, time)| fs_err::File::open(path)?.file().set_modified(*time))
     }
 }

@@ -20,11 +20,15 @@ pub(crate) fn select_recency(
 ) -> Recency {
     let is_any_unchanged = graph.roots.iter().any(|name| {
         let closure_id = graph.get_output(name).and_then(|output| output.closure_id);
-        (manifest.roots.get(name)).is_some_and(|root| Some(root.closure_id) == closure_id)
+        manifest
+            .roots
+            .get(name)
+            .is_some_and(|root| Some(root.closure_id) == closure_id)
     });
-    match is_any_unchanged {
-        true => unchanged_recency,
-        false => Recency::PreferConfirmed,
+    if is_any_unchanged {
+        unchanged_recency
+    } else {
+        Recency::PreferConfirmed
     }
 }
 
@@ -43,10 +47,8 @@ impl Client {
             .release_sequences
             .get(&query.channel)
             .copied();
-        let (sequence, policy_id) = (
-            query.release_sequence.or(known_sequence),
-            self.compute_policy_id(),
-        );
+        let sequence = query.release_sequence.or(known_sequence);
+        let policy_id = self.compute_policy_id();
         let is_current = |root: &InstalledRoot| {
             root.channel == query.channel
                 && Some(root.release_sequence) == sequence
@@ -57,7 +59,8 @@ impl Client {
             return Ok(None);
         }
         let roots = query.roots.clone();
-        let (store, current) = (Store::new(&self.directories.data), current.clone());
+        let store = Store::new(&self.directories.data);
+        let current = current.clone();
         let list_stored_closure = run_blocking(move || {
             let is_stored = current
                 .manifest
@@ -69,9 +72,12 @@ impl Client {
             roots: BTreeSet::new(),
             ..query.clone()
         };
-        let get_recency = |head: &VerifiedGraph| match Some(head.release.sequence) == sequence {
-            true => unchanged_recency,
-            false => Recency::Current,
+        let get_recency = |head: &VerifiedGraph| {
+            if Some(head.release.sequence) == sequence {
+                unchanged_recency
+            } else {
+                Recency::Current
+            }
         };
         let fetch_head = self.fetch_graph_with_preview(head_query, get_recency, |_, _| {});
         let (head, closure) = tokio::join!(fetch_head, list_stored_closure);

@@ -45,7 +45,10 @@ impl ViewPackage<'_> {
         let ids = [[self.compute_tree_id()].into(), self.list_parts()]
             .into_iter()
             .find(|ids| ids.iter().all(|id| store.contains(*id)));
-        (ids.into_iter().flatten().map(|id| store.get_path(id))).collect()
+        ids.into_iter()
+            .flatten()
+            .map(|id| store.get_path(id))
+            .collect()
     }
 
     /// Returns whether `output` is a further output of the same build.
@@ -56,8 +59,10 @@ impl ViewPackage<'_> {
     /// One closure may hold outputs that [`Self::is_sibling`] would not join, because a later
     /// install recorded another action for some of them.
     fn has_only_siblings(&self) -> bool {
-        (self.outputs.iter().enumerate()).all(|(index, output)| {
-            (self.outputs[..index].iter()).all(|each| are_siblings(each, output))
+        self.outputs.iter().enumerate().all(|(index, output)| {
+            self.outputs[..index]
+                .iter()
+                .all(|each| are_siblings(each, output))
         })
     }
 }
@@ -65,7 +70,9 @@ impl ViewPackage<'_> {
 fn are_siblings(left: &InstalledPackage, right: &InstalledPackage) -> bool {
     // Two runs of one action may differ.
     let has_produced = |local: &InstalledPackage, other: &InstalledPackage| {
-        (local.local_run.as_ref())
+        local
+            .local_run
+            .as_ref()
             .is_none_or(|run| run.outputs.get(&other.output_name) == other.output.as_ref())
     };
     left.output_name != right.output_name
@@ -144,7 +151,8 @@ impl<'a> View<'a> {
                 .list_roots_of(root)
                 .map(|(_, each)| each.closure_id),
         );
-        let (mut new_ids, mut new_outputs) = (HashSet::new(), Vec::new());
+        let mut new_ids = HashSet::new();
+        let mut new_outputs = Vec::new();
         while let Some(id) = queue.pop_front() {
             if self.closure_ids.contains(&id) || !new_ids.insert(id) {
                 continue;
@@ -185,7 +193,8 @@ impl Manifest {
                 .values()
                 .map(|root| &self.packages[&root.closure_id]),
         );
-        (outputs.chunk_by(|left, right| left.name == right.name))
+        outputs
+            .chunk_by(|left, right| left.name == right.name)
             .map(|outputs| ViewPackage {
                 name: &outputs[0].name,
                 outputs: outputs.to_vec(),
@@ -202,7 +211,8 @@ impl Manifest {
         {
             return BTreeMap::new();
         }
-        let (view, mut packages) = (View::new(self, None), self.list_root_packages());
+        let view = View::new(self, None);
+        let mut packages = self.list_root_packages();
         // Otherwise no order of the roots has a conflict, so all views are equal.
         if !view.conflicts.is_empty() || !view.packages.iter().all(ViewPackage::has_only_siblings) {
             let views = self
@@ -215,7 +225,9 @@ impl Manifest {
                     .filter(|each| each.list_parts().len() != 1),
             );
         }
-        (packages.into_iter().chain(view.packages))
+        packages
+            .into_iter()
+            .chain(view.packages)
             .map(|package| (package.compute_tree_id(), package))
             .filter(|(id, _)| matches!(id, TreeId::Union(_)))
             .collect()
@@ -259,10 +271,8 @@ mod tests {
 
     #[test]
     fn only_outputs_of_one_run_share_a_directory() {
-        let (mut local, library) = (
-            create_output("out", 1, "local"),
-            create_output("lib", 1, "reproduced"),
-        );
+        let mut local = create_output("out", 1, "local");
+        let library = create_output("lib", 1, "reproduced");
         let outputs =
             [&local, &library].map(|each| (each.output_name.clone(), each.output.unwrap()));
         local.local_run = Some(LocalRun {

@@ -181,7 +181,8 @@ impl Manifest {
             (installed.action, installed.output) == (package.action, package.output)
         };
         let is_installed = |yank: &Yank| {
-            (self.list_build_outputs(root_name, package).iter())
+            self.list_build_outputs(root_name, package)
+                .iter()
                 .any(|each| is_identical(each) || yank.covers_package(each))
         };
         yanks.iter().find(|yank| {

@@ -55,14 +55,15 @@ impl Collection {
                     .iter()
                     .map(|(id, package)| (package.recipe.compute_path(), *id)),
             )?;
-            let objects = (packages
+            let objects = packages
                 .iter()
-                .map(|(id, package)| (*id, Object::Package(package.clone()))))
-            .chain(nodes.into_iter().map(|(id, node)| (id, Object::Node(node))));
+                .map(|(id, package)| (*id, Object::Package(package.clone())))
+                .chain(nodes.into_iter().map(|(id, node)| (id, Object::Node(node))));
             Ok::<_, GraphError>((root, objects.collect()))
         };
         let (graph, trie) = rayon::join(|| PackageGraph::new(packages.clone()), build_objects);
-        let (graph, (root, objects)) = (graph?, trie?);
+        let graph = graph?;
+        let (root, objects) = trie?;
         Ok(Self {
             graph,
             objects,
@@ -75,7 +76,10 @@ impl Collection {
     /// that channel.
     pub fn to_domain(&self, domain: TrustDomain) -> Result<Cow<'_, Self>, CollectionError> {
         let packages = self.graph.get_packages();
-        if (packages.iter()).all(|each| each.recipe.get_domain() == Some(domain)) {
+        if packages
+            .iter()
+            .all(|each| each.recipe.get_domain() == Some(domain))
+        {
             return Ok(Cow::Borrowed(self));
         }
         let packages = packages.iter().map(|each| each.package.to_domain(domain));

@@ -98,7 +98,8 @@ impl Definitions {
             .par_iter()
             .map(parse_file)
             .collect();
-        let (mut definitions, mut templates) = (Vec::with_capacity(results.len()), HashMap::new());
+        let mut definitions = Vec::with_capacity(results.len());
+        let mut templates = HashMap::new();
         for result in results {
             let (RecipeFile { package, template }, file) = result?;
             definitions.extend(package.into_iter().map(|table| Definition {
@@ -151,8 +152,10 @@ impl Definitions {
 
     fn select_packages(&mut self, selection: &Selection) -> Result<(), Diagnostic> {
         if selection.names.is_empty() {
-            (self.packages).retain(|each| {
-                (selection.platform.as_ref())
+            self.packages.retain(|each| {
+                selection
+                    .platform
+                    .as_ref()
                     .is_none_or(|platform| each.table.get_platform() == *platform)
             });
             return Ok(());
@@ -215,7 +218,8 @@ impl Definitions {
     /// Returns a copy with the template applied. Keeping every copy would double a collection's size.
     fn expand_table(&self, definition: &Definition) -> Result<PackageTable, Diagnostic> {
         let mut table = definition.table.clone();
-        (table.apply_template(&self.templates))
+        table
+            .apply_template(&self.templates)
             .map_err(|defect| definition.describe_defect(defect))?;
         Ok(table)
     }
@@ -233,13 +237,15 @@ impl Definitions {
 
     fn find_dependency_span(&self, definition: &Definition, name: &PackageName) -> Range<usize> {
         let table = self.expand_table(definition).ok();
-        let mention = (table.iter().flat_map(PackageTable::list_dependencies))
+        let mention = table
+            .iter()
+            .flat_map(PackageTable::list_dependencies)
             .find(|(output, _)| output.get_ref().package == *name);
         mention.map_or(definition.table.name.span(), |(output, _)| output.span())
     }
 
     pub(crate) fn describe_error(&self, error: &CollectionError) -> Diagnostic {
-        (self.locate_error(error))
+        self.locate_error(error)
             .unwrap_or_else(|| Diagnostic::new(&self.directory, error.to_string()))
     }
 
@@ -258,7 +264,8 @@ impl Definitions {
             }
             CollectionError::Graph(GraphError::DuplicatePackage(name)) => {
                 let mut matches = definitions.iter().filter(|each| each.get_name() == name);
-                let (first, second) = (matches.next()?, matches.next()?);
+                let first = matches.next()?;
+                let second = matches.next()?;
                 let first = first
                     .file
                     .create_diagnostic(first.table.name.span(), "the other definition");

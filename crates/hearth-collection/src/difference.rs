@@ -48,10 +48,10 @@ impl Difference {
         };
         let get_key =
             |package: &Package| (package.recipe.name.clone(), package.recipe.platform.clone());
-        let mut old_packages: HashMap<_, _> = (list_added(collection.get_root(), root)?
-            .into_iter())
-        .map(|(_, package)| (get_key(&package), package))
-        .collect();
+        let mut old_packages: HashMap<_, _> = list_added(collection.get_root(), root)?
+            .into_iter()
+            .map(|(_, package)| (get_key(&package), package))
+            .collect();
         let new_ids: HashSet<_> = list_added(root, collection.get_root())?
             .into_iter()
             .map(|(id, _)| id)
@@ -103,8 +103,10 @@ async fn fetch_release_objects<'a>(
     collection: &'a Collection,
     root: TrieLink,
 ) -> Result<ReleaseObjects<'a>, LogError> {
-    let (mut objects, mut links) = (HashMap::new(), vec![root]);
-    let (mut expanded_ids, mut requested_ids) = (HashSet::new(), HashSet::new());
+    let mut objects = HashMap::new();
+    let mut links = vec![root];
+    let mut expanded_ids = HashSet::new();
+    let mut requested_ids = HashSet::new();
     while !links.is_empty() {
         let mut missing_links = Vec::new();
         while let Some(link) = links.pop() {

@@ -64,9 +64,13 @@ pub async fn load_collection(
 /// Returns the first mention of each source.
 fn list_sources(definitions: &Definitions) -> Vec<(&Definition, &SourceTable, SourceOrigin)> {
     let mut seen_origins = HashSet::new();
-    (definitions.packages.iter())
+    definitions
+        .packages
+        .iter()
         .flat_map(|each| {
-            (each.table.list_sources()).map(move |table| (each, table, table.to_origin(&each.file)))
+            each.table
+                .list_sources()
+                .map(move |table| (each, table, table.to_origin(&each.file)))
         })
         .filter(|(_, _, origin)| seen_origins.insert(origin.clone()))
         .collect()
@@ -95,7 +99,8 @@ impl CollectionDraft {
             .par_iter()
             .map(|(_, _, origin)| resolve_source(origin))
             .collect();
-        let (mut sources, source_count) = (HashMap::new(), mentions.len());
+        let mut sources = HashMap::new();
+        let source_count = mentions.len();
         for ((definition, table, origin), result) in mentions.into_iter().zip(results) {
             let source = result.map_err(|error| definition.describe_source_error(table, &error))?;
             sources.extend(source.map(|source| (origin, source)));
@@ -115,7 +120,9 @@ impl CollectionDraft {
     }
 
     fn find_blob(&self, origin: &SourceOrigin) -> Option<BlobRef> {
-        (self.sources.get(origin).map(Source::get_blob))
+        self.sources
+            .get(origin)
+            .map(Source::get_blob)
             .or_else(|| self.released_blobs.get(origin).copied())
     }
 
@@ -175,7 +182,8 @@ impl CollectionDraft {
 
     /// A release states no URL, so a changed recipe may have a new one beside the old `sha256`.
     fn list_released_blobs(&self, packages: &[Arc<Package>]) -> HashMap<SourceOrigin, BlobRef> {
-        let packages: HashMap<_, _> = (packages.iter())
+        let packages: HashMap<_, _> = packages
+            .iter()
             .map(|each| ((&each.recipe.name, each.recipe.platform.clone()), each))
             .collect();
         let find_blobs = |definition: &Definition| {
@@ -184,8 +192,13 @@ impl CollectionDraft {
                 .table
                 .list_sources()
                 .map(|each| each.to_origin(&definition.file));
-            let old_sources = (old.metadata.source_digests.iter()).zip(old.recipe.list_sources());
-            let blobs: HashMap<_, _> = (origins.zip(old_sources))
+            let old_sources = old
+                .metadata
+                .source_digests
+                .iter()
+                .zip(old.recipe.list_sources());
+            let blobs: HashMap<_, _> = origins
+                .zip(old_sources)
                 .filter(|(origin, (digest, _))| {
                     matches!(origin, SourceOrigin::Url { sha256, .. } if Some(sha256.0) == **digest)
                         && !self.cache.is_url_new(origin)
@@ -193,13 +206,16 @@ impl CollectionDraft {
                 .map(|(origin, (_, blob))| (origin, blob))
                 .collect();
             let mut new = self.definitions.create_package(definition, |origin| {
-                (self.find_blob(origin).or(blobs.get(origin).copied()))
+                self.find_blob(origin)
+                    .or(blobs.get(origin).copied())
                     .unwrap_or_else(|| BlobRef::from_nar(&[]))
             });
             Arc::make_mut(&mut new.recipe).format = old.recipe.format.clone();
             (new.recipe == old.recipe).then_some(blobs)
         };
-        (self.definitions.packages.par_iter())
+        self.definitions
+            .packages
+            .par_iter()
             .filter_map(find_blobs)
             .flatten_iter()
             .collect()
@@ -239,15 +255,17 @@ impl CollectionDraft {
         log: Option<&LogClient>,
         on_progress: &(dyn Fn(DownloadProgress) + Sync),
     ) -> Result<HashMap<SourceOrigin, Source>, Diagnostic> {
-        let (mut sources, mut downloads) = (HashMap::new(), list_sources(&self.definitions));
+        let mut sources = HashMap::new();
+        let mut downloads = list_sources(&self.definitions);
         downloads.retain(|(_, _, origin)| self.find_blob(origin).is_none());
         let Some((definition, table, _)) = downloads.first() else {
             return Ok(sources);
         };
         let http = DownloadCache::create_http_client()
             .map_err(|error| definition.describe_source_error(table, &error))?;
-        let (total_count, finished_count, received_bytes) =
-            (downloads.len() as u64, AtomicU64::new(0), AtomicU64::new(0));
+        let total_count = downloads.len() as u64;
+        let finished_count = AtomicU64::new(0);
+        let received_bytes = AtomicU64::new(0);
         let add_bytes = |byte_count| {
             on_progress(DownloadProgress {
                 finished_count: finished_count.load(Relaxed),
@@ -255,16 +273,19 @@ impl CollectionDraft {
                 received_bytes: received_bytes.fetch_add(byte_count, Relaxed) + byte_count,
             });
         };
-        let (cache, mut futures) = (&self.cache, Vec::new());
+        let cache = &self.cache;
+        let mut futures = Vec::new();
         for (definition, table, origin) in downloads {
-            let (http, add_bytes) = (&http, &add_bytes);
+            let http = &http;
+            let add_bytes = &add_bytes;
             futures.push(async move {
                 let result = cache.download_source(http, &origin, add_bytes).await;
                 (definition, table, origin, result)
             });
         }
         let mut results = futures::stream::iter(futures).buffered(MAX_CONCURRENT_DOWNLOADS);
-        let (mut search, mut failures) = (SourceSearch::default(), Vec::new());
+        let mut search = SourceSearch::default();
+        let mut failures = Vec::new();
         while let Some((definition, table, origin, result)) = results.next().await {
             finished_count.fetch_add(1, Relaxed);
             match (result, &origin) {
@@ -299,7 +320,8 @@ impl CollectionDraft {
             let diagnostic = definition.describe_source_error(table, &error);
             let version = &definition.table.version;
             let released_versions = search.list_released_versions(definition.get_name(), sha256);
-            let is_released = (released_versions.iter())
+            let is_released = released_versions
+                .iter()
                 .any(|each| strip_patch_suffix(each) == strip_patch_suffix(version));
             let is_url_new = cache.is_url_new(&origin);
             // Otherwise `sha256` may be that of the previous URL's content.

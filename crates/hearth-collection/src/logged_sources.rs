@@ -35,7 +35,8 @@ impl SourceSearch {
         name: &PackageName,
         sha256: Sha256Digest,
     ) -> Vec<&str> {
-        (self.released_packages.iter())
+        self.released_packages
+            .iter()
             .filter(|each| {
                 each.recipe.name == *name && each.metadata.source_digests.contains(&Some(sha256.0))
             })
@@ -52,7 +53,8 @@ impl SourceSearch {
         let http = hearth_io::build_client(&Default::default())?;
         let log = log.clone().with_timeout(LOG_TIMEOUT);
         let (charter, _, state) = log.fetch_heads().await?;
-        let (empty, mut packages) = (Collection::create_empty(), Vec::new());
+        let empty = Collection::create_empty();
+        let mut packages = Vec::new();
         for root in HashSet::<_>::from_iter(
             state
                 .releases

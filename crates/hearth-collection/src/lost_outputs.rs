@@ -69,12 +69,14 @@ async fn list_unserved_packages(
         client.fetch_availability(baseline, &query)
     );
     // The mirror also lists the packages that need a lost output at run time.
-    let unserved = (availability
+    let unserved = availability
         .iter()
-        .flat_map(|each| &each.unavailable_packages))
-    .map(|name| (name, PackageStatus::Accepted));
-    let lost =
-        (planned.iter().flat_map(|each| &each.lost)).map(|each| (&each.name, PackageStatus::Lost));
+        .flat_map(|each| &each.unavailable_packages)
+        .map(|name| (name, PackageStatus::Accepted));
+    let lost = planned
+        .iter()
+        .flat_map(|each| &each.lost)
+        .map(|each| (&each.name, PackageStatus::Lost));
     let mut statuses = BTreeMap::from_iter(unserved.chain(lost));
     statuses.retain(|name, _| {
         availability.as_ref().and_then(|each| each.is_served(name)) != Some(true)
@@ -101,14 +103,13 @@ async fn list_unserved_packages(
             let is_located = !unserved_platforms.is_empty() && Instant::now() < deadline;
             let mut packages = Vec::new();
             for (platform, package) in previous {
-                let is_regression = match is_located {
-                    true => {
-                        unserved_platforms.contains(&platform)
-                            && (was_served
-                                || check_default_output(client, &package, deadline).await
-                                    != Some(false))
-                    }
-                    false => match current.get(&platform) {
+                let is_regression = if is_located {
+                    unserved_platforms.contains(&platform)
+                        && (was_served
+                            || check_default_output(client, &package, deadline).await
+                                != Some(false))
+                } else {
+                    match current.get(&platform) {
                         // The baseline may lack only another output, such as `doc`.
                         Some(current) if !was_served => {
                             check_default_output(client, current, deadline).await != Some(true)
@@ -116,7 +117,7 @@ async fn list_unserved_packages(
                                     != Some(false)
                         }
                         current => current.is_some(),
-                    },
+                    }
                 };
                 packages.extend(is_regression.then(|| (name.clone(), platform, status)));
             }

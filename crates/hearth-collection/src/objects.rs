@@ -52,7 +52,8 @@ pub(crate) async fn list_missing_objects(
         level = list_children(&level);
     }
     // The reverse of a preorder lists every child before its parent.
-    let (mut objects, mut stack) = (Vec::new(), vec![collection.get_root()]);
+    let mut objects = Vec::new();
+    let mut stack = vec![collection.get_root()];
     while let Some(link) = stack.pop() {
         let id = get_link_id(link).filter(|id| missing_ids.contains(id));
         let object = id.and_then(|id| collection.get_object(&id));
@@ -74,7 +75,8 @@ fn get_link_id(link: TrieLink) -> Option<ObjectId> {
 
 /// Splits `objects`, in order, into batches that each fit in one log entry.
 pub(crate) fn split_batches(objects: Vec<Object>) -> Vec<Vec<Object>> {
-    let (mut batches, mut free_bytes) = (Vec::<Vec<Object>>::new(), 0);
+    let mut batches = Vec::<Vec<Object>>::new();
+    let mut free_bytes = 0;
     for object in objects {
         let size = borsh::object_length(&object).expect("a validated recipe has a small encoding");
         match batches.last_mut() {

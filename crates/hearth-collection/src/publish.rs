@@ -193,7 +193,8 @@ impl Publisher {
         mut on_upload: impl FnMut(u64, u64),
     ) -> Result<Publication, PublishError> {
         let head = self.fetch_head(options).await?;
-        let collection = &*(collection.to_domain(head.domain))
+        let collection = &*collection
+            .to_domain(head.domain)
             .map_err(|error| PublishError::InvalidRelease(error.to_string()))?;
         let mut retry_count = 0;
         loop {
@@ -220,7 +221,8 @@ impl Publisher {
         on_upload: &mut impl FnMut(u64, u64),
     ) -> Result<Publication, PublishError> {
         let objects = list_missing_objects(&self.log, collection).await?;
-        let recipes: Vec<_> = (objects.iter())
+        let recipes: Vec<_> = objects
+            .iter()
             .filter_map(|object| match object {
                 Object::Package(package) => Some(&package.recipe),
                 Object::Node(_) => None,
@@ -347,7 +349,8 @@ impl Publisher {
             return Err(PublishError::MessageTooLong(options.message.len()));
         }
         let (charter, roster, state) = self.log.fetch_heads().await?;
-        let (channel, key) = (options.channel.clone(), self.key.public_key());
+        let channel = options.channel.clone();
+        let key = self.key.public_key();
         let Some(domain) = state.derive_domains(&self.genesis).get_domain(&channel) else {
             return Err(PublishError::UnknownChannel(channel));
         };
@@ -419,22 +422,23 @@ impl Publisher {
             &self.key,
             release.clone(),
         )));
-        let (mut remaining, mut attempt_count) = (&submissions[..], 0);
+        let mut remaining = &submissions[..];
+        let mut attempt_count = 0;
         // A copy to a second replica would halve a slow uplink, so each append gets the time that it needs.
-        let (mut batch_count, mut bytes_per_second) = (2, INITIAL_BYTES_PER_SECOND);
+        let mut batch_count = 2;
+        let mut bytes_per_second = INITIAL_BYTES_PER_SECOND;
         loop {
-            let (request, started_at) = (
-                &remaining[..remaining.len().min(batch_count)],
-                Instant::now(),
-            );
+            let request = &remaining[..remaining.len().min(batch_count)];
+            let started_at = Instant::now();
             let results = self.log.append_at_rate(request, bytes_per_second).await?;
             let byte_count = borsh::object_length(request).unwrap_or_default();
             let duration = started_at.elapsed();
             bytes_per_second =
                 (byte_count as f64 / duration.as_secs_f64() / 2.0).max(INITIAL_BYTES_PER_SECOND);
-            batch_count = match duration < TARGET_APPEND_DURATION {
-                true => (batch_count * 2).min(BATCHES_PER_APPEND),
-                false => batch_count.div_ceil(2),
+            batch_count = if duration < TARGET_APPEND_DURATION {
+                (batch_count * 2).min(BATCHES_PER_APPEND)
+            } else {
+                batch_count.div_ceil(2)
             };
             let admitted_count = results.iter().take_while(|result| result.is_ok()).count();
             remaining = &remaining[admitted_count..];

@@ -195,7 +195,8 @@ impl DownloadCache {
     }
 
     fn get_url_path(&self, url: &str, sha256: Sha256Digest) -> PathBuf {
-        (self.get_url_directory(sha256)).join(hex::encode(Sha256::digest(url)))
+        self.get_url_directory(sha256)
+            .join(hex::encode(Sha256::digest(url)))
     }
 
     /// Whether only other URLs are known to have had the content that `origin` pins.
@@ -307,8 +308,9 @@ impl DownloadCache {
             .and_then(reqwest::Response::error_for_status);
         let mut response = response.map_err(convert_error)?;
         fs_err::create_dir_all(&self.directory)?;
-        let (mut file, mut hasher, mut size) =
-            (PendingFile::create_in(&self.directory)?, Sha256::new(), 0);
+        let mut file = PendingFile::create_in(&self.directory)?;
+        let mut hasher = Sha256::new();
+        let mut size = 0;
         while let Some(chunk) = response.chunk().await.map_err(convert_error)? {
             size += chunk.len() as u64;
             if size > MAX_BLOB_BYTES {

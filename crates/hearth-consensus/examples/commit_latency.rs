@@ -24,11 +24,11 @@ async fn main() -> anyhow::Result<()> {
     let mut group = support::Group::start(5);
     let leader_id = group.wait_for_leader().await;
     println!("first leader: {:?}", start.elapsed());
-    let (leader, follower) = (
-        &group.replicas[&leader_id].consensus,
-        &group.replicas[&((leader_id + 1) % 5)].consensus,
-    );
-    let (mut commits, mut follower_applies, mut barriers) = (Vec::new(), Vec::new(), Vec::new());
+    let leader = &group.replicas[&leader_id].consensus;
+    let follower = &group.replicas[&((leader_id + 1) % 5)].consensus;
+    let mut commits = Vec::new();
+    let mut follower_applies = Vec::new();
+    let mut barriers = Vec::new();
     for _ in 0..500 {
         let start = Instant::now();
         let index = leader.propose(vec![0; 200].into()).await?.index;
@@ -46,7 +46,8 @@ async fn main() -> anyhow::Result<()> {
     print_percentiles("applied on a follower", follower_applies);
     print_percentiles("read barrier on a follower", barriers);
     for (command_bytes, writer_count, round_count) in [(200, 1000, 100), (64 << 10, 32, 50)] {
-        let (start, command) = (Instant::now(), Bytes::from(vec![0; command_bytes]));
+        let start = Instant::now();
+        let command = Bytes::from(vec![0; command_bytes]);
         let write = async |_| {
             for _ in 0..round_count {
                 leader.propose(command.clone()).await?;

@@ -100,7 +100,8 @@ impl Consensus {
     /// absent replica is in progress afterwards. A running replica that has missed the acceptance
     /// of a loss, or whose log it does not admit, recovers again.
     pub(crate) async fn merge_absences(&self, other: &Absences) -> io::Result<Absences> {
-        let (guard, ballot) = (&self.0.epoch_guard, other.acceptance.get_ballot());
+        let guard = &self.0.epoch_guard;
+        let ballot = other.acceptance.get_ballot();
         if self.is_named_by(&other.acceptance) {
             guard.allow_epoch(ballot.get_epoch());
         }
@@ -131,10 +132,8 @@ impl Consensus {
         }
         // The task holds the lock, so that a cancelled request cannot reorder two writes.
         let mut own = self.0.absences.clone().write_owned().await;
-        let (merged, path) = (
-            merge(&own),
-            self.0.transport.config.directory.join(FILE_NAME),
-        );
+        let merged = merge(&own);
+        let path = self.0.transport.config.directory.join(FILE_NAME);
         tokio::task::spawn_blocking(move || {
             write_durable(&path, &encode_checksummed(0, &(VERSION, &merged)))?;
             tracing::info!(ids = ?merged.list_absent_ids(), "the replicas that are declared lost changed");

@@ -67,7 +67,8 @@ impl Applier {
         let Some(last_index) = batch.commands.last().map(|command| command.index) else {
             return Ok(());
         };
-        let (state_machine, progress) = (self.state_machine.clone(), self.progress.clone());
+        let state_machine = self.state_machine.clone();
+        let progress = self.progress.clone();
         let apply = move || {
             let mut guard = state_machine.lock();
             let state_machine = guard

@@ -50,7 +50,8 @@ impl Credential {
 impl PairKey {
     /// Returns `None` if `peer` is not a curve point of prime order.
     pub(crate) fn derive(network: &NetworkId, own: &SecretKey, peer: &PublicKey) -> Option<Self> {
-        let (mut secret_key, mut public_key) = ([0; 32], [0; 32]);
+        let mut secret_key = [0; 32];
+        let mut public_key = [0; 32];
         let key_pair = [&own.expose_seed()[..], &own.public_key().0].concat();
         crypto_sign_ed25519_sk_to_curve25519(&mut secret_key, key_pair.first_chunk()?);
         crypto_sign_ed25519_pk_to_curve25519(&mut public_key, &peer.0).ok()?;
@@ -128,7 +129,8 @@ mod tests {
     #[test]
     fn response_is_bound_to_one_request() {
         let key = derive_key(0, 1, 2);
-        let (first, second) = (key.create_credential(1), key.create_credential(1));
+        let first = key.create_credential(1);
+        let second = key.create_credential(1);
         let mut response = key.seal(Purpose::Response(&first), b"answer".to_vec());
         assert_eq!(
             key.open(Purpose::Response(&first), &response).unwrap(),

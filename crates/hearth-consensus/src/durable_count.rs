@@ -33,7 +33,8 @@ impl DurableCountFile {
 
     /// Overwrites one sector, which needs no free space and no flush of metadata.
     pub(crate) fn save_count(&self, entry_count: u64) -> io::Result<()> {
-        (self.0).write_all_at(&encode_checksummed(0, &entry_count), 0)?;
+        self.0
+            .write_all_at(&encode_checksummed(0, &entry_count), 0)?;
         self.0.sync_data()
     }
 }

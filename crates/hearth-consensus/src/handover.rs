@@ -68,12 +68,14 @@ impl Activity {
     }
 
     pub(crate) fn has_recent_append(&self, leader_id: u64) -> bool {
-        (self.append_times.get(&leader_id))
+        self.append_times
+            .get(&leader_id)
             .is_some_and(|time| self.sample_count - time <= APPEND_SAMPLE_COUNT)
     }
 
     fn has_recent_read(&self, id: u64) -> bool {
-        (self.read_times.get(&id))
+        self.read_times
+            .get(&id)
             .is_some_and(|time| self.sample_count - time <= RECENT_SAMPLE_COUNT)
     }
 
@@ -115,9 +117,15 @@ impl Consensus {
 
     /// Returns why this replica cannot serve although it takes part in Raft.
     pub fn find_service_failure(&self) -> Option<&'static str> {
-        let (own_id, status) = (self.0.transport.config.id, self.get_status());
-        let is_member =
-            (self.0.progress.borrow().desired_members.iter()).any(|member| member.id == own_id);
+        let own_id = self.0.transport.config.id;
+        let status = self.get_status();
+        let is_member = self
+            .0
+            .progress
+            .borrow()
+            .desired_members
+            .iter()
+            .any(|member| member.id == own_id);
         let activity = self.0.activity.lock();
         let is_stuck = |start: &u64| activity.sample_count - start > MAX_OPERATION_SAMPLE_COUNT;
         if !is_member {
@@ -149,19 +157,22 @@ impl Consensus {
                 ),
             ]
         };
-        let (mut has_handed_over, mut campaign_time) = (false, Instant::now());
-        let (mut silence, mut last_contact) = (SilenceTracker::new(Instant::now()), None);
+        let mut has_handed_over = false;
+        let mut campaign_time = Instant::now();
+        let mut silence = SilenceTracker::new(Instant::now());
+        let mut last_contact = None;
         loop {
             let before = read_indexes();
             tokio::time::sleep(SAMPLE_INTERVAL).await;
-            let is_stalled = (before.into_iter().zip(read_indexes())).any(
+            let is_stalled = before.into_iter().zip(read_indexes()).any(
                 |((finished, requested), (now_finished, _))| {
                     finished < requested && finished == now_finished
                 },
             );
             let samples = &self.0.stall_samples;
             samples.store(samples.load(Relaxed) << 1 | u32::from(is_stalled), Relaxed);
-            let (status, stall_count) = (self.get_status(), self.count_stalls());
+            let status = self.get_status();
+            let stall_count = self.count_stalls();
             let contact = {
                 let receiver = raft.metrics();
                 let metrics = receiver.borrow_watched();
@@ -219,7 +230,8 @@ impl Consensus {
 
     /// Returns a voter, if a majority without this replica has stalled at most `max_stall_count` times.
     async fn find_successor(&self, max_stall_count: u32) -> Option<u64> {
-        let (transport, voter_ids) = (&self.0.transport, self.get_status().voter_ids);
+        let transport = &self.0.transport;
+        let voter_ids = self.get_status().voter_ids;
         let check_peer = async |&id: &u64| {
             let is_eligible = match transport
                 .call::<u32>(id, &Request::CountStalls, PEER_TIMEOUT)

@@ -18,7 +18,8 @@ const DISCOVERY_INTERVAL: Duration = Duration::from_secs(2);
 /// The group grows by one voter at a time. It then tolerates one more lost disk only when it leaves
 /// an even size, whose majority exceeds the new minority and has stored the change.
 fn choose_next_voters(current_ids: &BTreeSet<u64>, desired_ids: &BTreeSet<u64>) -> BTreeSet<u64> {
-    (desired_ids.intersection(current_ids))
+    desired_ids
+        .intersection(current_ids)
         .chain(desired_ids.difference(current_ids))
         .take(current_ids.len() + 1)
         .copied()
@@ -122,12 +123,23 @@ impl Consensus {
         target_ids: &BTreeSet<u64>,
     ) -> bool {
         let required_index = self.0.store.lock_state().get_membership(u64::MAX).0.index;
-        let matched = (raft.metrics().borrow_watched().replication.clone()).unwrap_or_default();
+        let matched = raft
+            .metrics()
+            .borrow_watched()
+            .replication
+            .clone()
+            .unwrap_or_default();
         let has_stored = |id: u64, index: u64| {
-            (matched.get(&id).copied().flatten()).is_some_and(|log_id| log_id.index >= index)
+            matched
+                .get(&id)
+                .copied()
+                .flatten()
+                .is_some_and(|log_id| log_id.index >= index)
         };
         let live_ids = target_ids.iter().filter(|id| !self.has_peer_failed(**id));
-        (target_ids.difference(current_ids)).all(|id| has_stored(*id, required_index))
+        target_ids
+            .difference(current_ids)
+            .all(|id| has_stored(*id, required_index))
             && live_ids.count() > target_ids.len() / 2
             && self.list_growth_blockers(target_ids, has_stored).is_empty()
     }
@@ -145,7 +157,8 @@ impl Consensus {
         let count_tolerated_losses = |ids: &BTreeSet<u64>| ids.len().saturating_sub(1) / 2;
         let state = self.0.store.lock_state();
         let current_ids = state.get_membership(u64::MAX).1.get_voter_ids();
-        let (loss_count, mut blocker_ids) = (count_tolerated_losses(target_ids), BTreeSet::new());
+        let loss_count = count_tolerated_losses(target_ids);
+        let mut blocker_ids = BTreeSet::new();
         if loss_count <= count_tolerated_losses(&current_ids) {
             return blocker_ids;
         }

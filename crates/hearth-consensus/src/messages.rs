@@ -84,7 +84,11 @@ impl AppendRequest {
     /// Whether a leader of a later epoch contradicts the log `own`. The entries in conflict may have
     /// been committed and applied, which Raft cannot undo.
     pub(crate) fn abandons_entries(&self, own: &Positions) -> bool {
-        let mut positions = (self.entries.iter().map(|entry| entry.position)).chain(self.previous);
+        let mut positions = self
+            .entries
+            .iter()
+            .map(|entry| entry.position)
+            .chain(self.previous);
         self.vote.ballot.get_epoch() > own.last.ballot.get_epoch()
             && positions.any(|sent| own.get(sent.index).is_some_and(|held| held != sent))
     }

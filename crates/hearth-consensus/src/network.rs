@@ -99,7 +99,9 @@ impl Link {
     }
 
     fn check_peer_vote(&self, vote: Vote) -> Result<(), Unreachable<RaftTypes>> {
-        (self.network.epoch_guard.check_ballot(vote.ballot))
+        self.network
+            .epoch_guard
+            .check_ballot(vote.ballot)
             .map_err(|error| Unreachable::new(&error))
     }
 

@@ -232,8 +232,9 @@ impl Consensus {
         let state_machine: SharedStateMachine = Arc::new(Mutex::new(Some(Box::new(state_machine))));
         let result = Box::pin(self.run_raft(&recovered, state_machine.clone(), shutdown)).await;
         self.0.status.send_modify(|status| {
-            (status.role, status.leader_id, status.waiting_for) =
-                (Role::Stopped, None, Some("a restart".to_owned()));
+            status.role = Role::Stopped;
+            status.leader_id = None;
+            status.waiting_for = Some("a restart".to_owned());
         });
         // openraft's tasks can outlive its shutdown while they wait for a peer.
         let store = self.0.store.clone();
@@ -441,7 +442,11 @@ impl Consensus {
     /// The epoch of entry `index`, or of the last entry if the log is shorter.
     pub fn get_entry_epoch(&self, index: u64) -> u64 {
         let positions = &self.0.store.lock_state().positions;
-        (positions.get(index).unwrap_or(positions.last).ballot).get_epoch()
+        positions
+            .get(index)
+            .unwrap_or(positions.last)
+            .ballot
+            .get_epoch()
     }
 
     pub fn get_last_index(&self) -> u64 {
@@ -462,7 +467,12 @@ impl Consensus {
     /// Whether the last membership entry of the log lists `key`.
     pub fn has_member_key(&self, key: PublicKey) -> bool {
         let state = self.0.store.lock_state();
-        (state.get_membership(u64::MAX).1.members.values()).any(|member| member.key == key)
+        state
+            .get_membership(u64::MAX)
+            .1
+            .members
+            .values()
+            .any(|member| member.key == key)
     }
 
     pub fn list_peer_ids(&self) -> BTreeSet<u64> {

@@ -41,16 +41,15 @@ pub fn submit_recovery_override(
 ) -> anyhow::Result<()> {
     fs_err::read_dir(directory).context("not the directory of a replica that has been started")?;
     let _writer_lock = acquire_writer_lock(directory)?;
-    let (path, receipt_path) = (directory.join(FILE_NAME), directory.join(RECEIPT_FILE_NAME));
+    let path = directory.join(FILE_NAME);
+    let receipt_path = directory.join(RECEIPT_FILE_NAME);
     let remove_receipt = || ignore_not_found(fs_err::remove_file(&receipt_path));
     remove_override(directory)?;
     remove_receipt()?;
     let refusal_path = directory.join(REFUSAL_FILE_NAME);
     ignore_not_found(fs_err::remove_file(&refusal_path))?;
-    let (text, deadline) = (
-        toml::to_string(recovery_override)?,
-        Instant::now() + timeout,
-    );
+    let text = toml::to_string(recovery_override)?;
+    let deadline = Instant::now() + timeout;
     let mut _locked_file = None;
     loop {
         let has_expired = Instant::now() > deadline;
@@ -97,10 +96,13 @@ fn acquire_writer_lock(directory: &Path) -> anyhow::Result<fs_err::File> {
 
 /// Atomically writes `text` as the override, which stays locked until the result is dropped.
 fn write_locked_override(directory: &Path, text: &str) -> io::Result<File> {
-    let mut file = (tempfile::Builder::new().prefix(TEMPORARY_PREFIX)).tempfile_in(directory)?;
+    let mut file = tempfile::Builder::new()
+        .prefix(TEMPORARY_PREFIX)
+        .tempfile_in(directory)?;
     file.write_all(text.as_bytes())?;
     // The replica may run as another user, whatever the umask of this process is.
-    (file.as_file()).set_permissions(Permissions::from_mode(0o644))?;
+    file.as_file()
+        .set_permissions(Permissions::from_mode(0o644))?;
     file.as_file().lock()?;
     Ok(file.persist(directory.join(FILE_NAME))?)
 }

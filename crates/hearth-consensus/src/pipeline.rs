@@ -38,7 +38,9 @@ where
     F: Future<Output = Result<AppendResponse, E>>,
 {
     let mut requests = requests.fuse();
-    let (mut in_flight, mut in_flight_bytes, mut window_length) = (FuturesOrdered::new(), 0, 1);
+    let mut in_flight = FuturesOrdered::new();
+    let mut in_flight_bytes = 0;
+    let mut window_length = 1;
     futures::stream::poll_fn(move |context| {
         if window_length == 0 {
             return Poll::Ready(None);
@@ -47,11 +49,13 @@ where
             && in_flight_bytes < MAX_IN_FLIGHT_BYTES
             && let Poll::Ready(Some(append)) = requests.poll_next_unpin(context)
         {
-            let (byte_count, last) = (append.count_bytes(), append.get_last_position());
+            let byte_count = append.count_bytes();
+            let last = append.get_last_position();
             in_flight_bytes += byte_count;
-            let request = match in_flight.is_empty() {
-                true => Request::Append(append),
-                false => Request::PipelinedAppend(append),
+            let request = if in_flight.is_empty() {
+                Request::Append(append)
+            } else {
+                Request::PipelinedAppend(append)
             };
             let response = send(request, compute_timeout(in_flight_bytes));
             in_flight.push_back(response.map(move |result| (byte_count, last, result)));

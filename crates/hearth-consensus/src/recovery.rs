@@ -145,13 +145,19 @@ impl Consensus {
         recovered: &Recovered,
         member_sets: &[Vec<Member>],
     ) -> bool {
-        let logged_sets: Vec<BTreeSet<u64>> = (self.0.store.lock_state().memberships.iter())
+        let logged_sets: Vec<BTreeSet<u64>> = self
+            .0
+            .store
+            .lock_state()
+            .memberships
+            .iter()
             .map(|(_, membership)| membership.members.keys().copied().collect())
             .collect();
-        let pending_sets = (member_sets.iter().rev()).take_while(|members| {
+        let pending_sets = member_sets.iter().rev().take_while(|members| {
             !logged_sets.contains(&members.iter().map(|each| each.id).collect())
         });
-        *self.0.transport.later_members.lock() = (pending_sets.flatten())
+        *self.0.transport.later_members.lock() = pending_sets
+            .flatten()
             .filter(|member| !logged_sets.iter().any(|ids| ids.contains(&member.id)))
             .cloned()
             .collect();
@@ -160,7 +166,11 @@ impl Consensus {
     }
 
     fn list_missing_later_ids(&self, counted_ids: &BTreeSet<u64>) -> BTreeSet<u64> {
-        (self.0.transport.later_members.lock().iter())
+        self.0
+            .transport
+            .later_members
+            .lock()
+            .iter()
             .map(|member| member.id)
             .filter(|id| !counted_ids.contains(id))
             .collect()
@@ -236,7 +246,8 @@ impl Consensus {
                     source_id,
                     ballot,
                     peer_ids,
-                }) => match (self.compare_entries(&round, source_id))
+                }) => match self
+                    .compare_entries(&round, source_id)
                     .and_then(|()| {
                         self.copy_log(source_id, &round.positions[&source_id], derived_index)
                     })
@@ -288,7 +299,9 @@ impl Consensus {
             .map_or(0, |saved| saved.index);
         let common_index = own.find_last_common_index(&round.positions[&source_id]);
         let source = &round.reports[&source_id];
-        (round.reports.iter())
+        round
+            .reports
+            .iter()
             .filter(|(_, report)| report.last == source.last && !report.may_be_fork_of(source))
             .map(|(id, _)| common_index.min(round.applied_indexes[id]))
             .fold(saved_index, u64::max)
@@ -387,13 +400,18 @@ impl Consensus {
 
     /// Fails if the source holds another entry than this replica at one of their common positions.
     async fn compare_entries(&self, round: &Round, source_id: u64) -> anyhow::Result<()> {
-        let (own_id, source) = (self.0.transport.config.id, &round.positions[&source_id]);
+        let own_id = self.0.transport.config.id;
+        let source = &round.positions[&source_id];
         if !round.reports[&own_id].may_be_fork_of(&round.reports[&source_id]) {
             return Ok(());
         }
         let last = round.positions[&own_id].find_last_common_position(source);
         let request = Request::ComputeChecksum { last };
-        let checksum: u32 = (self.0.transport.call(source_id, &request, COPY_TIMEOUT)).await?;
+        let checksum: u32 = self
+            .0
+            .transport
+            .call(source_id, &request, COPY_TIMEOUT)
+            .await?;
         ensure!(
             checksum == self.0.store.compute_prefix_checksum(last).await?,
             ForkError(last.index)
@@ -409,8 +427,11 @@ impl Consensus {
         Range { start, end }: Range<u64>,
     ) -> anyhow::Result<Vec<Entry>> {
         let request = Request::ReadEntries { start, end };
-        let entries: Vec<Entry> =
-            (self.0.transport.call(source_id, &request, COPY_TIMEOUT)).await?;
+        let entries: Vec<Entry> = self
+            .0
+            .transport
+            .call(source_id, &request, COPY_TIMEOUT)
+            .await?;
         let is_expected = entries
             .iter()
             .zip(start..)
@@ -456,7 +477,8 @@ impl Consensus {
         }
         store.truncate_after(last_index).await?;
         while last_index < source.last.index {
-            let (start, end) = (last_index + 1, source.last.index.saturating_add(1));
+            let start = last_index + 1;
+            let end = source.last.index.saturating_add(1);
             self.set_waiting_for(format!(
                 "entries {start} to {} from replica {source_id}",
                 source.last.index

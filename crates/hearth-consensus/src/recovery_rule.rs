@@ -85,7 +85,9 @@ impl LossAcceptance {
     /// The epoch exceeds all those in `reports`. `unix_seconds` only orders it after an earlier epoch
     /// that no reporting replica has seen, for which nothing but a clock can.
     pub fn from_reports(reports: &BTreeMap<u64, Report>, unix_seconds: u64) -> Self {
-        let clock_epoch = (unix_seconds.saturating_sub(CLOCK_ORIGIN_SECONDS)).min(MAX_CLOCK_EPOCH);
+        let clock_epoch = unix_seconds
+            .saturating_sub(CLOCK_ORIGIN_SECONDS)
+            .min(MAX_CLOCK_EPOCH);
         let epoch = clock_epoch.max(find_highest_ballot(reports).get_epoch() + 1);
         let source = reports.values().max_by_key(|report| report.last);
         Self {
@@ -108,14 +110,21 @@ impl LossAcceptance {
     }
 
     pub(crate) fn list_voter_sets(&self) -> impl Iterator<Item = &BTreeSet<u64>> {
-        (self.earlier_voter_sets.iter()).chain(&self.membership.voter_sets)
+        self.earlier_voter_sets
+            .iter()
+            .chain(&self.membership.voter_sets)
     }
 
     /// Fails unless the replicas that answered can elect a leader. Otherwise they would end their
     /// recovery, and use up the consent, without resuming the log.
     pub(crate) fn check_quorum(&self) -> Result<(), QuorumError> {
         let named_ids = self.incarnations.keys().copied().collect();
-        match (self.membership.voter_sets.iter()).find(|voters| !is_majority(voters, &named_ids)) {
+        match self
+            .membership
+            .voter_sets
+            .iter()
+            .find(|voters| !is_majority(voters, &named_ids))
+        {
             Some(voters) => Err(QuorumError {
                 voter_ids: voters.clone(),
                 answered_ids: voters & &named_ids,
@@ -144,13 +153,15 @@ impl LossAcceptance {
 }
 
 pub fn list_incarnations(reports: &BTreeMap<u64, Report>) -> BTreeMap<u64, u64> {
-    (reports.iter())
+    reports
+        .iter()
         .map(|(id, report)| (*id, report.incarnation))
         .collect()
 }
 
 fn find_highest_ballot(reports: &BTreeMap<u64, Report>) -> Ballot {
-    (reports.values())
+    reports
+        .values()
         .flat_map(|report| [report.ballot, report.last.ballot])
         .max()
         .unwrap_or_default()
@@ -241,7 +252,11 @@ pub fn plan_from_all(
         .into_iter()
         .partition(|id| reports.contains_key(id));
     // A lost or restored voter may have been replaced by a learner, which then holds the later entries.
-    let missing_member_ids: BTreeSet<u64> = (source.membership.members.keys().copied())
+    let missing_member_ids: BTreeSet<u64> = source
+        .membership
+        .members
+        .keys()
+        .copied()
         .filter(|id| !reports.contains_key(id) && !declared_ids.contains(id))
         .collect();
     let missing = &absent - declared_ids;
@@ -256,46 +271,57 @@ pub fn plan_from_all(
     }
     let has_disk_state = |id: &u64, state| reports[id].disk_state == state;
     let has_no_entries = source.last == Position::default();
-    let may_hide_entries =
-        !absent.is_empty() || (answered.iter()).any(|id| has_disk_state(id, DiskState::Damaged));
+    let may_hide_entries = !absent.is_empty()
+        || answered
+            .iter()
+            .any(|id| has_disk_state(id, DiskState::Damaged));
     // The founding marker makes an empty disk intact, and a copy of it may be deployed again.
     let has_only_marker = |id: &u64| {
         // Nobody campaigns in the first term of an epoch.
         let has_no_vote = reports[id].ballot.term.is_multiple_of(TERMS_PER_EPOCH);
         !has_no_entries && reports[id].last == Position::default() && has_no_vote
     };
-    let lost: BTreeSet<u64> = (answered.into_iter())
+    let lost: BTreeSet<u64> = answered
+        .into_iter()
         .filter(|id| !has_disk_state(id, DiskState::Intact) || has_only_marker(id))
         .chain(absent)
         .collect();
     let mut ballot = find_highest_ballot(reports);
     let covers_loss = |acceptance: &&LossAcceptance| {
         // It can also name removed replicas, which only a replica with an empty disk asks.
-        let named_ids = (acceptance
+        let named_ids = acceptance
             .list_voter_sets()
             .chain(&source.membership.voter_sets)
-            .flatten())
-        .filter(|id| acceptance.incarnations.contains_key(id));
+            .flatten()
+            .filter(|id| acceptance.incarnations.contains_key(id));
         // Every commit and every successor reaches one of a named majority. Without either, an
         // unnamed replica has lost nothing that the acceptance did not give up.
         let is_epoch_unused = acceptance.check_quorum().is_ok()
             && source.last.ballot.term < acceptance.term
             && ballot.get_epoch() <= acceptance.get_ballot().get_epoch();
-        let lost_ids =
-            (lost.iter()).filter(|id| !is_epoch_unused || acceptance.incarnations.contains_key(id));
+        let lost_ids = lost
+            .iter()
+            .filter(|id| !is_epoch_unused || acceptance.incarnations.contains_key(id));
         source.last >= acceptance.last
-            && (lost_ids.chain([&own_id]).chain(named_ids))
+            && lost_ids
+                .chain([&own_id])
+                .chain(named_ids)
                 .all(|id| acceptance.covers_replica(*id, reports))
     };
     // Restored disks look intact, so an acceptance starts an epoch even if `lost` is a minority.
     if let Some(acceptance) = acceptances.iter().rfind(covers_loss) {
         ballot = ballot.max(acceptance.get_ballot());
     } else if (has_no_entries && may_hide_entries)
-        || (source.membership.voter_sets.iter()).any(|voters| is_majority(voters, &lost))
+        || source
+            .membership
+            .voter_sets
+            .iter()
+            .any(|voters| is_majority(voters, &lost))
     {
-        return Err(match has_no_entries {
-            true => Wait::NotFounded(lost),
-            false => Wait::MajorityLost(lost),
+        return Err(if has_no_entries {
+            Wait::NotFounded(lost)
+        } else {
+            Wait::MajorityLost(lost)
         });
     } else if !missing_member_ids.is_empty() {
         return Err(Wait::MissingReplicas(missing_member_ids));
@@ -321,7 +347,8 @@ pub fn check_epoch_start(
 ) -> Result<(), Wait> {
     let is_admitted = acceptance.admits_log(source.last, &source.membership);
     let has_started = source.last.ballot.term >= acceptance.term
-        || (reports.values())
+        || reports
+            .values()
             .any(|each| each.phase != Phase::Recovering && each.ballot.term >= acceptance.term);
     if is_admitted && has_started {
         return Ok(());
@@ -337,7 +364,7 @@ pub fn check_epoch_start(
     };
     let lost_ids = list_voter_ids().filter(is_lost).collect();
     // The second rule has counted the lost disks among the voters of `source`.
-    let may_hide_entries = (acceptance.list_voter_sets()).any(|voters| {
+    let may_hide_entries = acceptance.list_voter_sets().any(|voters| {
         !source.membership.voter_sets.contains(voters) && is_majority(voters, &lost_ids)
     });
     if !missing_ids.is_empty() {
@@ -427,9 +454,10 @@ mod tests {
         let mut reports = create_reports(&[1, 1, 2, 2, 2]);
         for (id, report) in &mut reports {
             report.ballot = acceptance.get_ballot();
-            match acceptance.incarnations.contains_key(id) {
-                true => report.phase = Phase::Running,
-                false => report.membership.voter_sets = vec![(0..5).collect()],
+            if acceptance.incarnations.contains_key(id) {
+                report.phase = Phase::Running
+            } else {
+                report.membership.voter_sets = vec![(0..5).collect()]
             }
         }
         let incarnations = list_incarnations(&reports);

@@ -111,21 +111,23 @@ impl Consensus {
                 let is_connected = matches!(last.take(), Some((_, Ok(_))))
                     && self.0.activity.lock().has_recent_append(id);
                 let request = Request::ReadIndex { is_connected };
-                (self
-                    .0
+                self.0
                     .transport
                     .call(id, &request, READ_BARRIER_TIMEOUT)
-                    .await)
+                    .await
                     .map_err(to_unavailable)
             }
         };
         let own_epoch = self.0.store.lock_state().positions.last.ballot.get_epoch();
         // The entries of an earlier epoch may be abandoned, whatever their indexes are.
-        let result = result.and_then(|position| match position.ballot.get_epoch() > own_epoch {
-            true => Err(to_unavailable(
-                "this replica holds no entry of the leader's epoch",
-            )),
-            false => Ok(position.index),
+        let result = result.and_then(|position| {
+            if position.ballot.get_epoch() > own_epoch {
+                Err(to_unavailable(
+                    "this replica holds no entry of the leader's epoch",
+                ))
+            } else {
+                Ok(position.index)
+            }
         });
         *last = Some((requested, result.clone()));
         result

@@ -117,7 +117,8 @@ fn read_segment(
     let Some(salt) = frame::decode_segment_header(&header)? else {
         return Ok(None);
     };
-    let (mut segment, mut entries) = (Segment::new(path.to_owned(), first_index, salt), Vec::new());
+    let mut segment = Segment::new(path.to_owned(), first_index, salt);
+    let mut entries = Vec::new();
     let mut frames = FrameReader::new(&mut file, salt);
     while let Some((mut entry, frame_bytes)) = frames.read_frame(segment.end.index)? {
         let checksum = entry.compute_checksum();
@@ -148,7 +149,8 @@ fn read_segments(
     content: CommandContent,
 ) -> Vec<anyhow::Result<Option<SegmentContent>>> {
     std::thread::scope(|scope| {
-        let threads: Vec<_> = (files.iter())
+        let threads: Vec<_> = files
+            .iter()
             .map(|(first_index, path)| {
                 scope.spawn(move || {
                     read_segment(*first_index, path, content)
@@ -156,7 +158,8 @@ fn read_segments(
                 })
             })
             .collect();
-        (threads.into_iter())
+        threads
+            .into_iter()
             .map(|thread| {
                 thread
                     .join()
@@ -173,7 +176,8 @@ pub(crate) fn scan_directory(
     mut visit: impl FnMut((Entry, u32)) -> anyhow::Result<()>,
 ) -> anyhow::Result<Scan> {
     let files = list_segments(directory)?;
-    let (mut scan, committed) = (Scan::default(), read_committed(directory));
+    let mut scan = Scan::default();
+    let committed = read_committed(directory);
     let durable_count = read_durable_count(directory);
     let contents = files
         .chunks(SCAN_THREAD_COUNT)
@@ -194,7 +198,8 @@ pub(crate) fn scan_directory(
                 Errno::IO
             );
             content.entries.into_iter().try_for_each(&mut visit)?;
-            let (salt, tail) = (content.segment.salt, content.tail);
+            let salt = content.segment.salt;
+            let tail = content.tail;
             scan.segments.push(content.segment);
             scan.torn_byte_count = tail.len() as u64;
             is_damaged = content.is_unreadable
@@ -234,7 +239,8 @@ pub(crate) fn scan_directory(
 
 /// Returns the id that the log in `directory` last gave to `key`. It reads the whole log.
 pub fn find_stored_member_id(directory: &Path, key: PublicKey) -> anyhow::Result<Option<u64>> {
-    let (_lock, mut id) = (DirectoryLock::acquire(directory)?, None);
+    let _lock = DirectoryLock::acquire(directory)?;
+    let mut id = None;
     scan_directory(directory, CommandContent::Discard, |(entry, _)| {
         if let Payload::Membership(membership) = entry.payload
             && let Some(member) = membership.members.values().find(|member| member.key == key)

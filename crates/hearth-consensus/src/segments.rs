@@ -37,10 +37,12 @@ pub(crate) fn clear_quarantine(directory: &Path, should_archive: bool) -> io::Re
 
 /// Copies the segments that hold the entries from `start` on to an archive.
 pub(crate) fn archive_tail(directory: &Path, start: u64) -> io::Result<()> {
-    let (segments, archive) = (list_segments(directory)?, create_archive_path(directory));
+    let segments = list_segments(directory)?;
+    let archive = create_archive_path(directory);
     let preceding_count = segments.partition_point(|(first_index, _)| *first_index <= start);
     tracing::warn!(start, archive = %archive.display(), "archiving entries that the group has abandoned");
-    (segments[preceding_count.saturating_sub(1)..].iter())
+    segments[preceding_count.saturating_sub(1)..]
+        .iter()
         .try_for_each(|(_, path)| {
             write_durable(
                 &archive.join(path.file_name().unwrap_or_default()),
@@ -108,7 +110,8 @@ impl Segment {
         let mut file = fs_err::File::open(&self.path)?;
         file.seek(io::SeekFrom::Start(next.offset))?;
         let mut frames = FrameReader::new(file, self.salt);
-        let (mut entries, mut byte_count) = (Vec::new(), 0);
+        let mut entries = Vec::new();
+        let mut byte_count = 0;
         while next.index < end.min(self.end.index) && byte_count < max_bytes {
             let (entry, frame_bytes) = frames.read_frame(next.index)?.ok_or_else(|| {
                 io::Error::other(format!(
@@ -166,7 +169,7 @@ impl SegmentWriter {
         for path in scan.damaged_paths.iter().rev() {
             create_directory(&quarantine)?;
             let destination = quarantine.join(path.file_name().unwrap_or_default());
-            if let Some(segment) = (scan.segments.last()).filter(|segment| segment.path == *path) {
+            if let Some(segment) = scan.segments.last().filter(|segment| segment.path == *path) {
                 // The valid prefix moves to a new file, away from any bad sector.
                 let mut prefix = vec![0; segment.end.offset as usize];
                 fs_err::File::open(path)?.read_exact(&mut prefix)?;
@@ -243,7 +246,8 @@ impl SegmentWriter {
             let _ = file.set_len(length);
             return Err(error);
         }
-        (self.durable_count_file).save_count(first_index + entries.len() as u64)?;
+        self.durable_count_file
+            .save_count(first_index + entries.len() as u64)?;
         if let Some(segment) = self.segments.lock().last_mut() {
             frame_lengths
                 .into_iter()
@@ -254,10 +258,8 @@ impl SegmentWriter {
     }
 
     fn create_segment(&self, first_index: u64) -> io::Result<(fs_err::File, u32, u64)> {
-        let (path, salt) = (
-            self.directory.join(format!("{first_index:020}.segment")),
-            rand::random(),
-        );
+        let path = self.directory.join(format!("{first_index:020}.segment"));
+        let salt = rand::random();
         write_durable(&path, &frame::encode_segment_header(salt))?;
         let file = fs_err::OpenOptions::new().append(true).open(&path)?;
         self.segments

@@ -89,7 +89,8 @@ impl Consensus {
                 ))
             })?;
             consensus.0.activity.lock().record_request(sender_id);
-            let (receiver, mut byte_count) = (consensus.clone(), 0);
+            let receiver = consensus.clone();
+            let mut byte_count = 0;
             let chunks = request
                 .into_body()
                 .into_data_stream()
@@ -107,9 +108,11 @@ impl Consensus {
             let body = axum::body::to_bytes(Body::from_stream(chunks), MAX_BODY_BYTES)
                 .await
                 .map_err(HttpError::bad_request)?;
-            let body = (key.open(Purpose::Request(&credential), &body)).ok_or_else(|| {
-                HttpError::forbidden("the credential does not cover the request body")
-            })?;
+            let body = key
+                .open(Purpose::Request(&credential), &body)
+                .ok_or_else(|| {
+                    HttpError::forbidden("the credential does not cover the request body")
+                })?;
             let (membership, request) = borsh::from_slice(&body).map_err(HttpError::bad_request)?;
             let response = consensus
                 .handle_request(sender_id, membership, request, handler)
@@ -172,7 +175,10 @@ impl Consensus {
         }
         if let Some(ballot) = request.get_ballot() {
             self.get_raft_for_peer()?;
-            (self.0.epoch_guard.check_ballot(ballot)).map_err(HttpError::unavailable)?;
+            self.0
+                .epoch_guard
+                .check_ballot(ballot)
+                .map_err(HttpError::unavailable)?;
             self.check_common_history(sender_id, membership, &request)?;
         }
         Ok(match request {
@@ -180,7 +186,9 @@ impl Consensus {
                 let response = self.append_entries(request).await?;
                 // The entries can be those of an abandoned leader, with another membership.
                 if let Some(absences) = &absences {
-                    (self.0.epoch_guard.check_log(&absences.acceptance))
+                    self.0
+                        .epoch_guard
+                        .check_log(&absences.acceptance)
                         .map_err(HttpError::unavailable)?;
                 }
                 response

@@ -57,7 +57,8 @@ impl SilenceTracker {
         } else {
             LEASE_SAMPLE_COUNT
         };
-        (self.silent_sample_count.checked_sub(lease_count))
+        self.silent_sample_count
+            .checked_sub(lease_count)
             .is_none_or(|count| count / PHASE_SAMPLE_COUNT % 2 == 1)
     }
 }

@@ -197,7 +197,8 @@ impl Store {
             sync_directory(directory)?;
         }
         state.durable_count = entry_count.max(1);
-        let (state, failure) = (Arc::new(Mutex::new(state)), Arc::new(SetOnce::new()));
+        let state = Arc::new(Mutex::new(state));
+        let failure = Arc::new(SetOnce::new());
         let writer = Writer {
             directory: directory.to_owned(),
             segments,
@@ -346,8 +347,8 @@ impl Store {
 
     /// Returns the checksum of all entries up to `last`. It fails unless the log holds that entry.
     pub(crate) async fn compute_prefix_checksum(&self, last: Position) -> io::Result<u32> {
-        let (mut index, mut entry_checksums) =
-            (last.index - last.index % CHECKSUM_INTERVAL, Vec::new());
+        let mut index = last.index - last.index % CHECKSUM_INTERVAL;
+        let mut entry_checksums = Vec::new();
         loop {
             let prefix_checksum = {
                 let state = self.state.lock();

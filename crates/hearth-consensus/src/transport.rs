@@ -164,7 +164,10 @@ impl Transport {
     }
 
     pub(crate) fn has_peer_failed(&self, id: u64) -> bool {
-        (self.failures.lock().get(&id)).is_some_and(|failure| failure.is_latest)
+        self.failures
+            .lock()
+            .get(&id)
+            .is_some_and(|failure| failure.is_latest)
     }
 
     /// Returns the URL to dial for replica `id`, and the key shared with it. While the sources
@@ -180,7 +183,10 @@ impl Transport {
                 });
             }
         });
-        let alternative = (self.failures.lock().get(&id))
+        let alternative = self
+            .failures
+            .lock()
+            .get(&id)
             .and_then(|failure| candidates.iter().rfind(|member| member.url != failure.url));
         let member = candidates.last()?;
         let derive = || PairKey::derive(&self.config.network, &self.config.key, &member.key);
@@ -238,7 +244,8 @@ impl Transport {
         request: &Request,
         timeout: Duration,
     ) -> Result<T, PeerError> {
-        let (body, has_response_grown) = (self.encode_request(request), AtomicBool::new(false));
+        let body = self.encode_request(request);
+        let has_response_grown = AtomicBool::new(false);
         let is_large = body.len() > LARGE_REQUEST_BYTES;
         let wait_for_stall = async {
             let mut received_bytes: Option<u64> = None;

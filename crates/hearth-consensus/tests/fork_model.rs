@@ -82,7 +82,8 @@ impl Model for Group {
     fn next_state(&self, previous: &State, step: Step) -> Option<State> {
         let mut state = previous.clone();
         let reports = BTreeMap::from_iter((0..).zip(previous.logs.iter().map(create_report)));
-        let (term, is_after_restore) = (reports[&0].ballot.term, state.is_restored);
+        let term = reports[&0].ballot.term;
+        let is_after_restore = state.is_restored;
         match step {
             Step::Append { term_increment } => {
                 state.logs[0].push((term + term_increment, Content::Command { is_after_restore }))
@@ -97,7 +98,8 @@ impl Model for Group {
                 state.is_restored = true;
             }
             Step::Recover { id } => {
-                let (own_id, incarnations) = (id as u64, list_incarnations(&reports));
+                let own_id = id as u64;
+                let incarnations = list_incarnations(&reports);
                 let plan = plan_from_all(own_id, &reports, &incarnations, &[].into(), &[].into());
                 let source_id = plan.ok()?.source_id;
                 let pairs = previous.logs[id]

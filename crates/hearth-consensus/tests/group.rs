@@ -432,7 +432,10 @@ async fn four_of_five_replicas_resume_after_an_outage_without_an_operator() {
     group.restart_replicas(&[], &[0, 1, 2, 3]).await;
     let mut statuses = group.replicas[&0].consensus.watch_status();
     let resumption = statuses.wait_for(|status| status.waiting_for.is_none());
-    if (tokio::time::timeout(Duration::from_secs(3), resumption).await).is_err() {
+    if tokio::time::timeout(Duration::from_secs(3), resumption)
+        .await
+        .is_err()
+    {
         let reason = "an answer from replica 4";
         wait_for_reason(&group, 0, reason).await;
         panic!("the log waits for {reason}");
@@ -513,7 +516,10 @@ async fn an_acceptance_is_refused_until_a_majority_of_the_voters_answers() {
     wait_until("the refusal names its cause", async || {
         let timeout = Duration::from_millis(500);
         let result = submit_recovery_override(&group.get_directory(0), &recovery_override, timeout);
-        (result.unwrap_err().to_string()).contains("voters {0, 1, 2}, of which only {0} answered")
+        result
+            .unwrap_err()
+            .to_string()
+            .contains("voters {0, 1, 2}, of which only {0} answered")
     })
     .await;
     let consensus = &group.replicas[&0].consensus;
@@ -612,7 +618,8 @@ async fn a_second_accepted_loss_outranks_a_first_that_no_replica_remembers() {
 async fn a_replica_of_an_abandoned_epoch_passes_no_barrier() {
     let mut group = start_with_command(3).await;
     let leader_id = group.wait_for_leader().await;
-    let (other_id, absent_id) = ((leader_id + 1) % 3, (leader_id + 2) % 3);
+    let other_id = (leader_id + 1) % 3;
+    let absent_id = (leader_id + 2) % 3;
     let absent = group.replicas.remove(&absent_id).unwrap();
     absent.is_unreachable.store(true, Relaxed);
     // The absent replica asks only its former leader, so that one must win the election.
@@ -664,7 +671,9 @@ async fn replicas_that_abandoned_entries_added_do_not_continue_them_in_the_new_e
     group.declare_lost(0, &[], true);
     group.commit("b").await;
     group.assert_commands(&["b"]).await;
-    (group.replicas[&0].consensus).set_discovered_members(group.members.clone());
+    group.replicas[&0]
+        .consensus
+        .set_discovered_members(group.members.clone());
     wait_until("an added replica must recover again", async || {
         added.iter().any(|replica| replica.task.is_finished())
     })
@@ -681,7 +690,8 @@ async fn replicas_that_abandoned_entries_added_do_not_continue_them_in_the_new_e
 async fn a_replica_that_missed_a_replacement_elects_the_new_member_without_a_recovery() {
     let mut group = start_with_command(3).await;
     let leader_id = group.wait_for_leader().await;
-    let (lagging_id, replaced_id) = ((leader_id + 1) % 3, (leader_id + 2) % 3);
+    let lagging_id = (leader_id + 1) % 3;
+    let replaced_id = (leader_id + 2) % 3;
     let lagging = group.replicas.remove(&lagging_id).unwrap();
     lagging.is_unreachable.store(true, Relaxed);
     group.start_replica(3);
@@ -690,7 +700,9 @@ async fn a_replica_that_missed_a_replacement_elects_the_new_member_without_a_rec
     for id in [leader_id, replaced_id] {
         group.stop_replica(id).await.unwrap();
     }
-    (lagging.consensus).set_discovered_members(group.members.clone());
+    lagging
+        .consensus
+        .set_discovered_members(group.members.clone());
     lagging.is_unreachable.store(false, Relaxed);
     group.replicas.insert(lagging_id, lagging);
     group.assert_commands(&["a", "b"]).await;
@@ -738,7 +750,8 @@ async fn a_leader_with_a_stuck_operation_hands_over() {
     let group = start_with_command(3).await;
     let leader_id = group.wait_for_leader().await;
     let leader = &group.replicas[&leader_id].consensus;
-    let ((sender, receiver), consensus) = (std::sync::mpsc::channel::<()>(), leader.clone());
+    let (sender, receiver) = std::sync::mpsc::channel::<()>();
+    let consensus = leader.clone();
     let thread = std::thread::spawn(move || consensus.track_operation(|| receiver.recv()));
     wait_for_other_leader(&group, leader_id).await;
     wait_until("the failure is reported", async || {
@@ -756,7 +769,10 @@ async fn a_leader_with_a_stuck_operation_hands_over() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_command_commits_although_its_transfer_outlasts_the_timeout() {
     let group = start_with_command(3).await;
-    (group.replicas.values()).for_each(|replica| replica.has_slow_link.store(true, Relaxed));
+    group
+        .replicas
+        .values()
+        .for_each(|replica| replica.has_slow_link.store(true, Relaxed));
     group.commit(vec![0; 100_000]).await;
 }
 
@@ -775,7 +791,10 @@ async fn a_leader_that_can_send_but_not_receive_is_replaced() {
     group.replicas[&leader_id]
         .is_unreachable
         .store(true, Relaxed);
-    (group.replicas.values()).for_each(|replica| replica.unanswered_ids.lock().push(leader_id));
+    group
+        .replicas
+        .values()
+        .for_each(|replica| replica.unanswered_ids.lock().push(leader_id));
     wait_for_other_leader(&group, leader_id).await;
 }
 

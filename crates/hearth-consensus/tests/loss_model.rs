@@ -83,7 +83,8 @@ impl Replica {
 
     /// Returns 0 unless the saved acceptance names this incarnation of replica `id`.
     fn get_accepted_term(&self, id: usize) -> u64 {
-        (self.acceptance.as_ref())
+        self.acceptance
+            .as_ref()
             .filter(|each| each.incarnations.get(&(id as u64)) == Some(&self.incarnation))
             .map_or(0, |acceptance| acceptance.term)
     }
@@ -116,7 +117,8 @@ impl State {
         if replica.get_last().ballot.term >= replica.get_accepted_term(id) {
             replica.incarnation = self.epoch_count;
         }
-        (replica.phase, replica.planned_ballot) = (Phase::Recovering, None);
+        replica.phase = Phase::Recovering;
+        replica.planned_ballot = None;
     }
 
     fn add_epoch(&mut self, id: usize, acceptance: LossAcceptance) {
@@ -268,7 +270,9 @@ impl Group {
             last: replica.get_last(),
             membership: self.create_membership(replica),
         };
-        (list_ids(set).map(|id| (id as u64, create_report(&state.replicas[id])))).collect()
+        list_ids(set)
+            .map(|id| (id as u64, create_report(&state.replicas[id])))
+            .collect()
     }
 
     /// Models `EpochGuard::check_ballot`.
@@ -307,7 +311,8 @@ impl Group {
     }
 
     fn plan_recovery(&self, state: &State, id: usize, set: ReplicaSet) -> Result<Plan, Wait> {
-        let (reports, own_id) = (self.create_reports(state, set), id as u64);
+        let reports = self.create_reports(state, set);
+        let own_id = id as u64;
         if let Some(plan) = plan_from_leader(own_id, &reports) {
             return Ok(plan);
         }
@@ -328,7 +333,8 @@ impl Group {
         let declared_ids = list_ids(self.get_all_replicas() & !set)
             .map(|id| id as u64)
             .collect();
-        let (incarnations, consents) = (list_incarnations(&reports), BTreeSet::from_iter(consent));
+        let incarnations = list_incarnations(&reports);
+        let consents = BTreeSet::from_iter(consent);
         let plan = match plan_from_all(own_id, &reports, &incarnations, &declared_ids, &consents) {
             Err(Wait::NotFounded(_)) if self.variant == Variant::InferredFounding => Plan {
                 source_id: own_id,
@@ -364,8 +370,9 @@ impl Group {
     fn start_raft(&self, state: &mut State, id: usize) -> Option<()> {
         let replica = &mut state.replicas[id];
         replica.ballot = replica.planned_ballot.take()?;
-        (replica.phase, replica.disk_state, replica.is_restored) =
-            (Phase::Running, DiskState::Intact, false);
+        replica.phase = Phase::Running;
+        replica.disk_state = DiskState::Intact;
+        replica.is_restored = false;
         if !self.may_run(replica) && self.variant != Variant::WithoutStartCheck {
             state.restart_replica(id);
         }
@@ -436,7 +443,9 @@ impl Group {
         });
         for id in list_ids(set) {
             let replica = &mut state.replicas[id];
-            (replica.phase, replica.ballot, replica.log) = (Phase::Running, ballot, log.clone());
+            replica.phase = Phase::Running;
+            replica.ballot = ballot;
+            replica.log = log.clone();
         }
         let has_refusal = list_ids(set & !(1 << id)).any(|id| !self.may_run(&state.replicas[id]));
         state.replicas[id].phase = Phase::Leading;
@@ -512,7 +521,8 @@ impl Model for Group {
     }
 
     fn next_state(&self, previous: &State, (id, step): Self::Action) -> Option<State> {
-        let (mut state, replica) = (previous.clone(), &previous.replicas[id]);
+        let mut state = previous.clone();
+        let replica = &previous.replicas[id];
         match step {
             Step::Commit(set) => {
                 self.commit_entry(&mut state, id, set, self.get_voters(replica))?
@@ -527,8 +537,8 @@ impl Model for Group {
                 let is_later = get_epoch(ballot.term) > get_epoch(replica.ballot.term);
                 (is_later && phase != Phase::Recovering).then_some(())?;
                 if self.may_adopt_term(previous, id, ballot.term) {
-                    (state.replicas[id].ballot, state.replicas[id].phase) =
-                        (ballot, Phase::Running);
+                    state.replicas[id].ballot = ballot;
+                    state.replicas[id].phase = Phase::Running;
                 } else {
                     state.restart_replica(id);
                 }
@@ -590,7 +600,10 @@ impl Model for Group {
         vec![
             Property::always(SAFETY, |_, state: &State| !state.has_lost_entries),
             Property::sometimes("an entry commits in a new epoch", |_, state: &State| {
-                (state.consent.as_ref().zip(state.acknowledged.last()))
+                state
+                    .consent
+                    .as_ref()
+                    .zip(state.acknowledged.last())
                     .is_some_and(|(consent, entry)| entry.ballot.term > consent.term)
             }),
         ]
@@ -599,12 +612,12 @@ impl Model for Group {
 
 fn check_variant(variant: Variant, group: Group) {
     let group = Group { variant, ..group };
-    let checker = (group
+    let checker = group
         .checker()
         .threads(6)
-        .finish_when(HasDiscoveries::AnyFailures))
-    .spawn_bfs()
-    .join();
+        .finish_when(HasDiscoveries::AnyFailures)
+        .spawn_bfs()
+        .join();
     println!("{} distinct states", checker.unique_state_count());
     match variant {
         Variant::Correct => checker.assert_properties(),

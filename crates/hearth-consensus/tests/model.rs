@@ -187,7 +187,8 @@ impl Group {
         let accept_term = |replica: &mut Replica, term: u8| {
             (replica.phase != Phase::Recovering && replica.term <= term).then(|| {
                 if replica.term < term {
-                    (replica.term, replica.phase) = (term, Phase::Running);
+                    replica.term = term;
+                    replica.phase = Phase::Running;
                 }
             })
         };
@@ -212,8 +213,10 @@ impl Group {
                 campaign.votes |= 1 << id;
             }
             Action::Elect { term } => {
-                let (index, is_active) = (usize::from(term) - 1, self.is_active(state, term));
-                let (campaign, id) = (&mut state.campaigns[index], self.candidate_ids[index]);
+                let index = usize::from(term) - 1;
+                let is_active = self.is_active(state, term);
+                let campaign = &mut state.campaigns[index];
+                let id = self.candidate_ids[index];
                 (is_active && campaign.leader_log.is_none() && self.is_majority(campaign.votes))
                     .then_some(())?;
                 state.replicas[id].phase = Phase::Leading;
@@ -245,13 +248,16 @@ impl Group {
                     .map(|replica| replica.incarnation)
                     .sum();
                 let replica = &mut state.replicas[id];
-                (replica.incarnation, replica.phase) = (replica.incarnation + 1, Phase::Recovering);
+                replica.incarnation += 1;
+                replica.phase = Phase::Recovering;
                 if let Some(disk_state) = loss {
                     let log = match disk_state {
                         DiskState::Intact => FOUNDED_LOG,
                         _ => 0,
                     };
-                    (replica.disk_state, replica.term, replica.log) = (disk_state, 0, log);
+                    replica.disk_state = disk_state;
+                    replica.term = 0;
+                    replica.log = log;
                     state.lost_disks |= 1 << id;
                     state.refusing &= !(1 << id);
                 }
@@ -341,12 +347,14 @@ impl Group {
             )
             .ok()?
         };
-        let (source, replica) = (answers[&(plan.source_id as usize)], &mut state.replicas[id]);
+        let source = answers[&(plan.source_id as usize)];
+        let replica = &mut state.replicas[id];
         if source.get_last() > replica.get_last() {
             replica.log = source.log;
         }
-        (replica.term, replica.phase, replica.disk_state) =
-            (plan.ballot.term as u8, Phase::Running, DiskState::Intact);
+        replica.term = plan.ballot.term as u8;
+        replica.phase = Phase::Running;
+        replica.disk_state = DiskState::Intact;
         state.lost_disks &= !(1 << id);
         Some(())
     }
@@ -422,10 +430,8 @@ impl Model for Group {
         // Votes matter only until a campaign is decided, and forgetting them merges states.
         for term in 1..=state.campaigns.len() {
             if state.campaigns[term - 1].leader_log.is_some() {
-                (
-                    state.campaigns[term - 1].votes,
-                    state.campaigns[term - 1].fenced,
-                ) = (0, Bits::MAX);
+                state.campaigns[term - 1].votes = 0;
+                state.campaigns[term - 1].fenced = Bits::MAX;
             }
         }
         Some(state)

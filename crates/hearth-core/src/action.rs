@@ -69,7 +69,10 @@ impl ActionSpec {
         output: &OutputName,
         content: Content,
     ) -> ClosureNode {
-        let runtime_dependencies = (recipe.dependencies.values().zip(&self.inputs))
+        let runtime_dependencies = recipe
+            .dependencies
+            .values()
+            .zip(&self.inputs)
             .filter_map(|(kind, input)| (*kind == DependencyKind::Runtime).then_some(*input));
         ClosureNode {
             format: recipe.get_format().to_result_format(),

@@ -42,7 +42,9 @@ pub struct Binding {
 impl Binding {
     /// Returns the record that every witness signed. `format` is that of the action's recipe.
     pub fn to_record(&self, format: Format) -> Record {
-        let outputs = (self.outputs.iter())
+        let outputs = self
+            .outputs
+            .iter()
             .filter_map(|(name, content)| Some((name.clone(), content.get_blob()?)));
         Record {
             format: format.to_result_format(),

@@ -258,7 +258,8 @@ impl Charter {
         network: &NetworkId,
         amendment: &MultiSigned<Amendment>,
     ) -> Result<Self, CharterError> {
-        let (expected, found) = (self.compute_hash(), amendment.body.previous);
+        let expected = self.compute_hash();
+        let found = amendment.body.previous;
         if expected != found {
             return Err(CharterError::WrongPrevious { expected, found });
         }
@@ -294,7 +295,8 @@ impl Charter {
         joins: &ChannelName,
     ) -> Result<(), CharterError> {
         let get_keys = |name| {
-            (self.channels.get(name))
+            self.channels
+                .get(name)
                 .ok_or_else(|| CharterError::Invalid(format!("there is no channel {name}")))
         };
         if get_keys(channel)? != get_keys(joins)? {
@@ -355,7 +357,10 @@ impl Charter {
             )?;
         }
         let schedulers = &self.services.schedulers;
-        let urls = (self.replicas.iter().map(|replica| &replica.url))
+        let urls = self
+            .replicas
+            .iter()
+            .map(|replica| &replica.url)
             .chain(schedulers.iter().map(|scheduler| &scheduler.url))
             .chain(&self.services.mirror_urls);
         for url in urls {
@@ -366,7 +371,10 @@ impl Charter {
                 &format!("{url:?} is not an http:// or https:// URL without a trailing slash"),
             )?;
         }
-        let keys = (self.curators.keys.iter())
+        let keys = self
+            .curators
+            .keys
+            .iter()
             .chain(self.channels.values().flatten())
             .chain(
                 self.replicas

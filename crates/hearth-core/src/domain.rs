@@ -91,7 +91,10 @@ impl TrustDomains {
                 let domain = joined.unwrap_or_else(|| self.create_domain());
                 self.move_channels([channel], domain);
                 self.suspended_domains.retain(|(_, channels)| {
-                    !(joins.iter().chain([channel])).any(|each| channels.contains(each))
+                    !joins
+                        .iter()
+                        .chain([channel])
+                        .any(|each| channels.contains(each))
                 });
             }
             _ => {}
@@ -107,7 +110,8 @@ impl TrustDomains {
     /// that another channel is about to take.
     fn set_publishers(&mut self, channel: &ChannelName, keys: &BTreeSet<PublicKey>) {
         let Some(member) = self.members.get_mut(channel) else {
-            let (keys, domain) = (keys.clone(), self.create_domain());
+            let keys = keys.clone();
+            let domain = self.create_domain();
             self.members
                 .insert(channel.clone(), Member { keys, domain });
             return;
@@ -121,7 +125,8 @@ impl TrustDomains {
             return self.resume_domain();
         }
         // The domain holds releases of all `channels`, so neither set of keys may keep it.
-        let (changed_domain, unchanged_domain) = (self.create_domain(), self.create_domain());
+        let changed_domain = self.create_domain();
+        let unchanged_domain = self.create_domain();
         self.move_channels(&channels, unchanged_domain);
         self.move_channels([channel], changed_domain);
         self.suspended_domains.push((domain, channels));
@@ -136,7 +141,8 @@ impl TrustDomains {
             self.suspended_domains.iter().find(has_equal_keys).cloned()
         {
             self.move_channels(&channels, domain);
-            (self.suspended_domains).retain(|(_, others)| !others.is_subset(&channels));
+            self.suspended_domains
+                .retain(|(_, others)| !others.is_subset(&channels));
         }
     }
 

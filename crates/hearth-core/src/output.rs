@@ -61,9 +61,10 @@ impl TryFrom<String> for OutputRef {
 
 impl std::fmt::Display for OutputRef {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self.output.is_default() {
-            true => self.package.fmt(formatter),
-            false => formatter.pad(&format!("{}:{}", self.package, self.output)),
+        if self.output.is_default() {
+            self.package.fmt(formatter)
+        } else {
+            formatter.pad(&format!("{}:{}", self.package, self.output))
         }
     }
 }
@@ -163,7 +164,8 @@ impl Outputs {
 
     /// Whether this run produced each of `bound_outputs` that is not [`Content::Local`].
     pub fn matches(&self, bound_outputs: &BTreeMap<OutputName, Content>) -> bool {
-        (bound_outputs.iter())
+        bound_outputs
+            .iter()
             .all(|(name, content)| content.is_local() || self.get_content(name) == *content)
     }
 }
@@ -171,12 +173,13 @@ impl Outputs {
 impl BorshDeserialize for Outputs {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
         let outputs = Vec::<(OutputName, BlobRef)>::deserialize_reader(reader)?;
-        match outputs.is_sorted_by(|(left, _), (right, _)| left < right) {
-            true => Ok(Self(outputs.into())),
-            false => Err(std::io::Error::new(
+        if outputs.is_sorted_by(|(left, _), (right, _)| left < right) {
+            Ok(Self(outputs.into()))
+        } else {
+            Err(std::io::Error::new(
                 std::io::ErrorKind::InvalidData,
                 "the output names are not in strictly ascending order",
-            )),
+            ))
         }
     }
 }
@@ -218,7 +221,8 @@ mod tests {
             (name.parse::<OutputName>().unwrap(), BlobRef { id, size })
         });
         let map = BTreeMap::from([out.clone(), doc.clone()]);
-        let (outputs, bytes) = (Outputs::from(map.clone()), borsh::to_vec(&map).unwrap());
+        let outputs = Outputs::from(map.clone());
+        let bytes = borsh::to_vec(&map).unwrap();
         assert_eq!(borsh::to_vec(&outputs).unwrap(), bytes);
         assert_eq!(borsh::from_slice::<Outputs>(&bytes).unwrap(), outputs);
         assert_eq!(outputs.get_default(), Some(out.1));

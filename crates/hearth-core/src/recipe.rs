@@ -195,7 +195,8 @@ impl Recipe {
 
     /// Returns the runtime dependencies in order.
     pub fn list_runtime_dependencies(&self) -> impl Iterator<Item = &OutputRef> {
-        (self.dependencies.iter())
+        self.dependencies
+            .iter()
             .filter_map(|(output, kind)| (*kind == DependencyKind::Runtime).then_some(output))
     }
 

@@ -99,7 +99,9 @@ enum RecordBody {
 
 impl BorshSerialize for Record {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let output = (self.outcome.get_outputs())
+        let output = self
+            .outcome
+            .get_outputs()
             .filter(|outputs| self.format == Format::V1 && outputs.len() == 1);
         let output = output.and_then(Outputs::get_default);
         let body = match (self.format, self.level, &self.outcome, output) {

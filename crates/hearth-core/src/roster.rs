@@ -132,7 +132,8 @@ impl Roster {
             ..self.clone()
         };
         for (&id, operator) in &update.changes {
-            let (index, name) = (id.0 as usize, operator.name.clone());
+            let index = id.0 as usize;
+            let name = operator.name.clone();
             if index > next.operators.len() || index >= MAX_OPERATOR_COUNT {
                 return Err(RosterError::InvalidId(name));
             }

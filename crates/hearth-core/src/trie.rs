@@ -160,7 +160,9 @@ pub fn find_package(
     name: &PackageName,
     platform: &Platform,
 ) -> Result<(ObjectId, Arc<Package>), TrieError> {
-    let (path, mut link, mut depth) = (TriePath::new(format, name, platform), root, 0);
+    let path = TriePath::new(format, name, platform);
+    let mut link = root;
+    let mut depth = 0;
     while let TrieLink::Node(id) = link {
         link = objects.get_node(&id)?.children[path.get_bit(depth)?];
         depth += 1;
@@ -204,7 +206,8 @@ pub fn list_added_packages(
                 if path.0.unbounded_shr(MAX_DEPTH - depth) != prefix {
                     return Err(TrieError::Malformed);
                 }
-                let (mut parent, mut depth) = (parent, depth);
+                let mut parent = parent;
+                let mut depth = depth;
                 while let TrieLink::Node(id) = parent {
                     parent = objects.get_node(&id)?.children[path.get_bit(depth)?];
                     depth += 1;

@@ -41,7 +41,9 @@ impl Signable for Schedule {
 
 impl Schedule {
     pub fn compute_action_ids(&self) -> impl Iterator<Item = ActionId> {
-        (self.digests.iter()).map(|digest| digest.compute_action_id(&self.platform))
+        self.digests
+            .iter()
+            .map(|digest| digest.compute_action_id(&self.platform))
     }
 }
 
@@ -93,7 +95,9 @@ pub(crate) fn write_recipe(
     description: &str,
     writer: &mut impl Write,
 ) -> io::Result<()> {
-    let is_runtime_by_name: BTreeMap<_, _> = (recipe.dependencies.iter())
+    let is_runtime_by_name: BTreeMap<_, _> = recipe
+        .dependencies
+        .iter()
         .map(|(output, kind)| (&output.package, *kind == DependencyKind::Runtime))
         .collect();
     (&recipe.name, &recipe.version, description).serialize(writer)?;
@@ -115,12 +119,13 @@ pub(crate) fn read_recipe(reader: &mut impl Read) -> io::Result<Recipe> {
     let (name, version, description, platform, retry): (_, String, _, _, _) =
         BorshDeserialize::deserialize_reader(reader)?;
     let is_runtime_by_name = BTreeMap::<PackageName, bool>::deserialize_reader(reader)?;
-    let dependencies = is_runtime_by_name
-        .into_iter()
-        .map(|(name, is_runtime)| match is_runtime {
-            true => (name.into(), DependencyKind::Runtime),
-            false => (name.into(), DependencyKind::Build),
-        });
+    let dependencies = is_runtime_by_name.into_iter().map(|(name, is_runtime)| {
+        if is_runtime {
+            (name.into(), DependencyKind::Runtime)
+        } else {
+            (name.into(), DependencyKind::Build)
+        }
+    });
     Ok(Recipe {
         format: RecipeFormat::V1 { description },
         platform,

@@ -32,7 +32,8 @@ impl<'a> YankScope<'a> {
             digits.len() == digit_count && digits.bytes().all(|each| each.is_ascii_hexdigit())
         };
         let split_digits = |text: &'a str, marker, digit_count| {
-            (text.rsplit_once(marker)).filter(|(_, digits)| is_hex(digits, digit_count))
+            text.rsplit_once(marker)
+                .filter(|(_, digits)| is_hex(digits, digit_count))
         };
         if let Some((prefix, siblings)) = yanked_version.rsplit_once(SIBLING_MARKER)
             && siblings
@@ -47,7 +48,8 @@ impl<'a> YankScope<'a> {
             };
         }
         let find_digits = |marker, count| Some(split_digits(yanked_version, marker, count)?.1);
-        (find_digits(FILE_MARKER, FILE_DIGIT_COUNT).map(Self::File))
+        find_digits(FILE_MARKER, FILE_DIGIT_COUNT)
+            .map(Self::File)
             .or_else(|| find_digits(PATCH_MARKER, PATCH_DIGIT_COUNT).map(Self::Patch))
             .unwrap_or(Self::Version(yanked_version))
     }

@@ -47,7 +47,8 @@ impl History {
     }
 
     fn set_key(&mut self, channel: &str, key: u8) {
-        let (channel, keys) = (channel.parse().unwrap(), create_keys(key));
+        let channel = channel.parse().unwrap();
+        let keys = create_keys(key);
         self.apply_change(CharterChange::Publishers { channel, keys })
             .unwrap();
     }
@@ -79,9 +80,12 @@ fn a_domain_outlasts_a_rotation_and_has_no_channel_while_the_keys_differ() {
 
 #[test]
 fn nested_rotations_resume_their_own_domains() {
-    let (mut history, channels) = (History::new(), ["stable", "staging", "community"]);
+    let mut history = History::new();
+    let channels = ["stable", "staging", "community"];
     history.set_key("community", 10);
-    (history.apply_change(create_join("community", Some("stable")))).unwrap();
+    history
+        .apply_change(create_join("community", Some("stable")))
+        .unwrap();
     history.set_key("community", 11);
     history.set_key("stable", 12);
     history.set_key("staging", 12);

@@ -25,7 +25,8 @@ fn create_recipe(format: Format, name: &str, version: String, dependencies: &[St
             },
         },
         platform: "x86_64-linux".parse().unwrap(),
-        dependencies: (dependencies.iter())
+        dependencies: dependencies
+            .iter()
             .map(|name| (name.parse().unwrap(), DependencyKind::Runtime))
             .collect(),
         ..Recipe::new(name.parse().unwrap(), version, Job::Import(source))
@@ -116,7 +117,9 @@ fn generate_entry() -> impl Strategy<Value = Entry> {
         objects,
         record,
         release,
-        (evidence.clone()).prop_map(|evidence| Entry::Binding(evidence.to_binding())),
+        evidence
+            .clone()
+            .prop_map(|evidence| Entry::Binding(evidence.to_binding())),
         evidence.prop_map(Entry::EvidenceV1),
         Just(Entry::Genesis(Box::new(create_charter())))
     ]
@@ -169,7 +172,8 @@ fn version_1_record_message_and_ids_match_the_specification() {
     );
 
     let hash = |parts: &[&[u8]]| *blake3::hash(&parts.concat()).as_bytes();
-    let (empty, platform) = (&[0; 4], b"\x0c\0\0\0x86_64-linux");
+    let empty = &[0; 4];
+    let platform = b"\x0c\0\0\0x86_64-linux";
     let recipe = create_recipe(Format::V1, "a", String::new(), &[]);
     let source = [&[1; 32][..], &96u64.to_le_bytes()].concat();
     let recipe_id = hash(&[
@@ -202,7 +206,8 @@ fn version_1_record_message_and_ids_match_the_specification() {
 
 #[test]
 fn version_2_record_message_and_ids_match_the_specification() {
-    let (one, zero) = (&1u32.to_le_bytes()[..], &[0; 4][..]);
+    let one = &1u32.to_le_bytes()[..];
+    let zero = &[0; 4][..];
     let message = [
         &b"hearth/record\0\x02"[..],
         &[7; 32],
@@ -269,7 +274,8 @@ fn metadata_changes_the_package_id_and_not_the_recipe_id() {
 
 #[test]
 fn a_signature_is_bound_to_its_type_and_network() {
-    let (operator, key) = (OperatorId(0), create_key(2).public_key());
+    let operator = OperatorId(0);
+    let key = create_key(2).public_key();
     let delegation = Signed::new(&NETWORK, &create_key(1), Delegation { operator, key });
     assert!(delegation.verify(&NETWORK).is_ok());
     assert!(delegation.verify(&NetworkId([8; 32])).is_err());

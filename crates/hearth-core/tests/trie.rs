@@ -12,7 +12,8 @@ struct Trie {
 
 /// Builds `package_count` packages, of which the first has `first_retry`.
 fn create_trie(package_count: usize, first_retry: u32) -> Trie {
-    let (mut objects, mut packages) = (HashMap::new(), Vec::new());
+    let mut objects = HashMap::new();
+    let mut packages = Vec::new();
     for index in 0..package_count {
         let name = format!("package-{index}").parse().unwrap();
         let package = Package::from(Recipe {
@@ -67,7 +68,8 @@ fn every_package_is_found_listed_and_proved() {
 
 #[test]
 fn one_change_makes_few_objects_and_invalidates_old_proofs() {
-    let (old, new) = (create_trie(4_096, 0), create_trie(4_096, 1));
+    let old = create_trie(4_096, 0);
+    let new = create_trie(4_096, 1);
     let new_object_count = new
         .objects
         .keys()

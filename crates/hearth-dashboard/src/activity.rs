@@ -108,7 +108,10 @@ pub(crate) fn open_dashboard_state(path: &Path, genesis: &Charter) -> Result<Log
 pub(crate) fn is_contradicted(action: &Action, record: &RecordSummary) -> bool {
     match action.get_outcome(record).get_outputs() {
         Some(outputs) => !outputs.matches(&action.bound_outputs),
-        None => (action.bound_outputs.values()).any(|content| !content.is_local()),
+        None => action
+            .bound_outputs
+            .values()
+            .any(|content| !content.is_local()),
     }
 }
 
@@ -120,7 +123,8 @@ pub(crate) fn record_event(
 ) -> Result<(), StoreError> {
     let (id, first_leaf_index) = match event {
         Event::Record(logged) => {
-            let (action, leaf_index) = (logged.record.action, state.get_size() - 1);
+            let action = logged.record.action;
+            let leaf_index = state.get_size() - 1;
             let row = RecordRow {
                 action,
                 read_time,

@@ -97,10 +97,10 @@ impl Catalog {
         let start = self
             .members
             .partition_point(|member| member.entry.name < *name);
-        (self.members[start..]
+        self.members[start..]
             .iter()
-            .take_while(|member| member.entry.name == *name))
-        .find(|member| member.entry.platform == *platform || self.release.format == Format::V1)
+            .take_while(|member| member.entry.name == *name)
+            .find(|member| member.entry.platform == *platform || self.release.format == Format::V1)
     }
 }
 
@@ -114,9 +114,11 @@ fn compute_derivation_ids(
         .iter()
         .map(|entry| create_key(&entry.name, &entry.platform));
     let indexes: HashMap<_, usize> = keys.zip(0..).collect();
-    let (mut ids, mut stack) = (vec![None; entries.len()], Vec::from_iter(0..entries.len()));
+    let mut ids = vec![None; entries.len()];
+    let mut stack = Vec::from_iter(0..entries.len());
     while let Some(&index) = stack.last() {
-        let (entry, stack_length) = (&entries[index], stack.len());
+        let entry = &entries[index];
+        let stack_length = stack.len();
         if ids[index].is_some() {
             stack.pop();
             continue;

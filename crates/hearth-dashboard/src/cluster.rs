@@ -32,24 +32,24 @@ pub(crate) struct NodeHealth {
 pub(crate) async fn poll_nodes(dashboard: &Dashboard) -> std::convert::Infallible {
     loop {
         let charter = std::sync::Arc::unwrap_or_clone(dashboard.get_charter());
-        let nodes = (charter
+        let nodes = charter
             .replicas
             .into_iter()
-            .map(|replica| (Role::Log, replica.url)))
-        .chain(
-            charter
-                .services
-                .schedulers
-                .into_iter()
-                .map(|node| (Role::Scheduler, node.url)),
-        )
-        .chain(
-            charter
-                .services
-                .mirror_urls
-                .into_iter()
-                .map(|url| (Role::Mirror, url)),
-        );
+            .map(|replica| (Role::Log, replica.url))
+            .chain(
+                charter
+                    .services
+                    .schedulers
+                    .into_iter()
+                    .map(|node| (Role::Scheduler, node.url)),
+            )
+            .chain(
+                charter
+                    .services
+                    .mirror_urls
+                    .into_iter()
+                    .map(|url| (Role::Mirror, url)),
+            );
         let checks = nodes.map(|(role, url)| async move {
             let result = describe_node(&dashboard.http, role, &url).await;
             NodeHealth {

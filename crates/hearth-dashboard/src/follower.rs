@@ -29,7 +29,8 @@ pub(crate) async fn follow_log(dashboard: &Dashboard) -> Result<(), StoreError> 
         };
         caught_up_at = page.is_last().then(Instant::now).or(caught_up_at);
         block_in_place(|| {
-            (page.entries.chunks(ENTRIES_PER_LOCK))
+            page.entries
+                .chunks(ENTRIES_PER_LOCK)
                 .zip(page.leaves.chunks(ENTRIES_PER_LOCK))
                 .try_for_each(|(entries, leaves)| {
                     apply_entries(dashboard, entries, leaves, read_time)
@@ -51,7 +52,7 @@ fn apply_entries(
             record_event(&mut state, &event, read_time)?;
         }
         if let Entry::Amendment(_) = entry {
-            (dashboard.fetcher).set_sources(Source::list_nodes(
+            dashboard.fetcher.set_sources(Source::list_nodes(
                 state.get_registry().get_charter(),
                 str::to_owned,
             ));

@@ -82,11 +82,17 @@ impl Default for Reports {
 impl Dashboard {
     /// Returns whether the state holds every entry that was committed before the call.
     pub(crate) async fn catch_up_with_log(&self) -> bool {
-        let (log, applied_size) = (self.log.clone(), self.applied_size.subscribe());
+        let log = self.log.clone();
+        let applied_size = self.applied_size.subscribe();
         let request = async move {
-            (log.wait_until_applied(applied_size, CATCH_UP_TIMEOUT).await).then_some(())
+            log.wait_until_applied(applied_size, CATCH_UP_TIMEOUT)
+                .await
+                .then_some(())
         };
-        let wait = (self.reports.log_size).fetch_since(&(), Instant::now(), request);
+        let wait = self
+            .reports
+            .log_size
+            .fetch_since(&(), Instant::now(), request);
         timeout(CATCH_UP_TIMEOUT, wait).await == Ok(Some(()))
     }
 
@@ -111,12 +117,11 @@ impl Dashboard {
         key: &ReportKey,
         unfinished: Arc<UnfinishedStatuses>,
     ) -> Option<Arc<MirrorReport>> {
-        let (dashboard, owned_key) = (self.clone(), key.clone());
+        let dashboard = self.clone();
+        let owned_key = key.clone();
         let request = async move {
-            let (client, logged) = (
-                dashboard.create_status_client(),
-                dashboard.read_logged_status(&owned_key)?,
-            );
+            let client = dashboard.create_status_client();
+            let logged = dashboard.read_logged_status(&owned_key)?;
             let availability = client.fetch_availability(&logged, &owned_key.query).await?;
             Some(Arc::new(MirrorReport {
                 availability,
@@ -131,11 +136,9 @@ impl Dashboard {
     }
 
     pub(crate) async fn fetch_planner_status(&self, key: &ReportKey) -> Option<Arc<ReleaseStatus>> {
-        let (client, channel, query) = (
-            self.create_status_client(),
-            key.channel.clone(),
-            key.query.clone(),
-        );
+        let client = self.create_status_client();
+        let channel = key.channel.clone();
+        let query = key.query.clone();
         let request = async move {
             // The planner recomputes a watcher's report on a large release less often.
             let status = match query.package {
@@ -151,7 +154,8 @@ impl Dashboard {
         self: &Arc<Self>,
         key: &ReportKey,
     ) -> Option<Arc<ReleaseDisputes>> {
-        let (dashboard, owned_key) = (self.clone(), key.clone());
+        let dashboard = self.clone();
+        let owned_key = key.clone();
         let request = async move {
             let logged = dashboard.read_logged_status(&owned_key)?;
             dashboard
@@ -165,7 +169,8 @@ impl Dashboard {
 
     /// Returns `None` if no scheduler answers.
     pub(crate) async fn fetch_machines(&self) -> Option<Arc<Machines>> {
-        let (http, charter) = (self.http.clone(), self.get_charter());
+        let http = self.http.clone();
+        let charter = self.get_charter();
         let request = async move {
             let now = Instant::now();
             let responses = charter.services.schedulers.iter().map(|node| {
@@ -184,7 +189,8 @@ impl Dashboard {
             polls.sort_by_key(|(_, age_ms)| std::cmp::Reverse(*age_ms));
             let machines = polls.into_iter().filter_map(|(key, age_ms)| {
                 let age = Duration::from_millis(age_ms);
-                let (is_online, polled_at) = (age < OFFLINE_TIMEOUT, now.checked_sub(age)?);
+                let is_online = age < OFFLINE_TIMEOUT;
+                let polled_at = now.checked_sub(age)?;
                 Some((
                     key,
                     MachinePresence {

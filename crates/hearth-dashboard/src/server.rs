@@ -82,12 +82,9 @@ pub async fn serve_dashboard(
     shutdown: CancellationToken,
 ) -> anyhow::Result<()> {
     let genesis = log.get_genesis();
-    let (http, state) = (
-        build_client(&ClientOptions::default())?,
-        open_dashboard_state(state_path, genesis).with_context(|| {
-            format!("cannot open the dashboard's state {}", state_path.display())
-        })?,
-    );
+    let http = build_client(&ClientOptions::default())?;
+    let state = open_dashboard_state(state_path, genesis)
+        .with_context(|| format!("cannot open the dashboard's state {}", state_path.display()))?;
     let sources = Source::list_nodes(state.get_registry().get_charter(), str::to_owned);
     let dashboard = Arc::new(Dashboard {
         genesis: genesis.clone(),
@@ -105,9 +102,16 @@ pub async fn serve_dashboard(
     });
     let [monitored, followed, sampled, polled] = [(); 4].map(|()| dashboard.clone());
     let check_health = move || {
-        (monitored.log.check_divergence()).map_err(|error| error.to_string())?;
+        monitored
+            .log
+            .check_divergence()
+            .map_err(|error| error.to_string())?;
         let is_reachable = |node: &NodeHealth| node.role == Role::Log && node.detail.is_ok();
-        (monitored.nodes.read().iter().any(is_reachable))
+        monitored
+            .nodes
+            .read()
+            .iter()
+            .any(is_reachable)
             .then_some(())
             .ok_or_else(|| "no log replica answers".to_owned())
     };

@@ -75,7 +75,8 @@ impl<K: Eq + Hash + Clone, T: Clone + Send + 'static> SharedRequests<K, T> {
             return response;
         }
         let permit = self.permits.clone().acquire_owned().await.ok()?;
-        let (started_at, interval) = (Instant::now(), self.interval);
+        let started_at = Instant::now();
+        let interval = self.interval;
         let (sender, receiver) = oneshot::channel();
         tokio::spawn(async move {
             let response = request.await;
@@ -94,7 +95,8 @@ impl<K: Eq + Hash + Clone, T: Clone + Send + 'static> SharedRequests<K, T> {
         key: &K,
         request: impl Future<Output = Option<T>> + Send + 'static,
     ) -> Option<T> {
-        let (slot, now) = (self.get_slot(key), Instant::now());
+        let slot = self.get_slot(key);
+        let now = Instant::now();
         let fallback = slot.get_response_since(now - MAX_AGE);
         let duration = fallback
             .as_ref()
@@ -120,10 +122,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn request_count_does_not_depend_on_the_number_of_callers() {
-        let (requests, count) = (
-            SharedRequests::new(2, Duration::from_millis(300)),
-            Arc::default(),
-        );
+        let requests = SharedRequests::new(2, Duration::from_millis(300));
+        let count = Arc::default();
         let fetch_key = async |key| {
             requests
                 .fetch_recent(&key, count_request(Arc::clone(&count)))
@@ -145,10 +145,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn request_that_started_earlier_is_not_shared() {
-        let (requests, count) = (SharedRequests::new(1, Duration::ZERO), Arc::default());
+        let requests = SharedRequests::new(1, Duration::ZERO);
+        let count = Arc::default();
         let fetch_after = async |delay_ms| {
             tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-            (requests.fetch_since(&(), Instant::now(), count_request(Arc::clone(&count)))).await
+            requests
+                .fetch_since(&(), Instant::now(), count_request(Arc::clone(&count)))
+                .await
         };
         assert_eq!(
             join_all([0, 2, 4].map(fetch_after)).await,

@@ -38,7 +38,8 @@ impl Snapshot {
         state: &LogState,
         logged: LoggedRelease,
     ) -> Result<Self, StoreError> {
-        let (channel, sequence) = (&logged.release.channel, logged.release.sequence);
+        let channel = &logged.release.channel;
+        let sequence = logged.release.sequence;
         let view = state.view_release(&logged)?;
         let advisories = state.list_advisories(channel)?;
         let mut key = ReportKey {
@@ -55,8 +56,13 @@ impl Snapshot {
                 .map(Mutex::new)
                 .map(Arc::new)
         };
-        let yanks = (dashboard.yank_finders).get_or_insert_with(&key, create_finder)?;
-        key.final_count = (view.progress.is_settled()).then(|| view.progress.count_accepted());
+        let yanks = dashboard
+            .yank_finders
+            .get_or_insert_with(&key, create_finder)?;
+        key.final_count = view
+            .progress
+            .is_settled()
+            .then(|| view.progress.count_accepted());
         let statuses = view
             .unfinished
             .iter()
@@ -76,11 +82,14 @@ impl Snapshot {
     /// Restricts the reports that are fetched later to the build graph of one package, and the
     /// statuses to the output `out`.
     pub(crate) fn select_package(&mut self, name: &PackageName, platform: &Platform) {
-        let statuses = (self.view.unfinished.iter())
+        let statuses = self
+            .view
+            .unfinished
+            .iter()
             .map(|(id, row)| (*id, (row.get_default_output_status(), row.action)));
         self.unfinished = Arc::new(statuses.collect());
-        (self.key.query.package, self.key.query.platform) =
-            (Some(name.clone()), Some(platform.clone()));
+        self.key.query.package = Some(name.clone());
+        self.key.query.platform = Some(platform.clone());
     }
 
     /// Adds the planner's and a mirror's reports on `self.key`.
@@ -98,9 +107,10 @@ impl Snapshot {
     }
 
     pub(crate) async fn fetch_planned(&self, dashboard: &Dashboard) -> Option<Arc<ReleaseStatus>> {
-        match self.view.progress.is_settled() {
-            true => None,
-            false => dashboard.fetch_planner_status(&self.key).await,
+        if self.view.progress.is_settled() {
+            None
+        } else {
+            dashboard.fetch_planner_status(&self.key).await
         }
     }
 
@@ -111,7 +121,9 @@ impl Snapshot {
             .mirror_report
             .as_ref()
             .map(|report| &report.availability);
-        (availability.unwrap_or(&Default::default())).refine_progress(&mut progress);
+        availability
+            .unwrap_or(&Default::default())
+            .refine_progress(&mut progress);
         if let Some(planned) = &self.planned {
             progress.set_unbuildable_count(planned.progress.unbuildable_count);
             progress.set_lost_count(planned.lost.len() as u32);
@@ -121,8 +133,12 @@ impl Snapshot {
 
     /// Returns the planner's report on the package `id`, if that is being built.
     pub(crate) fn find_planner_report(&self, id: &DerivationId) -> Option<&PackageReport> {
-        let (planned, (_, action)) = (self.planned.as_ref()?, self.unfinished.get(id)?);
-        (planned.package.iter().chain(&planned.building))
+        let planned = self.planned.as_ref()?;
+        let (_, action) = self.unfinished.get(id)?;
+        planned
+            .package
+            .iter()
+            .chain(&planned.building)
             .find(|report| action.is_some() && report.action == *action)
     }
 
@@ -138,7 +154,9 @@ impl Snapshot {
 
     fn is_unbuildable(&self, id: &DerivationId) -> bool {
         let action = self.unfinished.get(id).and_then(|(_, action)| *action);
-        (self.planned.as_ref().zip(action))
+        self.planned
+            .as_ref()
+            .zip(action)
             .is_some_and(|(planned, action)| planned.unbuildable_actions.contains(&action))
     }
 

@@ -82,7 +82,8 @@ mod tests {
 
     #[test]
     fn rebuild_between_two_samples_clears_the_previous_timeline() {
-        let (now, mut timeline) = (Instant::now(), Timeline::default());
+        let now = Instant::now();
+        let mut timeline = Timeline::default();
         let [open, settled] = [Building, Installable].map(|each| Progress::count_statuses([each]));
         timeline.add_sample(now, 1, open);
         timeline.add_sample(now, 1, settled);

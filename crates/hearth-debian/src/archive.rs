@@ -62,7 +62,8 @@ impl Suite {
             mirror_url: mirror_url.to_owned(),
             unix_seconds: parse_date(stanza.get_field("Date")?)?,
             files: stanza.parse_files("SHA256", &format!("{mirror_url}/dists/{suite}"))?,
-            has_files_by_hash: (stanza.find_field("Acquire-By-Hash"))
+            has_files_by_hash: stanza
+                .find_field("Acquire-By-Hash")
                 .is_some_and(|value| value.eq_ignore_ascii_case("yes")),
         })
     }
@@ -72,7 +73,8 @@ impl Suite {
 pub(crate) fn parse_date(text: &str) -> anyhow::Result<u64> {
     let mut words = Vec::from_iter(text.split_whitespace().skip(1));
     words.pop_if(|zone| ["GMT", "UTC", "Z"].contains(zone) || zone.parse() == Ok(0));
-    (DATE_FORMATS.iter())
+    DATE_FORMATS
+        .iter()
         .find_map(|format| chrono::NaiveDateTime::parse_from_str(&words.join(" "), format).ok())
         .and_then(|time| time.and_utc().timestamp().try_into().ok())
         .with_context(|| format!("InRelease has the invalid date {text:?}"))
@@ -95,7 +97,8 @@ impl Archive {
             .map(|url| url.trim().trim_end_matches('/'));
         let mut suites = Vec::new();
         for name in suite_names {
-            let security_urls = (mirror_urls.clone())
+            let security_urls = mirror_urls
+                .clone()
                 .filter(|url| name.ends_with("-security") && url.ends_with("/debian"))
                 .map(|url| format!("{url}-security"));
             let urls = mirror_urls.clone().map(str::to_owned).chain(security_urls);
@@ -115,7 +118,11 @@ impl Archive {
 
     /// Returns the date of the newest `InRelease`.
     pub(crate) fn get_unix_seconds(&self) -> u64 {
-        (self.suites.iter().map(|suite| suite.unix_seconds).max()).unwrap_or_default()
+        self.suites
+            .iter()
+            .map(|suite| suite.unix_seconds)
+            .max()
+            .unwrap_or_default()
     }
 
     pub(crate) async fn fetch_file(&self, file: &ArchiveFile) -> anyhow::Result<Vec<u8>> {
@@ -153,14 +160,16 @@ impl Archive {
     /// A mirror that is being updated has the signed file only under its hash, and a partial mirror
     /// may have it only under its name.
     async fn fetch_index(&self, suite: &Suite, suffix: &str) -> anyhow::Result<String> {
-        let file = (suite.files.iter())
+        let file = suite
+            .files
+            .iter()
             .find(|file| file.url.ends_with(suffix))
             .with_context(|| format!("InRelease does not list {suffix}"))?;
-        let hash_url = (file
+        let hash_url = file
             .url
             .rsplit_once('/')
-            .filter(|_| suite.has_files_by_hash))
-        .map(|(directory, _)| format!("{directory}/by-hash/SHA256/{}", file.sha256));
+            .filter(|_| suite.has_files_by_hash)
+            .map(|(directory, _)| format!("{directory}/by-hash/SHA256/{}", file.sha256));
         let bytes = find_first_success(
             hash_url.into_iter().chain([file.url.clone()]),
             async |url| {
@@ -212,8 +221,8 @@ async fn download_url(
     max_bytes: u64,
 ) -> anyhow::Result<Vec<u8>> {
     let download = async {
-        let (mut response, mut bytes) =
-            (http.get(url).send().await?.error_for_status()?, Vec::new());
+        let mut response = http.get(url).send().await?.error_for_status()?;
+        let mut bytes = Vec::new();
         while let Some(chunk) = response.chunk().await? {
             bytes.extend_from_slice(&chunk);
             ensure!(

@@ -29,7 +29,9 @@ impl ArchiveDependents {
         installed: &InstalledBinaries,
         histories: impl Iterator<Item = &'a PackageHistory>,
     ) -> Self {
-        let revised = (installed.controls.values())
+        let revised = installed
+            .controls
+            .values()
             .filter(|control| split_revision(control.get_value("Version")).1.is_some());
         let patched = histories.flatten().filter_map(|(name, history)| {
             installed.controls.get(name.as_str()).filter(|control| {
@@ -41,7 +43,9 @@ impl ArchiveDependents {
             })
         });
         let mut dropped_names = BTreeSet::from_iter(
-            (revised.chain(patched)).map(|control| control.get_value("Package").to_owned()),
+            revised
+                .chain(patched)
+                .map(|control| control.get_value("Package").to_owned()),
         );
         for binary in binaries {
             dropped_names.remove(binary.output.output.as_str());
@@ -54,7 +58,8 @@ impl ArchiveDependents {
 
     /// Returns the selected files that replace a dropped build, by name.
     pub(crate) fn into_replacements(mut self) -> HashMap<String, Control> {
-        (self.files).retain(|name, _| self.dropped_names.contains(name));
+        self.files
+            .retain(|name, _| self.dropped_names.contains(name));
         self.files
     }
 
@@ -71,14 +76,17 @@ impl ArchiveDependents {
         if self.files.contains_key(name) {
             return true;
         }
-        let (mut files, mut conflict) = (self.files.clone(), Some(vec![name.to_owned()]));
+        let mut files = self.files.clone();
+        let mut conflict = Some(vec![name.to_owned()]);
         while let Some(mut keys) = conflict {
             let can_change =
                 |name: &String| !files.contains_key(name) && !installed.pinned_names.contains(name);
             keys.retain(can_change);
             let Some((file, name)) = keys.into_iter().find_map(|key| {
                 let file = fetch_archive_stanzas(std::slice::from_ref(&key)).remove(&key);
-                let name = (file.as_ref()).map_or(key, |file| file.get_value("Package").to_owned());
+                let name = file
+                    .as_ref()
+                    .map_or(key, |file| file.get_value("Package").to_owned());
                 let file = self.find_candidate(&name, file, binaries, installed)?;
                 can_change(&name).then_some((file, name))
             }) else {
@@ -100,11 +108,12 @@ impl ArchiveDependents {
         installed: &InstalledBinaries,
     ) -> Option<Control> {
         let old = installed.controls.get(name);
-        let offer = (binaries
+        let offer = binaries
             .iter()
-            .filter(|each| each.output.output.as_str() == name))
-        .find_map(|each| each.build.as_ref());
-        let highest = (list_version_pairs(old, offer).into_iter())
+            .filter(|each| each.output.output.as_str() == name)
+            .find_map(|each| each.build.as_ref());
+        let highest = list_version_pairs(old, offer)
+            .into_iter()
             .map(|(shown, built)| (parse_version(shown), parse_version(built)))
             .max();
         let (shown_version, built_version) = highest.unwrap_or_default();
@@ -117,12 +126,15 @@ impl ArchiveDependents {
             return Control::parse(&offer.filter(|_| is_candidate)?.stanza).ok();
         };
         let version = file.get_value("Version");
-        let instances = (installed.foreign_instances)
+        let instances = installed
+            .foreign_instances
             .list_archive_stanzas(name, file.get_source_version())
             .ok()?;
         // The method gives all instances of a raised file one version.
         (parse_version(version) <= shown_version
-            || (instances.iter()).all(|each| each.get_value("Version") == version))
+            || instances
+                .iter()
+                .all(|each| each.get_value("Version") == version))
         .then_some(file)
     }
 }
@@ -135,7 +147,10 @@ fn find_conflict(
     upgrades: &HashMap<&str, Control>,
 ) -> Option<Vec<String>> {
     let mut upgraded = BTreeMap::from_iter(
-        (installed.controls.iter()).map(|(name, old)| (name, upgrades.get(&**name).unwrap_or(old))),
+        installed
+            .controls
+            .iter()
+            .map(|(name, old)| (name, upgrades.get(&**name).unwrap_or(old))),
     );
     upgraded.extend(files);
     let controls = Vec::from_iter(upgraded.into_values().chain(&installed.foreign_programs));
@@ -151,7 +166,8 @@ fn find_conflict(
             let is_violated = (files.contains_key(name) || changed.iter().copied().any(is_match))
                 && controls.iter().copied().any(is_match) != is_required;
             let names = alternatives.iter().map(|each| &*each.name).chain([name]);
-            let provider_keys = (alternatives.iter())
+            let provider_keys = alternatives
+                .iter()
                 .filter(|_| is_required && files.contains_key(name))
                 .map(|each| format!("{PROVIDER_PREFIX}{each}"));
             is_violated.then(|| names.map(str::to_owned).chain(provider_keys).collect())

@@ -17,7 +17,8 @@ pub(crate) struct PartialSource<'a> {
 }
 
 pub(crate) fn list_partial_sources(binaries: &[Binary]) -> Vec<PartialSource<'_>> {
-    (binaries.chunk_by(|left, right| left.output.package == right.output.package))
+    binaries
+        .chunk_by(|left, right| left.output.package == right.output.package)
         .filter(|binaries| binaries.iter().any(|binary| binary.build.is_none()))
         .map(|binaries| PartialSource {
             package: &binaries[0].output.package,
@@ -26,7 +27,9 @@ pub(crate) fn list_partial_sources(binaries: &[Binary]) -> Vec<PartialSource<'_>
                 let control = build.parse_if_own_version()?;
                 Some((binary.output.output.as_str(), (build, control)))
             })),
-            missing_names: (binaries.iter().filter(|binary| binary.build.is_none()))
+            missing_names: binaries
+                .iter()
+                .filter(|binary| binary.build.is_none())
                 .map(|binary| binary.output.output.as_str())
                 .collect(),
         })
@@ -47,7 +50,9 @@ impl<'a> PartialSource<'a> {
                 let is_required = list_versioned_relations(control)
                     .any(|(relation, is_required)| is_required && relation.name == sibling);
                 let lacks_dependency = is_required
-                    && ([file].into_iter().chain(installed.get(sibling)))
+                    && [file]
+                        .into_iter()
+                        .chain(installed.get(sibling))
                         .all(|each| violates_relation(control, sibling, each.get_built_version()));
                 // A sibling that is not installed never withholds the patch from a binary that is.
                 lacks_dependency
@@ -55,9 +60,11 @@ impl<'a> PartialSource<'a> {
                         && violates_relation(file, name, &build.built_version)
                         && !self.is_connected_to_installed(name, installed)
             };
-            if let Some(sibling) = (self.missing_names.iter())
-                .find(|each| (archive.get(**each)).is_some_and(|file| has_conflict(each, file)))
-            {
+            if let Some(sibling) = self.missing_names.iter().find(|each| {
+                archive
+                    .get(**each)
+                    .is_some_and(|file| has_conflict(each, file))
+            }) {
                 let cause = format!("{name} must have the version of {sibling}");
                 conflicts.push((self.package.clone(), build.blob_id, cause));
             }
@@ -73,10 +80,12 @@ impl<'a> PartialSource<'a> {
     ) -> bool {
         let requires_patch = |name: &str, sibling: &str| {
             let (build, control) = &self.builds[name];
-            (build.find_patched_version())
+            build
+                .find_patched_version()
                 .is_some_and(|version| violates_relation(control, sibling, version))
         };
-        let (mut connected, mut pending) = (BTreeSet::from([name]), vec![name]);
+        let mut connected = BTreeSet::from([name]);
+        let mut pending = vec![name];
         while let Some(name) = pending.pop() {
             pending.extend(self.builds.keys().copied().filter(|other| {
                 (requires_patch(name, other) || requires_patch(other, name))

@@ -118,7 +118,8 @@ impl ChannelIndex {
             );
         }
         let fetcher = client.create_output_fetcher(&head.charter).await;
-        let (mut queried_names, mut archive) = (BTreeSet::new(), HashMap::<_, Control>::new());
+        let mut queried_names = BTreeSet::new();
+        let mut archive = HashMap::<_, Control>::new();
         let (mut binaries, replacements) = loop {
             if reads_earlier_releases {
                 let reader = ReleaseReader {
@@ -137,13 +138,15 @@ impl ChannelIndex {
             .await?;
             let mut builds = list_unsatisfied_builds(&binaries, |package| {
                 let states = &searches[package].states;
-                (states
+                states
                     .iter()
-                    .any(|state| !state.can_share_archive_version()))
-                .then(|| strip_recipe_suffixes(&states[0].recipe.version))
+                    .any(|state| !state.can_share_archive_version())
+                    .then(|| strip_recipe_suffixes(&states[0].recipe.version))
             });
             let are_offers_satisfied = builds.is_empty();
-            let histories = (history.values()).chain(searches.values().map(|each| &each.history));
+            let histories = history
+                .values()
+                .chain(searches.values().map(|each| &each.history));
             let mut archive_dependents = ArchiveDependents::new(&binaries, installed, histories);
             if are_offers_satisfied {
                 builds =
@@ -152,18 +155,21 @@ impl ChannelIndex {
                             .iter()
                             .filter(|name| queried_names.insert((*name).clone()));
                         archive.extend(fetch_archive_stanzas(&new_names.cloned().collect()));
-                        (names.iter())
+                        names
+                            .iter()
                             .filter_map(|name| Some((name.clone(), archive.get(name)?.clone())))
                             .collect()
                     });
             }
             if builds.is_empty() {
                 let sources = list_partial_sources(&binaries);
-                let names = (sources.iter().flat_map(|source| &source.missing_names))
+                let names = sources
+                    .iter()
+                    .flat_map(|source| &source.missing_names)
                     .map(ToString::to_string)
                     .filter(|name| queried_names.insert(name.clone()));
                 archive.extend(fetch_archive_stanzas(&names.collect()));
-                builds.extend((sources.iter()).flat_map(|source| {
+                builds.extend(sources.iter().flat_map(|source| {
                     source.list_conflicting_builds(&archive, &installed.controls)
                 }));
             }
@@ -172,13 +178,18 @@ impl ChannelIndex {
             }
             if are_offers_satisfied {
                 // The fallbacks of `builds` may satisfy the builds that were skipped.
-                (searches.values_mut()).for_each(|search| search.unsatisfied_builds.clear());
+                searches
+                    .values_mut()
+                    .for_each(|search| search.unsatisfied_builds.clear());
             }
             for (package, blob_id, cause) in builds {
-                let search = (searches.get_mut(&package)).expect("each binary is from a search");
-                match are_offers_satisfied {
-                    true => search.breaking_builds.insert(blob_id, cause),
-                    false => search.unsatisfied_builds.insert(blob_id, cause),
+                let search = searches
+                    .get_mut(&package)
+                    .expect("each binary is from a search");
+                if are_offers_satisfied {
+                    search.breaking_builds.insert(blob_id, cause)
+                } else {
+                    search.unsatisfied_builds.insert(blob_id, cause)
                 };
             }
         };
@@ -225,14 +236,16 @@ async fn read_earlier_releases(
         );
         reader.sequence = sequence;
         for name in &names {
-            (searches.entry(name.clone())).and_modify(|search| search.last_sequence = sequence);
+            searches
+                .entry(name.clone())
+                .and_modify(|search| search.last_sequence = sequence);
         }
         let packages = reader.fetch_existing_packages(&names).await?;
         for state in reader.fetch_states(packages).await? {
-            (searches
+            searches
                 .get_mut(&state.recipe.name)
                 .context("a release has an unrequested package")?
-                .states)
+                .states
                 .push(state);
         }
         open_names.retain(|name| !searches[name].is_complete());
@@ -258,7 +271,8 @@ impl PackageSearch<'_> {
     /// Returns the blob of the binary `name`, or why it may not be offered.
     fn find_blob(&self, state: &PackageState, name: &OutputName) -> Result<BlobRef, String> {
         let blob = state.find_offerable_blob(name, self.head)?;
-        (self.breaking_builds.get(&blob.id))
+        self.breaking_builds
+            .get(&blob.id)
             .or(self.unsatisfied_builds.get(&blob.id))
             .cloned()
             .map_or(Ok(blob), Err)
@@ -267,7 +281,10 @@ impl PackageSearch<'_> {
     /// A binary that a release drops stays until that release has an installable one.
     fn list_names(&self) -> BTreeSet<&OutputName> {
         let has_installable_binary = |state: &&PackageState| {
-            (state.binaries.keys()).any(|name| self.find_blob(state, name).is_ok())
+            state
+                .binaries
+                .keys()
+                .any(|name| self.find_blob(state, name).is_ok())
         };
         let states = self
             .states
@@ -280,11 +297,15 @@ impl PackageSearch<'_> {
     /// Whether `state` supplies all of its binaries among `names`, so that no sibling falls back past it.
     /// Beside another architecture's instance, the archive's file has to agree with them.
     fn has_consistent_builds(&self, state: &PackageState, names: &BTreeSet<&OutputName>) -> bool {
-        (state.binaries.keys().filter(|name| names.contains(name))).all(|name| {
-            self.find_blob(state, name).is_ok()
-                && (state.can_share_archive_version()
-                    || self.check_foreign_instances(state, name).is_ok())
-        })
+        state
+            .binaries
+            .keys()
+            .filter(|name| names.contains(name))
+            .all(|name| {
+                self.find_blob(state, name).is_ok()
+                    && (state.can_share_archive_version()
+                        || self.check_foreign_instances(state, name).is_ok())
+            })
     }
 
     fn check_foreign_instances(
@@ -292,7 +313,8 @@ impl PackageSearch<'_> {
         state: &PackageState,
         name: &OutputName,
     ) -> Result<(), String> {
-        (self.installed.foreign_instances)
+        self.installed
+            .foreign_instances
             .list_archive_stanzas(name.as_str(), strip_recipe_suffixes(&state.recipe.version))
             .map(drop)
             .map_err(|cause| format!("{}:{name} {cause}", state.recipe.name))
@@ -323,7 +345,7 @@ impl PackageSearch<'_> {
                 })
             };
             self.states.iter().any(is_recorded)
-                && (self.states.iter()).any(|state| self.find_blob(state, name).is_ok())
+                && self.states.iter().any(|state| self.find_blob(state, name).is_ok())
         })
     }
 
@@ -340,14 +362,17 @@ impl PackageSearch<'_> {
                 .history
                 .values()
                 .map(|binary| &binary.searched_sequences);
-            (ranges.find(|range| range.contains(&(sequence - 1))))
+            ranges
+                .find(|range| range.contains(&(sequence - 1)))
                 .map_or(sequence, |range| range.start)
                 .saturating_sub(1)
         } else {
             0
         };
         let builds = self.history.values().flat_map(|binary| &binary.builds);
-        (builds.map(|build| build.sequence).chain([previous]))
+        builds
+            .map(|build| build.sequence)
+            .chain([previous])
             .filter(|each| (1..sequence).contains(each))
             .max()
     }
@@ -377,10 +402,8 @@ impl PackageSearch<'_> {
             let foreign_architectures = installed
                 .foreign_instances
                 .list_architectures(name.as_str());
-            let (history, installed) = (
-                self.history.entry(name.clone()).or_default(),
-                installed.controls.get(name.as_str()),
-            );
+            let history = self.history.entry(name.clone()).or_default();
+            let installed = installed.controls.get(name.as_str());
             let state = self
                 .states
                 .iter()
@@ -396,7 +419,7 @@ impl PackageSearch<'_> {
                     offer,
                     installed,
                 )?;
-                (self.installed.foreign_instances).raise_above_rebuilds(
+                self.installed.foreign_instances.raise_above_rebuilds(
                     name.as_str(),
                     installed,
                     &mut build,
@@ -421,16 +444,16 @@ impl PackageSearch<'_> {
         let find_candidate = |state: &PackageState| {
             let blob = self.find_blob(state, &output.output)?;
             self.check_foreign_instances(state, &output.output)?;
-            let build = (self
+            let build = self
                 .history
                 .get(&output.output)
-                .and_then(|binary| binary.find_build(blob.id)))
-            .ok_or_else(|| {
-                format!(
-                    "{output} has no valid stanza: {}",
-                    stanza_error.map_or("", String::as_str)
-                )
-            })?;
+                .and_then(|binary| binary.find_build(blob.id))
+                .ok_or_else(|| {
+                    format!(
+                        "{output} has no valid stanza: {}",
+                        stanza_error.map_or("", String::as_str)
+                    )
+                })?;
             Ok::<_, String>(Candidate {
                 sequence: state.sequence,
                 stanza: &build.stanza,
@@ -460,7 +483,9 @@ impl PackageSearch<'_> {
                     && parse_version(version)
                         > parse_version(strip_recipe_suffixes(&state.recipe.version))
                     && !self.states.iter().any(is_from_archive)
-                    && (self.history.get(name))
+                    && self
+                        .history
+                        .get(name)
                         .is_none_or(|binary| binary.find_version(version).is_none())
             })
     }
@@ -470,8 +495,9 @@ impl PackageSearch<'_> {
         &mut self,
         fetcher: &Fetcher,
     ) -> anyhow::Result<BTreeMap<OutputName, String>> {
-        let (mut stanzas, mut stanza_errors, mut deadline) =
-            (HashMap::new(), BTreeMap::new(), None);
+        let mut stanzas = HashMap::new();
+        let mut stanza_errors = BTreeMap::new();
+        let mut deadline = None;
         let consistent_sequence = self.find_consistent_sequence();
         for state in &self.states {
             let mut all_stanzas = None;
@@ -506,7 +532,9 @@ impl PackageSearch<'_> {
                     Ok(stanza) => drop(stanzas.insert(blob.id, stanza)),
                     Err(error) if is_outage(&error) => return Err(error),
                     Err(error) => {
-                        (stanza_errors.entry(name.clone())).or_insert_with(|| format!("{error:#}"));
+                        stanza_errors
+                            .entry(name.clone())
+                            .or_insert_with(|| format!("{error:#}"));
                     }
                 }
             }
@@ -562,7 +590,8 @@ pub(crate) async fn fetch_stanza(
     };
     let find_stanza = |stanzas: &str| {
         let first_line = format!("Package: {name}\n");
-        (split_stanzas(stanzas).find(|text| text.starts_with(&first_line)))
+        split_stanzas(stanzas)
+            .find(|text| text.starts_with(&first_line))
             .map(Control::parse_stanza)
     };
     let all_stanzas = match (&*all_stanzas, state.stanza_blob) {

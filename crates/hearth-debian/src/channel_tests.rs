@@ -41,7 +41,8 @@ fn create_state(head: &VerifiedGraph, sequence: u64, is_accepted: bool) -> Packa
 /// The model: the search ends at the newest accepted build, and reads no release that an earlier one has passed.
 #[test]
 fn search_reaches_the_newest_accepted_build_at_any_depth() {
-    let (head, installed) = (&create_head(), &InstalledBinaries::default());
+    let head = &create_head();
+    let installed = &InstalledBinaries::default();
     for seed in 0..20 {
         let mut random = StdRng::seed_from_u64(seed);
         let accepted_sequence = random.random_range(1..100);
@@ -70,7 +71,8 @@ fn search_reaches_the_newest_accepted_build_at_any_depth() {
 
 #[tokio::test]
 async fn unavailable_obsolete_build_does_not_block_the_latest() {
-    let (head, installed) = (&create_head(), &InstalledBinaries::default());
+    let head = &create_head();
+    let installed = &InstalledBinaries::default();
     let states = vec![create_state(head, 2, true), create_state(head, 1, true)];
     let mut history = PackageHistory::new();
     for (name, blob) in states[0].list_accepted_binaries() {

@@ -35,14 +35,16 @@ pub(crate) struct Control(Vec<(String, String)>);
 
 impl Control {
     pub(crate) fn parse(text: &str) -> anyhow::Result<Self> {
-        let (mut fields, mut keys) = (Vec::<(String, String)>::new(), HashSet::new());
+        let mut fields = Vec::<(String, String)>::new();
+        let mut keys = HashSet::new();
         for line in text.trim().lines() {
             match fields.last_mut() {
                 Some((_, value)) if line.starts_with([' ', '\t']) && !line.trim().is_empty() => {
                     value.extend(["\n", line]);
                 }
                 _ => {
-                    let (key, value) = (line.split_once(':'))
+                    let (key, value) = line
+                        .split_once(':')
                         .filter(|(key, _)| is_word(key, "-_."))
                         .with_context(|| format!("the line {line:.80?} is not a field"))?;
                     ensure!(
@@ -105,11 +107,10 @@ impl Control {
 
     /// Returns an empty text for a missing field.
     pub(crate) fn get_value(&self, key: &str) -> &str {
-        (self
-            .0
+        self.0
             .iter()
-            .find(|(each, _)| each.eq_ignore_ascii_case(key)))
-        .map_or("", |(_, value)| value)
+            .find(|(each, _)| each.eq_ignore_ascii_case(key))
+            .map_or("", |(_, value)| value)
     }
 
     pub(crate) fn set_value(&mut self, key: &str, value: String) {
@@ -125,24 +126,25 @@ impl Control {
 
     /// Returns the version before [`Self::replace_version`].
     pub(crate) fn get_built_version(&self) -> &str {
-        let (version, prefix) = (
-            self.get_value("Version"),
-            format!("{} (= ", self.get_value("Package")),
-        );
-        (self
-            .get_value("Provides")
+        let version = self.get_value("Version");
+        let prefix = format!("{} (= ", self.get_value("Package"));
+        self.get_value("Provides")
             .rsplit(',')
-            .filter(|_| split_revision(version).1.is_some()))
-        .find_map(|relation| relation.trim().strip_prefix(&prefix)?.strip_suffix(')'))
-        .unwrap_or(strip_revisions(version))
+            .filter(|_| split_revision(version).1.is_some())
+            .find_map(|relation| relation.trim().strip_prefix(&prefix)?.strip_suffix(')'))
+            .unwrap_or(strip_revisions(version))
     }
 
     pub(crate) fn get_source_name(&self) -> &str {
-        (self.get_value("Source").split_whitespace().next()).unwrap_or(self.get_value("Package"))
+        self.get_value("Source")
+            .split_whitespace()
+            .next()
+            .unwrap_or(self.get_value("Package"))
     }
 
     pub(crate) fn get_source_version(&self) -> &str {
-        (self.get_value("Source").split_once('('))
+        self.get_value("Source")
+            .split_once('(')
             .map_or(self.get_value("Version"), |(_, version)| {
                 version.trim_end_matches(')')
             })
@@ -159,12 +161,14 @@ impl Control {
     /// Whether such a relation names the binary `sibling`.
     pub(crate) fn excludes_later_version(&self, sibling: &str) -> bool {
         let bound = format!("(>> {})", self.get_value("Version"));
-        (self.list_relations(&["Breaks", "Conflicts"], sibling)).any(|text| text.contains(&bound))
+        self.list_relations(&["Breaks", "Conflicts"], sibling)
+            .any(|text| text.contains(&bound))
     }
 
     /// Returns the binaries of which `Breaks` or `Conflicts` excludes every version above a bound.
     pub(crate) fn list_bounded_names(&self) -> impl Iterator<Item = &str> {
-        (["Breaks", "Conflicts"].into_iter())
+        ["Breaks", "Conflicts"]
+            .into_iter()
             .flat_map(|key| self.get_value(key).split(','))
             .filter_map(|text| text.split_once("(>> ")?.0.trim().split(':').next())
     }
@@ -177,7 +181,8 @@ impl Control {
         (shown_version, built_version): (&str, &str),
     ) -> bool {
         let is_excluded = |control: &Self, version| {
-            (control.list_relations(&["Breaks", "Conflicts"], sibling))
+            control
+                .list_relations(&["Breaks", "Conflicts"], sibling)
                 .filter_map(|text| parse_version(text.split_once("(>> ")?.1.split_once(')')?.0))
                 .any(|bound| Some(bound) < parse_version(version))
         };
@@ -196,11 +201,15 @@ impl Control {
         find_versions: impl Fn(&str) -> Vec<(&'a str, &'a str)>,
     ) -> bool {
         let relations = self.get_value("Replaces").split(',');
-        (relations.filter_map(|text| text.trim().parse::<Relation>().ok())).any(|relation| {
-            let is_match = |version| matches_version(&relation, parse_version(version).as_ref());
-            (find_versions(&relation.name).into_iter())
-                .any(|(shown, built)| is_match(built) && !is_match(shown))
-        })
+        relations
+            .filter_map(|text| text.trim().parse::<Relation>().ok())
+            .any(|relation| {
+                let is_match =
+                    |version| matches_version(&relation, parse_version(version).as_ref());
+                find_versions(&relation.name)
+                    .into_iter()
+                    .any(|(shown, built)| is_match(built) && !is_match(shown))
+            })
     }
 
     pub(crate) fn is_native(&self) -> bool {
@@ -209,7 +218,8 @@ impl Control {
 
     /// Whether `relation` matches the built version of this binary, or a name that it provides.
     pub(crate) fn matches_relation(&self, relation: &Relation) -> bool {
-        let mut provided = (self.list_relations(&["Provides"], &relation.name))
+        let mut provided = self
+            .list_relations(&["Provides"], &relation.name)
             .filter_map(|text| text.trim().parse::<Relation>().ok())
             .map(|each| each.version.map(|(_, version)| version.into()));
         relation.name == self.get_value("Package")
@@ -224,7 +234,7 @@ impl Control {
 
     /// Returns the relations to the binary `name` in the fields `keys`.
     fn list_relations(&self, keys: &[&str], name: &str) -> impl Iterator<Item = &str> {
-        (keys.iter())
+        keys.iter()
             .flat_map(|key| self.get_value(key).split([',', '|']))
             .filter(move |text| text.trim().split([' ', ':', '(']).next() == Some(name))
     }
@@ -236,7 +246,7 @@ impl Control {
         for key in RELATION_KEYS {
             let adopt_relation = |text: &str| {
                 let relation = text.trim_matches([',', '|', ' ', '\n']);
-                let (prefix, _) = (relation.rsplit_once(' ')).filter(|(_, bound)| {
+                let (prefix, _) = relation.rsplit_once(' ').filter(|(_, bound)| {
                     bound.contains(&version) || bound.contains(&source_version)
                 })?;
                 let mut relations = native.get_value(key).split([',', '|']).map(str::trim);
@@ -281,7 +291,8 @@ impl Control {
         );
         // A sibling's revision is not the later version that such a relation excludes.
         let sibling_bound = find_sibling_bound(version);
-        let raised_version = (sibling_bound.as_deref())
+        let raised_version = sibling_bound
+            .as_deref()
             .or(Some(strip_revisions(version)).filter(|base| *base != built_version));
         for sibling_version in [self.get_source_version().to_owned(), built_version] {
             let bound = format!("(>> {sibling_version})");
@@ -297,7 +308,7 @@ impl Control {
         }
         if version.contains(REPLACES_MARKER) {
             let relations = self.get_value("Replaces");
-            let names = (relations.split(',')).filter_map(|text| {
+            let names = relations.split(',').filter_map(|text| {
                 Some(text.split_once("(<=").or(text.split_once("(="))?.0.trim())
             });
             let value = Vec::from_iter([relations].into_iter().chain(names)).join(", ");
@@ -311,13 +322,17 @@ impl Control {
 
 impl std::fmt::Display for Control {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        (self.0.iter()).try_for_each(|(key, value)| writeln!(formatter, "{key}: {value}"))
+        self.0
+            .iter()
+            .try_for_each(|(key, value)| writeln!(formatter, "{key}: {value}"))
     }
 }
 
 fn is_word(text: &str, punctuation: &str) -> bool {
     text.starts_with(|first: char| first.is_ascii_alphanumeric())
-        && (text.chars()).all(|each| each.is_ascii_alphanumeric() || punctuation.contains(each))
+        && text
+            .chars()
+            .all(|each| each.is_ascii_alphanumeric() || punctuation.contains(each))
 }
 
 fn is_version(text: &str) -> bool {
@@ -326,7 +341,8 @@ fn is_version(text: &str) -> bool {
 
 fn is_relation(text: &str) -> bool {
     let is_constraint = |text: &str| {
-        (["<<", "<=", ">=", ">>", "=", "<", ">"].iter())
+        ["<<", "<=", ">=", ">>", "=", "<", ">"]
+            .iter()
             .find_map(|operator| text.trim_ascii().strip_prefix(operator)?.strip_suffix(')'))
             .is_some_and(|version| is_version(version.trim_ascii()))
     };

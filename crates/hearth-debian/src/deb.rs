@@ -54,7 +54,8 @@ pub(crate) fn rewrite_deb(
     edit_control: &dyn Fn(&mut Control),
     data: Option<&[u8]>,
 ) -> anyhow::Result<()> {
-    let (mut members, mut builder) = (ar::Archive::new(input), ar::Builder::new(output));
+    let mut members = ar::Archive::new(input);
+    let mut builder = ar::Builder::new(output);
     let mut written_size = AR_MAGIC_BYTES;
     let mut append_member = |name: &[u8], size: u64, content: &mut dyn Read| {
         let mut header = ar::Header::new(name.to_vec(), size);
@@ -91,9 +92,9 @@ pub(crate) fn rewrite_deb(
         };
     }
     // deb(5): a member after the data is ignored.
-    let padding_size = (compute_revised_size(built_size)
-        .checked_sub(size + AR_HEADER_BYTES + built_sha256.len() as u64))
-    .context("the recompressed control member exceeds the space that is reserved for it")?;
+    let padding_size = compute_revised_size(built_size)
+        .checked_sub(size + AR_HEADER_BYTES + built_sha256.len() as u64)
+        .context("the recompressed control member exceeds the space that is reserved for it")?;
     append_member(
         b"_padding",
         padding_size + built_sha256.len() as u64,
@@ -129,7 +130,8 @@ fn rewrite_control_member(
         .entries()?
         .raw(true)
     {
-        let (mut entry, mut bytes) = (entry?, Vec::new());
+        let mut entry = entry?;
+        let mut bytes = Vec::new();
         let mut header = entry.header().clone();
         entry.read_to_end(&mut bytes)?;
         if matches!(&*header.path_bytes(), b"./control" | b"control") {
@@ -174,7 +176,8 @@ mod tests {
             (
                 "control.tar.xz",
                 Vec::from_iter(
-                    (control.chunks(1024))
+                    control
+                        .chunks(1024)
                         .flat_map(|stream| liblzma::encode_all(stream, 0).unwrap()),
                 ),
             ),
@@ -190,7 +193,8 @@ mod tests {
                     .append(&ar::Header::new(name.into(), bytes.len() as u64), bytes)
                     .unwrap();
             }
-            let (built, mut revised) = (builder.into_inner().unwrap(), Vec::new());
+            let built = builder.into_inner().unwrap();
+            let mut revised = Vec::new();
             let sha256 = "a".repeat(DIGEST_BYTES);
             replace_deb_version(
                 &built[..],
@@ -212,7 +216,9 @@ mod tests {
             members.next_entry();
             let control = liblzma::decode_all(members.next_entry().unwrap().unwrap()).unwrap();
             let mut control = tar::Archive::new(&control[..]);
-            let texts = (control.entries().unwrap())
+            let texts = control
+                .entries()
+                .unwrap()
                 .map(|entry| io::read_to_string(entry.unwrap()).unwrap());
             let expected = "Package: app\nVersion: 1+~r2\nSource: app (1)\nProvides: app (= 1)\n";
             assert_eq!(Vec::from_iter(texts), [expected, "exit\n"]);

@@ -25,7 +25,8 @@ pub(crate) fn list_unsatisfied_builds<'a>(
     if binaries.iter().all(|binary| binary.refusal.is_none()) {
         return Vec::new();
     }
-    let dependencies: HashMap<_, _> = (binaries.iter())
+    let dependencies: HashMap<_, _> = binaries
+        .iter()
         .map(|binary| (binary.output.output.as_str(), binary))
         .collect();
     let is_unsatisfied = |dependent: &Binary, relation: &Relation, dependency: &Binary| {
@@ -33,30 +34,36 @@ pub(crate) fn list_unsatisfied_builds<'a>(
         let are_versions_known = match dependency.refusal {
             None => dependent.refusal.is_some(),
             // The archive's version of a binary with its own epoch is not known.
-            Some(_) => (archive_version.and_then(parse_version))
+            Some(_) => archive_version
+                .and_then(parse_version)
                 .zip(relation.version.as_ref())
                 .is_some_and(|(version, (_, bound))| version.parts.epoch == bound.epoch),
         };
         // apt prefers a fallback whose patch has raised that version.
         let archive_version = archive_version.filter(|version| {
-            !(dependency.build.iter()).any(|build| {
+            !dependency.build.iter().any(|build| {
                 build.find_patched_version() == Some(version)
                     && build.parse_if_own_version().is_some()
             })
         });
         dependency.output.package != dependent.output.package
             && are_versions_known
-            && !(dependency.build.iter().map(|each| &*each.built_version))
+            && !dependency
+                .build
+                .iter()
+                .map(|each| &*each.built_version)
                 .chain(archive_version)
                 .any(|version| matches_version(relation, parse_version(version).as_ref()))
     };
     let check_binary = |binary: &Binary| {
-        let (output, build) = (&binary.output, binary.build.as_ref()?);
+        let output = &binary.output;
+        let build = binary.build.as_ref()?;
         let control = Control::parse(&build.stanza).ok()?;
         let (relation, _) =
             list_versioned_relations(&control).find(|(relation, is_required)| {
                 *is_required
-                    && (dependencies.get(&*relation.name))
+                    && dependencies
+                        .get(&*relation.name)
                         .is_some_and(|dependency| is_unsatisfied(binary, relation, dependency))
             })?;
         Some((
@@ -91,10 +98,15 @@ pub(crate) fn list_breaking_builds(
             if build.parse_if_own_version().is_some()
                 || strip_revisions(&build.apt_version) != build.built_version
             {
-                let provided_names = (old.get_value("Provides").split(','))
+                let provided_names = old
+                    .get_value("Provides")
+                    .split(',')
                     .filter_map(|text| text.trim().split([' ', '(']).next());
                 for name in provided_names.chain([name]) {
-                    (patched_builds.entry(name).or_default()).push((output, build, old));
+                    patched_builds
+                        .entry(name)
+                        .or_default()
+                        .push((output, build, old));
                 }
             }
         }
@@ -102,16 +114,22 @@ pub(crate) fn list_breaking_builds(
     if patched_builds.is_empty() {
         return Vec::new();
     }
-    let upgraded = (installed.controls.iter())
+    let upgraded = installed
+        .controls
+        .iter()
         .map(|(name, old)| (old, upgrades.get(name.as_str()).unwrap_or(old)));
     let foreign_programs = installed.foreign_programs.iter().map(|each| (each, each));
     let mut conflicts = Vec::new();
     for (dependent, upgraded_dependent) in upgraded.clone().chain(foreign_programs) {
         for (alternatives, is_required) in list_relation_groups(upgraded_dependent) {
             let is_match = |control: &Control| {
-                (alternatives.iter()).any(|each| control.matches_relation(each))
+                alternatives
+                    .iter()
+                    .any(|each| control.matches_relation(each))
             };
-            let targets = (alternatives.iter()).filter_map(|each| patched_builds.get(&*each.name));
+            let targets = alternatives
+                .iter()
+                .filter_map(|each| patched_builds.get(&*each.name));
             for &(output, build, old) in targets.flatten() {
                 // The other instance of a library still provides the archive's version.
                 let is_provided = || {
@@ -144,8 +162,8 @@ pub(crate) fn list_breaking_builds(
                 &mut fetch_archive_stanzas,
             ))
         {
-            let (version, architecture) =
-                (&build.built_version, dependent.get_value("Architecture"));
+            let version = &build.built_version;
+            let architecture = dependent.get_value("Architecture");
             let cause = format!("{output} {version} would remove {name}:{architecture}");
             builds.push((output.package.clone(), build.blob_id, cause));
         }
@@ -161,7 +179,8 @@ pub(crate) fn mark_replacers(
     history: &mut ChannelHistory,
     installed: &HashMap<String, Control>,
 ) {
-    let offered: HashMap<_, _> = (binaries.iter())
+    let offered: HashMap<_, _> = binaries
+        .iter()
         .filter_map(|binary| Some((binary.output.output.as_str(), binary.build.as_ref()?)))
         .collect();
     let flags = Vec::from_iter(binaries.iter().map(|binary| {

@@ -27,7 +27,8 @@ pub(crate) async fn fetch_dropped_builds(
             let Some(control) = installed.controls.get(name.as_str()) else {
                 continue;
             };
-            let (version, instances) = (control.get_value("Version"), &installed.foreign_instances);
+            let version = control.get_value("Version");
+            let instances = &installed.foreign_instances;
             if current_names.contains(name) || !instances.has_hidden_rebuild(name.as_str(), version)
             {
                 continue;
@@ -36,7 +37,9 @@ pub(crate) async fn fetch_dropped_builds(
                 continue;
             };
             let Some(offer) = build.offer.as_ref().filter(|offer| {
-                (instances.list_archive_stanzas(name.as_str(), offer.get_source_version())).is_ok()
+                instances
+                    .list_archive_stanzas(name.as_str(), offer.get_source_version())
+                    .is_ok()
             }) else {
                 continue;
             };
@@ -45,9 +48,12 @@ pub(crate) async fn fetch_dropped_builds(
                 platform: reader.platform.clone(),
                 ..*reader
             };
-            let packages = (reader.fetch_existing_packages(std::slice::from_ref(package))).await?;
-            if (reader.fetch_states(packages).await?.iter()).any(|state| {
-                (state.find_offerable_blob(name, reader.head))
+            let packages = reader
+                .fetch_existing_packages(std::slice::from_ref(package))
+                .await?;
+            if reader.fetch_states(packages).await?.iter().any(|state| {
+                state
+                    .find_offerable_blob(name, reader.head)
                     .is_ok_and(|blob| blob.id == build.blob_id)
             }) {
                 build.sequence = reader.sequence;

@@ -18,7 +18,10 @@ pub(crate) async fn fetch_output_file<W: Write + Send + 'static>(
     writer: W,
 ) -> anyhow::Result<W> {
     let extractor = Extractor {
-        expected_path: (std::iter::once("").chain(directory).map(Vec::from)).collect(),
+        expected_path: std::iter::once("")
+            .chain(directory)
+            .map(Vec::from)
+            .collect(),
         suffix,
         path: Vec::new(),
         state: State::Searching,
@@ -81,8 +84,9 @@ impl<W: Write> NarVisitor for Extractor<W> {
 
     fn write_contents(&mut self, bytes: &[u8]) -> io::Result<()> {
         if self.state == State::Copying {
-            self.remaining_bytes =
-                (self.remaining_bytes).and_then(|count| count.checked_sub(bytes.len() as u64));
+            self.remaining_bytes = self
+                .remaining_bytes
+                .and_then(|count| count.checked_sub(bytes.len() as u64));
             if self.remaining_bytes.is_some() {
                 self.writer.write_all(bytes)?;
             }

@@ -31,7 +31,8 @@ pub(crate) fn convert_foreign_deb(
         Ok(())
     })?;
     let control = control.context("the binary has no control file")?;
-    let (mut native_paths, mut shared_paths) = (HashSet::new(), HashSet::new());
+    let mut native_paths = HashSet::new();
+    let mut shared_paths = HashSet::new();
     visit_entries(&mut native, "data.tar", |entry| {
         if !entry.header().entry_type().is_dir() {
             native_paths.insert(entry.path()?.into_owned());
@@ -82,7 +83,8 @@ fn visit_entries(
 }
 
 fn append_entry(builder: &mut tar::Builder<impl Write>, entry: Entry<'_, '_>) -> io::Result<()> {
-    let (mut header, path) = (entry.header().clone(), entry.path()?.into_owned());
+    let mut header = entry.header().clone();
+    let path = entry.path()?.into_owned();
     match entry.link_name()?.map(|target| target.into_owned()) {
         Some(target) => builder.append_link(&mut header, path, target),
         None => builder.append_data(&mut header, path, entry),

@@ -76,15 +76,15 @@ pub fn check_imports(recipe_files: &[PathBuf]) -> anyhow::Result<()> {
             continue;
         }
         let directory = template.with_file_name("packages");
-        (recipe_files
+        recipe_files
             .par_iter()
-            .filter(|file| file.starts_with(&directory)))
-        .try_for_each(|file| {
-            (fs_err::metadata(file)?.len() > 0)
-                .then_some(())
-                .with_context(|| format!("the generated recipe {} is empty", file.display()))
-                .with_hint("run `hearth import debian` again")
-        })?;
+            .filter(|file| file.starts_with(&directory))
+            .try_for_each(|file| {
+                (fs_err::metadata(file)?.len() > 0)
+                    .then_some(())
+                    .with_context(|| format!("the generated recipe {} is empty", file.display()))
+                    .with_hint("run `hearth import debian` again")
+            })?;
         check_patches(&fs_err::canonicalize(template.with_file_name("."))?)?;
     }
     Ok(())
@@ -171,9 +171,12 @@ impl RecipeDirectory {
         formatter: &Formatter<'_>,
         bootstrap_name: &str,
     ) -> anyhow::Result<ImportReport> {
-        let (plan, index) = (formatter.plan, formatter.resolver.index);
+        let plan = formatter.plan;
+        let index = formatter.resolver.index;
         let patches = read_patches(&self.output_directory, |name| {
-            (index.find_source(name)).is_some_and(|source| plan.layers.contains_key(&source))
+            index
+                .find_source(name)
+                .is_some_and(|source| plan.layers.contains_key(&source))
         })?;
         let format_binary = |binary: &usize| {
             let name = format!("binaries/{}.toml", index.binaries[*binary].name);
@@ -186,7 +189,9 @@ impl RecipeDirectory {
             })
         };
         let binaries = plan.list_pinned_binaries();
-        let mut files: Vec<_> = (binaries.par_iter().map(format_binary))
+        let mut files: Vec<_> = binaries
+            .par_iter()
+            .map(format_binary)
             .chain(plan.layers.par_iter().map(format_source))
             .collect::<Result<_, _>>()?;
         files.push(self.format_file("template.toml", |_| {
@@ -197,7 +202,8 @@ impl RecipeDirectory {
                 .iter()
                 .filter_map(|(file, text)| Some((file, text.as_ref()?))),
         );
-        (changed_files.par_iter())
+        changed_files
+            .par_iter()
             .try_for_each(|(file, text)| write_durable(file, text.as_bytes()))?;
         let current_files: HashSet<_> = files.iter().map(|(file, _)| file).collect();
         let stale_files = Vec::from_iter(
@@ -229,10 +235,8 @@ impl RecipeDirectory {
         let Some(existing) = self.existing_files.get(&file) else {
             return Ok((file, Some(add_header(self.release_seconds))));
         };
-        let (old_text, text) = (
-            fs_err::read_to_string(&file)?,
-            add_header(existing.epoch.unwrap_or_default()),
-        );
+        let old_text = fs_err::read_to_string(&file)?;
+        let text = add_header(existing.epoch.unwrap_or_default());
         if list_recipe_fields(&old_text).eq(list_recipe_fields(&text)) {
             return Ok((file, (text != old_text).then_some(text)));
         }

@@ -135,7 +135,8 @@ pub(crate) struct Binary {
 
 impl Binary {
     pub(crate) fn from_stanza(stanza: &Stanza, mirror_url: &str) -> anyhow::Result<Self> {
-        let (name, version) = (stanza.parse_name()?, stanza.get_field("Version")?);
+        let name = stanza.parse_name()?;
+        let version = stanza.get_field("Version")?;
         let source = stanza.find_field("Source").unwrap_or(&name);
         let (source_name, source_version) = source.split_once(" (").unwrap_or((source, version));
         let priorities = ["required", "important", "standard"];
@@ -252,7 +253,8 @@ pub(crate) struct Index {
 
 impl Index {
     pub(crate) fn parse(suites: &[SuiteIndex<'_>]) -> anyhow::Result<Self> {
-        let (mut binaries, mut sources) = (Vec::new(), Vec::new());
+        let mut binaries = Vec::new();
+        let mut sources = Vec::new();
         for suite in suites {
             let url = suite.mirror_url;
             binaries.extend(parse_stanzas(&suite.binaries, |each| {
@@ -290,7 +292,10 @@ impl Index {
                 if source.version == binary.source_version {
                     source.binaries.push(index);
                 } else if source.version > binary.source_version
-                    && (source.binary_names.split(',')).any(|name| name.trim() == binary.name)
+                    && source
+                        .binary_names
+                        .split(',')
+                        .any(|name| name.trim() == binary.name)
                 {
                     source.outdated_binaries.push(index);
                 }

@@ -26,9 +26,10 @@ pub(crate) struct InstalledBinaries {
 impl InstalledBinaries {
     /// Reads dpkg's status file `path`.
     pub(crate) fn read(path: &Path) -> anyhow::Result<Self> {
-        let bytes = match path.is_dir() {
-            true => None,
-            false => ignore_not_found(fs_err::read(path))?,
+        let bytes = if path.is_dir() {
+            None
+        } else {
+            ignore_not_found(fs_err::read(path))?
         };
         Ok(Self::parse(&String::from_utf8_lossy(
             &bytes.unwrap_or_default(),

@@ -52,7 +52,8 @@ pub(crate) async fn search_installed_patches(
         {
             return None;
         }
-        let search = (binary.and_then(|binary| binary.patch_search.clone()))
+        let search = binary
+            .and_then(|binary| binary.patch_search.clone())
             .filter(|search| search.built_version == control.get_built_version())
             .unwrap_or_else(|| PatchSearch {
                 built_version: control.get_built_version().to_owned(),
@@ -93,21 +94,27 @@ async fn read_releases(
             is_log_silent,
         };
         let current = Vec::from_iter(
-            (searches.iter_mut()).filter(|(.., search)| search.next_sequence == sequence),
+            searches
+                .iter_mut()
+                .filter(|(.., search)| search.next_sequence == sequence),
         );
         let sources = BTreeSet::from_iter(current.iter().map(|(source, ..)| source.clone()));
-        let packages = (reader.fetch_existing_packages(&Vec::from_iter(sources))).await?;
+        let packages = reader
+            .fetch_existing_packages(&Vec::from_iter(sources))
+            .await?;
         let mut states = reader.fetch_states(packages).await?;
         states.retain(|state| !state.can_share_archive_version());
         for (source, name, search) in current {
             if let Some(state) = states.iter().find(|state| state.recipe.name == *source)
                 && let Some(Ok(blob)) = state.binaries.get(name)
-                && (fetch_stanza(&fetcher, state, name, *blob, &mut None).await?)
+                && fetch_stanza(&fetcher, state, name, *blob, &mut None)
+                    .await?
                     .get_value("Version")
                     == search.built_version
             {
                 search.patched_version = Some(strip_recipe_suffixes(&state.recipe.version).into());
-                (search.found_sequence, search.next_sequence) = (Some(sequence), 0);
+                search.found_sequence = Some(sequence);
+                search.next_sequence = 0;
             } else {
                 search.next_sequence -= 1;
             }

@@ -18,14 +18,17 @@ pub fn check_kept_sources(
     kept: &[Arc<Package>],
     replaced: &[Arc<Package>],
 ) -> anyhow::Result<()> {
-    let files: HashMap<_, _> = (recipe_files.iter())
+    let files: HashMap<_, _> = recipe_files
+        .iter()
         .filter_map(|file| {
-            let (directory, name) = (file.parent()?, file.file_stem()?.to_str()?);
-            match directory.ends_with("debian/binaries") {
-                true => Some((format!("{name}{PINNED_SUFFIX}"), file)),
-                false => directory
+            let directory = file.parent()?;
+            let name = file.file_stem()?.to_str()?;
+            if directory.ends_with("debian/binaries") {
+                Some((format!("{name}{PINNED_SUFFIX}"), file))
+            } else {
+                directory
                     .ends_with("debian/packages")
-                    .then(|| (name.to_owned(), file)),
+                    .then(|| (name.to_owned(), file))
             }
         })
         .collect();
@@ -57,9 +60,11 @@ pub fn check_kept_sources(
             BTreeSet::from_iter(inputs().filter_map(|name| Some(&updated.get(name)?.0)));
         // An input that the directory lacks is outdated if it has the version of an updated one, as a sibling does.
         let is_outdated = |name: &&_| {
-            (kept_versions.get(*name)).is_some_and(|(version, is_outdated)| {
-                is_outdated.unwrap_or(updated_versions.contains(version))
-            })
+            kept_versions
+                .get(*name)
+                .is_some_and(|(version, is_outdated)| {
+                    is_outdated.unwrap_or(updated_versions.contains(version))
+                })
         };
         if matches!(&recipe.job, Job::Command(job) if job.root.as_str() == BOOTSTRAP_NAME)
             && let Some(new) = inputs().find(|name| updated.contains_key(*name))

@@ -33,9 +33,12 @@ impl Patch {
             new_version: None,
         };
         let text = String::from_utf8_lossy(bytes);
-        let (mut lines, mut path, mut hunk_count) = (text.lines().peekable(), None, 0);
+        let mut lines = text.lines().peekable();
+        let mut path = None;
+        let mut hunk_count = 0;
         // The top directories of the compared trees, and the lines that `patch` would ignore.
-        let (mut roots, mut comments) = (BTreeSet::new(), Vec::new());
+        let mut roots = BTreeSet::new();
+        let mut comments = Vec::new();
         let mut is_from_diff = false;
         while let Some(line) = lines.next() {
             let header = line.strip_prefix("--- ").or(line.strip_prefix("+++ "));
@@ -48,11 +51,11 @@ impl Patch {
                     .next()
                     .and_then(|name| name.split_once('/'));
             } else if let Some(ranges) = line.strip_prefix("@@ -") {
-                let (start, [old_lines, new_lines]) = (parse_hunk(ranges, &mut lines))
+                let (start, [old_lines, new_lines]) = parse_hunk(ranges, &mut lines)
                     .filter(|_| path.is_some())
                     .with_context(|| format!("the hunk {line:?} is malformed"))?;
                 ensure!(
-                    (lines.peek()).is_none_or(|next| !is_changed_line(next)),
+                    lines.peek().is_none_or(|next| !is_changed_line(next)),
                     "the hunk {line:?} has more lines than its header states"
                 );
                 if start <= 1 && matches!(path, Some((_, "debian/changelog"))) {
@@ -77,16 +80,16 @@ impl Patch {
         }
         // Before the first file, a message in another language is known by its paths.
         let names_root = |line: &str| {
-            (line
-                .split(' ')
-                .filter_map(|word| word.split_once(['/', ':'])))
-            .any(|(root, _)| {
-                let root = root.trim_start_matches(|each: char| !each.is_alphanumeric());
-                !root.is_empty() && roots.contains(root)
-            })
+            line.split(' ')
+                .filter_map(|word| word.split_once(['/', ':']))
+                .any(|(root, _)| {
+                    let root = root.trim_start_matches(|each: char| !each.is_alphanumeric());
+                    !root.is_empty() && roots.contains(root)
+                })
         };
-        if let Some(line) =
-            (comments.iter()).find(|line| is_omission(line) || is_from_diff && names_root(line))
+        if let Some(line) = comments
+            .iter()
+            .find(|line| is_omission(line) || is_from_diff && names_root(line))
         {
             return Err(create_omission_error(line));
         }
@@ -140,8 +143,10 @@ fn parse_hunk<'a>(
         start.parse::<usize>().ok().zip(count.parse::<usize>().ok())
     };
     let (old_range, new_range) = ranges.split_once(" @@")?.0.split_once(" +")?;
-    let ((_, old_count), (start, new_count)) = (parse_range(old_range)?, parse_range(new_range)?);
-    let (mut old_lines, mut new_lines) = (Vec::new(), Vec::new());
+    let (_, old_count) = parse_range(old_range)?;
+    let (start, new_count) = parse_range(new_range)?;
+    let mut old_lines = Vec::new();
+    let mut new_lines = Vec::new();
     while old_lines.len() < old_count || new_lines.len() < new_count {
         // `patch` takes an empty line for context whose space an editor has removed.
         match lines.next()?.split_at_checked(1).unwrap_or((" ", "")) {
@@ -170,13 +175,15 @@ pub(crate) fn read_patches(
     is_imported: impl Fn(&str) -> bool,
 ) -> anyhow::Result<BTreeMap<String, Patch>> {
     let directory = directory.join("patches");
-    let (mut patches, mut unused_names) = (BTreeMap::new(), Vec::new());
+    let mut patches = BTreeMap::new();
+    let mut unused_names = Vec::new();
     for entry in ignore_not_found(fs_err::read_dir(&directory))?
         .into_iter()
         .flatten()
     {
         let entry = entry?;
-        let (path, name) = (entry.path(), entry.file_name());
+        let path = entry.path();
+        let name = entry.file_name();
         let name = name.to_string_lossy();
         if let Some(source) = name.strip_suffix(".patch").filter(|name| is_imported(name)) {
             let patch = Patch::parse(&fs_err::read(&path)?)
@@ -187,7 +194,9 @@ pub(crate) fn read_patches(
         }
     }
     unused_names.sort();
-    (unused_names.is_empty().then_some(patches))
+    unused_names
+        .is_empty()
+        .then_some(patches)
         .with_context(|| {
             format!(
                 "no imported source would apply these files of {}: {}",

@@ -40,7 +40,8 @@ impl Workspace {
     }
 
     fn run_script(&self, script: &str) -> Output {
-        (Command::new("sh").arg("-euc"))
+        Command::new("sh")
+            .arg("-euc")
             .arg([include_str!("scripts/patch.sh"), script].concat())
             .current_dir(self.0.path())
             .env("HOME", self.0.path())

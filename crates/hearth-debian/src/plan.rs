@@ -59,7 +59,8 @@ impl Plan {
                 }
             }
         }
-        let results: Vec<_> = (sources.into_par_iter())
+        let results: Vec<_> = sources
+            .into_par_iter()
             .map(|source| {
                 (
                     source,
@@ -169,7 +170,10 @@ fn resolve_source(
         |index: &usize| resolver.index.binaries[*index].is_architecture_independent;
     for outdated in &source.outdated_binaries {
         ensure!(
-            (source.binaries.iter()).any(|each| is_independent(each) == is_independent(outdated)),
+            source
+                .binaries
+                .iter()
+                .any(|each| is_independent(each) == is_independent(outdated)),
             "the archive has not built {} of version {} yet",
             resolver.index.binaries[*outdated].name,
             source.version
@@ -224,7 +228,8 @@ fn link_sources(
         };
         let no_binaries = BTreeSet::new();
         let shared = shared_layers.find_largest(root).unwrap_or(&no_binaries);
-        let (mut layers, mut known_producers) = (Vec::new(), BTreeSet::new());
+        let mut layers = Vec::new();
+        let mut known_producers = BTreeSet::new();
         for binaries in [shared, &(root - shared)] {
             let mut layer =
                 Layer::from_iter(binaries.iter().map(|each| (*each, find_producer(*each))));

@@ -32,7 +32,8 @@ const FIXED_RECIPE_BYTES: usize = 4096;
 
 /// Comments would count against each recipe's size limit.
 fn remove_comments(script: &str) -> String {
-    (script.split_inclusive('\n'))
+    script
+        .split_inclusive('\n')
         .filter(|line| !line.trim_start().starts_with('#'))
         .collect()
 }
@@ -52,21 +53,21 @@ pub(crate) fn check_size(
         + BASE_SCRIPT.len()
         + BUILD_SCRIPT.len()
         + INSTALL_SCRIPT.len()
-        + (inputs
-            .map(|each| 7 + each.name.len() + each.source_name.len().max(PINNED_SUFFIX.len())))
-        .chain(
-            source
-                .binaries
-                .iter()
-                .map(|each| 9 + 3 * index.binaries[*each].name.len()),
-        )
-        .chain(
-            source
-                .files
-                .iter()
-                .map(|file| 89 + get_file_name(file).len()),
-        )
-        .sum::<usize>();
+        + inputs
+            .map(|each| 7 + each.name.len() + each.source_name.len().max(PINNED_SUFFIX.len()))
+            .chain(
+                source
+                    .binaries
+                    .iter()
+                    .map(|each| 9 + 3 * index.binaries[*each].name.len()),
+            )
+            .chain(
+                source
+                    .files
+                    .iter()
+                    .map(|file| 89 + get_file_name(file).len()),
+            )
+            .sum::<usize>();
     ensure!(
         byte_count <= MAX_PACKAGE_BYTES,
         "its recipe with {} inputs needs up to {byte_count} bytes, and the limit is {MAX_PACKAGE_BYTES}",
@@ -178,10 +179,8 @@ impl Formatter<'_> {
     }
 
     pub(crate) fn format_source(&self, source: usize, epoch: u64, patch: Option<&Patch>) -> String {
-        let (layers, source) = (
-            &self.plan.layers[&source],
-            &self.resolver.index.sources[source],
-        );
+        let layers = &self.plan.layers[&source];
+        let source = &self.resolver.index.sources[source];
         let binaries = Vec::from_iter(
             source
                 .binaries
@@ -195,7 +194,10 @@ impl Formatter<'_> {
         };
         // An entry that is for another version of the source, or not an upgrade, is left out.
         let has_own_version = patch.is_some_and(|patch| {
-            (patch.old_version.as_ref()).is_none_or(|version| *version == source.version)
+            patch
+                .old_version
+                .as_ref()
+                .is_none_or(|version| *version == source.version)
                 && patch.new_version > archive_version.parse().ok()
         });
         let rebuild = rebuild.filter(|_| !has_own_version);
@@ -275,7 +277,7 @@ impl Formatter<'_> {
 
 /// Returns the lines of the generated file `text` that its action depends on, each split at its URL.
 pub(crate) fn list_recipe_fields(text: &str) -> impl Iterator<Item = (&str, &str)> {
-    (text.lines())
+    text.lines()
         .filter(|line| !line.starts_with("description = ") && !line.starts_with("homepage = "))
         .map(|line| {
             match (
@@ -290,7 +292,7 @@ pub(crate) fn list_recipe_fields(text: &str) -> impl Iterator<Item = (&str, &str
 
 /// Returns the unquoted value of `key` in the generated file `text`.
 pub(crate) fn find_value<'a>(text: &'a str, key: &str) -> Option<&'a str> {
-    (text.lines()).find_map(|line| {
+    text.lines().find_map(|line| {
         Some(
             line.strip_prefix(key)?
                 .strip_prefix(" = ")?
@@ -320,14 +322,14 @@ fn find_rebuild<'a>(binaries: &[&'a Binary]) -> Option<(u32, &'a Binary)> {
             binary.file.size,
         )
     };
-    (binaries
+    binaries
         .iter()
-        .filter(|each| !each.is_architecture_independent && each.version != each.source_version))
-    .filter_map(|each| {
-        Some((
-            each.version.to_string().rsplit_once("+b")?.1.parse().ok()?,
-            *each,
-        ))
-    })
-    .min_by_key(|(_, binary)| rank_binary(binary))
+        .filter(|each| !each.is_architecture_independent && each.version != each.source_version)
+        .filter_map(|each| {
+            Some((
+                each.version.to_string().rsplit_once("+b")?.1.parse().ok()?,
+                *each,
+            ))
+        })
+        .min_by_key(|(_, binary)| rank_binary(binary))
 }

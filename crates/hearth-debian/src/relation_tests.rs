@@ -26,7 +26,8 @@ fn create_patched_binary(source: &str, stanza: &str) -> Binary {
 
 /// Each `version` but `1` is that of a patch.
 pub(crate) fn create_binary(source: &str, stanza: &str, version: &str) -> Binary {
-    let (control, mut history) = (create_control(stanza, version), BinaryHistory::default());
+    let control = create_control(stanza, version);
+    let mut history = BinaryHistory::default();
     let id = BlobRef::from_nar(stanza.as_bytes()).id;
     history.record_build(id, 1, &control, false);
     let offer = Offer {
@@ -87,9 +88,9 @@ fn missing_sibling_withholds_only_the_builds_that_exclude_its_archive_file() {
         let mut random = StdRng::seed_from_u64(seed);
         let dependencies: [_; BINARY_COUNT] =
             std::array::from_fn(|_| random.random_range(0..BINARY_COUNT));
-        let stanzas = Vec::from_iter((dependencies.iter().enumerate()).map(
-            |(index, dependency)| format!("Package: bin{index}\nDepends: bin{dependency} (= @)"),
-        ));
+        let stanzas = Vec::from_iter(dependencies.iter().enumerate().map(|(index, dependency)| {
+            format!("Package: bin{index}\nDepends: bin{dependency} (= @)")
+        }));
         let create_entry =
             |index: usize| (format!("bin{index}"), create_control(&stanzas[index], "1"));
         let archive = HashMap::from_iter((0..BINARY_COUNT).map(create_entry));
@@ -102,14 +103,17 @@ fn missing_sibling_withholds_only_the_builds_that_exclude_its_archive_file() {
                 .map(|each| create_patched_binary("demo", each)),
         );
         binaries[0].build = None;
-        let (mut dependents, mut group) = (BTreeSet::from([0]), BTreeSet::from([0]));
+        let mut dependents = BTreeSet::from([0]);
+        let mut group = BTreeSet::from([0]);
         for _ in 0..BINARY_COUNT {
             let conflicts = Vec::from_iter(
-                (list_partial_sources(&binaries).iter())
+                list_partial_sources(&binaries)
+                    .iter()
                     .flat_map(|source| source.list_conflicting_builds(&archive, &installed)),
             );
             for (index, dependency) in dependencies.into_iter().enumerate() {
-                (binaries[index].build)
+                binaries[index]
+                    .build
                     .take_if(|build| conflicts.iter().any(|(_, id, _)| *id == build.blob_id));
                 dependents.extend(dependents.contains(&dependency).then_some(index));
                 if group.contains(&index) || group.contains(&dependency) {
@@ -199,8 +203,11 @@ fn build_that_a_pin_excludes_does_not_admit_a_patch() {
         let control = create_control(each, "1");
         format!("{control}Architecture: all\nStatus: install ok installed\n\n")
     }));
-    let binaries =
-        Vec::from_iter((stanzas[..3].iter()).map(|each| create_patched_binary("demo", each)));
+    let binaries = Vec::from_iter(
+        stanzas[..3]
+            .iter()
+            .map(|each| create_patched_binary("demo", each)),
+    );
     let update = create_control("Package: plugin\nDepends: lib, extra", "2");
     for (excluded_name, is_withheld) in [
         ("other", false),

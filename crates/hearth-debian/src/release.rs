@@ -46,12 +46,15 @@ impl PackageState {
                 status => status.get_blob().map(Ok),
             },
         };
-        let mut binaries: BTreeMap<_, _> = (list_outputs(recipe)
-            .filter(|output| graph.roots.contains(output)))
-        .filter_map(|output| Some((output.output.clone(), find_blob(&output)?)))
-        .collect();
+        let mut binaries: BTreeMap<_, _> = list_outputs(recipe)
+            .filter(|output| graph.roots.contains(output))
+            .filter_map(|output| Some((output.output.clone(), find_blob(&output)?)))
+            .collect();
         let default_name = OutputRef::from(recipe.name.clone()).output;
-        let outputs = (graph.get_package(&recipe.name).into_iter()).flat_map(|each| &each.outputs);
+        let outputs = graph
+            .get_package(&recipe.name)
+            .into_iter()
+            .flat_map(|each| &each.outputs);
         Self {
             blob_ids: Vec::from_iter(outputs.filter_map(|each| Some(each.status.get_blob()?.id))),
             sequence: graph.release.sequence,
@@ -73,9 +76,15 @@ impl PackageState {
             version,
             ..
         } = &*self.recipe;
-        let blob = (self.binaries.get(name).cloned())
+        let blob = self
+            .binaries
+            .get(name)
+            .cloned()
             .ok_or_else(|| format!("{package}:{name} has no files"))??;
-        let mut yanks = (graph.advisories.values()).filter(|yank| yank.package == *package);
+        let mut yanks = graph
+            .advisories
+            .values()
+            .filter(|yank| yank.package == *package);
         match yanks.find(|yank| yank.covers_output(package, version, Some(blob), &self.blob_ids)) {
             Some(advisory) => Err(Yank::from(advisory).to_string()),
             None => Ok(blob),
@@ -91,7 +100,9 @@ impl PackageState {
         let blob = self.find_installable_blob(name, head)?;
         // That key may have been stolen.
         if self.signer != head.release_signer
-            && !(head.charter).is_publisher(&head.release.channel, &self.signer)
+            && !head
+                .charter
+                .is_publisher(&head.release.channel, &self.signer)
         {
             return Err(format!(
                 "release {} was signed by a key that has since been replaced",
@@ -102,7 +113,9 @@ impl PackageState {
     }
 
     pub(crate) fn list_accepted_binaries(&self) -> impl Iterator<Item = (&OutputName, BlobRef)> {
-        (self.binaries.iter()).filter_map(|(name, blob)| Some((name, *blob.as_ref().ok()?)))
+        self.binaries
+            .iter()
+            .filter_map(|(name, blob)| Some((name, *blob.as_ref().ok()?)))
     }
 
     pub(crate) fn is_patched(&self) -> bool {
@@ -184,8 +197,10 @@ impl ReleaseReader<'_> {
             [_] => return Ok(Vec::new()),
             _ => self.search_names(&sources).await?,
         };
-        let (listed, mut remaining): (Vec<_>, Vec<_>) =
-            (names.iter().cloned()).partition(|name| listed_names.contains(name));
+        let (listed, mut remaining): (Vec<_>, Vec<_>) = names
+            .iter()
+            .cloned()
+            .partition(|name| listed_names.contains(name));
         let mut packages = self.fetch_if_present(&listed).await?.unwrap_or_else(|| {
             remaining.extend(listed);
             Vec::new()
@@ -257,9 +272,10 @@ impl ReleaseReader<'_> {
             packages.extend(reader.fetch_packages(&names).await?);
         }
         let (root, _) = build_trie(packages.iter().map(|package| package.to_trie_leaf()))?;
-        let expected_root = match self.sequence == self.head.release.sequence {
-            true => self.head.release.root,
-            false => self.fetch_graph(BTreeSet::new()).await?.release.root,
+        let expected_root = if self.sequence == self.head.release.sequence {
+            self.head.release.root
+        } else {
+            self.fetch_graph(BTreeSet::new()).await?.release.root
         };
         ensure!(
             root == expected_root,
@@ -317,7 +333,9 @@ impl ReleaseReader<'_> {
             // A client without mirrors asks no replica.
             let settings = client.get_settings_mut();
             if std::mem::take(&mut settings.use_mirrors) {
-                (settings.sources).extend(self.head.charter.services.mirror_urls.iter().cloned());
+                settings
+                    .sources
+                    .extend(self.head.charter.services.mirror_urls.iter().cloned());
             }
         }
         let graph = client
@@ -361,10 +379,8 @@ mod tests {
 
     #[test]
     fn unseen_yank_refuses_the_install() {
-        let (mut log, mut recipe) = (
-            TestLog::new(4, DrawPolicy::DEFAULT),
-            create_recipe("tool", &[]),
-        );
+        let mut log = TestLog::new(4, DrawPolicy::DEFAULT);
+        let mut recipe = create_recipe("tool", &[]);
         let output: OutputRef = "tool:binary".parse().unwrap();
         recipe
             .outputs

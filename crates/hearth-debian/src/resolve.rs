@@ -42,7 +42,9 @@ pub(crate) struct Resolver<'a> {
 
 impl<'a> Resolver<'a> {
     pub(crate) fn new(index: &'a Index) -> Self {
-        let (clauses, declared_conflicts): (_, Vec<_>) = (index.binaries.par_iter())
+        let (clauses, declared_conflicts): (_, Vec<_>) = index
+            .binaries
+            .par_iter()
             .map(|binary| {
                 let relations = binary.pre_depends.iter().chain(&binary.depends);
                 (
@@ -103,11 +105,11 @@ impl<'a> Resolver<'a> {
     ) -> anyhow::Result<BTreeSet<usize>> {
         // Like Debian's own builders, take the first alternative even if a later one is installed.
         let clauses = Vec::from_iter(source.build_depends.iter().map(|relations| {
-            (relations
+            relations
                 .chunks(1)
-                .map(|first| Clause::new(self.index, first)))
-            .find(|clause| !clause.candidates.is_empty())
-            .unwrap_or_else(|| Clause::new(self.index, relations))
+                .map(|first| Clause::new(self.index, first))
+                .find(|clause| !clause.candidates.is_empty())
+                .unwrap_or_else(|| Clause::new(self.index, relations))
         }));
         let excluded = self.index.list_candidates(&source.build_conflicts);
         if let Some(binary) = excluded.iter().find(|binary| base.contains(binary)) {
@@ -130,11 +132,11 @@ impl<'a> Resolver<'a> {
     pub(crate) fn has_dependency(&self, source: &Source, targets: &BTreeSet<usize>) -> bool {
         let has_target =
             |candidates: &[usize]| candidates.iter().any(|each| targets.contains(each));
-        (source
+        source
             .binaries
             .iter()
-            .flat_map(|binary| &self.clauses[*binary]))
-        .any(|clause| has_target(&clause.candidates))
+            .flat_map(|binary| &self.clauses[*binary])
+            .any(|clause| has_target(&clause.candidates))
             || source
                 .build_depends
                 .iter()
@@ -248,7 +250,8 @@ impl<'a> Search<'a> {
     }
 
     fn add_first_candidate(&mut self, clause: &Clause<'_>) -> anyhow::Result<()> {
-        let (added_count, clause_count) = (self.added.len(), self.open_clauses.len());
+        let added_count = self.added.len();
+        let clause_count = self.open_clauses.len();
         let mut first_error = None;
         for candidate in &clause.candidates {
             let Err(error) = self.add_binary(*candidate) else {

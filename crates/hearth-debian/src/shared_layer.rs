@@ -21,7 +21,9 @@ pub(crate) struct SharedLayers(Vec<BTreeSet<usize>>);
 impl SharedLayers {
     pub(crate) fn new(resolver: &Resolver<'_>, base: &BTreeSet<usize>) -> Self {
         let index = resolver.index;
-        let dependencies: Vec<_> = (index.sources.par_iter())
+        let dependencies: Vec<_> = index
+            .sources
+            .par_iter()
             .flat_map_iter(|source| &source.build_depends)
             .filter_map(|relations| index.list_candidates(relations).first().copied())
             .collect();
@@ -29,7 +31,8 @@ impl SharedLayers {
         for binary in dependencies {
             *dependent_counts.entry(binary).or_insert(0) += 1;
         }
-        let mut closures: Vec<_> = (dependent_counts.into_par_iter())
+        let mut closures: Vec<_> = dependent_counts
+            .into_par_iter()
             .filter(|(_, count)| *count >= MIN_DEPENDENT_COUNT)
             .filter_map(|(binary, _)| resolver.resolve_addition(base, binary).ok())
             .map(|closure| {

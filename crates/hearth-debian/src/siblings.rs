@@ -44,7 +44,8 @@ pub(crate) fn remove_conflicting_builds(
         for (name, sibling) in conflicts {
             let candidates = binaries.get_mut(name).expect("a conflict names a key");
             candidates.builds.pop_front();
-            (candidates.refusal)
+            candidates
+                .refusal
                 .get_or_insert_with(|| format!("{name} must have the version of {sibling}"));
         }
     }
@@ -61,7 +62,8 @@ fn list_conflicts<'a>(
     if sequences.clone().min() == sequences.max() {
         return conflicts;
     }
-    let offered: HashMap<_, _> = (binaries.iter())
+    let offered: HashMap<_, _> = binaries
+        .iter()
         .filter_map(|(name, each)| Some((*name, Control::parse(each.builds.front()?.stanza).ok()?)))
         .collect();
     let find_control = |name: &str| offered.get(name).or_else(|| installed.get(name));
@@ -128,7 +130,10 @@ pub(crate) fn raise_with_siblings(
                 && Control::parse(&build.stanza)
                     .is_ok_and(|control| control.excludes_later_version(sibling.as_str()))
             {
-                (history.entry(name.clone()).or_default()).raise_build(build, &base_version);
+                history
+                    .entry(name.clone())
+                    .or_default()
+                    .raise_build(build, &base_version);
                 pending.push((name.clone(), base_version.clone()));
             }
         }
@@ -151,7 +156,9 @@ pub(crate) fn raise_with_siblings(
                 })
             {
                 let base_version = append_sibling_bound(&build.apt_version, version);
-                (history.entry(binary.output.output.clone()).or_default())
+                history
+                    .entry(binary.output.output.clone())
+                    .or_default()
                     .raise_build(build, &base_version);
             }
         }
@@ -177,9 +184,15 @@ pub(crate) fn select_relation_groups(
         ("Conflicts", false),
     ];
     keys.into_iter().flat_map(move |(key, is_required)| {
-        (control.get_value(key).split(','))
+        control
+            .get_value(key)
+            .split(',')
             .filter(move |text| !text.is_empty() && is_selected(text))
-            .filter_map(|text| (text.split('|').map(|each| each.trim().parse().ok())).collect())
+            .filter_map(|text| {
+                text.split('|')
+                    .map(|each| each.trim().parse().ok())
+                    .collect()
+            })
             .map(move |alternatives| (alternatives, is_required))
     })
 }
@@ -287,7 +300,8 @@ mod tests {
                 .enumerate()
                 .filter(|(_, (_, kind))| *kind <= 2)
             {
-                let (old, new) = (groups[index], groups[*sibling]);
+                let old = groups[index];
+                let new = groups[*sibling];
                 groups = groups.map(|group| if group == old { new } else { group });
             }
             let installable = NAMES.map(|_| {
@@ -306,7 +320,9 @@ mod tests {
                 });
                 binaries.entry(name).or_default().builds.extend(builds);
             }
-            let installed = (NAMES.iter().zip(&stanzas[0]))
+            let installed = NAMES
+                .iter()
+                .zip(&stanzas[0])
                 .map(|(name, stanza)| (name.to_string(), Control::parse(stanza).unwrap()));
             remove_conflicting_builds(&mut binaries, &installed.collect());
             for (name, group) in NAMES.into_iter().zip(groups) {

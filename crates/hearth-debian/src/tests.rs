@@ -299,10 +299,8 @@ fn binary_only_rebuild_keeps_its_version_until_a_patch_replaces_it() {
         fixture.import_all();
         let package = fixture.read_package("app");
         assert!(versions.insert(package["version"].to_string()));
-        let (sources, arguments) = (
-            &package["command"]["sources"],
-            &package["command"]["arguments"],
-        );
+        let sources = &package["command"]["sources"];
+        let arguments = &package["command"]["arguments"];
         let name = if has_own_version {
             "patch"
         } else {
@@ -607,13 +605,11 @@ fn apt_method_answers_each_invalid_request_and_continues() {
     ];
     let requests =
         uris.map(|uri| format!("600 URI Acquire\nURI: {uri}\nFilename: /nonexistent/file\n\n"));
-    let (input, mut output) = (
-        format!(
-            "601 Configuration\nConfig-Item: A=b\n\n{}",
-            requests.concat()
-        ),
-        Vec::new(),
+    let input = format!(
+        "601 Configuration\nConfig-Item: A=b\n\n{}",
+        requests.concat()
     );
+    let mut output = Vec::new();
     // The worker exits without an answer.
     serve_apt_method(input.as_bytes(), &mut output, |_| {
         std::process::Command::new("true")

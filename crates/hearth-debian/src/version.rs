@@ -92,7 +92,8 @@ impl Build {
     /// Returns the stanza if a patch has given its source another version than the archive's.
     pub(crate) fn parse_if_own_version(&self) -> Option<Control> {
         let archive_version = self.find_patched_version()?;
-        (Control::parse(&self.stanza).ok())
+        Control::parse(&self.stanza)
+            .ok()
             .filter(|control| control.get_source_version() != archive_version)
     }
 
@@ -124,7 +125,9 @@ impl BinaryHistory {
 
     /// Returns the index of the build that apt has seen as `version`.
     pub(crate) fn find_version(&self, version: &str) -> Option<usize> {
-        (self.builds.iter()).rposition(|build| build.has_version(version))
+        self.builds
+            .iter()
+            .rposition(|build| build.has_version(version))
     }
 
     /// Keeps `version` known while it is installed, and returns its build.
@@ -167,10 +170,8 @@ impl BinaryHistory {
         if self.builds[index..].iter().any(is_same_build) {
             return;
         }
-        let (mut apt_version, revision) = (
-            built_version.to_owned(),
-            format!("{REVISION_MARKER}{sequence}"),
-        );
+        let mut apt_version = built_version.to_owned();
+        let revision = format!("{REVISION_MARKER}{sequence}");
         if needs_revision
             || self
                 .builds
@@ -225,7 +226,9 @@ impl BinaryHistory {
     /// Gives the `offered` build a revision of `base_version`.
     pub(crate) fn raise_build(&mut self, offered: &mut Build, base_version: &str) {
         let index = self.find_version(&offered.apt_version);
-        let sequence = (split_revision(&offered.apt_version).1).unwrap_or(offered.sequence);
+        let sequence = split_revision(&offered.apt_version)
+            .1
+            .unwrap_or(offered.sequence);
         offered.apt_version = format!("{base_version}{REVISION_MARKER}{sequence}");
         if let Some(index) = index {
             self.builds[index].raised_version = Some(offered.apt_version.clone());
@@ -233,7 +236,8 @@ impl BinaryHistory {
     }
 
     fn find_raised_version(&self, index: usize, installed: &Control) -> Option<String> {
-        let (build, installed_version) = (&self.builds[index], installed.get_value("Version"));
+        let build = &self.builds[index];
+        let installed_version = installed.get_value("Version");
         if parse_version(&build.apt_version) >= parse_version(installed_version) {
             return None;
         }
@@ -248,7 +252,9 @@ impl BinaryHistory {
         let sequence = split_revision(&build.apt_version)
             .1
             .unwrap_or(build.sequence);
-        let patch_sequence = (self.patch_search.as_ref())
+        let patch_sequence = self
+            .patch_search
+            .as_ref()
             .filter(|search| {
                 search.built_version == installed.get_built_version()
                     && search.built_version != build.built_version
@@ -279,7 +285,8 @@ impl BinaryHistory {
         if is_installed {
             return Some(installed_version.to_owned());
         }
-        ([base_version, installed_version].into_iter())
+        [base_version, installed_version]
+            .into_iter()
             .map(|base| format!("{base}{REVISION_MARKER}{sequence}"))
             .find(|version| is_newer && parse_version(version) > parse_version(installed_version))
     }
@@ -308,7 +315,8 @@ pub(crate) fn find_raised_candidate<'a>(
     installed: Option<&'a Control>,
     offered: Option<&'a Build>,
 ) -> Option<(&'a str, &'a str)> {
-    (list_version_pairs(installed, offered).into_iter())
+    list_version_pairs(installed, offered)
+        .into_iter()
         .max_by_key(|(version, _)| parse_version(version))
         .filter(|(version, built_version)| strip_revisions(version) != *built_version)
 }
@@ -348,7 +356,8 @@ pub(crate) fn strip_recipe_suffixes(version: &str) -> &str {
     let version = version
         .rsplit_once(PATCH_MARKER)
         .map_or(version, |(base, _)| base);
-    (version.rsplit_once("+b"))
+    version
+        .rsplit_once("+b")
         .filter(|(_, number)| number.parse::<u32>().is_ok())
         .map_or(version, |(base, _)| base)
 }
@@ -365,7 +374,8 @@ pub(crate) fn parse_version(text: &str) -> Option<Version> {
 
 /// Returns `version` without its revision, and the release that the revision names.
 pub(crate) fn split_revision(version: &str) -> (&str, Option<u64>) {
-    (version.rsplit_once(REVISION_MARKER))
+    version
+        .rsplit_once(REVISION_MARKER)
         .and_then(|(base, sequence)| Some((base, Some(sequence.parse().ok()?))))
         .unwrap_or((version, None))
 }
@@ -395,7 +405,7 @@ mod tests {
         ) -> BlobId {
             let stanza = format!("Package: tool\nContent: {content}\nVersion: {version}\n");
             let id = BlobRef::from_nar(stanza.as_bytes()).id;
-            (self.history).record_build(
+            self.history.record_build(
                 id,
                 sequence,
                 &Control::parse(&stanza).unwrap(),
@@ -441,18 +451,20 @@ mod tests {
     fn random_history_raises_a_version_only_above_the_installed_one() {
         let versions = ["1-1", "1-1+deb13u1", "1-1+local1", "1-1+local2", "2-1"];
         for seed in 0..300 {
-            let (mut random, mut machine) = (StdRng::seed_from_u64(seed), Machine::default());
-            let (mut content, mut version, mut has_changed) = (String::new(), versions[0], true);
+            let mut random = StdRng::seed_from_u64(seed);
+            let mut machine = Machine::default();
+            let mut content = String::new();
+            let mut version = versions[0];
+            let mut has_changed = true;
             for sequence in 1..30 {
                 if random.random_bool(0.7) {
-                    (content, version) = (
-                        random.random_range(0..3).to_string(),
-                        versions[random.random_range(0..versions.len())],
-                    );
+                    content = random.random_range(0..3).to_string();
+                    version = versions[random.random_range(0..versions.len())];
                     has_changed = true;
                 }
                 if random.random_bool(0.1) {
-                    (machine.installed, has_changed) = (None, true);
+                    machine.installed = None;
+                    has_changed = true;
                 }
                 let id =
                     machine.record_build(sequence, &content, version, !version.contains("local"));

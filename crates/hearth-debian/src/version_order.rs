@@ -13,7 +13,11 @@ pub(crate) struct Version {
 impl From<debversion::Version> for Version {
     fn from(mut key: debversion::Version) -> Self {
         let parts = key.clone();
-        for part in (key.debian_revision.iter_mut()).chain([&mut key.upstream_version]) {
+        for part in key
+            .debian_revision
+            .iter_mut()
+            .chain([&mut key.upstream_version])
+        {
             if !part.ends_with(|last: char| last.is_ascii_digit()) {
                 part.push('0');
             }

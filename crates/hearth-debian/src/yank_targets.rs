@@ -101,7 +101,10 @@ pub async fn list_yank_targets(
     let mut packages = reader.fetch_all_packages().await?;
     packages.retain(|package| {
         package.recipe.name == *name
-            || (package.recipe.list_output_names()).any(|output| output.as_str() == name.as_str())
+            || package
+                .recipe
+                .list_output_names()
+                .any(|output| output.as_str() == name.as_str())
     });
     let mut targets = Vec::new();
     for state in reader.fetch_states(packages).await? {
@@ -133,7 +136,9 @@ pub async fn list_yank_targets(
             })
         };
         let is_file_yanked = |Match { state, blob, .. }: &Match<'_>| {
-            (latest_head.advisories.values())
+            latest_head
+                .advisories
+                .values()
                 .any(|yank| yank.covers_output(&state.recipe.name, "", Some(*blob), &[]))
         };
         let mut candidates = select_patches(&matches, &states, release_sequence);
@@ -208,7 +213,8 @@ fn select_patches<'a>(
     states: &'a [PackageState],
     release_sequence: Option<u64>,
 ) -> Vec<Match<'a>> {
-    let (mut selected, mut seen_patches) = (Vec::new(), BTreeSet::new());
+    let mut selected = Vec::new();
+    let mut seen_patches = BTreeSet::new();
     for file in matches {
         for state in states {
             let is_selected = match release_sequence {
@@ -248,7 +254,8 @@ fn create_targets(
     let is_patch_irrelevant = matches.iter().all(exists_without_patch);
     let create_target = |file: &Match<'_>| {
         let Match { state, blob, .. } = file;
-        let (package, version) = (&state.recipe.name, &state.recipe.version);
+        let package = &state.recipe.name;
+        let version = &state.recipe.version;
         let mut yank_versions = Vec::from_iter(state.is_patched().then(|| version.clone()));
         let may_be_in_correction = file.uses_sibling || package == name && state.binaries.len() > 1;
         if !state.is_patched() || !may_be_in_correction || is_patch_irrelevant {
@@ -273,7 +280,9 @@ fn format_sibling_yanks<'a>(
 ) -> BTreeSet<String> {
     let states = states.filter(|state| state.binaries.get(file.binary) == Some(&Ok(file.blob)));
     let format_yank = |state: &PackageState| {
-        let blobs = (siblings.iter()).map(|name| state.binaries.get(*name)?.clone().ok());
+        let blobs = siblings
+            .iter()
+            .map(|name| state.binaries.get(*name)?.clone().ok());
         match blobs
             .collect::<Option<Vec<_>>>()
             .filter(|blobs| !blobs.is_empty())
@@ -322,8 +331,9 @@ impl VersionSearch<'_> {
                 |blob| format_combination_yank_version(&state.recipe.version, None, &[blob]);
             return Ok(state.stanza_blob.into_iter().map(format_yank).collect());
         }
-        let (mut siblings, mut pending, mut all_stanzas) =
-            (BTreeSet::new(), vec![file.binary], None);
+        let mut siblings = BTreeSet::new();
+        let mut pending = vec![file.binary];
+        let mut all_stanzas = None;
         while let Some(name) = pending.pop() {
             if let Ok(blob) = state.binaries[name] {
                 let stanza = fetch_stanza(&self.fetcher, state, name, blob, &mut all_stanzas).await;
@@ -351,7 +361,9 @@ impl VersionSearch<'_> {
 
     /// Returns the accepted files of `state` that `name` selects.
     fn list_files<'a>(&self, state: &'a PackageState) -> Vec<Match<'a>> {
-        (state.binaries.iter())
+        state
+            .binaries
+            .iter()
             .filter(|(binary, _)| {
                 self.package == *self.name || binary.as_str() == self.name.as_str()
             })
@@ -371,7 +383,8 @@ impl VersionSearch<'_> {
         &self,
         files: Vec<Match<'a>>,
     ) -> anyhow::Result<Vec<(Match<'a>, String)>> {
-        let (mut versions, mut all_stanzas) = (Vec::new(), None);
+        let mut versions = Vec::new();
+        let mut all_stanzas = None;
         for mut file in files {
             match fetch_stanza(
                 &self.fetcher,
@@ -383,8 +396,11 @@ impl VersionSearch<'_> {
             .await
             {
                 Ok(stanza) => {
-                    file.uses_sibling =
-                        (file.state.binaries.keys()).any(|name| stanza.depends_on(name.as_str()));
+                    file.uses_sibling = file
+                        .state
+                        .binaries
+                        .keys()
+                        .any(|name| stanza.depends_on(name.as_str()));
                     versions.push((file, stanza.get_value("Version").to_owned()));
                 }
                 Err(error) if error.is::<FetchError>() => return Err(error),
@@ -399,7 +415,8 @@ impl VersionSearch<'_> {
         &self,
         states: &'a [PackageState],
     ) -> anyhow::Result<Vec<Match<'a>>> {
-        let (mut matches, mut seen_versions) = (Vec::new(), BTreeSet::new());
+        let mut matches = Vec::new();
+        let mut seen_versions = BTreeSet::new();
         for state in states
             .iter()
             .filter(|state| !state.can_share_archive_version())
@@ -433,7 +450,8 @@ impl VersionSearch<'_> {
             .await?
             .into_iter();
         let mut files = BTreeMap::from_iter(
-            (versions.filter(|(_, version)| parse_version(version) <= parse_version(base_version)))
+            versions
+                .filter(|(_, version)| parse_version(version) <= parse_version(base_version))
                 .map(|(file, version)| {
                     let progress = Progress {
                         file,
@@ -446,7 +464,7 @@ impl VersionSearch<'_> {
                 }),
         );
         for sequence in (1..state.sequence).rev() {
-            if (files.values()).all(|each| {
+            if files.values().all(|each| {
                 each.has_base_version && (files.len() == 1 || each.previous_blob.is_some())
             }) {
                 break;
@@ -465,13 +483,15 @@ impl VersionSearch<'_> {
                 })
             });
             for (earlier, version) in self.fetch_built_versions(earlier_files).await? {
-                (files.entry(earlier.binary.clone()))
+                files
+                    .entry(earlier.binary.clone())
                     .and_modify(|each| each.has_base_version = version == base_version);
             }
         }
-        match files.values().any(|each| each.has_base_version) {
-            true => files.retain(|_, each| each.has_base_version),
-            false => files.retain(|_, each| each.may_follow_rebuild),
+        if files.values().any(|each| each.has_base_version) {
+            files.retain(|_, each| each.has_base_version)
+        } else {
+            files.retain(|_, each| each.may_follow_rebuild)
         }
         let is_changed = |each: &Progress<'_>| each.previous_blob != Some(each.file.blob);
         if files.values().any(is_changed) {
@@ -490,7 +510,8 @@ mod tests {
     /// `tool` has the same file in every release. A `patch` is the digit of its digest, or empty.
     fn create_states(patches: &[&str]) -> Vec<PackageState> {
         let create_state = |(patch, sequence): (&&str, u64)| {
-            let (mut version, mut sources) = ("1".to_owned(), BTreeMap::new());
+            let mut version = "1".to_owned();
+            let mut sources = BTreeMap::new();
             if !patch.is_empty() {
                 version += &format_patch_suffix(&patch.repeat(8));
                 sources.insert("patch".parse().unwrap(), BlobRef::from_nar(b""));
@@ -543,14 +564,10 @@ mod tests {
         for seed in 0..200 {
             let mut random = rand::rngs::StdRng::seed_from_u64(seed);
             let patches = [(); 6].map(|()| ["a", "b", "c", "d"][random.random_range(0..4)]);
-            let (states, index) = (
-                create_states(&patches),
-                random.random_range(0..patches.len()),
-            );
-            let (file, library) = (
-                create_tool_match(&states[index], true),
-                "lib".parse().unwrap(),
-            );
+            let states = create_states(&patches);
+            let index = random.random_range(0..patches.len());
+            let file = create_tool_match(&states[index], true);
+            let library = "lib".parse().unwrap();
             let yanks = format_sibling_yanks(&file, &[&library].into(), states[..=index].iter());
             for (state, patch) in states.iter().zip(patches) {
                 for (name, blob) in &state.binaries {

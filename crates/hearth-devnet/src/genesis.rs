@@ -77,7 +77,9 @@ impl Devnet {
                 threshold: 1,
                 keys: [curator_key.public_key()].into(),
             },
-            channels: (options.channels.iter())
+            channels: options
+                .channels
+                .iter()
                 .map(|name| (name.clone(), publishers.clone()))
                 .collect(),
             replicas: Vec::new(),
@@ -112,7 +114,8 @@ fn create_nodes(
     options: &DevnetOptions,
     genesis: &mut Charter,
 ) -> anyhow::Result<(Vec<Node>, Vec<DevnetOperator>)> {
-    let (mut nodes, mut operators) = (Vec::new(), Vec::new());
+    let mut nodes = Vec::new();
+    let mut operators = Vec::new();
     let roles = [
         (Role::Log, options.replica_count),
         (Role::Scheduler, options.scheduler_count),

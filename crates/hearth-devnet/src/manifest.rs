@@ -51,7 +51,9 @@ impl NodeEntry {
         let command_line = self
             .pid
             .and_then(|pid| std::fs::read(format!("/proc/{pid}/cmdline")).ok());
-        (command_line.unwrap_or_default().split(|byte| *byte == 0))
+        command_line
+            .unwrap_or_default()
+            .split(|byte| *byte == 0)
             .any(|argument| argument == config_path.as_os_str().as_bytes())
     }
 }

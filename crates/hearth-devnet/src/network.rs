@@ -117,11 +117,13 @@ impl Devnet {
     /// Appends `operators` to the roster and delegates their keys. Returns the new roster.
     pub async fn admit_operators(&self, operators: &[DevnetOperator]) -> anyhow::Result<Roster> {
         let (_, mut roster, _) = self.log.fetch_heads().await?;
-        let (mut submissions, mut delegations) = (Vec::new(), Vec::new());
+        let mut submissions = Vec::new();
+        let mut delegations = Vec::new();
         for chunk in operators.chunks(ROSTER_UPDATE_LENGTH) {
             let mut changes = BTreeMap::new();
             for (id, operator) in (roster.operators.len() as u32..).map(OperatorId).zip(chunk) {
-                let (name, root_key) = (operator.name.clone(), operator.root_key.public_key());
+                let name = operator.name.clone();
+                let root_key = operator.root_key.public_key();
                 let weights = [(Platform::get_host(), operator.weight)].into();
                 changes.insert(
                     id,

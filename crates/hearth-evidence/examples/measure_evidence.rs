@@ -34,12 +34,11 @@ fn sample_below(bound: usize, label: (usize, usize)) -> usize {
 /// Runs `operation`, prints its wall and CPU time divided by `count`, and returns its result.
 fn measure<T>(label: &str, count: usize, operation: impl FnOnce() -> T) -> T {
     let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap();
-    let (start_time, start_cpu_time) = (Instant::now(), read_cpu_time());
+    let start_time = Instant::now();
+    let start_cpu_time = read_cpu_time();
     let result = operation();
-    let (wall, cpu) = (
-        start_time.elapsed() / count as u32,
-        (read_cpu_time() - start_cpu_time) / count as u32,
-    );
+    let wall = start_time.elapsed() / count as u32;
+    let cpu = (read_cpu_time() - start_cpu_time) / count as u32;
     println!("{label}: {wall:.1?} wall, {cpu:.1?} CPU");
     result
 }
@@ -94,7 +93,8 @@ fn generate_log(recipes: &[Recipe]) -> TestLog {
             );
         }
     });
-    let (seed, action) = (hearth_core::Seed([0; 32]), hearth_core::ActionId([0; 32]));
+    let seed = hearth_core::Seed([0; 32]);
+    let action = hearth_core::ActionId([0; 32]);
     measure("judge 12 vouchers", 100_000, || {
         let judge = rule.create_judge(seed, action);
         let vouchers = Vec::from_iter(rule.draw(&seed, &action).skip(1).take(12));
@@ -127,7 +127,8 @@ fn generate_log(recipes: &[Recipe]) -> TestLog {
 
 /// Random packages whose build graphs together have just over `action_count` actions.
 fn select_roots(recipes: &[Recipe], action_count: usize, seed: usize) -> Vec<PackageName> {
-    let (mut roots, mut graph) = (Vec::new(), BTreeSet::new());
+    let mut roots = Vec::new();
+    let mut graph = BTreeSet::new();
     while graph.len() < action_count {
         let root = sample_below(recipes.len(), (seed, roots.len()));
         roots.push(recipes[root].name.clone());
@@ -162,7 +163,8 @@ async fn serve_router(router: Router) -> SourceLocation {
 fn main() {
     static REQUEST_COUNT: AtomicU64 = AtomicU64::new(0);
     static RESPONSE_BYTES: AtomicU64 = AtomicU64::new(0);
-    let (recipes, directory) = (generate_recipes(), tempfile::tempdir().unwrap());
+    let recipes = generate_recipes();
+    let directory = tempfile::tempdir().unwrap();
     let log = generate_log(&recipes);
     println!("{} leaves", log.leaves.len());
     measure("write the files", 1, || log.write_mirror(directory.path()));

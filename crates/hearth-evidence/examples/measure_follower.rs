@@ -73,7 +73,8 @@ async fn main() {
             checkpoints.push((log.leaves.len() as u64, log.sign_checkpoint().to_string()));
         }
     }
-    let (log, directory) = (Arc::new(log), tempfile::tempdir().unwrap());
+    let log = Arc::new(log);
+    let directory = tempfile::tempdir().unwrap();
     let (sender, receiver) = watch::channel((0, String::new()));
     let router = Router::new()
         .route(CHECKPOINT_PATH, get(get_checkpoint))
@@ -94,12 +95,14 @@ async fn main() {
     let mirror_url = serve_router(service.create_router());
     tokio::spawn(service.follow_log(client, CancellationToken::new()));
 
-    let (start_time, mut tasks) = (Instant::now(), tokio::task::JoinSet::new());
+    let start_time = Instant::now();
+    let mut tasks = tokio::task::JoinSet::new();
     for (index, (size, text)) in (0..).zip(checkpoints) {
         let due_time = start_time + CHECKPOINT_INTERVAL * index;
         sleep_until(due_time).await;
         sender.send_replace((size, text));
-        let (http, url) = (http.clone(), mirror_url.clone());
+        let http = http.clone();
+        let url = mirror_url.clone();
         tasks.spawn(async move {
             assert!(
                 fetch_served_size(&http, &url, size, Duration::from_secs(30))

@@ -34,7 +34,8 @@ impl Snapshot {
         &mut self,
         request: &BundleRequest,
     ) -> Result<(Bundle, bool), ReadError> {
-        let (size, known_size) = (self.head.get_size(), request.known_size);
+        let size = self.head.get_size();
+        let known_size = request.known_size;
         let min_size = request.get_required_size();
         if size < min_size {
             return Err(ReadError::Behind { size, min_size });
@@ -195,7 +196,9 @@ impl Selection<'_> {
     fn select_bindings(&mut self, layers: &[Vec<IdentifiedPackage>]) -> Result<(), ReadError> {
         let mut closures: HashMap<OutputRef, ClosureId> = HashMap::new();
         for layer in layers {
-            let resolved: Vec<_> = (layer.iter().map(|(_, package)| &package.recipe))
+            let resolved: Vec<_> = layer
+                .iter()
+                .map(|(_, package)| &package.recipe)
                 .filter_map(|recipe| {
                     let get_closure = |input: &OutputRef| closures.get(input).copied();
                     Some((
@@ -243,9 +246,10 @@ impl Selection<'_> {
         }
         self.unbound_actions
             .extend((!bindings.has_binding).then_some(action));
-        match is_detailed || bindings.witness_keys.is_empty() {
-            true => self.voted_actions.push(action),
-            false => self.bound_actions.push(action),
+        if is_detailed || bindings.witness_keys.is_empty() {
+            self.voted_actions.push(action)
+        } else {
+            self.bound_actions.push(action)
         }
         self.leaves.extend(bindings.leaves);
         self.key_indexes.extend(bindings.witness_keys);
@@ -261,7 +265,7 @@ impl Selection<'_> {
                 schedules.insert(logged.schedule_index, logged.record.action);
             }
         }
-        let keys = (schedules.iter()).flat_map(|(&schedule_index, &action)| {
+        let keys = schedules.iter().flat_map(|(&schedule_index, &action)| {
             [Key::Schedules(action), Key::Seed { schedule_index }]
         });
         for (leaf, entry) in self.snapshot.find_leaves(&Vec::from_iter(keys))? {
@@ -359,7 +363,8 @@ fn group_bindings(
             group.leaves.push(leaf);
             continue;
         }
-        let binding = (entry.to_binding())
+        let binding = entry
+            .to_binding()
             .ok_or_else(|| ReadError::corrupt("the index names another entry as a binding"))?;
         let group = groups.entry(binding.action).or_default();
         group.outputs.extend(
@@ -394,7 +399,8 @@ fn read_delegations(
 /// operator's first repeated success at a level, and the first that differs from it in each output.
 /// Two contents make an operator a dissenter from every value.
 fn select_distinct_repeats(mut records: Vec<DecodedLeaf>) -> Vec<DecodedLeaf> {
-    let (mut first_runs, mut differences) = (BTreeMap::new(), BTreeSet::new());
+    let mut first_runs = BTreeMap::new();
+    let mut differences = BTreeSet::new();
     records.retain(|(_, entry)| {
         let Entry::Record(logged) = entry else {
             return false;
@@ -406,7 +412,9 @@ fn select_distinct_repeats(mut records: Vec<DecodedLeaf>) -> Vec<DecodedLeaf> {
         let previous_count = first_runs.len() + differences.len();
         let key = (logged.operator, logged.record.level);
         let first_run = first_runs.entry(key).or_insert_with(|| run.clone());
-        let names = (run.keys().chain(first_run.keys()))
+        let names = run
+            .keys()
+            .chain(first_run.keys())
             .filter(|name| run.get_content(name) != first_run.get_content(name));
         differences.extend(names.map(|name| (key, name.clone())));
         first_runs.len() + differences.len() > previous_count

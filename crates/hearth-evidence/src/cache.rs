@@ -96,7 +96,8 @@ impl Cache {
         let mut listings = self.listings.lock();
         listings.retain(|(other_channel, _)| other_channel != channel);
         listings.push_back((channel.clone(), listing));
-        let (mut count, mut byte_count) = (0, 0);
+        let mut count = 0;
+        let mut byte_count = 0;
         for (_, listing) in listings.iter().rev() {
             byte_count += listing.byte_count;
             count += usize::from(count < MAX_LISTING_COUNT && byte_count <= MAX_LISTING_BYTES);
@@ -118,10 +119,8 @@ mod tests {
     #[test]
     fn releases_that_exceed_the_limit_are_evicted_and_give_the_same_answers() {
         const MAX_BYTES: u64 = 64 << 10;
-        let (mut log, cache) = (
-            TestLog::new(4, DrawPolicy::DEFAULT),
-            Arc::new(Cache::new(MAX_BYTES)),
-        );
+        let mut log = TestLog::new(4, DrawPolicy::DEFAULT);
+        let cache = Arc::new(Cache::new(MAX_BYTES));
         let names = Vec::from_iter((0..200).map(|index| format!("lib-{index}")));
         let names = Vec::from_iter(names.iter().map(String::as_str));
         let mut recipes = Vec::from_iter(names.iter().map(|name| create_recipe(name, &[])));

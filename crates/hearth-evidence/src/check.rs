@@ -35,7 +35,9 @@ impl Snapshot {
 
 pub(crate) fn read_head(directory: &Path, file: FileName) -> Result<Option<Head>, ReadError> {
     let bytes = read_limited(&directory.join(file.to_string()), MAX_HEAD_BYTES as u64);
-    (ignore_not_found(bytes)?.map(|bytes| Head::from_bytes(&bytes))).transpose()
+    ignore_not_found(bytes)?
+        .map(|bytes| Head::from_bytes(&bytes))
+        .transpose()
 }
 
 /// Checks only the charter, the checkpoint, the right edge of the tree and the end of the leaf file.
@@ -44,7 +46,8 @@ pub(crate) fn read_unchecked_state(
     genesis: &Charter,
 ) -> Result<(Head, LogPrefix), WriteError> {
     let mut snapshot = Snapshot::open(mirror_directory)?;
-    let (head, mut prefix) = (Head::clone(&snapshot.head), LogPrefix::new(genesis));
+    let head = Head::clone(&snapshot.head);
+    let mut prefix = LogPrefix::new(genesis);
     for (_, entry) in snapshot.find_leaves(&[Key::Governance])? {
         match entry {
             Entry::Genesis(charter) if *charter != *genesis => {
@@ -77,11 +80,14 @@ pub(crate) fn read_checked_state(
     let Some(head) = read_head(directory, head_file)? else {
         return Ok(None);
     };
-    let require = |condition: bool, file: FileName| match condition {
-        true => Ok(()),
-        false => Err(ReadError::corrupt(format!(
-            "{file} does not match the leaves"
-        ))),
+    let require = |condition: bool, file: FileName| {
+        if condition {
+            Ok(())
+        } else {
+            Err(ReadError::corrupt(format!(
+                "{file} does not match the leaves"
+            )))
+        }
     };
     let open_file = |file| {
         fs_err::File::open(get_path(file))
@@ -111,7 +117,9 @@ pub(crate) fn read_checked_state(
         }
     }
     let mut prefix = LogPrefix::new(genesis);
-    let (mut header, mut leaf, mut hashes) = ([0; FRAME_HEADER_BYTES], Vec::new(), Vec::new());
+    let mut header = [0; FRAME_HEADER_BYTES];
+    let mut leaf = Vec::new();
+    let mut hashes = Vec::new();
     for _ in 0..head.get_size() {
         leaf_file.read_exact(&mut header)?;
         leaf.resize(usize::from(u16::from_le_bytes([header[8], header[9]])), 0);

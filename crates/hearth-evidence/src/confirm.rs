@@ -70,7 +70,8 @@ pub(crate) async fn fetch_confirmations(
     let ask_followers = |index: usize, relay_indexes: Vec<usize>| async move {
         tokio::time::sleep(RELAY_DELAY).await;
         for relay_index in relay_indexes {
-            let (url, leader) = (&charter.replicas[relay_index].url, &charter.replicas[index]);
+            let url = &charter.replicas[relay_index].url;
+            let leader = &charter.replicas[index];
             let response = fetch_relayed_response(http, &network, url, leader, CONFIRM_PATH, body);
             if let Some(response) = response.await {
                 return (index, borsh::from_slice(&response).ok());
@@ -78,7 +79,8 @@ pub(crate) async fn fetch_confirmations(
         }
         (index, None)
     };
-    let (indexes, mut responder_indexes) = (0..charter.replicas.len(), Vec::new());
+    let indexes = 0..charter.replicas.len();
+    let mut responder_indexes = Vec::new();
     let mut responses = FuturesUnordered::from_iter(
         indexes
             .clone()

@@ -139,7 +139,8 @@ impl<'a> GraphFetcher<'a> {
         on_preview: impl Fn(Preview) + Send + Sync + 'static,
     ) -> Result<VerifiedGraph, FetchError> {
         let on_preview: Arc<dyn Fn(Preview) + Send + Sync> = Arc::new(on_preview);
-        let (mut remaining, mut responses) = (Vec::from_iter(sources), Responses::default());
+        let mut remaining = Vec::from_iter(sources);
+        let mut responses = Responses::default();
         loop {
             let received = self
                 .receive_graph(&mut remaining, &mut responses, &on_preview)
@@ -155,9 +156,10 @@ impl<'a> GraphFetcher<'a> {
                 remaining = Vec::from_iter(sources);
                 continue;
             };
-            let recency = match graph.packages.iter().any(PackageReport::depends_on_absence) {
-                true => Recency::RequireConfirmed,
-                false => get_recency(&graph),
+            let recency = if graph.packages.iter().any(PackageReport::depends_on_absence) {
+                Recency::RequireConfirmed
+            } else {
+                get_recency(&graph)
             };
             match self.check_recency(&graph, recency).await {
                 NextStep::Finish => {
@@ -180,9 +182,12 @@ impl<'a> GraphFetcher<'a> {
                 && self.confirmations.is_some()
                 && graph.packages.iter().any(is_bound_and_refused)
             {
-                (self.needs_all_votes, remaining) = (true, Vec::from_iter(sources));
+                self.needs_all_votes = true;
+                remaining = Vec::from_iter(sources);
             }
-            if (responses.best.as_ref())
+            if responses
+                .best
+                .as_ref()
                 .is_none_or(|(_, best)| rank_graph(&graph) > rank_graph(best))
             {
                 responses.best = Some((source, graph));
@@ -195,7 +200,9 @@ impl<'a> GraphFetcher<'a> {
             // Replicas that this graph's charter has replaced cannot prove a fork.
             Arc::make_mut(&mut self.verifier).record_graph(&graph);
         }
-        let comparisons = (responses.lagging_sources.iter())
+        let comparisons = responses
+            .lagging_sources
+            .iter()
             .map(|lagging_source| self.find_fork(lagging_source, source));
         if let Some(proof) = join_all(comparisons).await.into_iter().flatten().next() {
             return Err(FetchError::Fork(proof));
@@ -208,7 +215,7 @@ impl<'a> GraphFetcher<'a> {
             graph.newer_sequence = confirmations.find_newer_sequence(&graph);
         }
         if self.charter.is_some() {
-            graph.has_all_votes = (self.confirmations.as_ref()).is_some_and(|confirmations| {
+            graph.has_all_votes = self.confirmations.as_ref().is_some_and(|confirmations| {
                 confirmations.confirms_release(&graph)
                     && graph
                         .list_roots()
@@ -230,7 +237,9 @@ impl<'a> GraphFetcher<'a> {
         'a: 's,
     {
         let mut request = self.verifier.create_request();
-        request.min_size = (self.confirmations.as_ref())
+        request.min_size = self
+            .confirmations
+            .as_ref()
             .and_then(|each| each.get_lower_bound(|response| response.log_size))
             .unwrap_or(0);
         if self.needs_all_votes {
@@ -249,7 +258,8 @@ impl<'a> GraphFetcher<'a> {
                     continue;
                 }
             };
-            let (verifier, on_preview) = (self.verifier.clone(), on_preview.clone());
+            let verifier = self.verifier.clone();
+            let on_preview = on_preview.clone();
             let slow_sources = race.list_slow_sources();
             let task = tokio::task::spawn_blocking(move || {
                 verifier.verify_with_preview(&bundle, |closure| {
@@ -259,7 +269,9 @@ impl<'a> GraphFetcher<'a> {
                     });
                 })
             });
-            match (task.await).unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+            match task
+                .await
+                .unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
             {
                 Ok(graph) => return Ok(Some((source, graph))),
                 Err(EvidenceError::Fork(proof)) => return Err(FetchError::Fork(proof)),
@@ -285,7 +297,8 @@ impl<'a> GraphFetcher<'a> {
 
     async fn check_recency(&mut self, graph: &VerifiedGraph, recency: Recency) -> NextStep {
         let query = self.verifier.get_query();
-        let (is_pinned, detail) = (query.release_sequence.is_some(), query.detail);
+        let is_pinned = query.release_sequence.is_some();
+        let detail = query.detail;
         let packages = list_packages_to_confirm(graph, detail);
         let is_current = is_current(graph);
         let recency = match recency {
@@ -300,7 +313,7 @@ impl<'a> GraphFetcher<'a> {
             confirmations.confirms_release(graph)
                 // A detailed graph shows revocations, which a confirmation does not list.
                 && (detail == Detail::Minimal || is_current || confirmations.is_covered_by(graph))
-                && (packages.iter()).all(|each| {
+                && packages.iter().all(|each| {
                     !confirmations.is_requested(each) || confirmations.confirms_package(each)
                 })
         };
@@ -332,8 +345,10 @@ impl<'a> GraphFetcher<'a> {
         request.checkpoint = Some((checkpoint.size, checkpoint.root));
         // During a rollout the log is always ahead of the sources. Evidence that is newer than the
         // query's start need only be complete as of its own checkpoint.
-        request.is_as_of_checkpoint =
-            (self.confirmations.as_ref()).is_some_and(|earlier| earlier.is_covered_by(graph));
+        request.is_as_of_checkpoint = self
+            .confirmations
+            .as_ref()
+            .is_some_and(|earlier| earlier.is_covered_by(graph));
         match self.ask_log(request, recency, is_complete).await {
             Some(true) => NextStep::Finish,
             Some(false) => NextStep::AskAllSources,
@@ -356,7 +371,8 @@ impl<'a> GraphFetcher<'a> {
             Recency::RequireConfirmed => REQUIRED_LOG_TIMEOUT,
             _ => OPTIONAL_LOG_TIMEOUT,
         };
-        let (network, charter) = (self.verifier.compute_network_id(), self.charter.as_ref()?);
+        let network = self.verifier.compute_network_id();
+        let charter = self.charter.as_ref()?;
         let confirmations = fetch_confirmations(
             self.http,
             network,
@@ -388,14 +404,18 @@ impl<'a> GraphFetcher<'a> {
         }
         let queried_names =
             BTreeSet::from_iter(self.verifier.get_query().list_package_names().cloned());
-        let names: BTreeSet<_> = (responses.claims.iter())
+        let names: BTreeSet<_> = responses
+            .claims
+            .iter()
             .filter_map(|(_, claim)| match claim {
                 LookupError::UnknownPackage(name) => queried_names.get(name).cloned(),
                 _ => None,
             })
             .collect();
         // The response replaces the one that may have confirmed a part of the best graph.
-        let actions = (responses.best.iter())
+        let actions = responses
+            .best
+            .iter()
             .flat_map(|(_, graph)| {
                 list_packages_to_confirm(graph, self.verifier.get_query().detail)
             })
@@ -414,7 +434,9 @@ impl<'a> GraphFetcher<'a> {
             .ask_log(request, Recency::RequireConfirmed, is_confirmed)
             .await
             == Some(false);
-        match (self.confirmations.as_ref())
+        match self
+            .confirmations
+            .as_ref()
             .and_then(|all| responses.find_confirmed_claim(&verifier, all))
         {
             Some(claim) => Err(FetchError::NotFound { claim, as_of: None }),
@@ -477,10 +499,8 @@ impl<'a> GraphFetcher<'a> {
 impl<'a> Responses<'a> {
     /// Returns the `undersigned_sources` to ask again, or none after [`SIGNATURE_TIMEOUT`].
     async fn wait_for_signatures(&mut self) -> Vec<&'a SourceLocation> {
-        let (sources, now) = (
-            std::mem::take(&mut self.undersigned_sources),
-            Instant::now(),
-        );
+        let sources = std::mem::take(&mut self.undersigned_sources);
+        let now = Instant::now();
         if sources.is_empty()
             || now
                 >= *self
@@ -542,7 +562,7 @@ fn is_current(graph: &VerifiedGraph) -> bool {
 /// Such a graph can cause a refusal that a withheld advisory would withdraw.
 fn has_yanked_package(graph: &VerifiedGraph) -> bool {
     graph.advisories.values().any(|yank| {
-        (graph.get_package(&yank.package)).is_some_and(|each| {
+        graph.get_package(&yank.package).is_some_and(|each| {
             graph
                 .find_yank(&yank.package, &each.recipe.version)
                 .is_some()
@@ -553,7 +573,9 @@ fn has_yanked_package(graph: &VerifiedGraph) -> bool {
 /// The resolved packages whose report a withheld entry could change, proved refusals first.
 fn list_packages_to_confirm(graph: &VerifiedGraph, detail: Detail) -> Vec<&PackageReport> {
     let root_names = BTreeSet::from_iter(graph.roots.iter().map(|root| &root.package));
-    let mut packages: Vec<_> = (graph.packages.iter())
+    let mut packages: Vec<_> = graph
+        .packages
+        .iter()
         .filter(|package| package.action.is_some())
         .filter(|package| {
             package.depends_on_absence()

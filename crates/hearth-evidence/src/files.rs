@@ -45,7 +45,8 @@ pub(crate) trait FileSource: Send + Sync {
 pub(crate) fn coalesce_ranges(ranges: &[FileRange]) -> (Vec<FileRange>, Vec<usize>) {
     let mut order: Vec<usize> = (0..ranges.len()).collect();
     order.sort_unstable_by_key(|&index| (ranges[index].0, ranges[index].1.start));
-    let (mut reads, mut read_indexes) = (Vec::<FileRange>::new(), vec![0; ranges.len()]);
+    let mut reads = Vec::<FileRange>::new();
+    let mut read_indexes = vec![0; ranges.len()];
     for index in order {
         let (file, range) = &ranges[index];
         match reads.last_mut() {
@@ -131,7 +132,8 @@ impl ByteCounter {
         let max_bytes = max_bytes(response.status());
         let declared_size = response.content_length().unwrap_or(0).min(max_bytes as u64);
         self.0.lock().declared_byte_count += declared_size;
-        let (mut body, mut permits) = (Vec::new(), Vec::new());
+        let mut body = Vec::new();
+        let mut permits = Vec::new();
         while body.len() < max_bytes
             && let Some(chunk) = response.chunk().await?
         {
@@ -209,7 +211,9 @@ impl HttpFiles {
 
 impl FileSource for HttpFiles {
     fn read_head(&self) -> Result<Bytes, ReadError> {
-        let request = (self.http.get(format!("{}/{}", self.url, FileName::Head)))
+        let request = self
+            .http
+            .get(format!("{}/{}", self.url, FileName::Head))
             .header(header::CACHE_CONTROL, "no-cache");
         self.block_on(async {
             Ok(self

@@ -111,14 +111,20 @@ impl EvidenceService {
     /// Finds the damage that no request reads, or that only a reader of the static files does.
     async fn run_checks(&self) {
         loop {
-            let (service, start_time) = (self.0.clone(), Instant::now());
+            let service = self.0.clone();
+            let start_time = Instant::now();
             let (sender, receiver) = tokio::sync::oneshot::channel();
             // A detached thread, so that a shutdown does not wait for the check.
             let thread = std::thread::Builder::new().spawn(move || {
                 sender.send(check_directory(&service.mirror_directory, &service.genesis).is_ok())
             });
             match thread {
-                Ok(_) => _ = (self.0.needs_check).fetch_or(receiver.await != Ok(true), Relaxed),
+                Ok(_) => {
+                    _ = self
+                        .0
+                        .needs_check
+                        .fetch_or(receiver.await != Ok(true), Relaxed)
+                }
                 Err(error) => {
                     tracing::warn!(%error, "cannot start the check of the evidence files")
                 }
@@ -129,7 +135,8 @@ impl EvidenceService {
 
     /// Reads each channel's latest release into the cache, so that no request waits for that.
     async fn preload_releases(&self) {
-        let (mut heads, mut loaded_count) = (self.0.head.subscribe(), None);
+        let mut heads = self.0.head.subscribe();
+        let mut loaded_count = None;
         loop {
             let count_entries =
                 |head: &Option<Arc<Head>>| head.as_ref().map(|head| head.count_control_entries());
@@ -155,7 +162,8 @@ impl EvidenceService {
     }
 
     async fn run_rounds(&self, log: &LogClient) {
-        let (mut position, mut paced_time) = (None, Instant::now());
+        let mut position = None;
+        let mut paced_time = Instant::now();
         let mut attest_until = Instant::now();
         if self.has_open_error() {
             self.recover_writer(log).await;
@@ -221,8 +229,11 @@ impl EvidenceService {
             .get_or_insert_with(|| (LogFollower::new(log.clone(), &charter, size), Vec::new()));
         follower.set_attestation(requires_attestation);
         // The first checkpoint is read linearizably, so it covers all that preceded the start.
-        let next_size =
-            (self.0.has_caught_up.load(Relaxed)).then(|| size.max(self.get_served_size() + 1));
+        let next_size = self
+            .0
+            .has_caught_up
+            .load(Relaxed)
+            .then(|| size.max(self.get_served_size() + 1));
         // A poll that outlasts this mostly waits for entries that do not exist yet. Every other
         // request keeps the whole timeout, so that a slow replica delays the mirror and does not stop it.
         let brief_log = log.clone().with_timeout(POLL_WAIT);
@@ -339,7 +350,8 @@ impl EvidenceService {
         };
         match tokio::task::spawn_blocking(find_head).await {
             Ok(Some(head)) => {
-                (log.confirm_applied_tree(head.get_size(), head.checkpoint.checkpoint.root)).await
+                log.confirm_applied_tree(head.get_size(), head.checkpoint.checkpoint.root)
+                    .await
             }
             _ => log.check_divergence(),
         }

@@ -72,7 +72,13 @@ fn parse_entries(bytes: &[u8]) -> impl Iterator<Item = IndexEntry> {
 }
 
 fn parse_words(bytes: &[u8]) -> Vec<u32> {
-    (bytes.as_chunks().0.iter().copied().map(u32::from_le_bytes)).collect()
+    bytes
+        .as_chunks()
+        .0
+        .iter()
+        .copied()
+        .map(u32::from_le_bytes)
+        .collect()
 }
 
 /// The initial value is not 0, so a zeroed checksum does not match an empty bucket.
@@ -122,9 +128,11 @@ impl Run {
         };
         let mut bytes = Vec::with_capacity(run.get_checksum_range().end as usize);
         bytes.resize(run.get_directory_range().end as usize, 0);
-        let (mut written_count, mut checksums) = (0, Vec::new());
+        let mut written_count = 0;
+        let mut checksums = Vec::new();
         for bucket in 0..1 << run.get_bucket_bits() {
-            let (offset, remaining) = (bytes.len(), entries[written_count..].iter());
+            let offset = bytes.len();
+            let remaining = entries[written_count..].iter();
             for entry in remaining.take_while(|entry| run.find_bucket(entry.key) == bucket) {
                 bytes.extend_from_slice(&entry.key.to_le_bytes());
                 bytes.extend_from_slice(&entry.location.0.to_le_bytes());
@@ -141,7 +149,8 @@ impl Run {
 
     /// Reads the whole run from a local directory and checks its hash.
     pub(crate) fn read_entries(&self, directory: &Path) -> Result<Vec<IndexEntry>, ReadError> {
-        let (range, size) = (self.get_entry_range(), self.get_checksum_range().end);
+        let range = self.get_entry_range();
+        let size = self.get_checksum_range().end;
         let bytes =
             hearth_io::fs::read_limited(&directory.join(self.get_file().to_string()), size)?;
         if bytes.len() as u64 != size || compute_run_id(&bytes) != self.id {
@@ -274,7 +283,9 @@ impl OpenRun {
     }
 
     pub(crate) fn insert_bucket(&self, bucket: usize, bytes: &[u8]) -> Result<(), ReadError> {
-        if (self.checksums.get(bucket))
+        if self
+            .checksums
+            .get(bucket)
             .is_some_and(|&expected| expected != compute_bucket_checksum(bucket, bytes))
         {
             return Err(ReadError::corrupt(format!(
@@ -283,7 +294,8 @@ impl OpenRun {
             )));
         }
         self.buckets.write().entry(bucket).or_insert_with(|| {
-            (self.bucket_bytes).fetch_add(bytes.len() + BUCKET_OVERHEAD_BYTES, Relaxed);
+            self.bucket_bytes
+                .fetch_add(bytes.len() + BUCKET_OVERHEAD_BYTES, Relaxed);
             parse_entries(bytes).collect()
         });
         Ok(())

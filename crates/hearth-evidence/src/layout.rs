@@ -75,7 +75,9 @@ impl Head {
     /// Returns the contents of the file. Every run must have checksums.
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
         let mut stored = self.clone();
-        (stored.indexes[IndexKind::History as usize].tail).push(self.compute_checksum_entry());
+        stored.indexes[IndexKind::History as usize]
+            .tail
+            .push(self.compute_checksum_entry());
         encode(&stored)
     }
 
@@ -216,7 +218,11 @@ pub(crate) fn index_leaf(
         Entry::Release(release) => add(Key::Releases(&release.body.channel)),
         Entry::Advisory(advisory) => add(Key::Advisories(&advisory.body.channel)),
         Entry::Schedule { schedule, .. } => {
-            (schedule.body.actions.iter()).for_each(|(_, action)| add(Key::Schedules(*action)));
+            schedule
+                .body
+                .actions
+                .iter()
+                .for_each(|(_, action)| add(Key::Schedules(*action)));
         }
         Entry::ScheduleV1 { schedule, .. } => {
             schedule
@@ -227,9 +233,10 @@ pub(crate) fn index_leaf(
         Entry::Seed(seed) => add(Key::Seed {
             schedule_index: seed.schedule_index,
         }),
-        Entry::Record(logged) => add(match logged.vote_status.is_counted() {
-            true => Key::Votes(logged.record.action),
-            false => Key::OtherRecords(logged.record.action),
+        Entry::Record(logged) => add(if logged.vote_status.is_counted() {
+            Key::Votes(logged.record.action)
+        } else {
+            Key::OtherRecords(logged.record.action)
         }),
         Entry::Binding(binding) => add(Key::Bindings(binding.action)),
         Entry::EvidenceV1(evidence) => add(Key::Bindings(evidence.action)),

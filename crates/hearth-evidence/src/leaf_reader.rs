@@ -68,7 +68,8 @@ impl Snapshot {
         let bytes = self
             .read_ranges(&[(FileName::Leaves, offset..end)])?
             .remove(0);
-        let (mut rest, mut leaves) = (&bytes[..], Vec::new());
+        let mut rest = &bytes[..];
+        let mut leaves = Vec::new();
         while let Some((header, body)) = rest.split_first_chunk::<FRAME_HEADER_BYTES>()
             && let Some((leaf, next)) =
                 body.split_at_checked(u16::from_le_bytes([header[8], header[9]]).into())

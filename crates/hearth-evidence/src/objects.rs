@@ -52,14 +52,12 @@ impl Snapshot {
             .ok_or_else(|| LookupError::UnknownChannel(channel.clone()))?;
         let location = match sequence {
             None => latest,
-            Some(sequence) => {
-                (locations.get((sequence as usize).wrapping_sub(1))).ok_or_else(|| {
-                    LookupError::UnknownRelease {
-                        channel: channel.clone(),
-                        sequence,
-                    }
-                })?
-            }
+            Some(sequence) => locations
+                .get((sequence as usize).wrapping_sub(1))
+                .ok_or_else(|| LookupError::UnknownRelease {
+                    channel: channel.clone(),
+                    sequence,
+                })?,
         };
         match self.read_leaves([*location])?.pop() {
             Some((leaf, Entry::Release(release))) => Ok((leaf, release.body)),
@@ -179,14 +177,17 @@ impl Snapshot {
         let mut links = vec![root];
         while !links.is_empty() {
             // Each object is visited once, even if a malformed trie shares subtrees.
-            let ids: HashSet<_> = (links.drain(..))
+            let ids: HashSet<_> = links
+                .drain(..)
                 .filter_map(|link| match link {
                     TrieLink::Empty => None,
                     TrieLink::Package(id) | TrieLink::Node(id) => Some(id),
                 })
                 .filter(|id| !pinned.objects.borrow().contains_key(id))
                 .collect();
-            let missing_ids = (ids.iter().copied())
+            let missing_ids = ids
+                .iter()
+                .copied()
                 .filter(|id| pinned.get_object(id).is_none())
                 .collect();
             self.load_objects(&mut pinned, &missing_ids)?;

@@ -175,7 +175,9 @@ impl<'a, R: Request> Race<'a, R> {
     }
 
     pub(crate) fn list_slow_sources(&self) -> Vec<SourceLocation> {
-        (self.attempts.iter().filter(|attempt| attempt.is_slow))
+        self.attempts
+            .iter()
+            .filter(|attempt| attempt.is_slow)
             .map(|attempt| self.sources[attempt.source_index].clone())
             .collect()
     }
@@ -188,7 +190,10 @@ impl<'a, R: Request> Race<'a, R> {
                 sample.byte_count - attempt.interval_start_byte_count >= MIN_PROGRESS_BYTES;
             // Reads of a directory are not counted, and cannot be cancelled.
             let is_remote = matches!(self.sources[attempt.source_index], SourceLocation::Http(_));
-            if is_remote && (attempt.rate).check_timeout(sample, self.base_timeout, Instant::now())
+            if is_remote
+                && attempt
+                    .rate
+                    .check_timeout(sample, self.base_timeout, Instant::now())
             {
                 attempt.abort.abort();
             }

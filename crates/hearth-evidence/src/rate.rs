@@ -69,7 +69,8 @@ impl RateMonitor {
             || (1..=window_byte_count).contains(&remaining_count)
             || (sample.is_responsive && byte_count == 0)
         {
-            (self.window_started_at, self.window_start) = (now, sample);
+            self.window_started_at = now;
+            self.window_start = sample;
         }
         now - self.min_rate_met_until > base_timeout || now - self.window_started_at > STALL_TIMEOUT
     }

@@ -66,7 +66,7 @@ impl ResponseCache {
                 created_at,
             },
         );
-        while let Some((time, request, size)) = (self.insertions).pop_front_if(|(time, ..)| {
+        while let Some((time, request, size)) = self.insertions.pop_front_if(|(time, ..)| {
             self.total_bytes > MAX_TOTAL_BYTES || created_at - *time > MAX_AGE
         }) {
             self.total_bytes -= size;

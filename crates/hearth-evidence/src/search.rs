@@ -46,10 +46,8 @@ pub async fn search_packages(
             || format_searched_text(&summary.name, &summary.description).contains(&text)
     };
     let mut has_answer = false;
-    let (mut race, mut failures) = (
-        Race::new(http, sources.iter().collect(), request),
-        Vec::new(),
-    );
+    let mut race = Race::new(http, sources.iter().collect(), request);
+    let mut failures = Vec::new();
     while let Some((source, result)) = race.receive_response().await {
         match result {
             Ok(mut summaries) => {
@@ -99,7 +97,9 @@ impl Snapshot {
     ) -> Result<Vec<PackageSummary>, ReadError> {
         let text = request.text.trim().to_ascii_lowercase();
         let listing = self.read_listing(&request.channel, request.release_sequence)?;
-        let summaries = (listing.packages.iter())
+        let summaries = listing
+            .packages
+            .iter()
             .filter(|(platform, searched_text, _)| {
                 *platform == request.platform && searched_text.contains(&text)
             })
@@ -117,9 +117,11 @@ impl Snapshot {
         if let Some(listing) = self.cache.find_listing(root) {
             return Ok(listing);
         }
-        let (mut packages, mut byte_count) = (Vec::new(), 0);
+        let mut packages = Vec::new();
+        let mut byte_count = 0;
         for (_, package) in self.read_all_packages(root)? {
-            let (recipe, description) = (&package.recipe, &package.metadata.description);
+            let recipe = &package.recipe;
+            let description = &package.metadata.description;
             let text = format_searched_text(&recipe.name, description);
             let summary = PackageSummary::new(&package);
             byte_count += size_of::<(Platform, String, PackageSummary)>()

@@ -82,10 +82,10 @@ impl EvidenceService {
             Err(error) if crate::writer::may_be_transient(&error) => None,
             result => Some(result?),
         };
-        let charter = (writer
+        let charter = writer
             .as_ref()
-            .map_or(&genesis, EvidenceWriter::get_charter))
-        .clone();
+            .map_or(&genesis, EvidenceWriter::get_charter)
+            .clone();
         Ok(Self(Arc::new(ServiceState {
             mirror_directory: mirror_directory.as_ref().to_owned(),
             genesis,
@@ -188,7 +188,11 @@ impl EvidenceService {
         read: impl FnOnce(&mut Snapshot) -> Result<Bytes, ReadError> + Send + 'static,
     ) -> Result<Bytes, HttpError> {
         // Clients ask again after 503, and not after 429.
-        let permit = (self.0.queue.admit_request().await)
+        let permit = self
+            .0
+            .queue
+            .admit_request()
+            .await
             .map_err(|error| HttpError::unavailable(error.message))?;
         let mut snapshot = self.create_snapshot(self.get_head()?);
         let task = tokio::task::spawn_blocking(move || {
@@ -215,9 +219,10 @@ impl EvidenceService {
 /// that is shorter than the head states.
 async fn set_cache_control(uri: Uri, response: Response) -> impl IntoResponse {
     let is_run = uri.path().starts_with(&format!("/{RUN_DIRECTORY}/"));
-    let value = match is_run && response.status().is_success() {
-        true => "public, max-age=31536000, immutable",
-        false => "no-store",
+    let value = if is_run && response.status().is_success() {
+        "public, max-age=31536000, immutable"
+    } else {
+        "no-store"
     };
     ([(header::CACHE_CONTROL, value)], response)
 }
@@ -238,11 +243,9 @@ async fn serve_bundle(
     service
         .wait_for_size(request.get_required_size().max(1), CATCH_UP_TIMEOUT)
         .await;
-    let (state, hash, head) = (
-        service.0.clone(),
-        blake3::hash(&body).into(),
-        service.get_head()?,
-    );
+    let state = service.0.clone();
+    let hash = blake3::hash(&body).into();
+    let head = service.get_head()?;
     if let Some(body) = state.responses.lock().get_body(&hash, &head) {
         return Ok(body);
     }

@@ -122,7 +122,8 @@ impl Snapshot {
         debug_assert!(keys.iter().all(|key| key.get_index() == kind));
         let hashes: Vec<_> = keys.iter().map(Key::compute_hash).collect();
         let runs = self.open_runs(kind)?;
-        let missing_buckets: Vec<_> = (runs.iter())
+        let missing_buckets: Vec<_> = runs
+            .iter()
             .flat_map(|run| {
                 run.list_missing_buckets(&hashes)
                     .into_iter()
@@ -172,7 +173,9 @@ impl Snapshot {
         let frames =
             self.read_ranges(&locations.iter().map(get_frame_range).collect::<Vec<_>>())?;
         let parse_frame = |frame: Bytes| {
-            let (index, bytes) = (frame.first_chunk().zip(frame.get(FRAME_HEADER_BYTES..)))
+            let (index, bytes) = frame
+                .first_chunk()
+                .zip(frame.get(FRAME_HEADER_BYTES..))
                 .ok_or_else(|| ReadError::corrupt("a location is before the first leaf"))?;
             Ok((
                 Leaf {

@@ -86,9 +86,10 @@ pub async fn search_release(
     for (names, sources) in listings {
         has_valid_listing |= search.prove_listing(names, sources).await;
     }
-    match has_valid_listing {
-        true => Ok(search.matches.into_values().collect()),
-        false => Err(FetchError::Unavailable(search.failures)),
+    if has_valid_listing {
+        Ok(search.matches.into_values().collect())
+    } else {
+        Err(FetchError::Unavailable(search.failures))
     }
 }
 
@@ -105,9 +106,12 @@ impl<'a> Search<'a> {
             text: self.text.clone(),
         };
         let mut race = Race::new(self.http, sources.iter().collect(), request);
-        let (mut listings, mut deadline) = (BTreeMap::<_, Vec<_>>::new(), None);
+        let mut listings = BTreeMap::<_, Vec<_>>::new();
+        let mut deadline = None;
         while let Some((source, result)) = match deadline {
-            Some(deadline) => (timeout_at(deadline, race.receive_response()).await).unwrap_or(None),
+            Some(deadline) => timeout_at(deadline, race.receive_response())
+                .await
+                .unwrap_or(None),
             None => race.receive_response().await,
         } {
             match result {
@@ -160,7 +164,10 @@ impl<'a> Search<'a> {
         response: &ProvedPackages,
     ) -> Result<(), ReadError> {
         let leaves = response.packages.iter().map(|each| each.to_trie_leaf());
-        (response.proof.verify(self.release.root, leaves)).map_err(ReadError::corrupt)?;
+        response
+            .proof
+            .verify(self.release.root, leaves)
+            .map_err(ReadError::corrupt)?;
         for package in &response.packages {
             let name = &package.recipe.name;
             if package.recipe.platform == *self.platform

@@ -208,11 +208,11 @@ impl EvidenceWriter {
         let size = head.as_ref().map_or(0, Head::get_size);
         let runs = Vec::from_iter(head.iter().flat_map(Head::list_runs));
         let synced_head = read_head(&directory, FileName::SyncedHead).unwrap_or_default();
-        let synced_runs = (synced_head
+        let synced_runs = synced_head
             .iter()
-            .filter(|synced| synced.get_size() <= size))
-        .flat_map(Head::list_runs)
-        .filter(|run| !runs.contains(run));
+            .filter(|synced| synced.get_size() <= size)
+            .flat_map(Head::list_runs)
+            .filter(|run| !runs.contains(run));
         let synced_runs = Vec::from_iter(synced_runs);
         remove_unused_files(&directory, runs.iter().chain(&synced_runs))?;
         let hash_files = (0..HASH_LEVEL_COUNT)
@@ -232,7 +232,10 @@ impl EvidenceWriter {
             indexes,
             head: head.map(Arc::new),
             merged_runs: Vec::new(),
-            retired_runs: (synced_runs.into_iter().map(|run| (Instant::now(), run))).collect(),
+            retired_runs: synced_runs
+                .into_iter()
+                .map(|run| (Instant::now(), run))
+                .collect(),
         })
     }
 
@@ -339,7 +342,11 @@ pub(crate) fn sync_head(directory: &Path, head: &Head) -> std::io::Result<()> {
     let hash_files = (0..HASH_LEVEL_COUNT).map(|level| FileName::Hashes { level });
     let run_files = head.list_runs().map(|run| run.get_file());
     let mut parents = BTreeSet::new();
-    for path in (hash_files.chain(run_files).chain([FileName::Leaves])).map(get_path) {
+    for path in hash_files
+        .chain(run_files)
+        .chain([FileName::Leaves])
+        .map(get_path)
+    {
         fs_err::File::open(&path)?.sync_data()?;
         parents.extend(path.parent().map(Path::to_owned));
     }
@@ -393,10 +400,8 @@ mod tests {
 
     #[test]
     fn a_lost_end_of_the_leaf_file_discards_only_the_unsynced_leaves() {
-        let (root, mut log) = (
-            tempfile::tempdir().unwrap(),
-            TestLog::new(3, DrawPolicy::DEFAULT),
-        );
+        let root = tempfile::tempdir().unwrap();
+        let mut log = TestLog::new(3, DrawPolicy::DEFAULT);
         let directory = root.path().join(EVIDENCE_DIRECTORY);
         log.write_mirror(root.path());
         let head = read_head(&directory, FileName::Head).unwrap().unwrap();

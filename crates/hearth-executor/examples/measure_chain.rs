@@ -25,7 +25,8 @@ fn main() -> Result<()> {
     };
     let directory = tempfile::tempdir()?;
     let store = LocalStore::open_without_eviction(directory.path())?;
-    let (mut recipes, mut job) = (Vec::new(), Job::Synthetic(Default::default()));
+    let mut recipes = Vec::new();
+    let mut job = Job::Synthetic(Default::default());
     if let Some(root) = arguments.get(2) {
         let blob = hearth_blob::hash_path(root.as_ref())?;
         store.insert_content(blob, &hearth_transfer::Content::Path(root.into()))?;
@@ -42,16 +43,22 @@ fn main() -> Result<()> {
     for index in 0..length {
         let mut recipe = Recipe::new(format!("package-{index}").parse()?, "", job.clone());
         if arguments.len() > 2 {
-            (recipe.dependencies).insert("root".parse()?, DependencyKind::Build);
+            recipe
+                .dependencies
+                .insert("root".parse()?, DependencyKind::Build);
         }
         if let Some(previous) = u32::checked_sub(index, 1) {
-            (recipe.dependencies).insert(format!("package-{previous}").parse()?, kind);
+            recipe
+                .dependencies
+                .insert(format!("package-{previous}").parse()?, kind);
         }
         recipes.push(recipe);
     }
 
-    let (mut closure_ids, mut closures) = (HashMap::new(), HashMap::new());
-    let (mut builds, mut tasks) = (HashMap::new(), Vec::new());
+    let mut closure_ids = HashMap::new();
+    let mut closures = HashMap::new();
+    let mut builds = HashMap::new();
+    let mut tasks = Vec::new();
     for recipe in recipes {
         let get_closure = |output: &OutputRef| closure_ids.get(output).copied();
         let (action, spec) = resolve_action(recipe.compute_id(), &recipe, get_closure)
@@ -85,7 +92,8 @@ fn main() -> Result<()> {
         );
     }
 
-    let (siblings, mut listed_actions) = (BTreeMap::new(), HashSet::new());
+    let siblings = BTreeMap::new();
+    let mut listed_actions = HashSet::new();
     let mut copies = LocalCopies::default();
     for task in &tasks {
         copies.add_task(task, &siblings)?;
@@ -105,7 +113,9 @@ fn main() -> Result<()> {
         store.build_copy(task, &copies, options)?;
     }
     for task in &tasks {
-        (store.find_copy(task.build.compute_action_id(), &copies)?).context("a copy is missing")?;
+        store
+            .find_copy(task.build.compute_action_id(), &copies)?
+            .context("a copy is missing")?;
     }
     Ok(())
 }

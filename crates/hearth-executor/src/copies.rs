@@ -72,7 +72,8 @@ pub(crate) fn compute_copy_key(
 }
 
 pub(crate) fn index_closures(task: &Task) -> Closures {
-    (task.closure.iter())
+    task.closure
+        .iter()
         .map(|node| (node.get_id(), node.clone()))
         .collect()
 }
@@ -113,7 +114,8 @@ impl LocalCopies {
         );
         let closures = LazyCell::new(|| index_closures(task));
         let local_builds = LazyCell::<HashMap<_, _>, _>::new(|| {
-            (task.local_builds.iter())
+            task.local_builds
+                .iter()
                 .map(|local| (local.build.compute_action_id(), &local.build))
                 .collect()
         });
@@ -130,11 +132,12 @@ impl LocalCopies {
             if self.inputs.contains_key(&action) {
                 continue;
             }
-            let build = match action == own_action {
-                true => &task.build,
-                false => local_builds.get(&action).ok_or_else(|| {
+            let build = if action == own_action {
+                &task.build
+            } else {
+                local_builds.get(&action).ok_or_else(|| {
                     InvalidTask(format!("it omits the build of the local action {action}"))
-                })?,
+                })?
             };
             let build = resolve_build(build, &closures)?;
             let layer_packages = build
@@ -160,7 +163,8 @@ impl LocalCopies {
     /// Returns the local inputs of `action`, direct or not, each after those that it needs.
     pub(crate) fn list_inputs(&self, action: ActionId) -> Vec<ActionId> {
         let list_direct = |action| self.inputs[&action].iter().map(|input| (*input, false));
-        let (mut inputs, mut visited) = (Vec::new(), HashSet::new());
+        let mut inputs = Vec::new();
+        let mut visited = HashSet::new();
         // A depth-first search. The flag is set once an action's inputs are above it on the stack.
         let mut stack = Vec::from_iter(list_direct(action));
         while let Some((input, is_expanded)) = stack.pop() {
@@ -190,7 +194,8 @@ impl LocalCopies {
     /// Returns `None` unless all `actions` are selected.
     fn get_variants(&self, actions: impl IntoIterator<Item = ActionId>) -> Option<Variants> {
         let selected = self.selected.lock();
-        (actions.into_iter())
+        actions
+            .into_iter()
             .map(|action| Some((action, selected.get(&action)?.clone())))
             .collect()
     }
@@ -200,7 +205,10 @@ impl LocalCopies {
         Some(LocalCopy {
             action,
             outputs: self.outputs[&action].clone(),
-            required_outputs: (self.installed_outputs.as_ref().unwrap_or(&self.outputs))
+            required_outputs: self
+                .installed_outputs
+                .as_ref()
+                .unwrap_or(&self.outputs)
                 .get(&action)
                 .cloned()
                 .unwrap_or_default(),
@@ -230,11 +238,12 @@ impl LocalCopies {
                 .values()
                 .filter_map(MountedPackage::find_local_action),
         )?;
-        Some(match inputs.is_empty() {
-            true => layer.key,
-            false => layer
+        Some(if inputs.is_empty() {
+            layer.key
+        } else {
+            layer
                 .key
-                .to_variant(&hash_in_domain("layer-inputs", &inputs)),
+                .to_variant(&hash_in_domain("layer-inputs", &inputs))
         })
     }
 }

@@ -136,8 +136,9 @@ impl DerivedCache {
             return self.remove_unverified_entry(&directory).map(|()| None);
         };
         let previous = self.verified_entries.lock().get(&directory).cloned();
-        let (_, mut previous_trees) =
-            (previous.filter(|(known, _)| *known == outputs)).unwrap_or_default();
+        let (_, mut previous_trees) = previous
+            .filter(|(known, _)| *known == outputs)
+            .unwrap_or_default();
         let verify_tree = |(name, blob): (&OutputName, _)| {
             let path = directory.join("trees").join(name.as_str());
             let tree = VerifiedTree::verify(&path, blob, previous_trees.remove(name))?;
@@ -206,7 +207,8 @@ impl DerivedCache {
     }
 
     fn insert_trees(&self, key: DerivedKey, trees: OutputTrees) -> io::Result<DerivedTrees> {
-        let (directory, outputs) = (self.get_entry_path(key), trees.get_outputs());
+        let directory = self.get_entry_path(key);
+        let outputs = trees.get_outputs();
         let staging = TemporaryTree::new(&self.scratch_directory);
         fs_err::create_dir_all(staging.join("trees"))?;
         for (name, _, tree) in trees.0 {
@@ -235,7 +237,9 @@ impl DerivedCache {
         trees: VerifiedTrees,
         manifest: File,
     ) -> DerivedTrees {
-        (self.verified_entries.lock()).insert(directory.clone(), (outputs.clone(), trees.clone()));
+        self.verified_entries
+            .lock()
+            .insert(directory.clone(), (outputs.clone(), trees.clone()));
         DerivedTrees {
             outputs,
             trees,

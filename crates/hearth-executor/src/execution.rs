@@ -87,7 +87,10 @@ impl MountedInputs {
     /// Voids a synthetic run, which reads only its direct inputs, if one of them has changed.
     fn check_direct_inputs(&self) -> Result<(), HostError> {
         let paths = self.list_paths(|input| input.distance == 0);
-        let mut trees = (self.trees.iter()).filter(|tree| paths.contains(tree.get_path()));
+        let mut trees = self
+            .trees
+            .iter()
+            .filter(|tree| paths.contains(tree.get_path()));
         trees.try_for_each(|tree| {
             tree.check_content(None)
                 .and_then(|()| tree.check_unchanged())
@@ -96,7 +99,10 @@ impl MountedInputs {
 
     fn list_paths(&self, is_selected: impl Fn(&Input) -> bool) -> HashSet<&Path> {
         let inputs = self.inputs.iter().filter(|input| is_selected(input));
-        (inputs.flat_map(|input| &input.trees).map(AsRef::as_ref)).collect()
+        inputs
+            .flat_map(|input| &input.trees)
+            .map(AsRef::as_ref)
+            .collect()
     }
 
     /// Replaces the recipe's root unless `root` has no layers.
@@ -140,7 +146,8 @@ impl Execution<'_> {
 
     fn run_alternative(&self, build: &ResolvedBuild) -> anyhow::Result<Option<JobOutcome>> {
         let console = self.get_background_console();
-        (build.to_alternative())
+        build
+            .to_alternative()
             .map(|build| self.run_build(&build, &self.prepare_inputs(&build)?, console))
             .transpose()
     }
@@ -167,8 +174,10 @@ impl Execution<'_> {
 
     /// Builds `action` against the selected inputs unless that is cached, and selects the result.
     pub fn select_copy(&self, action: ActionId) -> anyhow::Result<DerivedTrees> {
-        let (copies, name) = (&self.plan.copies, &self.plan.builds[&action].recipe.name);
-        let copy = (copies.describe_copy(action))
+        let copies = &self.plan.copies;
+        let name = &self.plan.builds[&action].recipe.name;
+        let copy = copies
+            .describe_copy(action)
             .with_context(|| format!("a local input of {name} is not built"))?;
         let trees = self.build_copy(&copy)?;
         anyhow::ensure!(
@@ -217,16 +226,15 @@ impl Execution<'_> {
             Ok(result)
         };
         let get_or_build = |key| {
-            (self
-                .cache
-                .get_or_build(key, self.options.cancel, run_attempts)?)
-            .map_err(|log| {
-                let tail = String::from_utf8_lossy(&log[log.len().saturating_sub(500)..]);
-                anyhow!(crate::LocalBuildFailure {
-                    package: build.recipe.name.clone(),
-                    log_tail: tail.trim_end().to_owned(),
+            self.cache
+                .get_or_build(key, self.options.cancel, run_attempts)?
+                .map_err(|log| {
+                    let tail = String::from_utf8_lossy(&log[log.len().saturating_sub(500)..]);
+                    anyhow!(crate::LocalBuildFailure {
+                        package: build.recipe.name.clone(),
+                        log_tail: tail.trim_end().to_owned(),
+                    })
                 })
-            })
         };
         let [shared_key, own_key] = copy.list_keys(self.cache)?;
         let is_new = self.cache.find_trees(shared_key)?.is_none();
@@ -255,7 +263,9 @@ impl Execution<'_> {
     fn prepare_inputs(&self, build: &ResolvedBuild) -> anyhow::Result<PreparedJob> {
         let mut inputs = self.mount_packages(&build.mounts)?;
         if let Job::Command(job) = &build.recipe.job {
-            (inputs.trees).extend(job.sources.values().map(|blob| self.trees[blob].clone()));
+            inputs
+                .trees
+                .extend(job.sources.values().map(|blob| self.trees[blob].clone()));
             match self.compose_root(build, job)? {
                 Ok(root) => {
                     inputs.replace_root(job, &root);
@@ -268,13 +278,18 @@ impl Execution<'_> {
     }
 
     fn mount_packages(&self, mounts: &Mounts) -> anyhow::Result<MountedInputs> {
-        let (mut inputs, mut trees, mut pins) = (Vec::new(), Vec::new(), Vec::new());
+        let mut inputs = Vec::new();
+        let mut trees = Vec::new();
+        let mut pins = Vec::new();
         for (name, package) in mounts {
             let local_copy = package.find_local_action();
-            let cached_copy =
-                (local_copy.as_ref()).and_then(|key| self.plan.cached_copies.get(key));
+            let cached_copy = local_copy
+                .as_ref()
+                .and_then(|key| self.plan.cached_copies.get(key));
             let find_copy = |action| {
-                (self.plan.copies.find_trees(action, self.cache)?)
+                self.plan
+                    .copies
+                    .find_trees(action, self.cache)?
                     .with_context(|| format!("the local copy of {name} is damaged"))
             };
             let new_copy = local_copy.filter(|_| cached_copy.is_none());
@@ -288,7 +303,9 @@ impl Execution<'_> {
             }
             // All outputs come from the copy, so that those of two runs are never mixed.
             let list_trees = |is_runtime: bool| {
-                (package.outputs.iter())
+                package
+                    .outputs
+                    .iter()
                     .filter(move |(output, _)| {
                         package.runtime_outputs.contains(*output) == is_runtime
                     })
@@ -345,7 +362,10 @@ impl Execution<'_> {
             let layer_key = self.plan.copies.compute_layer_key(layer);
             let key =
                 root.compute_next_key(layer_key.context("a local input of the root is not built")?);
-            match (self.cache).get_or_build(key, self.options.cancel, run_script)? {
+            match self
+                .cache
+                .get_or_build(key, self.options.cancel, run_script)?
+            {
                 Ok(trees) => root.layers.push(trees),
                 Err(log) => return Ok(Err(log)),
             }
@@ -366,7 +386,8 @@ impl Execution<'_> {
             Format::V3 => root,
         };
         // The second run prints only what the first has not.
-        let (position, printed_bytes) = (AtomicUsize::new(0), AtomicUsize::new(0));
+        let position = AtomicUsize::new(0);
+        let printed_bytes = AtomicUsize::new(0);
         let print_new_bytes = |bytes: &[u8]| {
             let start = position.fetch_add(bytes.len(), Relaxed);
             let end = printed_bytes.fetch_max(start + bytes.len(), Relaxed);
@@ -433,12 +454,14 @@ impl Execution<'_> {
         inputs: &[Input],
         console: Console<'_>,
     ) -> anyhow::Result<JobOutcome> {
-        let (recipe, scratch_directory) = (&*build.recipe, &self.cache.scratch_directory);
+        let recipe = &*build.recipe;
+        let scratch_directory = &self.cache.scratch_directory;
         let job = match &recipe.job {
             Job::Command(job) => job,
             Job::Import(source) => return Ok(JobOutcome::Import(*source)),
             Job::Synthetic(job) if job.output_bytes > synthetic::MAX_OUTPUT_BYTES => {
-                let (size, limit) = (job.output_bytes, synthetic::MAX_OUTPUT_BYTES);
+                let size = job.output_bytes;
+                let limit = synthetic::MAX_OUTPUT_BYTES;
                 let log = format!("hearth: output_bytes is {size}, and the limit is {limit}\n");
                 return Ok(JobOutcome::Failure { log: log.into() });
             }
@@ -457,7 +480,9 @@ impl Execution<'_> {
                 });
             }
         };
-        let sources: Vec<_> = (job.sources.iter())
+        let sources: Vec<_> = job
+            .sources
+            .iter()
             .map(|(name, blob)| Mount {
                 name: name.to_string(),
                 path: self.trees[blob].get_path().to_owned(),

@@ -359,7 +359,9 @@ impl LocalStore {
     /// Returns where each copy in the store at `directory` would have the output `name`, unverified.
     pub fn list_copy_paths(directory: &Path, name: &OutputName) -> io::Result<Vec<PathBuf>> {
         let entries = ignore_not_found(fs_err::read_dir(directory.join("derived")))?;
-        (entries.into_iter().flatten())
+        entries
+            .into_iter()
+            .flatten()
             .map(|entry| Ok(entry?.path().join("trees").join(name.as_str())))
             .collect()
     }

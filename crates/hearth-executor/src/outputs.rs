@@ -54,14 +54,17 @@ impl OutputTrees {
 
 /// Moves the paths of the outputs of `recipe` out of the directory `tree`, which becomes `out`.
 pub(crate) fn split_tree(tree: TemporaryTree, recipe: &Recipe) -> Result<OutputTrees, BlobError> {
-    let owners: BTreeMap<_, _> = (recipe.outputs.iter())
+    let owners: BTreeMap<_, _> = recipe
+        .outputs
+        .iter()
         .flat_map(|(name, paths)| paths.iter().map(move |path| (Path::new(path), name)))
         .collect();
     let mut trees = BTreeMap::new();
     // In reverse order, a path moves before any that contains it.
     for (path, name) in owners.into_iter().rev() {
         if contains_path(&tree, path)? {
-            let destination = (trees.entry(name))
+            let destination = trees
+                .entry(name)
                 .or_insert_with(|| TemporaryTree::new(tree.parent().unwrap_or(&tree)));
             move_path(&tree, destination, path)?;
         }

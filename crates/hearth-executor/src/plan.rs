@@ -67,7 +67,11 @@ impl Plan {
         }
         plan.add_build(plan.action, &task.build, &closures, cache)?;
         let missing_actions = HashSet::<_>::from_iter(plan.missing_copies.clone());
-        for local in (task.local_builds.iter()).filter(|_| !missing_actions.is_empty()) {
+        for local in task
+            .local_builds
+            .iter()
+            .filter(|_| !missing_actions.is_empty())
+        {
             let action = local.build.compute_action_id();
             if missing_actions.contains(&action) {
                 plan.add_build(action, &local.build, &closures, cache)?;

@@ -23,7 +23,9 @@ static WATCHER: LazyLock<io::Result<Arc<Watcher>>> = LazyLock::new(Watcher::star
 pub(crate) static IS_OVERLAY_OBSERVABLE: LazyLock<bool> = LazyLock::new(|| {
     let system = rustix::system::uname();
     let release = system.release().to_string_lossy();
-    let mut numbers = (release.split(['.', '-'])).map(|number| number.parse().unwrap_or(0u32));
+    let mut numbers = release
+        .split(['.', '-'])
+        .map(|number| number.parse().unwrap_or(0u32));
     (numbers.next(), numbers.next()) >= (Some(6), Some(5))
 });
 
@@ -75,7 +77,9 @@ impl Watcher {
                 Ok(event) if event.events() == ReadFlags::CLOSE_NOWRITE => {
                     let name = event.file_name().unwrap_or_default().to_bytes();
                     if let Some(directory) = state.directories.get_mut(&event.wd()) {
-                        (directory.unverified_names).insert(OsStr::from_bytes(name).into());
+                        directory
+                            .unverified_names
+                            .insert(OsStr::from_bytes(name).into());
                     }
                 }
                 Ok(event) if event.events() == ReadFlags::QUEUE_OVERFLOW => {
@@ -162,9 +166,10 @@ pub(crate) struct ReadFile<'a> {
 
 impl ReadFile<'_> {
     pub(crate) fn get_path(&self) -> PathBuf {
-        match self.name.is_empty() {
-            true => self.directory.to_owned(),
-            false => self.directory.join(&self.name),
+        if self.name.is_empty() {
+            self.directory.to_owned()
+        } else {
+            self.directory.join(&self.name)
         }
     }
 

@@ -76,7 +76,8 @@ pub(crate) fn resolve_build(
 ) -> Result<ResolvedBuild, InvalidTask> {
     let recipe = &build.recipe;
     let is_dependency = |(output, id): (&OutputRef, &ClosureId)| {
-        (closures.get(id))
+        closures
+            .get(id)
             .is_some_and(|node| (&node.name, &node.output) == (&output.package, &output.output))
     };
     if recipe.dependencies.len() != build.inputs.len()
@@ -94,14 +95,17 @@ pub(crate) fn resolve_build(
         )));
     }
     // The paths of the outputs are used on the host's file system.
-    (recipe.validate_outputs()).map_err(|error| {
+    recipe.validate_outputs().map_err(|error| {
         InvalidTask(format!(
             "the outputs of {} are invalid: {error}",
             recipe.name
         ))
     })?;
     let select_inputs = |is_selected: &dyn Fn(&OutputRef, DependencyKind) -> bool| -> Vec<_> {
-        (recipe.dependencies.iter().zip(&build.inputs))
+        recipe
+            .dependencies
+            .iter()
+            .zip(&build.inputs)
             .filter(|((output, kind), _)| is_selected(output, **kind))
             .map(|((_, kind), id)| (*id, *kind == DependencyKind::Runtime))
             .collect()
@@ -149,7 +153,9 @@ fn resolve_mounts(
     declared: Vec<(ClosureId, bool)>,
     closures: &Closures,
 ) -> Result<Mounts, InvalidTask> {
-    let (mut mounts, mut visited, mut ids) = (Mounts::new(), HashSet::new(), HashMap::new());
+    let mut mounts = Mounts::new();
+    let mut visited = HashSet::new();
+    let mut ids = HashMap::new();
     let mut queue: VecDeque<_> = declared.into_iter().map(|input| (input, 0)).collect();
     while let Some(((id, is_runtime), distance)) = queue.pop_front() {
         let node = closures
@@ -163,7 +169,8 @@ fn resolve_mounts(
                 runtime_outputs: HashSet::new(),
             });
         let has_other_action = node.content.is_local()
-            && (package.find_local_action())
+            && package
+                .find_local_action()
                 .is_some_and(|action| node.content != Content::Local(action));
         if *ids.entry((&node.name, &node.output)).or_insert(id) != id || has_other_action {
             return Err(InvalidTask(format!(

@@ -79,9 +79,10 @@ pub(crate) fn reduce_to_layer(
     tree: TemporaryTree,
     previous: &ComposedRoot,
 ) -> Result<OutputTrees, BlobError> {
-    let common_entries = match previous.layers.is_empty() {
-        true => None,
-        false => list_common_entries(&tree, previous.list_trees(), false)?,
+    let common_entries = if previous.layers.is_empty() {
+        None
+    } else {
+        list_common_entries(&tree, previous.list_trees(), false)?
     };
     match common_entries {
         Some(entries) => remove_unchanged_entries(tree, entries),
@@ -95,7 +96,7 @@ pub(crate) fn reduce_changes_to_layer(
     tree: TemporaryTree,
     previous: &ComposedRoot,
 ) -> Result<Option<OutputTrees>, BlobError> {
-    (list_common_entries(&tree, previous.list_trees(), true)?)
+    list_common_entries(&tree, previous.list_trees(), true)?
         .map(|entries| remove_unchanged_entries(tree, entries))
         .transpose()
 }
@@ -133,7 +134,8 @@ fn list_common_entries(
     old_trees: Vec<PathBuf>,
     is_upper_layer: bool,
 ) -> io::Result<Option<CommonEntries>> {
-    let (mut entries, mut stack) = (CommonEntries::default(), vec![(tree.to_owned(), old_trees)]);
+    let mut entries = CommonEntries::default();
+    let mut stack = vec![(tree.to_owned(), old_trees)];
     while let Some((directory, old_directories)) = stack.pop() {
         if is_upper_layer && is_opaque(&directory)? {
             return Ok(None);
@@ -169,20 +171,23 @@ fn is_opaque(directory: &Path) -> io::Result<bool> {
 
 /// `old_path` is a file or a symbolic link.
 fn is_unchanged(path: &Path, old_path: &Path) -> io::Result<bool> {
-    let (metadata, old_metadata) = (symlink_metadata(path)?, symlink_metadata(old_path)?);
+    let metadata = symlink_metadata(path)?;
+    let old_metadata = symlink_metadata(old_path)?;
     if (metadata.mode(), metadata.len()) != (old_metadata.mode(), old_metadata.len()) {
         return Ok(false);
     }
-    match metadata.is_symlink() {
+    if metadata.is_symlink() {
         // Paths compare by component, which would ignore a trailing `/`.
-        true => Ok(read_link(path)?.as_os_str() == read_link(old_path)?.as_os_str()),
-        false => has_equal_content(path, old_path),
+        Ok(read_link(path)?.as_os_str() == read_link(old_path)?.as_os_str())
+    } else {
+        has_equal_content(path, old_path)
     }
 }
 
 /// The two files have the same length.
 fn has_equal_content(path: &Path, other_path: &Path) -> io::Result<bool> {
-    let (mut file, mut other_file) = (File::open(path)?, File::open(other_path)?);
+    let mut file = File::open(path)?;
+    let mut other_file = File::open(other_path)?;
     let mut remaining_bytes = file.metadata()?.len() as usize;
     let mut buffers = [(); 2].map(|()| vec![0; remaining_bytes.min(COMPARISON_BUFFER_BYTES)]);
     while remaining_bytes > 0 {

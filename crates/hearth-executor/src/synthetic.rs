@@ -113,7 +113,7 @@ pub fn create_outputs(
         *byte ^= mask;
     }
     let create_nar = |path: &str, bytes: Vec<u8>| {
-        (path.rsplit('/'))
+        path.rsplit('/')
             .fold(Tree::from_contents(bytes), |tree, name| {
                 Tree::from_entries([(name, tree)])
             })

@@ -14,8 +14,10 @@ pub fn create_task(
     get_closure: impl Fn(&ClosureId) -> Option<Arc<HashedNode>>,
     get_local_build: impl Fn(&ActionId) -> Option<LocalBuild>,
 ) -> Option<Task> {
-    let (mut closure, mut local_builds) = (Vec::new(), Vec::new());
-    let (mut visited_closures, mut visited_actions) = (HashSet::new(), HashSet::new());
+    let mut closure = Vec::new();
+    let mut local_builds = Vec::new();
+    let mut visited_closures = HashSet::new();
+    let mut visited_actions = HashSet::new();
     let mut pending = build.inputs.clone();
     while let Some(id) = pending.pop() {
         if !visited_closures.insert(id) {
@@ -93,8 +95,10 @@ fn create_local_build(package: &PackageReport) -> Option<(ActionId, LocalBuild)>
             .unwrap_or(Level::Base),
         resources: package.package.metadata.resources,
     };
-    let bound_outputs =
-        (package.outputs.iter()).filter_map(|output| Some((output.name.clone(), output.content?)));
+    let bound_outputs = package
+        .outputs
+        .iter()
+        .filter_map(|output| Some((output.name.clone(), output.content?)));
     Some((
         package.action?,
         LocalBuild {

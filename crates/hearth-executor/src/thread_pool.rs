@@ -22,5 +22,7 @@ pub fn start_thread_pool() {
         }
         Err(std::io::ErrorKind::WouldBlock.into())
     };
-    let _ = (rayon::ThreadPoolBuilder::new().spawn_handler(spawn_worker)).build_global();
+    let _ = rayon::ThreadPoolBuilder::new()
+        .spawn_handler(spawn_worker)
+        .build_global();
 }

@@ -67,9 +67,10 @@ impl VerifiedTree {
 
     /// Reads only metadata, which a failing disk does not change.
     pub fn check_unchanged(&self) -> Result<(), HostError> {
-        match self.0.is_corrupt.load(Relaxed) {
-            true => Err(HostError::InputChanged(self.get_path().to_owned())),
-            false => self.0.snapshot.check_unchanged(),
+        if self.0.is_corrupt.load(Relaxed) {
+            Err(HostError::InputChanged(self.get_path().to_owned()))
+        } else {
+            self.0.snapshot.check_unchanged()
         }
     }
 
@@ -95,7 +96,8 @@ impl VerifiedTree {
         let entries = walkdir::WalkDir::new(self.get_path()).follow_root_links(false);
         let entries: Vec<_> = entries.into_iter().collect::<Result<_, _>>().ok()?;
         crate::start_thread_pool();
-        let hashes: io::Result<_> = (entries.par_iter())
+        let hashes: io::Result<_> = entries
+            .par_iter()
             .filter(|entry| entry.file_type().is_file())
             .map(|entry| hash_file(entry.path()))
             .collect();
@@ -132,7 +134,9 @@ mod tests {
     fn only_files_that_were_read_are_hashed_again() {
         let directory = tempfile::tempdir().unwrap();
         let paths = ["first", "second"].map(|name| directory.path().join(name));
-        (paths.iter()).for_each(|path| std::fs::write(path, "right").unwrap());
+        paths
+            .iter()
+            .for_each(|path| std::fs::write(path, "right").unwrap());
         let blob = hash_path(directory.path()).unwrap();
         let tree = VerifiedTree::new(directory.path().into(), blob).unwrap();
         let read_and_check = |path| {

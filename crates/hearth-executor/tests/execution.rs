@@ -127,9 +127,10 @@ impl Fixture {
         .unwrap();
         self.builds.insert(action, self.create_task(recipe).build);
         for name in recipe.list_output_names() {
-            let content = match local_outputs.contains(&name.as_str()) {
-                true => Content::Local(action),
-                false => outputs.get_content(name),
+            let content = if local_outputs.contains(&name.as_str()) {
+                Content::Local(action)
+            } else {
+                outputs.get_content(name)
             };
             let node = spec.create_closure(recipe, name, content);
             self.closure_ids.insert(
@@ -344,7 +345,8 @@ fn create_layered_command(root_scripts: &[&str], script: &str) -> Recipe {
 impl Fixture {
     /// Returns the path of each file called `name` in the store.
     fn find_stored_files(&self, name: &str) -> Vec<std::path::PathBuf> {
-        (walkdir::WalkDir::new(self.directory.path().join("store")).into_iter())
+        walkdir::WalkDir::new(self.directory.path().join("store"))
+            .into_iter()
             .map(|entry| entry.unwrap().into_path())
             .filter(|path| path.ends_with(name))
             .collect()

@@ -180,10 +180,8 @@ pub(crate) fn check_admission(input: &[u8]) {
 }
 
 pub(crate) fn create_admission_seeds() -> Vec<Vec<u8>> {
-    let (network, scheduler) = (
-        create_genesis_with_scheduler().compute_network_id(),
-        derive_key("scheduler"),
-    );
+    let network = create_genesis_with_scheduler().compute_network_id();
+    let scheduler = derive_key("scheduler");
     let convert_entry = |leaf: &Vec<u8>| {
         let submission = match decode(leaf).ok()? {
             Entry::Roster(update) => {
@@ -243,10 +241,8 @@ fn apply_patches(paths: &[PathBuf], input: &[u8]) -> std::io::Result<()> {
             .read(true)
             .write(true)
             .open(path)?;
-        let (offset, mut byte) = (
-            u64::from(u16::from_le_bytes([low, high])) % file.metadata()?.len(),
-            [0],
-        );
+        let offset = u64::from(u16::from_le_bytes([low, high])) % file.metadata()?.len();
+        let mut byte = [0];
         file.read_exact_at(&mut byte, offset)?;
         file.write_all_at(&[byte[0] ^ mask], offset)?;
     }

@@ -162,7 +162,8 @@ pub(crate) fn check_proofs(input: &[u8]) {
         return;
     };
     let tree = create_tree();
-    let (root, is_true_size) = (tree.compute_root(), size == TREE_SIZE);
+    let root = tree.compute_root();
+    let is_true_size = size == TREE_SIZE;
     let leaves: Vec<_> = indexes
         .iter()
         .map(|&index| (index, hash_leaf(&index.to_le_bytes())))

@@ -75,7 +75,9 @@ pub async fn diff_outputs(
     right: Option<BlobRef>,
     max_bytes: u64,
 ) -> Result<TreeDifference, ArtifactError> {
-    (left.into_iter().chain(right)).try_for_each(|blob| check_size(blob, max_bytes))?;
+    left.into_iter()
+        .chain(right)
+        .try_for_each(|blob| check_size(blob, max_bytes))?;
     let directory = tempfile::tempdir()?;
     let [left_path, right_path] = ["left", "right"].map(|name| directory.path().join(name));
     let unpack = async |blob, path| match blob {

@@ -101,13 +101,16 @@ pub fn explain_output(
         .records
         .iter()
         .filter(|record| record.vote_status.is_counted());
-    let level = (output.bound_level).or_else(|| votes.clone().map(|record| record.level).max());
+    let level = output
+        .bound_level
+        .or_else(|| votes.clone().map(|record| record.level).max());
     let subject = Subject {
         level: level.unwrap_or(Level::Base),
         output: &output.name,
         blob: outputs.first().and_then(|group| group.blob),
     };
-    let revoked_vouchers: BTreeSet<_> = (votes.clone())
+    let revoked_vouchers: BTreeSet<_> = votes
+        .clone()
         .filter(|record| record.is_revoked && record.vote_status == VoteStatus::Vouches)
         .map(|record| record.operator)
         .collect();
@@ -122,11 +125,16 @@ pub fn explain_output(
         action: package.action,
         status: output.status.clone(),
         level: subject.level,
-        other_outputs: (package.outputs.iter())
+        other_outputs: package
+            .outputs
+            .iter()
             .filter(|other| other.name != output.name)
             .map(|other| (other.name.clone(), other.status.clone()))
             .collect(),
-        draw: (package.draw.as_ref().zip(package.action))
+        draw: package
+            .draw
+            .as_ref()
+            .zip(package.action)
             .map(|(draw, action)| explain_draw(graph, package, draw, action, &subject)),
         outputs,
         failures: group_records(graph, package, get_log),
@@ -215,9 +223,10 @@ fn explain_draw(
         // A success replaces the operator's earlier failure.
         let answer = answers.entry(vote.operator).or_insert(Answer::Failed);
         if let Some(run) = vote.outcome.get_outputs() {
-            *answer = match run.get(subject.output) == subject.blob.as_ref() {
-                true => Answer::Agrees,
-                false => Answer::Differs,
+            *answer = if run.get(subject.output) == subject.blob.as_ref() {
+                Answer::Agrees
+            } else {
+                Answer::Differs
             };
         }
     }

@@ -84,7 +84,9 @@ impl LogCheck {
 /// `log_check`. The draw rule and the bound level apply only where `graph` shows the binding, as it
 /// does for a detailed query.
 pub fn list_findings(graph: &VerifiedGraph, log_check: &LogCheck) -> Vec<Finding> {
-    (graph.packages.iter())
+    graph
+        .packages
+        .iter()
         .flat_map(|package| package.outputs.iter().map(move |output| (package, output)))
         .filter(|(_, output)| output.is_needed)
         .filter_map(|(package, output)| audit_output(graph, package, output, log_check))
@@ -97,7 +99,8 @@ fn audit_output(
     output: &OutputReport,
     log_check: &LogCheck,
 ) -> Option<Finding> {
-    let (action, content) = (package.action?, output.content?);
+    let action = package.action?;
+    let content = output.content?;
     let shown = package.records.iter().map(|record| RecordSummary {
         operator: record.operator,
         level: record.level,
@@ -125,8 +128,10 @@ fn audit_output(
         mut revoked_vouchers,
     ] = [const { BTreeSet::new() }; 4];
     for record in records {
-        let agrees =
-            (record.outcome.get_outputs()).map(|run| run.get_content(&output.name) == content);
+        let agrees = record
+            .outcome
+            .get_outputs()
+            .map(|run| run.get_content(&output.name) == content);
         match (record.vote_status, agrees) {
             (VoteStatus::Vouches, Some(true)) => {
                 revoked_vouchers.extend(record.is_revoked.then_some(record.operator));
@@ -139,7 +144,8 @@ fn audit_output(
             _ => false,
         };
     }
-    let (dissenters, equivocators) = (&dissenters - &vouchers, &equivocators & &vouchers);
+    let dissenters = &dissenters - &vouchers;
+    let equivocators = &equivocators & &vouchers;
     if dissenters.is_empty() && equivocators.is_empty() && revoked_vouchers.is_empty() {
         return None;
     }
@@ -151,7 +157,8 @@ fn audit_output(
                 .later_rules
                 .iter()
                 .map(|rule| judge.with_later_rule(rule));
-            (std::iter::once(judge).chain(later_judges))
+            std::iter::once(judge)
+                .chain(later_judges)
                 .any(|judge| judge.check_vouchers(operators.iter().copied()).is_some())
         })
     };
@@ -190,9 +197,13 @@ fn audit_waived_output(
     };
     let is_voucher = |record: &RecordSummary| {
         record.vote_status == VoteStatus::Vouches
-            && (graph.roster.get_operator(record.operator))
+            && graph
+                .roster
+                .get_operator(record.operator)
                 .is_some_and(|each| each.name == *operator)
-            && (record.outcome.get_outputs())
+            && record
+                .outcome
+                .get_outputs()
                 .is_some_and(|run| run.get(&output.name) == blob.as_ref())
     };
     records

@@ -39,16 +39,16 @@ pub fn export_provenance(
     name: &OutputRef,
     local_blob: Option<BlobRef>,
 ) -> Option<Value> {
-    let (package, output) = (graph.get_package(&name.package)?, graph.get_output(name)?);
-    let (recipe, action) = (&package.recipe, package.action?);
+    let package = graph.get_package(&name.package)?;
+    let output = graph.get_output(name)?;
+    let recipe = &package.recipe;
+    let action = package.action?;
     let blob = output.status.get_blob().or(local_blob)?;
 
     let mut dependencies = Vec::new();
     for (input, kind) in &recipe.dependencies {
-        let (action, output) = (
-            graph.get_package(&input.package)?.action,
-            graph.get_output(input)?,
-        );
+        let action = graph.get_package(&input.package)?.action;
+        let output = graph.get_output(input)?;
         let status = get_status_name(&output.status);
         let annotations =
             json!({"kind": kind, "action": action, "closure": output.closure_id, "status": status});

@@ -43,7 +43,9 @@ impl AddressScope {
                 Ok(url) => resolve_url(&url).await,
                 Err(_) => Vec::new(),
             };
-            let scopes = (addresses.iter()).filter_map(|address| Self::classify_host(address.ip()));
+            let scopes = addresses
+                .iter()
+                .filter_map(|address| Self::classify_host(address.ip()));
             widest = widest.max(scopes.max().or(Some(Self::Public)));
             if widest == Some(Self::Public) {
                 break;
@@ -64,7 +66,9 @@ pub async fn resolve_url(url: &reqwest::Url) -> Vec<SocketAddr> {
         return Vec::new();
     };
     let addresses = crate::resolver::resolve_host(host).await;
-    (addresses.into_iter().flatten())
+    addresses
+        .into_iter()
+        .flatten()
         .map(|address| SocketAddr::new(address.ip(), port))
         .collect()
 }

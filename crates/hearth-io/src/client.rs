@@ -87,7 +87,8 @@ pub fn build_client(options: &ClientOptions) -> anyhow::Result<reqwest::Client> 
     for (name, create_proxy) in variables {
         if let Some(url) = read_variable(name) {
             // GNOME exports this scheme, for which GLib tries SOCKS5 first.
-            let url = (url.strip_prefix("socks://"))
+            let url = url
+                .strip_prefix("socks://")
                 .map_or(url.clone(), |rest| format!("socks5h://{rest}"));
             let proxy = create_proxy(url).with_context(|| format!("${name} is not a valid URL"))?;
             builder = builder.proxy(proxy.no_proxy(NoProxy::from_string(&exclusions)));

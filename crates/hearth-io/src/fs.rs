@@ -54,7 +54,8 @@ pub fn sync_file_system(path: &Path) -> io::Result<()> {
 pub fn has_ordered_metadata(path: &Path) -> bool {
     let has_ext4_journal = || {
         let device = path.metadata().ok()?.dev();
-        let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+        let major = rustix::fs::major(device);
+        let minor = rustix::fs::minor(device);
         let device_path = std::fs::read_link(format!("/sys/dev/block/{major}:{minor}")).ok()?;
         let directory = Path::new("/sys/fs/ext4").join(device_path.file_name()?);
         let task = std::fs::read_to_string(directory.join("journal_task")).ok()?;
@@ -70,9 +71,10 @@ pub fn has_ordered_metadata(path: &Path) -> bool {
 /// Precedes the [`sync_directory`] of new symlinks below `directory`. A symlink cannot be opened for
 /// `fsync`, so without [`has_ordered_metadata`] only `syncfs` writes its inode.
 pub fn sync_symlinks(directory: &Path) -> io::Result<()> {
-    match has_ordered_metadata(directory) {
-        true => Ok(()),
-        false => sync_file_system(directory),
+    if has_ordered_metadata(directory) {
+        Ok(())
+    } else {
+        sync_file_system(directory)
     }
 }
 
@@ -178,7 +180,8 @@ pub fn stage_user_file(path: &Path, contents: &[u8]) -> io::Result<(PendingFile,
     let _ = fchown(file, None, Some(metadata.gid()));
     // The umask applied to the creation.
     if file.metadata()?.mode() & 0o777 != mode {
-        (file.set_permissions(Permissions::from_mode(mode))).map_err(add_path(&target))?;
+        file.set_permissions(Permissions::from_mode(mode))
+            .map_err(add_path(&target))?;
     }
     let _ = fchown(file, Some(metadata.uid()), None);
     Ok((pending, target))

@@ -60,7 +60,8 @@ mod tests {
     #[test]
     fn key_file_is_private_and_never_replaced() {
         let directory = tempfile::tempdir().unwrap();
-        let (path, key) = (directory.path().join("key"), SecretKey::generate());
+        let path = directory.path().join("key");
+        let key = SecretKey::generate();
         write_key_file(&path, &key).unwrap();
         assert!(write_key_file(&path, &SecretKey::generate()).is_err());
         assert_eq!(read_key_file(&path).unwrap().public_key(), key.public_key());

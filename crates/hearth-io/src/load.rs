@@ -78,7 +78,8 @@ impl<T> Report<T> {
     pub fn compute<E>(compute: impl FnOnce() -> Result<T, E>) -> Result<Self, E> {
         let read_cpu_clock =
             || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-        let (started_at, earlier_cpu_time) = (Instant::now(), read_cpu_clock());
+        let started_at = Instant::now();
+        let earlier_cpu_time = read_cpu_clock();
         Ok(Self {
             value: compute()?,
             started_at,
@@ -120,12 +121,11 @@ impl<T: Send + Sync + 'static> ReportCache<T> {
         key: &[u8],
         is_usable: impl Fn(&Report<T>) -> bool,
     ) -> Option<Arc<Report<T>>> {
-        (self
-            .reports
+        self.reports
             .lock()
             .get(key)
-            .filter(|report| is_usable(report)))
-        .cloned()
+            .filter(|report| is_usable(report))
+            .cloned()
     }
 
     /// Returns the stored report of `key` if it `is_usable`, and otherwise the result of `compute`.
@@ -183,10 +183,12 @@ mod tests {
 
     /// Offers 100 requests a second for 100 s. Returns the numbers of reports and of shed requests.
     async fn offer_requests(get_key: fn(u32) -> u32) -> (u32, usize) {
-        let (cache, report_count) = (ReportCache::new(5), Arc::new(AtomicU32::new(0)));
+        let cache = ReportCache::new(5);
+        let report_count = Arc::new(AtomicU32::new(0));
         let mut requests = JoinSet::new();
         for index in 0..10_000 {
-            let (cache, report_count) = (cache.clone(), report_count.clone());
+            let cache = cache.clone();
+            let report_count = report_count.clone();
             requests.spawn(async move {
                 let arrived_at = Instant::now();
                 let compute = async move {

@@ -69,7 +69,8 @@ impl<K: Hash + Eq + Copy, V> SizedLru<K, V> {
         max_size: u64,
         is_evictable: impl Fn(&V) -> bool,
     ) -> Vec<(K, V)> {
-        let (mut remaining_size, mut keys) = (self.total_size, Vec::new());
+        let mut remaining_size = self.total_size;
+        let mut keys = Vec::new();
         for (key, (value, size)) in self.entries.iter().rev() {
             if remaining_size <= max_size.into()
                 && self.entries.len() - keys.len() <= self.max_length
@@ -80,10 +81,9 @@ impl<K: Hash + Eq + Copy, V> SizedLru<K, V> {
                 keys.push(*key);
             }
         }
-        (keys
-            .into_iter()
-            .filter_map(|key| Some((key, self.remove(&key)?))))
-        .collect()
+        keys.into_iter()
+            .filter_map(|key| Some((key, self.remove(&key)?)))
+            .collect()
     }
 }
 

@@ -63,7 +63,8 @@ async fn join_lookup(
                     previous_addresses: previous
                         .and_then(|each| each.result.borrow().clone()?.ok()),
                 };
-                (std::thread::Builder::new().name("resolver".into()))
+                std::thread::Builder::new()
+                    .name("resolver".into())
                     .spawn(move || sender.send_replace(Some(look_up().map_err(Arc::new))))?;
                 lookups.put(host.to_owned(), lookup.clone());
                 lookup
@@ -72,10 +73,14 @@ async fn join_lookup(
     };
     let wait_for_result = async {
         let result = lookup.result.wait_for(Option::is_some).await;
-        (result.map_err(io::Error::other)?.clone()).expect("the lookup has finished")
+        result
+            .map_err(io::Error::other)?
+            .clone()
+            .expect("the lookup has finished")
     };
     match lookup.previous_addresses {
-        Some(addresses) => (timeout_at(lookup.started_at + REFRESH_TIMEOUT, wait_for_result).await)
+        Some(addresses) => timeout_at(lookup.started_at + REFRESH_TIMEOUT, wait_for_result)
+            .await
             .unwrap_or(Ok(addresses)),
         None => wait_for_result.await,
     }

@@ -139,8 +139,9 @@ impl Listener {
         } = self;
         let file_limit = usize::try_from(crate::fs::raise_open_file_limit()).unwrap_or(usize::MAX);
         let max_connections = limits.max_connections.min(file_limit / 4 * 3);
-        let max_persistent_count =
-            (limits.max_persistent_connections).min(max_connections - max_connections / 4);
+        let max_persistent_count = limits
+            .max_persistent_connections
+            .min(max_connections - max_connections / 4);
         // `with_state` builds the routes once instead of for each request.
         let router = router
             .layer(DefaultBodyLimit::max(limits.max_body_bytes))
@@ -219,7 +220,9 @@ impl Connection {
             async move {
                 let Ok(mut response) = call.await;
                 // A proxy may keep any response that has no `Cache-Control`, also a 404.
-                (response.headers_mut().entry(header::CACHE_CONTROL))
+                response
+                    .headers_mut()
+                    .entry(header::CACHE_CONTROL)
                     .or_insert(HeaderValue::from_static("no-store"));
                 Ok::<_, std::convert::Infallible>(response)
             }

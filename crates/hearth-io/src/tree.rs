@@ -13,9 +13,10 @@ use crate::fs::ignore_not_found;
 /// Removes a file, symlink or directory whatever its modes. An absent path is not an error.
 pub fn remove_tree(path: &Path) -> io::Result<()> {
     let result = visit_tree(path, |parent, name, status| {
-        let flags = match is_directory(status) {
-            true => AtFlags::REMOVEDIR,
-            false => AtFlags::empty(),
+        let flags = if is_directory(status) {
+            AtFlags::REMOVEDIR
+        } else {
+            AtFlags::empty()
         };
         Ok(fs::unlinkat(parent, name, flags)?)
     });
@@ -75,7 +76,8 @@ pub fn visit_tree_with_suffix(
             ancestors.push((name, status, sibling_names));
             directory = Some(child);
         } else if let Some((name, status, sibling_names)) = ancestors.pop() {
-            directory = (ancestors.last())
+            directory = ancestors
+                .last()
                 .map(|(_, expected, _)| open_parent(parent, expected))
                 .transpose()?;
             remaining_names = sibling_names;

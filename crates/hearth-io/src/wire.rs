@@ -29,7 +29,8 @@ pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
 
 /// Like [`encode`], as one zstd frame.
 pub fn encode_compressed(value: &impl BorshSerialize) -> Vec<u8> {
-    (COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(&encode(value))))
+    COMPRESSOR
+        .with_borrow_mut(|compressor| compressor.compress(&encode(value)))
         .expect("compression in memory succeeds")
 }
 

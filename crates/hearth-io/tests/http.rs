@@ -132,7 +132,8 @@ async fn idle_clients_cannot_take_every_connection() {
         ..ServerLimits::default()
     };
     let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
-    let (url, router) = (listener.get_url(), Router::new().fallback(async || ()));
+    let url = listener.get_url();
+    let router = Router::new().fallback(async || ());
     tokio::spawn(
         listener
             .with_limits(limits)
@@ -147,10 +148,8 @@ async fn idle_clients_cannot_take_every_connection() {
 
 #[tokio::test]
 async fn a_response_without_cache_control_is_not_cacheable() {
-    let (address, client) = (
-        start_server(None),
-        build_client(&ClientOptions::default()).unwrap(),
-    );
+    let address = start_server(None);
+    let client = build_client(&ClientOptions::default()).unwrap();
     for path in ["/metrics", "/absent"] {
         let response = client.get(format!("http://{address}{path}")).send().await;
         assert_eq!(response.unwrap().headers()["cache-control"], "no-store");

@@ -94,7 +94,8 @@ impl<S: LogStore + Send> Auditor<S> {
     /// Replays the next leaves while it verifies the signatures of the previous call. Returns the
     /// entries, which are proved valid only by [`Self::finish`].
     pub fn replay_leaves(&mut self, leaves: &[Vec<u8>]) -> Result<Vec<Entry>, AuditError> {
-        let ((operations, indexes), network) = (std::mem::take(&mut self.unverified), self.network);
+        let (operations, indexes) = std::mem::take(&mut self.unverified);
+        let network = self.network;
         let replay = || {
             let entries: Vec<_> = leaves
                 .par_iter()
@@ -279,7 +280,8 @@ pub async fn audit_log(
     });
     let fetch = async move {
         let mut follower = LogFollower::new(log.clone(), &charter, 0);
-        let (mut start, mut empty_page_count) = (0, 0);
+        let mut start = 0;
+        let mut empty_page_count = 0;
         while start < size && !sender.is_closed() {
             let mut leaves = follower.try_fetch_page().await?.leaves;
             leaves.truncate((size - start) as usize);
@@ -306,7 +308,8 @@ fn check_extension(
     known: SignedCheckpoint,
     received: &SignedCheckpoint,
 ) -> Result<(), AuditError> {
-    let (known_size, size) = (known.checkpoint.size, received.checkpoint.size);
+    let known_size = known.checkpoint.size;
+    let size = received.checkpoint.size;
     if size < known_size {
         return Err(AuditError::RolledBack { size, known_size });
     }

@@ -78,8 +78,10 @@ impl Replay {
             for command in chunk {
                 let operations = decode_command(command)?;
                 let results = apply_command(&mut self.machine, &operations, &mut validity)?;
-                let admitted =
-                    (operations.iter().zip(results)).filter(|(_, result)| result.is_ok());
+                let admitted = operations
+                    .iter()
+                    .zip(results)
+                    .filter(|(_, result)| result.is_ok());
                 self.required_blobs
                     .extend(admitted.flat_map(|(operation, _)| list_required_blobs(operation)));
             }
@@ -95,7 +97,8 @@ fn read_fingerprint(index_directory: &Path) -> Result<Option<Fingerprint>, Store
         return Ok(None);
     }
     let store = DiskLogStore::open_any_version(index_directory)?;
-    let (applied_index, includes_rows) = (store.read_applied_index()?, !store.is_outdated()?);
+    let applied_index = store.read_applied_index()?;
+    let includes_rows = !store.is_outdated()?;
     let hash = (applied_index > 0).then(|| store.compute_fingerprint(includes_rows));
     Ok(hash.transpose()?.map(|hash| Fingerprint {
         applied_index,

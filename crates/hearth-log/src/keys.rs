@@ -55,7 +55,8 @@ impl ReplicaKeys {
         checkpoint: &Checkpoint,
         unix_seconds: u64,
     ) -> Vec<NoteSignature> {
-        let (text, cosigner_name) = (checkpoint.to_string(), charter.get_cosigner_name(replica));
+        let text = checkpoint.to_string();
+        let cosigner_name = charter.get_cosigner_name(replica);
         vec![
             NoteSigner::new(&charter.origin, *self.key.expose_seed()).sign(&text),
             NoteSigner::new(&cosigner_name, *self.cosigner_key.expose_seed())

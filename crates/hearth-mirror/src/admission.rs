@@ -75,11 +75,13 @@ impl QueryQueue {
             return Err(refuse_query());
         }
         let permit = tokio::time::timeout(MAX_STEP_WAIT, self.permits.clone().acquire_owned());
-        let permit = (self.waiting_steps.wait_for(permit).await).map_err(|_| refuse_query())?;
-        let (mirror, is_flooded) = (
-            mirror.clone(),
-            self.waiting_steps.get_count() >= MIN_FLOOD_QUERY_COUNT,
-        );
+        let permit = self
+            .waiting_steps
+            .wait_for(permit)
+            .await
+            .map_err(|_| refuse_query())?;
+        let mirror = mirror.clone();
+        let is_flooded = self.waiting_steps.get_count() >= MIN_FLOOD_QUERY_COUNT;
         let run_step = move || {
             let started_at = Instant::now();
             let value = step(&mirror);
@@ -157,11 +159,13 @@ pub(crate) async fn admit_upload(
     next: Next,
 ) -> Result<Response, HttpError> {
     let has_priority = mirror.is_receiving(id) || mirror.repairs.lock().is_needed(id);
-    let class = match has_priority {
-        true => RequestClass::PriorityUpload,
-        false => RequestClass::OptionalUpload,
+    let class = if has_priority {
+        RequestClass::PriorityUpload
+    } else {
+        RequestClass::OptionalUpload
     };
-    (mirror.check_capacity(class))
+    mirror
+        .check_capacity(class)
         .inspect_err(|_| mirror.repairs.lock().record_overload(Instant::now(), id))?;
     Ok(next.run(request).await)
 }

@@ -54,12 +54,13 @@ pub(crate) async fn get_availability(
             permit,
         )))
     };
-    let (mut missing_ids, yanked_ids, derivations, query, permit) =
-        (mirror.run_blocking(check_locally).await)
-            .map_err(HttpError::unavailable)?
-            .ok_or_else(|| {
-                HttpError::not_found(format!("the mirror has not seen release {sequence}"))
-            })?;
+    let (mut missing_ids, yanked_ids, derivations, query, permit) = mirror
+        .run_blocking(check_locally)
+        .await
+        .map_err(HttpError::unavailable)?
+        .ok_or_else(|| {
+            HttpError::not_found(format!("the mirror has not seen release {sequence}"))
+        })?;
     mirror.remove_ids_stored_by_peers(&mut missing_ids).await;
     let summarize = move |mirror: &Mirror| {
         (
@@ -68,7 +69,9 @@ pub(crate) async fn get_availability(
         )
             .0
     };
-    (mirror.run_blocking(summarize).await)
+    mirror
+        .run_blocking(summarize)
+        .await
         .map(Borsh)
         .map_err(HttpError::unavailable)
 }
@@ -140,7 +143,8 @@ impl Mirror {
         derivations: &Derivations,
         is_latest: bool,
     ) -> io::Result<HashSet<BlobId>> {
-        let ids: HashSet<_> = (derivations.par_iter())
+        let ids: HashSet<_> = derivations
+            .par_iter()
             .flat_map_iter(|(_, derivation)| derivation.outputs.values())
             .filter_map(|output| Some(output.content.get_blob()?.id))
             .filter(|&id| !self.check_blob(id).unwrap_or(false))
@@ -169,8 +173,8 @@ impl Mirror {
 
     async fn remove_ids_stored_by_peers(&self, missing_ids: &mut HashSet<BlobId>) {
         for ids in Vec::from_iter(missing_ids.iter().copied()).chunks(MAX_QUERY_LENGTH) {
-            let (mut answers, other_count) =
-                (self.fetch_peer_states(ids), missing_ids.len() - ids.len());
+            let mut answers = self.fetch_peer_states(ids);
+            let other_count = missing_ids.len() - ids.len();
             while missing_ids.len() > other_count
                 && let Some((_, answer)) = answers.next().await
             {
@@ -195,7 +199,8 @@ impl Mirror {
             self.state
                 .read(|state| Ok(state.get_package(&derivation.package)?.recipe.clone()))
         };
-        let (mut stack, mut dependents) = (Vec::new(), HashMap::<_, Vec<_>>::new());
+        let mut stack = Vec::new();
+        let mut dependents = HashMap::<_, Vec<_>>::new();
         for (id, derivation) in derivations.iter().filter(|_| !missing_ids.is_empty()) {
             for (index, dependency) in derivation.dependencies.iter().enumerate() {
                 dependents.entry(dependency).or_default().push((id, index));
@@ -208,7 +213,8 @@ impl Mirror {
                 stack.extend(is_missing.then_some((id, name)));
             }
         }
-        let (mut visited, mut names) = (HashSet::new(), Vec::new());
+        let mut visited = HashSet::new();
+        let mut names = Vec::new();
         let mut unserved_ids = HashSet::new();
         while let Some((id, output)) = stack.pop() {
             if !visited.insert((id, output)) {
@@ -235,11 +241,14 @@ impl Mirror {
                     .outputs
                     .values()
                     .any(|output| output.content.is_local());
-                if (get_recipe(dependent)?.dependencies.iter().nth(index)).is_some_and(
-                    |(input, kind)| {
+                if get_recipe(dependent)?
+                    .dependencies
+                    .iter()
+                    .nth(index)
+                    .is_some_and(|(input, kind)| {
                         input.output == *output && (is_local || *kind == DependencyKind::Runtime)
-                    },
-                ) {
+                    })
+                {
                     stack.extend(dependent.outputs.keys().map(|name| (dependent_id, name)));
                 }
             }

@@ -35,7 +35,9 @@ pub(crate) async fn get_disputes(
             .map(|logged| mirror.rank_disputes(&logged))
             .transpose()
     };
-    (mirror.run_blocking(rank).await)
+    mirror
+        .run_blocking(rank)
+        .await
         .map_err(HttpError::unavailable)?
         .map(Json)
         .ok_or_else(|| HttpError::not_found(format!("the mirror has not seen release {sequence}")))
@@ -60,7 +62,9 @@ impl Mirror {
             list_packages(&Objects(self), logged.release.root).map_err(io::Error::other)?;
         let graph = PackageGraph::new(packages).map_err(io::Error::other)?;
         let rows = self.load_derivations(logged, &AvailabilityQuery::default())?;
-        let derivations: Vec<_> = (graph.compute_derivation_ids().iter())
+        let derivations: Vec<_> = graph
+            .compute_derivation_ids()
+            .iter()
             .map(|id| {
                 rows.get(id)
                     .map(Arc::as_ref)
@@ -79,10 +83,14 @@ impl Mirror {
             disputes.extend(cost.map(|cost| (index, cost)));
         }
         let mut local_costs = Vec::from_iter(
-            (disputes.iter_mut()).filter(|(_, cost)| !cost.local_outputs.is_empty()),
+            disputes
+                .iter_mut()
+                .filter(|(_, cost)| !cost.local_outputs.is_empty()),
         );
         let recipes = Vec::from_iter(
-            (local_costs.iter()).map(|(index, _)| &*graph.get_package(*index).recipe),
+            local_costs
+                .iter()
+                .map(|(index, _)| &*graph.get_package(*index).recipe),
         );
         let charter = self
             .state
@@ -136,7 +144,9 @@ fn count_affected_installs(
     disputes: &mut [(PackageIndex, DisputeCost)],
 ) {
     let is_local = |index: PackageIndex, output: &OutputName| {
-        (derivations[index as usize].outputs.get(output))
+        derivations[index as usize]
+            .outputs
+            .get(output)
             .is_some_and(|each| each.content.is_local())
     };
     // For each package, the disputes that a bound output needs, and those that a local one needs.

@@ -92,9 +92,12 @@ impl Mirror {
     /// Returns whether the disk could fill during the pause after a pass that returned
     /// `remaining_bytes`. It blocks.
     fn needs_early_pass(&self, remaining_bytes: u64) -> io::Result<bool> {
-        let (limits, directory) = (&self.store.limits, &self.store.directory);
+        let limits = &self.store.limits;
+        let directory = &self.store.directory;
         let usage = self.store.database.read(budget::read_usage)?;
-        let available_bytes = (directory.read_free_bytes()?).saturating_sub(limits.min_free_bytes);
+        let available_bytes = directory
+            .read_free_bytes()?
+            .saturating_sub(limits.min_free_bytes);
         let max_added_bytes = limits.max_bound_bytes.min(available_bytes) / HEADROOM_DIVISOR;
         Ok(usage.size.saturating_sub(remaining_bytes) > max_added_bytes
             || self.refused_bytes.load(Relaxed) > 0)
@@ -103,10 +106,8 @@ impl Mirror {
     /// Runs one pass. Returns the size of the bound blobs that remain, without those that were bound
     /// during the pass. It blocks.
     pub(crate) fn evict_outputs(&self) -> io::Result<u64> {
-        let (usage, max_size) = (
-            self.store.database.read(budget::read_usage)?,
-            self.store.limits.max_bound_bytes,
-        );
+        let usage = self.store.database.read(budget::read_usage)?;
+        let max_size = self.store.limits.max_bound_bytes;
         if usage.size <= max_size {
             return Ok(usage.size);
         }
@@ -135,14 +136,18 @@ impl Mirror {
         max_sequence: u64,
         evicted_ids: &mut Vec<BlobId>,
     ) -> io::Result<u64> {
-        let (live_ids, now) = (self.list_live_blobs()?, get_unix_time().as_secs());
-        let (limits, directory) = (&self.store.limits, &self.store.directory);
+        let live_ids = self.list_live_blobs()?;
+        let now = get_unix_time().as_secs();
+        let limits = &self.store.limits;
+        let directory = &self.store.directory;
         let target_size = self.get_target_size();
-        let target_free_bytes = (limits
+        let target_free_bytes = limits
             .min_free_bytes
-            .saturating_mul(PROTECTION_RESERVE_FACTOR))
-        .saturating_add(self.refused_bytes.swap(0, Relaxed));
-        let (mut last_sequence, mut evicted_bytes, mut failed_urls) = (0, 0, HashSet::new());
+            .saturating_mul(PROTECTION_RESERVE_FACTOR)
+            .saturating_add(self.refused_bytes.swap(0, Relaxed));
+        let mut last_sequence = 0;
+        let mut evicted_bytes = 0;
+        let mut failed_urls = HashSet::new();
         let is_replaying = !self.store.is_complete()?;
         // During a replay on an empty disk, all that other mirrors have evicted looks lost. That must
         // not keep the absent dependents expected, or history would be rebuilt.
@@ -153,17 +158,21 @@ impl Mirror {
             let mut excess_bytes = usage.size.saturating_sub(target_size);
             let free_bytes = directory.read_free_bytes()?;
             let is_disk_short = free_bytes < target_free_bytes;
-            let (mut expected_free_bytes, deferred_bytes) =
-                (free_bytes, self.deferred_bytes.load(Relaxed));
-            let candidates = self.store.database.read(|reader| match excess_bytes > 0 {
-                true => budget::list_candidates(reader, last_sequence, CANDIDATES_PER_TRANSACTION),
-                false => Ok(Vec::new()),
+            let mut expected_free_bytes = free_bytes;
+            let deferred_bytes = self.deferred_bytes.load(Relaxed);
+            let candidates = self.store.database.read(|reader| {
+                if excess_bytes > 0 {
+                    budget::list_candidates(reader, last_sequence, CANDIDATES_PER_TRANSACTION)
+                } else {
+                    Ok(Vec::new())
+                }
             })?;
-            let (mut evictions, mut queried_ids) = (Vec::new(), Vec::new());
+            let mut evictions = Vec::new();
+            let mut queried_ids = Vec::new();
             let candidate_ids = Vec::from_iter(candidates.iter().map(|each| each.1.id));
             let mut redundant_ids = None;
-            let (previous_sequence, charter_sequence) =
-                (last_sequence, self.get_charter_sequence());
+            let previous_sequence = last_sequence;
+            let charter_sequence = self.get_charter_sequence();
             for (
                 sequence,
                 budget::Candidate {
@@ -288,8 +297,9 @@ impl Mirror {
             self.store.clear_request(id)?;
             if let Some((blob, retention)) = self.find_evicted_output(id)? {
                 let size = self.estimate_disk_size(blob);
-                let row =
-                    (self.store).update(|update| update.retain_blob(blob, retention, || size))?;
+                let row = self
+                    .store
+                    .update(|update| update.retain_blob(blob, retention, || size))?;
                 if let Some(row) = row.filter(|row| row.file.is_none()) {
                     self.queue_blob(id, row, cause);
                 }
@@ -302,10 +312,16 @@ impl Mirror {
         &self,
         id: BlobId,
     ) -> io::Result<Option<(BlobRef, Retention)>> {
-        if (self.store.find_row(id)?).is_some_and(|row| row.retention.is_bound()) {
+        if self
+            .store
+            .find_row(id)?
+            .is_some_and(|row| row.retention.is_bound())
+        {
             return Ok(None);
         }
-        let output = (self.state).read(|state| find_recomputable_output(state, id))?;
+        let output = self
+            .state
+            .read(|state| find_recomputable_output(state, id))?;
         Ok(output.map(|(blob, action)| (blob, Retention::Recomputable(action))))
     }
 
@@ -325,8 +341,8 @@ impl Mirror {
                     .read(|state| list_members(state, &channel, u64::MAX))?,
             );
         }
-        let (mut stack, mut blob_ids) =
-            (Vec::from_iter(visited_ids.iter().copied()), HashSet::new());
+        let mut stack = Vec::from_iter(visited_ids.iter().copied());
+        let mut blob_ids = HashSet::new();
         while let Some(id) = stack.pop() {
             self.state.read(|state| {
                 let derivation = state.get_derivation(&id)?;
@@ -369,7 +385,8 @@ impl Mirror {
         let actions = self
             .state
             .read(|state| Ok(Vec::from_iter(state.list_open_actions().copied())))?;
-        let (mut visited_ids, mut blob_ids) = (HashSet::new(), Vec::new());
+        let mut visited_ids = HashSet::new();
+        let mut blob_ids = Vec::new();
         for action in actions {
             let spec = self.state.read(|state| state.get_spec(&action))?;
             let mut stack = spec.map(|spec| spec.inputs).unwrap_or_default();
@@ -420,9 +437,10 @@ impl Mirror {
         })?;
         if let Some(row) = row {
             // A table that is being rebuilt lacks the rows of lost outputs too.
-            let cause = match self.store.is_complete()? {
-                true => Cause::Restoration,
-                false => Cause::Damage,
+            let cause = if self.store.is_complete()? {
+                Cause::Restoration
+            } else {
+                Cause::Damage
             };
             self.queue_blob(id, row, cause);
         }
@@ -432,7 +450,11 @@ impl Mirror {
     /// Returns whether `blob`, with the queued blobs, leaves `reserved_bytes` free. It blocks.
     pub(crate) fn has_space_for(&self, blob: BlobRef, reserved_bytes: u64) -> io::Result<bool> {
         let queued_bytes = self.repairs.lock().get_bound_bytes();
-        let free_bytes = (self.store.directory.read_free_bytes()?).saturating_sub(queued_bytes);
+        let free_bytes = self
+            .store
+            .directory
+            .read_free_bytes()?
+            .saturating_sub(queued_bytes);
         Ok(free_bytes.saturating_sub(reserved_bytes) >= blob.size)
     }
 

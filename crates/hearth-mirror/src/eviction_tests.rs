@@ -13,7 +13,9 @@ fn bind_source(mirror: &Mirror, id_byte: u8, size: u64) -> BlobRef {
     let id = BlobId([id_byte; 32]);
     let blob = BlobRef { id, size };
     let store = &mirror.store;
-    (store.update(|update| update.retain_blob(blob, Retention::Source, || size))).unwrap();
+    store
+        .update(|update| update.retain_blob(blob, Retention::Source, || size))
+        .unwrap();
     blob
 }
 

@@ -37,7 +37,9 @@ pub struct FsckReport {
 /// With `should_repair` it deletes the corrupt ones, and the node fetches them again.
 pub fn check_directory(data_directory: &Path, should_repair: bool) -> io::Result<FsckReport> {
     let directory = BlobDirectory::open_read_only(data_directory);
-    let results: Vec<_> = (directory.list_ids()?.into_par_iter())
+    let results: Vec<_> = directory
+        .list_ids()?
+        .into_par_iter()
         .map(|id| (id, directory.verify(id)))
         .collect();
     let mut report = FsckReport::default();
@@ -74,9 +76,10 @@ pub fn check_table(
     let temporary = tempfile::tempdir()?;
     let list_lasting_ids = || {
         // 8aa4b1e wrote neither file, and evicted no bound blob.
-        let table_path = match path.exists() || data_directory.join(STATE_FILE).exists() {
-            true => path.clone(),
-            false => derive_table(data_directory, genesis, &temporary.path().join("derived"))?,
+        let table_path = if path.exists() || data_directory.join(STATE_FILE).exists() {
+            path.clone()
+        } else {
+            derive_table(data_directory, genesis, &temporary.path().join("derived"))?
         };
         let list_ids =
             || list_missing_ids(data_directory, &table_path, temporary.path(), &placement);

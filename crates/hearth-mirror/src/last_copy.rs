@@ -54,9 +54,9 @@ pub(crate) async fn check_primary_blobs(
     let flags = query_blobs(&mirror, ids, is_kept).await?;
     if flags.0.contains(&true) {
         // After a crash, a file without its row counts as an unbound upload, which may be evicted.
-        (mirror.state_queries[1]
+        mirror.state_queries[1]
             .run_step(&mirror, Mirror::flush_table)
-            .await?)
+            .await?
             .map_err(HttpError::unavailable)?;
     }
     Ok(flags)
@@ -133,8 +133,9 @@ impl Mirror {
         let present_ids =
             HashSet::<_>::from_iter(ids.iter().filter(|each| each.1).map(|each| each.0));
         let copies = self.query_other_copies(ids.iter().map(|&(id, _)| id), failed_urls)?;
-        let (present, mut confirmed): (Copies, Copies) =
-            (copies.into_iter()).partition(|(blob, _)| present_ids.contains(&blob.id));
+        let (present, mut confirmed): (Copies, Copies) = copies
+            .into_iter()
+            .partition(|(blob, _)| present_ids.contains(&blob.id));
         confirmed.extend(self.filter_copies(present, failed_urls, verify_copies));
         Ok(confirmed.into_keys().map(|blob| blob.id).collect())
     }
@@ -176,7 +177,8 @@ impl Mirror {
             // `url_overrides` may map two mirrors to one.
             let urls = &HashSet::from_iter(urls) - failed_urls;
             if urls.len() >= MIN_COPY_COUNT {
-                (urls.into_iter()).for_each(|url| queries.entry(url).or_default().push(blob));
+                urls.into_iter()
+                    .for_each(|url| queries.entry(url).or_default().push(blob));
             }
         }
         let send_query = |(url, blobs): (String, _)| {
@@ -186,10 +188,13 @@ impl Mirror {
         let task = tokio::spawn(join_all(queries.into_iter().map(send_query)));
         let mut copies = Copies::new();
         // Only a shutdown cancels the task.
-        for (url, (blobs, has_answered)) in
-            (tokio::runtime::Handle::current().block_on(task)).unwrap_or_default()
+        for (url, (blobs, has_answered)) in tokio::runtime::Handle::current()
+            .block_on(task)
+            .unwrap_or_default()
         {
-            (blobs.into_iter()).for_each(|blob| copies.entry(blob).or_default().push(url.clone()));
+            blobs
+                .into_iter()
+                .for_each(|blob| copies.entry(blob).or_default().push(url.clone()));
             failed_urls.extend((!has_answered).then_some(url));
         }
         copies.retain(|_, urls| urls.len() >= MIN_COPY_COUNT);
@@ -233,7 +238,10 @@ impl Mirror {
     /// Records the outputs of commands that 4ae497b or an earlier version evicted, once. It blocks.
     pub(crate) fn record_earlier_evictions(&self) -> io::Result<()> {
         let database = &self.store.database;
-        if (database.read(|reader| reader.get(HAS_ALL_DELEGATIONS, &()))?).is_some() {
+        if database
+            .read(|reader| reader.get(HAS_ALL_DELEGATIONS, &()))?
+            .is_some()
+        {
             return Ok(());
         }
         for id in self.state.read(|state| state.list_produced_blobs())? {
@@ -271,12 +279,14 @@ impl Mirror {
         let Some((blob, _)) = self.find_evicted_output(id)? else {
             return Ok(false);
         };
-        let (database, limits) = (&self.store.database, &self.store.limits);
+        let database = &self.store.database;
+        let limits = &self.store.limits;
         let marker = database.read(|reader| reader.get(HAS_REPLAY_EVICTIONS, &()))?;
         let used_size = database.read(budget::read_usage)?.size;
-        let reserve = match used_size + budget::round_size(blob.size) <= self.get_target_size() {
-            true => Some(limits.get_low_space_bytes()),
-            false => self.find_third_copy_reserve(id, is_peer_within_budget)?,
+        let reserve = if used_size + budget::round_size(blob.size) <= self.get_target_size() {
+            Some(limits.get_low_space_bytes())
+        } else {
+            self.find_third_copy_reserve(id, is_peer_within_budget)?
         };
         match (reserve, marker) {
             (None, _) => Ok(false),
@@ -318,10 +328,8 @@ mod tests {
         directory.remove(absent.id).unwrap();
         let router = BlobServer::new(directory, 0, Arc::new(())).create_router();
         let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
-        let (url, http) = (
-            listener.get_url(),
-            build_client(&Default::default()).unwrap(),
-        );
+        let url = listener.get_url();
+        let http = build_client(&Default::default()).unwrap();
         tokio::spawn(listener.serve(router, CancellationToken::new()));
         assert_eq!(verify_copies(http, url, blobs.into()).await.0, [intact]);
     }

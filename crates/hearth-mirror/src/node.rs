@@ -198,7 +198,8 @@ impl Mirror {
         let get_amendments = axum::routing::get(async move || log.encode_amendments());
         let uploads =
             create_upload_route().route_layer(from_fn_with_state(self.clone(), admit_upload));
-        (routes::create_query_router().merge(run_logs::create_router()))
+        routes::create_query_router()
+            .merge(run_logs::create_router())
             .route_layer(from_fn_with_state(self.clone(), admit_query))
             .merge(routes::create_repair_router())
             .route(BLOB_ROUTE, uploads)
@@ -240,7 +241,10 @@ impl Mirror {
                 .into_iter()
                 .chain([blob_cache])
             {
-                (self.metrics.cache_bytes.get_or_create(&[("cache", name)])).set(size as i64);
+                self.metrics
+                    .cache_bytes
+                    .get_or_create(&[("cache", name)])
+                    .set(size as i64);
             }
             tokio::time::sleep(BLOB_CACHE_LIFETIME).await;
         }
@@ -252,7 +256,10 @@ impl Mirror {
             tokio::time::sleep(FLUSH_INTERVAL).await;
             let flush = |mirror: &Self| {
                 mirror.repairs.lock().record_heartbeat(Instant::now());
-                (mirror.measure_free_space().and(mirror.flush_table())).and(mirror.update_gauges())
+                mirror
+                    .measure_free_space()
+                    .and(mirror.flush_table())
+                    .and(mirror.update_gauges())
             };
             if let Err(error) = self.run_blocking(flush).await {
                 self.report_disk_error(&error);
@@ -263,14 +270,15 @@ impl Mirror {
     /// It blocks.
     pub(crate) fn flush_table(&self) -> io::Result<()> {
         // A failed flush discards the latest rows.
-        (self.store.database.flush()).inspect_err(|_| self.scan_requests.request_scan())
+        self.store
+            .database
+            .flush()
+            .inspect_err(|_| self.scan_requests.request_scan())
     }
 
     fn measure_free_space(&self) -> io::Result<()> {
-        let (free_bytes, min_bytes) = (
-            self.store.measure_free_space()?,
-            self.store.limits.min_free_bytes,
-        );
+        let free_bytes = self.store.measure_free_space()?;
+        let min_bytes = self.store.limits.min_free_bytes;
         let is_space_low = free_bytes < min_bytes.saturating_mul(2);
         self.uploads.receiver.expire_saved_uploads(is_space_low);
         *self.disk_shortage.lock() = (free_bytes < min_bytes).then_some(free_bytes);
@@ -290,7 +298,9 @@ impl Mirror {
             .set(repairs.count_lost_outputs() as i64);
         drop(repairs);
         self.store.database.read(|reader| {
-            let variant_size = (VARIANT_POOLS.iter().map(|pool| pool.read_used_size(reader)))
+            let variant_size = VARIANT_POOLS
+                .iter()
+                .map(|pool| pool.read_used_size(reader))
                 .sum::<io::Result<u64>>()?;
             metrics
                 .bound_bytes
@@ -308,12 +318,11 @@ impl Mirror {
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
-        let (mirror, permit) = (
-            self.clone(),
-            self.blocking_queue
-                .wait_for(self.blocking_permits.clone().acquire_owned())
-                .await,
-        );
+        let mirror = self.clone();
+        let permit = self
+            .blocking_queue
+            .wait_for(self.blocking_permits.clone().acquire_owned())
+            .await;
         hearth_transfer::run_blocking(move || (work(&mirror), permit).0).await
     }
 
@@ -337,7 +346,9 @@ impl Mirror {
     }
 
     pub(crate) fn check_health(&self) -> Result<(), String> {
-        (self.log.check_divergence()).map_err(|error| error.to_string())?;
+        self.log
+            .check_divergence()
+            .map_err(|error| error.to_string())?;
         let mut problems = Vec::from_iter(self.check_caught_up().err());
         let age = self.evidence.get_checkpoint_age();
         if problems.is_empty() && age > MAX_CHECKPOINT_AGE {
@@ -388,7 +399,8 @@ impl Mirror {
 
     /// `history` has the charters up to `charter`, the oldest first.
     pub(crate) fn adopt_charter(&self, charter: Charter, history: &[&Charter]) {
-        let (own_url, overrides) = (self.config.url.as_deref(), &self.config.url_overrides);
+        let own_url = self.config.url.as_deref();
+        let overrides = &self.config.url_overrides;
         self.log.update_replicas(&charter);
         let mut sources = Source::list_mirrors(&charter, |url| overrides.resolve_url(url));
         let placement = Placement::new(charter, history, own_url, overrides);
@@ -396,11 +408,16 @@ impl Mirror {
             let own_source = sources.remove(own_index);
             sources.retain(|source| *source != own_source);
         }
-        let former_sources = (placement.former_urls.iter()).map(|url| Source::parse(url));
-        (self.handover_fetcher).set_sources(former_sources.chain(sources.clone()).collect());
+        let former_sources = placement.former_urls.iter().map(|url| Source::parse(url));
+        self.handover_fetcher
+            .set_sources(former_sources.chain(sources.clone()).collect());
         self.output_fetcher.set_sources(sources.clone());
-        sources
-            .extend((self.log.list_urls().iter()).map(|url| Source::new(url, SourceRole::Nearby)));
+        sources.extend(
+            self.log
+                .list_urls()
+                .iter()
+                .map(|url| Source::new(url, SourceRole::Nearby)),
+        );
         self.source_fetcher.set_sources(sources);
         let mut current = self.placement.write();
         if current.charter.services.mirror_urls != placement.charter.services.mirror_urls {
@@ -445,10 +462,8 @@ pub(crate) mod tests {
         configure: impl FnOnce(&mut Config),
     ) -> (tempfile::TempDir, Arc<Mirror>) {
         let root = tempfile::tempdir().unwrap();
-        let (trust_file, log) = (
-            root.path().join("trust.toml"),
-            TestLog::with_genesis(3, |_| ()),
-        );
+        let trust_file = root.path().join("trust.toml");
+        let log = TestLog::with_genesis(3, |_| ());
         std::fs::write(&trust_file, hearth_api::format_trust_file(&log.genesis)).unwrap();
         let mut config = Config::new(
             ([127, 0, 0, 1], 0).into(),

@@ -75,7 +75,9 @@ impl PeerTable {
         self.remove_expired(now);
         let network = self.hash_network(client);
         let start = (network, rand::random());
-        let nearby = (self.peers.range(start..=(network, u64::MAX)))
+        let nearby = self
+            .peers
+            .range(start..=(network, u64::MAX))
             .chain(self.peers.range((network, 0)..start));
         let distant = (0..MAX_HINT_COUNT).filter_map(|_| {
             let (&(network, _), _) = self
@@ -123,7 +125,9 @@ async fn add_peer(
         )));
     }
     let address = SocketAddr::new(client.ip().to_canonical(), port);
-    (table.lock().add_peer(address, Instant::now()))
+    table
+        .lock()
+        .add_peer(address, Instant::now())
         .then_some(())
         .ok_or_else(|| HttpError::new(StatusCode::TOO_MANY_REQUESTS, "the peer list is full"))
 }

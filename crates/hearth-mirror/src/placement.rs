@@ -42,20 +42,23 @@ impl Placement {
             |&index: &usize| !is_own(&urls[index]) && !urls[..index].contains(&urls[index]);
         let peer_indexes = Vec::from_iter((0..urls.len()).filter(is_peer));
         Self {
-            list_sequence: (history.iter().rev())
+            list_sequence: history
+                .iter()
+                .rev()
                 .take_while(|charter| charter.services.mirror_urls == *urls)
                 .last()
                 .map_or(charter.sequence, |charter| charter.sequence),
-            former_urls: (history
+            former_urls: history
                 .iter()
                 .rev()
-                .flat_map(|charter| &charter.services.mirror_urls))
-            .filter(|url| !is_own(url) && seen_urls.insert(url))
-            .take(MAX_FORMER_MIRROR_COUNT)
-            .map(|url| overrides.resolve_url(url))
-            .collect(),
+                .flat_map(|charter| &charter.services.mirror_urls)
+                .filter(|url| !is_own(url) && seen_urls.insert(url))
+                .take(MAX_FORMER_MIRROR_COUNT)
+                .map(|url| overrides.resolve_url(url))
+                .collect(),
             own_index: urls.iter().position(is_own),
-            peer_urls: (peer_indexes.iter())
+            peer_urls: peer_indexes
+                .iter()
                 .map(|&index| overrides.resolve_url(&urls[index]))
                 .collect(),
             peer_indexes,
@@ -66,7 +69,8 @@ impl Placement {
     /// Returns the position of this mirror in the placement order of `id`, if the charter lists it.
     pub(crate) fn find_rank(&self, id: BlobId) -> Option<usize> {
         let own_index = self.own_index?;
-        (rank_mirrors(id, &self.charter.services.mirror_urls).iter())
+        rank_mirrors(id, &self.charter.services.mirror_urls)
+            .iter()
             .position(|&index| index == own_index)
     }
 
@@ -85,7 +89,8 @@ impl Placement {
             let position = self.peer_indexes.binary_search(&index).ok()?;
             Some(self.peer_urls[position].clone())
         };
-        (rank_mirrors(id, &self.charter.services.mirror_urls).into_iter())
+        rank_mirrors(id, &self.charter.services.mirror_urls)
+            .into_iter()
             .take(COPY_COUNT)
             .filter_map(find_url)
             .collect()
@@ -95,8 +100,11 @@ impl Placement {
     pub(crate) fn is_holder(&self, id: BlobId) -> bool {
         let urls = &self.charter.services.mirror_urls;
         urls.len() <= COPY_COUNT
-            || (self.own_index).is_none_or(|index| {
-                (rank_mirrors(id, urls).iter().take(COPY_COUNT)).any(|&each| each == index)
+            || self.own_index.is_none_or(|index| {
+                rank_mirrors(id, urls)
+                    .iter()
+                    .take(COPY_COUNT)
+                    .any(|&each| each == index)
             })
     }
 }

@@ -16,7 +16,8 @@ pub(crate) async fn fetch_blob_ref(
     id: BlobId,
     headers: HeaderMap,
 ) -> anyhow::Result<BlobRef> {
-    let request = (http.get(format!("{url}/{}", get_blob_path(id))))
+    let request = http
+        .get(format!("{url}/{}", get_blob_path(id)))
         .headers(headers)
         .header(RANGE, format!("bytes=0-{}", PREAMBLE_BYTES - 1))
         .timeout(PREAMBLE_TIMEOUT);

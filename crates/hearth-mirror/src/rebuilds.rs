@@ -67,7 +67,10 @@ impl<'a> RebuildCheck<'a> {
             Some(action) if self.check_node(Node::Run(action))? => {
                 state.read(|state| classify_job(state, &action))
             }
-            _ => Ok((self.mirror.is_from_earlier_sandbox(id)?).then_some(EvictableCopies::Absent)),
+            _ => Ok(self
+                .mirror
+                .is_from_earlier_sandbox(id)?
+                .then_some(EvictableCopies::Absent)),
         }
     }
 
@@ -76,7 +79,8 @@ impl<'a> RebuildCheck<'a> {
         let mut stack = vec![(None, vec![root])];
         while let Some((_, needs)) = stack.last_mut() {
             let Some(need) = needs.pop() else {
-                (self.results).extend(stack.pop().and_then(|(node, _)| Some((node?, true))));
+                self.results
+                    .extend(stack.pop().and_then(|(node, _)| Some((node?, true))));
                 continue;
             };
             match self.results.get(&need) {
@@ -99,9 +103,10 @@ impl<'a> RebuildCheck<'a> {
             Node::Run(action) => state.read(|state| {
                 let spec = state.get_spec(&action)?;
                 let inputs = spec.map(|spec| spec.inputs.into_iter().map(Node::Closure).collect());
-                Ok(match is_sealed(state, &action)? {
-                    true => inputs,
-                    false => None,
+                Ok(if is_sealed(state, &action)? {
+                    inputs
+                } else {
+                    None
                 })
             }),
             Node::Closure(id) => {
@@ -189,9 +194,10 @@ fn classify_job(
     Ok(match &state.get_package(&origin.package)?.recipe.job {
         // The binary that built an older command may have had another executor or sandbox.
         Job::Command(job) => job.profile.get_seal_parameters().map(|_| {
-            match job.profile.get_version() == SANDBOX_VERSION && origin.format == Format::V3 {
-                true => EvictableCopies::Redundant,
-                false => EvictableCopies::Absent,
+            if job.profile.get_version() == SANDBOX_VERSION && origin.format == Format::V3 {
+                EvictableCopies::Redundant
+            } else {
+                EvictableCopies::Absent
             }
         }),
         Job::Synthetic(job) => (job.nondeterminism_ppm == 0).then_some(EvictableCopies::All),

@@ -96,12 +96,19 @@ async fn get_blob_states(
     };
     // A builder relies on `Stored`, and a handover on `Missing`.
     let counts_unchecked = query.as_deref() == Some(UNCHECKED_FILES_QUERY);
-    let resolve_state = |result: io::Result<Option<BlobState>>| match counts_unchecked {
-        true => Ok((result.map_err(HttpError::unavailable)?).unwrap_or(BlobState::Stored)),
-        false => Ok(result.ok().flatten().unwrap_or(BlobState::Missing)),
+    let resolve_state = |result: io::Result<Option<BlobState>>| {
+        if counts_unchecked {
+            Ok(result
+                .map_err(HttpError::unavailable)?
+                .unwrap_or(BlobState::Stored))
+        } else {
+            Ok(result.ok().flatten().unwrap_or(BlobState::Missing))
+        }
     };
     let Borsh(results) = query_blobs(&mirror, ids, get_state).await?;
-    (results.into_iter().map(resolve_state))
+    results
+        .into_iter()
+        .map(resolve_state)
         .collect::<Result<_, _>>()
         .map(Borsh)
 }
@@ -114,9 +121,10 @@ pub(crate) async fn query_blobs<T: Send + 'static>(
 ) -> Result<Borsh<Vec<T>>, HttpError> {
     check_blob_count(ids.len(), MAX_QUERIED_BLOB_COUNT)?;
     // A query of one step is limited by the queue of steps alone, so long ones cannot displace it.
-    let _permits = match ids.len() > IDS_PER_STEP {
-        true => Some(mirror.long_queries.admit_query(ids.len()).await?),
-        false => None,
+    let _permits = if ids.len() > IDS_PER_STEP {
+        Some(mirror.long_queries.admit_query(ids.len()).await?)
+    } else {
+        None
     };
     let queue = &mirror.state_queries[usize::from(ids.len() > MAX_BRIEF_QUERY_LENGTH)];
     let mut states = Vec::with_capacity(ids.len());
@@ -145,9 +153,17 @@ async fn sync_blobs(
     State(mirror): State<Arc<Mirror>>,
     Borsh(request): Borsh<Signed<SyncRequest>>,
 ) -> Result<Borsh<Vec<bool>>, HttpError> {
-    let (signer, blobs) = (request.signer, &request.body.blobs);
+    let signer = request.signer;
+    let blobs = &request.body.blobs;
     check_blob_count(blobs.len(), MAX_SYNCED_BLOB_COUNT)?;
-    if !(mirror.placement.read().charter.services.schedulers.iter()).any(|each| each.key == signer)
+    if !mirror
+        .placement
+        .read()
+        .charter
+        .services
+        .schedulers
+        .iter()
+        .any(|each| each.key == signer)
     {
         return Err(HttpError::forbidden(format!(
             "key {signer} is not a scheduler's key"
@@ -165,7 +181,8 @@ async fn sync_blobs(
         )));
     }
     let ids = Vec::from_iter(blobs.iter().map(|blob| blob.id));
-    let (mut insertions, deadline) = (mirror.insertions.subscribe(), Instant::now() + SYNC_WAIT);
+    let mut insertions = mirror.insertions.subscribe();
+    let deadline = Instant::now() + SYNC_WAIT;
     let mut missing_ids = HashSet::new();
     // The remaining steps are dropped if the scheduler stops waiting.
     for blobs in blobs.chunks(IDS_PER_STEP).map(<[_]>::to_vec) {
@@ -176,10 +193,15 @@ async fn sync_blobs(
             }
             io::Result::Ok(missing_ids)
         };
-        missing_ids
-            .extend((mirror.run_blocking(start_copies).await).map_err(HttpError::unavailable)?);
+        missing_ids.extend(
+            mirror
+                .run_blocking(start_copies)
+                .await
+                .map_err(HttpError::unavailable)?,
+        );
     }
-    let unplaced_count = (missing_ids.iter())
+    let unplaced_count = missing_ids
+        .iter()
         .filter(|&&id| !mirror.placement.read().is_holder(id))
         .count();
     while missing_ids.len() > unplaced_count
@@ -199,7 +221,9 @@ fn verify_notice(mirror: &Mirror, headers: &HeaderMap) -> Option<PublicKey> {
     let is_recipient = {
         let placement = mirror.placement.read();
         let urls = &placement.charter.services.mirror_urls;
-        (placement.own_index).is_none_or(|index| urls[index] == notice.body.mirror_url)
+        placement
+            .own_index
+            .is_none_or(|index| urls[index] == notice.body.mirror_url)
     };
     is_recipient.then_some(notice.signer)
 }
@@ -210,7 +234,10 @@ async fn list_missing_blobs(
     headers: HeaderMap,
 ) -> Borsh<MissingBlobsPage> {
     if let Some(signer) = verify_notice(&mirror, &headers) {
-        (mirror.repairs.lock()).record_notice(std::time::Instant::now(), &signer);
+        mirror
+            .repairs
+            .lock()
+            .record_notice(std::time::Instant::now(), &signer);
     }
     // Until then the queue may hold outputs that exceed the disk budget.
     let key = query.key.filter(|_| mirror.check_caught_up().is_ok());

@@ -45,10 +45,8 @@ impl RunLogStore {
             .flatten()
         {
             let entry = entry?;
-            let (name, path) = (
-                entry.file_name().to_string_lossy().into_owned(),
-                entry.path(),
-            );
+            let name = entry.file_name().to_string_lossy().into_owned();
+            let path = entry.path();
             if name.starts_with(TEMPORARY_PREFIX) {
                 database.write(|_| ignore_not_found(fs_err::remove_file(path)))?;
             } else if let Ok(id) = name.parse()
@@ -127,7 +125,10 @@ async fn put_log(
             signed
                 .verify(&mirror.network)
                 .map_err(HttpError::forbidden)?;
-            (mirror.store.directory.check_free_space(body.len() as u64))
+            mirror
+                .store
+                .directory
+                .check_free_space(body.len() as u64)
                 .map_err(|error| HttpError::new(StatusCode::INSUFFICIENT_STORAGE, error))?;
             mirror
                 .run_logs

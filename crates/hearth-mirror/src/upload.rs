@@ -103,13 +103,19 @@ async fn put_blob(
     headers: HeaderMap,
     mut body: Body,
 ) -> Result<(), HttpError> {
-    if (body.size_hint().exact()).is_some_and(|size| size <= MAX_BUFFERED_BODY_BYTES) {
+    if body
+        .size_hint()
+        .exact()
+        .is_some_and(|size| size <= MAX_BUFFERED_BODY_BYTES)
+    {
         let stored = axum::body::to_bytes(body, MAX_BUFFERED_BODY_BYTES as usize).await;
         let stored = stored.map_err(HttpError::bad_request)?;
         body = Body::from(stored.clone());
-        let (mirror, headers) = (mirror.clone(), headers.clone());
+        let mirror = mirror.clone();
+        let headers = headers.clone();
         let store_upload = move || {
-            (mirror.store_small_upload(id, &headers, &stored))
+            mirror
+                .store_small_upload(id, &headers, &stored)
                 .inspect_err(|_| _ = mirror.metrics.refused_upload_count.inc())
         };
         if run_disk_step(store_upload).await? {
@@ -121,13 +127,16 @@ async fn put_blob(
             discard_body(body).await;
             return Ok(());
         };
-        let stored_size = (body.size_hint().exact()).ok_or_else(|| {
+        let stored_size = body.size_hint().exact().ok_or_else(|| {
             HttpError::new(StatusCode::LENGTH_REQUIRED, "Content-Length is required")
         })?;
         check_stored_size(blob, stored_size)?;
         let eviction = mirror.begin_upload(operator, blob, stored_size).await?;
-        let stream = (body.into_data_stream()).take_until(eviction.clone().cancelled_owned());
-        let result = (receive_blob(&mirror.store.directory, blob, Body::from_stream(stream)).await)
+        let stream = body
+            .into_data_stream()
+            .take_until(eviction.clone().cancelled_owned());
+        let result = receive_blob(&mirror.store.directory, blob, Body::from_stream(stream))
+            .await
             .inspect_err(|error| mirror.report_write_error(error));
         mirror
             .end_upload(operator, blob, result.is_ok().then_some(stored_size))
@@ -152,10 +161,8 @@ async fn patch_blob(
             discard_body(body).await;
             return Ok(Borsh(ChunkResponse::Stored));
         };
-        let (request, receiver) = (
-            ChunkRequest::from_headers(&headers)?,
-            &mirror.uploads.receiver,
-        );
+        let request = ChunkRequest::from_headers(&headers)?;
+        let receiver = &mirror.uploads.receiver;
         if let Some(upload) = receiver.begin_upload(blob, request.encoding)? {
             let eviction = mirror
                 .begin_upload(operator, blob, request.encoding.stored_size)
@@ -168,9 +175,9 @@ async fn patch_blob(
                 eviction,
             ));
         }
-        (receiver
+        receiver
             .receive_chunk(blob, operator.0.into(), request, body)
-            .await)
+            .await
             .inspect_err(|error| mirror.report_write_error(error))
             .map(Borsh)
     })
@@ -221,7 +228,8 @@ impl Mirror {
             return Ok(true);
         }
         let authorization = UploadAuthorization::from_headers(headers, &self.network, id)?;
-        let (blob, stored_size) = (authorization.get_blob(), stored.len() as u64);
+        let blob = authorization.get_blob();
+        let stored_size = stored.len() as u64;
         let operator = self.find_operator(&authorization.get_signer());
         let Some(operator) = operator.filter(|_| blob.size <= FRAME_BYTES as u64) else {
             return Ok(false);
@@ -281,7 +289,9 @@ impl Mirror {
                 mirror.report_refused_blob(blob, stored_size, &error);
                 return Err(convert_upload_error(error.into()));
             }
-            (mirror.store.reserve_upload(operator, blob, stored_size))
+            mirror
+                .store
+                .reserve_upload(operator, blob, stored_size)
                 .map_err(HttpError::unavailable)
         };
         let error = match self.run_blocking(reserve).await {
@@ -301,7 +311,10 @@ impl Mirror {
         inserted_size: Option<u64>,
     ) -> Result<(), HttpError> {
         let update_store = move |mirror: &Self| {
-            (mirror.store.release_upload(operator, blob.id)).map_err(HttpError::unavailable)?;
+            mirror
+                .store
+                .release_upload(operator, blob.id)
+                .map_err(HttpError::unavailable)?;
             inserted_size.map_or(Ok(()), |stored_size| {
                 let insertion = mirror.record_insertion(blob, Some(operator));
                 mirror.confirm_upload(insertion.map_err(HttpError::unavailable)?, stored_size)

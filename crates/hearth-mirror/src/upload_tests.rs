@@ -12,11 +12,11 @@ const OPERATOR: OperatorId = OperatorId(0);
 /// Returns a bound output that is in the repair queue of `mirror`, and its archive.
 fn queue_output(mirror: &Mirror) -> (BlobRef, Vec<u8>) {
     let nar = Tree::from_contents(b"output".to_vec()).to_nar();
-    let (blob, retention) = (
-        BlobRef::from_nar(&nar),
-        Retention::Recomputable(ActionId([0; 32])),
-    );
-    let row = (mirror.store).update(|update| update.retain_blob(blob, retention, || 0));
+    let blob = BlobRef::from_nar(&nar);
+    let retention = Retention::Recomputable(ActionId([0; 32]));
+    let row = mirror
+        .store
+        .update(|update| update.retain_blob(blob, retention, || 0));
     mirror.queue_blob(blob.id, row.unwrap().unwrap(), Cause::Replication);
     (blob, nar)
 }
@@ -24,12 +24,13 @@ fn queue_output(mirror: &Mirror) -> (BlobRef, Vec<u8>) {
 #[tokio::test]
 async fn a_file_that_is_evicted_before_it_is_recorded_is_no_disk_error() {
     let (_root, mirror) = open_mirror();
-    let ((blob, nar), insertions) = (queue_output(&mirror), mirror.insertions.subscribe());
+    let (blob, nar) = queue_output(&mirror);
+    let insertions = mirror.insertions.subscribe();
     mirror.store.directory.insert_nar(&nar).unwrap();
-    (mirror
+    mirror
         .store
-        .update(|update| update.evict_output(blob.id, true)))
-    .unwrap();
+        .update(|update| update.evict_output(blob.id, true))
+        .unwrap();
     assert_eq!(
         mirror.record_insertion(blob, None).unwrap(),
         Insertion::Deleted
@@ -44,7 +45,8 @@ async fn a_file_that_is_evicted_before_it_is_recorded_is_no_disk_error() {
 #[tokio::test(start_paused = true)]
 async fn the_last_chunk_fails_if_its_file_is_deleted_before_it_is_recorded() {
     let (_root, mirror) = open_mirror();
-    let ((blob, nar), receiver) = (queue_output(&mirror), &mirror.uploads.receiver);
+    let (blob, nar) = queue_output(&mirror);
+    let receiver = &mirror.uploads.receiver;
     let stored = encode_nar(blob, &nar).unwrap();
     let stored_size = stored.len() as u64;
     let encoding = Encoding {
@@ -52,7 +54,8 @@ async fn the_last_chunk_fails_if_its_file_is_deleted_before_it_is_recorded() {
         stored_size,
     };
     // The open transaction delays the recording, and a blocking task keeps the clock paused.
-    let (evictor, (lock_sender, lock_receiver)) = (mirror.clone(), tokio::sync::oneshot::channel());
+    let evictor = mirror.clone();
+    let (lock_sender, lock_receiver) = tokio::sync::oneshot::channel();
     tokio::task::spawn_blocking(move || {
         evictor.store.update(|update| {
             lock_sender.send(()).unwrap();
@@ -65,7 +68,11 @@ async fn the_last_chunk_fails_if_its_file_is_deleted_before_it_is_recorded() {
     lock_receiver.await.unwrap();
     let upload = receiver.begin_upload(blob, encoding).unwrap().unwrap();
     let eviction = CancellationToken::new();
-    tokio::spawn((mirror.clone()).complete_upload(OPERATOR, blob, stored_size, upload, eviction));
+    tokio::spawn(
+        mirror
+            .clone()
+            .complete_upload(OPERATOR, blob, stored_size, upload, eviction),
+    );
     let send_chunk = |body| {
         let request = ChunkRequest {
             encoding,

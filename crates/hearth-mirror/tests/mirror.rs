@@ -97,11 +97,10 @@ async fn bound_outputs_and_sources_reach_their_three_holders() {
 async fn refuses_unauthorized_and_wrong_uploads() {
     let network = Network::start(1, AMPLE_BYTES).await;
     network.update_log(|log| log.revoke_key(KeyIndex(1))).await;
-    let ((blob, nar), (other_blob, other_nar)) = (create_nar(100), create_nar(101));
-    let (stored, other_stored) = (
-        encode_nar(blob, &nar).unwrap(),
-        encode_nar(other_blob, &other_nar).unwrap(),
-    );
+    let (blob, nar) = create_nar(100);
+    let (other_blob, other_nar) = create_nar(101);
+    let stored = encode_nar(blob, &nar).unwrap();
+    let other_stored = encode_nar(other_blob, &other_nar).unwrap();
     let create_header = |key_number, blob| network.sign_upload(key_number, blob).to_header_value();
     let [signer, victim] = [7, 0].map(|number| get_key(number).public_key().to_string());
     let forged_header = create_header(7, blob).replace(&signer, &victim);
@@ -234,11 +233,10 @@ async fn hints_name_the_announcers_own_address() {
 #[tokio::test(flavor = "multi_thread")]
 async fn cache_joins_requests_verifies_and_evicts() {
     let network = Network::start(1, AMPLE_BYTES).await;
-    let (root, listener) = (tempfile::tempdir().unwrap(), bind_listener());
-    let (url, directory) = (
-        listener.get_url(),
-        BlobDirectory::open_read_only(root.path()),
-    );
+    let root = tempfile::tempdir().unwrap();
+    let listener = bind_listener();
+    let url = listener.get_url();
+    let directory = BlobDirectory::open_read_only(root.path());
     let config = cache::Config {
         listen: listener.get_address(),
         tls: None,

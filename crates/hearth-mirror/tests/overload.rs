@@ -34,7 +34,9 @@ async fn announce_upload(network: &Network, seed: u8) {
     };
     let url = network.get_url(0, &format!("/{}", get_blob_path(blob.id)));
     let authorization = network.sign_upload(1, blob).to_header_value();
-    let request = (network.http.patch(url))
+    let request = network
+        .http
+        .patch(url)
         .header("hearth-authorization", authorization)
         .header("hearth-chunk", chunk.to_header_value());
     request.send().await.unwrap().error_for_status().unwrap();
@@ -46,13 +48,16 @@ async fn optional_uploads_are_refused_before_queries_begun_uploads_and_needed_ou
     let uploader = Uploader::new(network.http.clone(), &network.charter, str::to_owned);
     let try_upload = async |seed| {
         let (blob, nar) = create_nar(seed);
-        let (authorization, content) = (network.sign_upload(0, blob), Content::Nar(nar.into()));
-        (uploader
+        let authorization = network.sign_upload(0, blob);
+        let content = Content::Nar(nar.into());
+        uploader
             .upload_to_mirror(&authorization, content, None)
-            .await)
+            .await
             .is_ok()
     };
-    let (optional_seed, begun_seed, needed_seed) = (0, 1, 2);
+    let optional_seed = 0;
+    let begun_seed = 1;
+    let needed_seed = 2;
     let wait_for_metric = async |line: &str| {
         wait_until(async || network.fetch_text(0, "/metrics").await.contains(line)).await
     };

@@ -128,7 +128,7 @@ impl Election {
 
     /// Whether this node has a mirror deficit, and a peer without a stalled duty has a smaller one.
     pub fn is_cut_from_mirrors(&self, now: Millis) -> bool {
-        (self.list_live_peers(now))
+        self.list_live_peers(now)
             .any(|(_, peer)| compute_rank(peer.stalled_duties) < self.mirror_deficit)
     }
 
@@ -157,7 +157,9 @@ impl Election {
     pub fn handle_heartbeat(&mut self, now: Millis, node: NodeIndex, heartbeat: Heartbeat) {
         if node == self.node {
             self.sequence = self.sequence.max(heartbeat.sequence);
-        } else if (self.peers.get(&node))
+        } else if self
+            .peers
+            .get(&node)
             .is_none_or(|peer| peer.heartbeat.sequence < heartbeat.sequence)
         {
             let contact_at = now;
@@ -175,7 +177,8 @@ impl Election {
     /// machines that this node's planner knows.
     pub fn handle_tick(&mut self, now: Millis, machine_count: u64) -> (Role, Heartbeat) {
         if now >= std::mem::replace(&mut self.tick_at, now) + NODE_TIMEOUT_MS {
-            (self.resumed_at, self.outranked_since) = (now, None);
+            self.resumed_at = now;
+            self.outranked_since = None;
         }
         let has_just_resumed = now < self.resumed_at + NODE_TIMEOUT_MS;
         let peers = Vec::from_iter(self.list_live_peers(now));
@@ -183,7 +186,8 @@ impl Election {
             self.inbound_contact_at = now;
         }
         let stalled_duties = self.get_stalled_bits(now);
-        let has_polls = (self.last_poll_at)
+        let has_polls = self
+            .last_poll_at
             .is_some_and(|time| now < time + POLL_ATTEMPT_MS * self.node_count as Millis);
         let machine_count = machine_count.max(has_polls.into());
         // Of the nodes that no peer reaches, only those that builders reach can serve any.
@@ -197,7 +201,9 @@ impl Election {
         let mut heartbeat = Heartbeat {
             sequence: self.sequence,
             is_planner: self.role == Role::Planner,
-            is_eligible: (self.outranked_since).is_none_or(|time| now < time + HANDOVER_DELAY_MS),
+            is_eligible: self
+                .outranked_since
+                .is_none_or(|time| now < time + HANDOVER_DELAY_MS),
             stalled_duties,
             // After a pause the count is outdated, and must not displace a successor.
             machine_count: if has_just_resumed { 0 } else { machine_count },
@@ -220,7 +226,8 @@ impl Election {
     }
 
     fn list_live_peers(&self, now: Millis) -> impl Iterator<Item = (NodeIndex, Heartbeat)> {
-        (self.peers.iter())
+        self.peers
+            .iter()
             .filter(move |(_, peer)| now < peer.contact_at + NODE_TIMEOUT_MS)
             .map(|(node, peer)| (*node, peer.heartbeat))
     }
@@ -228,13 +235,14 @@ impl Election {
     fn get_stalled_bits(&self, now: Millis) -> u8 {
         let is_unreachable = now >= self.inbound_contact_at + STALL_TIMEOUT_MS;
         let first_bit = UNREACHABLE_BIT * u8::from(is_unreachable);
-        (self.list_stalled_duties(now)).fold(first_bit, |bits, duty| bits | duty.get_bit())
+        self.list_stalled_duties(now)
+            .fold(first_bit, |bits, duty| bits | duty.get_bit())
             | (self.mirror_deficit << MIRROR_DEFICIT_SHIFT)
     }
 
     /// Returns the live peers that no other node reaches.
     pub fn list_unreachable_peers(&self, now: Millis) -> Vec<NodeIndex> {
-        (self.list_live_peers(now))
+        self.list_live_peers(now)
             .filter(|(_, peer)| peer.stalled_duties & UNREACHABLE_BIT != 0)
             .map(|(node, _)| node)
             .collect()
@@ -243,7 +251,8 @@ impl Election {
     /// Whether no peer reaches this node, although one of them is healthy.
     pub fn is_unreachable(&self, now: Millis) -> bool {
         self.get_stalled_bits(now) & UNREACHABLE_BIT != 0
-            && (self.list_live_peers(now))
+            && self
+                .list_live_peers(now)
                 .any(|(_, peer)| compute_rank(peer.stalled_duties) <= MAX_MIRROR_DEFICIT)
     }
 
@@ -253,12 +262,15 @@ impl Election {
         let log_bits = Duty::AppendToLog.get_bit() | Duty::ReadLog.get_bit();
         self.get_stalled_bits(now) & log_bits != 0
             && self.list_live_peers(now).count() + 1 < self.node_count
-            && (self.list_live_peers(now)).all(|(_, peer)| peer.stalled_duties & log_bits != 0)
+            && self
+                .list_live_peers(now)
+                .all(|(_, peer)| peer.stalled_duties & log_bits != 0)
     }
 
     /// The node is unhealthy while any duty is stalled.
     pub fn list_stalled_duties(&self, now: Millis) -> impl Iterator<Item = Duty> {
-        (Duty::ALL.into_iter())
+        Duty::ALL
+            .into_iter()
             .filter(move |duty| now >= self.progress_times[*duty as usize] + STALL_TIMEOUT_MS)
     }
 
@@ -374,7 +386,10 @@ mod tests {
     #[test]
     fn a_planner_hands_over_to_a_healthy_node_with_a_smaller_mirror_deficit() {
         let mut group = Group::start();
-        (group.elections.iter_mut()).for_each(|election| election.set_mirror_deficit(1));
+        group
+            .elections
+            .iter_mut()
+            .for_each(|election| election.set_mirror_deficit(1));
         assert_eq!(group.run_for(60_000), [0]);
         assert!(!group.elections[0].is_cut_from_mirrors(group.now));
         group.elections[2].set_mirror_deficit(0);
@@ -399,7 +414,8 @@ mod tests {
     #[test]
     fn a_planner_that_nobody_reaches_hands_over_to_a_node_that_only_builders_reach() {
         let mut group = Group::start();
-        (group.unreachable_nodes, group.machine_counts) = (vec![0, 1, 2], [0; 3]);
+        group.unreachable_nodes = vec![0, 1, 2];
+        group.machine_counts = [0; 3];
         for _ in 0..10 {
             group.elections[2].record_poll(group.now);
             assert_eq!((group.run_for(10_000), group.takeover_count), (vec![2], 2));
@@ -455,7 +471,8 @@ mod tests {
     #[test]
     fn the_planner_with_more_machines_stays_after_a_partition() {
         let mut group = Group::start();
-        (group.machine_counts, group.isolated_node) = ([800, 1_700, 0], Some(0));
+        group.machine_counts = [800, 1_700, 0];
+        group.isolated_node = Some(0);
         assert_eq!(group.run_for(5_000), [0, 1]);
         group.isolated_node = None;
         assert_eq!(group.run_for(1_000), [1]);

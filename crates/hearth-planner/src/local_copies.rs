@@ -44,7 +44,10 @@ impl InputCopies<'_> {
     pub(crate) fn estimate_work(&self, now: Millis, machine: Option<KeyIndex>) -> LocalWork {
         let mut local = LocalWork::default();
         for (work_ms, holders) in &self.0 {
-            match (holders.iter()).find(|(key, _)| machine.is_none_or(|machine| machine == *key)) {
+            match holders
+                .iter()
+                .find(|(key, _)| machine.is_none_or(|machine| machine == *key))
+            {
                 Some((_, time)) => {
                     local.wait_ms = local.wait_ms.max(time.saturating_sub(now) as f32)
                 }
@@ -117,7 +120,8 @@ mod tests {
 
     #[test]
     fn a_run_builds_only_the_copies_that_its_machine_lacks() {
-        let (mut copies, inputs) = (LocalCopies::default(), [0, 1].map(create_input));
+        let mut copies = LocalCopies::default();
+        let inputs = [0, 1].map(create_input);
         let duration_ms = copies.add_run(0, OPERATOR, (KeyIndex(0), 2.0), &inputs[..1]);
         assert_eq!(duration_ms, 500.0);
         for ((operator, machine), work_ms, wait_ms) in [
@@ -140,10 +144,8 @@ mod tests {
     fn memory_does_not_grow_with_unused_copies() {
         let mut copies = LocalCopies::default();
         for day in 1..=255 {
-            let (now, inputs) = (
-                u64::from(day) * COPY_LIFETIME_MS,
-                [0, day].map(create_input),
-            );
+            let now = u64::from(day) * COPY_LIFETIME_MS;
+            let inputs = [0, day].map(create_input);
             copies.add_run(now, OPERATOR, (KeyIndex(0), 1.0), &inputs);
         }
         assert!(copies.holders.len() < 16, "{}", copies.holders.len());

@@ -57,7 +57,10 @@ impl Offer {
         let has_profile = |profile| self.profiles.iter().any(|own| own.supports(profile));
         self.capacity.covers(&requirements.resources)
             && requirements.profiles.iter().all(has_profile)
-            && !(requirements.exceeded_capacities.iter()).any(|other| other.covers(&self.capacity))
+            && !requirements
+                .exceeded_capacities
+                .iter()
+                .any(|other| other.covers(&self.capacity))
     }
 }
 

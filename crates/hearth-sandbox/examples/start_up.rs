@@ -36,7 +36,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             inputs.push(create_input(name, path));
         }
         for profile in [SandboxProfile::ISOLATED, SandboxProfile::default()] {
-            let (mut start_durations, mut total_durations) = (Vec::new(), Vec::new());
+            let mut start_durations = Vec::new();
+            let mut total_durations = Vec::new();
             for _ in 0..RUN_COUNT {
                 let scratch_directory = tempfile::tempdir_in(directory.path())?;
                 let started = Instant::now();
@@ -65,10 +66,8 @@ fn main() -> Result<(), Box<dyn Error>> {
                     return Err(String::from_utf8_lossy(&log).into());
                 }
             }
-            let (start, total) = (
-                format_durations(start_durations),
-                format_durations(total_durations),
-            );
+            let start = format_durations(start_durations);
+            let total = format_durations(total_durations);
             println!(
                 "{input_count:4} inputs, {:8}: start {start}; total {total}",
                 profile.get_name()

@@ -126,7 +126,10 @@ pub enum Outcome {
 
 /// Runs a build and blocks until every one of its processes has ended.
 pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
-    (build.profile.check_executable(SystemTime::now())).map_err(HostError::Unsupported)?;
+    build
+        .profile
+        .check_executable(SystemTime::now())
+        .map_err(HostError::Unsupported)?;
     let root = match validate_build(build)? {
         Ok(root) => root,
         Err(reason) => {
@@ -143,13 +146,16 @@ pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
     }
     let cgroup = BuildCgroup::create(build.limits)?;
     let request = prepare_request(build, root, cgroup.as_ref().map(BuildCgroup::get_directory))?;
-    let generated_trees = (GENERATED_TREES.iter())
+    let generated_trees = GENERATED_TREES
+        .iter()
         .map(|name| TreeSnapshot::new(build.scratch_directory.join(name)))
         .collect::<io::Result<Vec<_>>>()?;
     let started = Instant::now();
     let (report, mut log) = run_watched(build, &request, cgroup.as_ref())?;
     hearth_io::remove_tree(&build.scratch_directory.join(protocol::WRITEBACK_DIRECTORY))?;
-    (generated_trees.iter()).try_for_each(TreeSnapshot::check_unchanged)?;
+    generated_trees
+        .iter()
+        .try_for_each(TreeSnapshot::check_unchanged)?;
     match report {
         Report::Exited(0) => {}
         Report::Exited(exit_code) => return Ok(Outcome::Failure { exit_code, log }),
@@ -178,12 +184,13 @@ pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
     for defect in &defects {
         log.extend(format!("hearth: invalid output: {defect}\n").as_bytes());
     }
-    Ok(match defects.is_empty() {
-        true => Outcome::Success {
+    Ok(if defects.is_empty() {
+        Outcome::Success {
             output_directory,
             log,
-        },
-        false => Outcome::Failure { exit_code: 1, log },
+        }
+    } else {
+        Outcome::Failure { exit_code: 1, log }
     })
 }
 
@@ -202,7 +209,9 @@ fn run_watched(
     let cancel = &build.cancel.child_token();
     let (result, watch_result) = std::thread::scope(|scope| {
         let watcher = std::thread::Builder::new().spawn_scoped(scope, move || {
-            (watch.watch_until(&stop_receiver)).inspect_err(|_| cancel.cancel())
+            watch
+                .watch_until(&stop_receiver)
+                .inspect_err(|_| cancel.cancel())
         })?;
         let result = run_monitor(&Build { cancel, ..*build }, request);
         drop(stop_sender);
@@ -235,7 +244,8 @@ fn run_monitor(build: &Build<'_>, request: &Request) -> Result<(Report, Vec<u8>)
     let mut monitor = command.spawn().context("start the sandbox monitor")?;
     drop(command);
 
-    let result = (send_message(&control, request).map_err(HostError::from))
+    let result = send_message(&control, request)
+        .map_err(HostError::from)
         .and_then(|()| wait_for_report(build, &control, log_pipe));
     // The monitor ends the build when it reads end-of-file, and exits after the build's processes.
     let _ = control.shutdown(Shutdown::Both);

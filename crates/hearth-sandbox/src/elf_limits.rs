@@ -101,10 +101,11 @@ fn check_table_sizes(content: &[u8]) -> Result<(), ElfError> {
 }
 
 fn check_limit(count: usize, limit: usize, unit: &str) -> Result<(), ElfError> {
-    match count <= limit {
-        true => Ok(()),
-        false => Err(ElfError::Oversized(format!(
+    if count <= limit {
+        Ok(())
+    } else {
+        Err(ElfError::Oversized(format!(
             "has {count} {unit}, and the limit is {limit}"
-        ))),
+        )))
     }
 }

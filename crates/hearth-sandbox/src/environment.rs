@@ -32,8 +32,12 @@ pub(crate) fn compute_environment(
         ("out", format!("/pkg/{}", build.get_output_name())),
     ]);
     variables.extend(search_paths);
-    variables
-        .extend((build.environment.iter()).map(|(name, value)| (name.as_str(), value.clone())));
+    variables.extend(
+        build
+            .environment
+            .iter()
+            .map(|(name, value)| (name.as_str(), value.clone())),
+    );
     variables
         .iter()
         .map(|(name, value)| format!("{name}={value}"))

@@ -44,7 +44,8 @@ impl Input {
 
     /// Returns the host path and metadata of `path` in each tree that has it.
     fn find_all(&self, path: &Path) -> io::Result<Vec<(PathBuf, Metadata)>> {
-        (self.trees.iter())
+        self.trees
+            .iter()
             .filter_map(|tree| find_in_tree(tree, path).transpose())
             .collect()
     }
@@ -57,7 +58,9 @@ impl Input {
     }
 
     pub(crate) fn has_directory(&self, path: &str) -> io::Result<bool> {
-        Ok((self.find_entry(path)?).is_some_and(|(_, metadata)| metadata.is_dir()))
+        Ok(self
+            .find_entry(path)?
+            .is_some_and(|(_, metadata)| metadata.is_dir()))
     }
 
     /// Returns the path without symbolic links of the directory at `path`, if that is in this input.
@@ -73,7 +76,8 @@ impl Input {
         let prefix = Path::new("/pkg").join(&self.name);
         let resolved = resolve_path(&prefix.join(path), |path| {
             match path.strip_prefix(&prefix) {
-                Ok(relative_path) => (self.find_entry(relative_path)?)
+                Ok(relative_path) => self
+                    .find_entry(relative_path)?
                     .map(|(host_path, metadata)| PathEntry::from_metadata(&host_path, &metadata))
                     .transpose(),
                 Err(_) => Ok(prefix.starts_with(path).then_some(PathEntry::Directory)),

@@ -29,7 +29,9 @@ pub fn resolve_path(
     path: &Path,
     mut find_entry: impl FnMut(&Path) -> io::Result<Option<PathEntry>>,
 ) -> io::Result<Option<PathBuf>> {
-    let (mut resolved, mut remaining, mut link_count) = (PathBuf::new(), path.to_owned(), 0);
+    let mut resolved = PathBuf::new();
+    let mut remaining = path.to_owned();
+    let mut link_count = 0;
     loop {
         let mut components = remaining.components();
         let Some(component) = components.next() else {

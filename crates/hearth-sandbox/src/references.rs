@@ -39,7 +39,8 @@ pub(crate) fn list_missing_dependencies(
     if inputs.is_empty() && build.outputs.is_empty() {
         return Ok(Vec::new());
     }
-    let (mut libraries, mut inputs_by_name) = (HashMap::new(), BTreeMap::<_, Vec<_>>::new());
+    let mut libraries = HashMap::new();
+    let mut inputs_by_name = BTreeMap::<_, Vec<_>>::new();
     for input in inputs.iter().rev() {
         inputs_by_name
             .entry(OsStr::new(&input.name))
@@ -102,7 +103,9 @@ pub(crate) fn list_missing_dependencies(
 
 /// Returns the output that takes `path`, or `None` for `out`.
 fn find_output<'a>(build: &Build<'a>, path: &Path) -> Option<&'a OutputName> {
-    (build.outputs.iter())
+    build
+        .outputs
+        .iter()
         .flat_map(|(name, prefixes)| prefixes.iter().map(move |prefix| (prefix, name)))
         .filter(|(prefix, _)| path.starts_with(prefix))
         .max_by_key(|(prefix, _)| prefix.len())
@@ -111,7 +114,8 @@ fn find_output<'a>(build: &Build<'a>, path: &Path) -> Option<&'a OutputName> {
 
 /// Returns the relative path of everything but directories.
 fn list_files(root: &Path) -> io::Result<BTreeSet<PathBuf>> {
-    let (mut files, mut directories) = (BTreeSet::new(), vec![PathBuf::new()]);
+    let mut files = BTreeSet::new();
+    let mut directories = vec![PathBuf::new()];
     while let Some(directory) = directories.pop() {
         for entry in fs_err::read_dir(root.join(&directory))? {
             let entry = entry?;
@@ -157,7 +161,9 @@ impl Checker<'_> {
             let path = directory.join(&target);
             let input = match self.find_input_file(&path)? {
                 Some(file) => file.build_only_input,
-                None => (self.split_path(&path).map(|(input, _)| input))
+                None => self
+                    .split_path(&path)
+                    .map(|(input, _)| input)
                     .filter(|input| !input.is_runtime()),
             };
             return Ok(input
@@ -182,7 +188,10 @@ impl Checker<'_> {
             }
             Err(_) => return Ok(needs),
         };
-        let run_path: Vec<_> = (elf.runpaths.iter().chain(&elf.rpaths))
+        let run_path: Vec<_> = elf
+            .runpaths
+            .iter()
+            .chain(&elf.rpaths)
             .flat_map(|list| list.split(':'))
             .map(|path| {
                 PathBuf::from(
@@ -277,7 +286,9 @@ impl Checker<'_> {
             {
                 needs.extend(match target {
                     Some(target) => Some(describe_link_need(path, Some(&target))),
-                    None => (file.build_only_input).map(|input| describe_need(path, input)),
+                    None => file
+                        .build_only_input
+                        .map(|input| describe_need(path, input)),
                 });
                 if needs.len() > MAX_REPORTED_COUNT {
                     needs.pop_last();
@@ -321,7 +332,9 @@ impl Checker<'_> {
             .next()
             .unwrap_or_default()
             .split_whitespace();
-        let program = (words.next().filter(|word| word.ends_with("/env")))
+        let program = words
+            .next()
+            .filter(|word| word.ends_with("/env"))
             .and_then(|_| words.find(|word| !word.starts_with('-') && !word.contains('=')))
             .filter(|program| !self.own_names.contains_key(OsStr::new(program)));
         let Some(program) = program else {

@@ -26,7 +26,10 @@ pub(crate) const GENERATED_TREES: [&str; 2] = [LINK_DIRECTORY, "standard-files"]
 
 /// Returns the root input. The inner error is a defect of the recipe, which every machine finds.
 pub(crate) fn validate_build<'a>(build: &Build<'a>) -> io::Result<Result<&'a Input, String>> {
-    let mut names = (build.inputs.iter().map(|input| input.name.as_str()))
+    let mut names = build
+        .inputs
+        .iter()
+        .map(|input| input.name.as_str())
         .chain(build.sources.iter().map(|source| source.name.as_str()))
         .chain([build.get_output_name()]);
     if let Some(name) = names.find(|name| !is_path_component(name)) {
@@ -42,7 +45,9 @@ pub(crate) fn validate_build<'a>(build: &Build<'a>) -> io::Result<Result<&'a Inp
             build.get_output_name()
         )));
     }
-    let mut strings = (build.environment.iter())
+    let mut strings = build
+        .environment
+        .iter()
         .flat_map(|(name, value)| [name.as_str(), value])
         .chain([build.script]);
     if strings.any(|text| text.contains('\0')) {
@@ -57,7 +62,9 @@ pub(crate) fn validate_build<'a>(build: &Build<'a>) -> io::Result<Result<&'a Inp
                 Err(format!("the root {:?} is not a directory", build.root))
             }
             Some(root) if root.is_layered || !build.is_root_writable() => Ok(root),
-            Some(root) => match (root.trees.iter())
+            Some(root) => match root
+                .trees
+                .iter()
                 .try_for_each(|tree| check_path_lengths(tree, build.format))
             {
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(format!(
@@ -94,7 +101,8 @@ pub(crate) fn prepare_request(
         inputs.insert(input.name.clone(), convert_paths(&input.trees)?);
     }
     let is_root_writable = build.is_root_writable();
-    let (mut root_trees, mut overlay_layers) = (root.trees.clone(), Vec::new());
+    let mut root_trees = root.trees.clone();
+    let mut overlay_layers = Vec::new();
     if build.target == Target::RootChanges {
         overlay_layers = convert_paths(&std::mem::take(&mut root_trees))?;
     } else if root.is_layered && root_trees.len() > 1 && !is_root_writable {
@@ -122,7 +130,9 @@ pub(crate) fn prepare_request(
         is_root_writable,
         has_permission_override: is_root_writable && build.format >= Format::V3,
         inputs,
-        sources: (build.sources.iter())
+        sources: build
+            .sources
+            .iter()
             .map(|source| Ok((source.name.clone(), vec![HostPath::new(&source.path)?])))
             .collect::<io::Result<_>>()?,
         cgroup: cgroup.map(HostPath::new).transpose()?,

@@ -22,7 +22,9 @@ const ROOT_PATH: &str = "/usr/local/bin:/usr/bin:/bin:/usr/sbin:/sbin";
 
 /// Returns the inputs other than the root: declared before indirect, then runtime before build-only.
 pub(crate) fn list_searched_inputs<'a>(build: &Build<'a>) -> Vec<&'a Input> {
-    let mut inputs: Vec<_> = (build.inputs.iter())
+    let mut inputs: Vec<_> = build
+        .inputs
+        .iter()
         .filter(|input| input.name != build.root)
         .collect();
     inputs.sort_by_key(|input| {
@@ -58,7 +60,9 @@ pub(crate) fn create_search_paths(
         !is_directory && name.extension().is_none_or(|extension| extension != "la")
     };
     let library_path = links.link_entries(&libraries, "lib", is_library)?;
-    let runtime_libraries: Vec<_> = (libraries.iter().copied())
+    let runtime_libraries: Vec<_> = libraries
+        .iter()
+        .copied()
         .filter(|directory| directory.input.is_runtime())
         .collect();
     let (mut run_path, _) = split_at_length_limit(&runtime_libraries);
@@ -87,7 +91,8 @@ pub(crate) fn create_search_paths(
         ("PATH", program_path),
         ("PKG_CONFIG_PATH", pkg_config_path),
     ];
-    Ok((paths.into_iter())
+    Ok(paths
+        .into_iter()
         .filter(|(_, directories)| !directories.is_empty())
         .map(|(name, directories)| (name, directories.join(":")))
         .collect())
@@ -130,7 +135,9 @@ fn split_at_length_limit<'a, 'b>(
     directories: &'b [InputDirectory<'a>],
 ) -> (Vec<String>, &'b [InputDirectory<'a>]) {
     let mut length = 0;
-    let paths: Vec<_> = (directories.iter().map(|directory| directory.format_path()))
+    let paths: Vec<_> = directories
+        .iter()
+        .map(|directory| directory.format_path())
         .take_while(|path| {
             length += path.len() + 1;
             length <= MAX_LISTED_BYTES
@@ -196,9 +203,10 @@ impl Links<'_> {
         let mut groups = vec![Vec::new()];
         for directory in list_directories(inputs, &["include"], self.1)? {
             let entries = directory.input.list_directory("include", self.1)?;
-            match entries.keys().any(|name| names.contains(name)) {
-                true => groups.push(vec![directory]),
-                false => groups[0].push(directory),
+            if entries.keys().any(|name| names.contains(name)) {
+                groups.push(vec![directory])
+            } else {
+                groups[0].push(directory)
             }
             names.extend(entries.into_keys());
         }

@@ -48,7 +48,10 @@ const MAX_ACCOUNT_FILE_BYTES: u64 = 1 << 20;
 /// Creates the tree `directory`, which takes precedence over the trees of `root`.
 pub(crate) fn create_standard_files(root: &Input, directory: &Path) -> io::Result<()> {
     fs_err::create_dir(directory)?;
-    if (root.find_entry("etc")?).is_some_and(|(_, metadata)| !metadata.is_dir()) {
+    if root
+        .find_entry("etc")?
+        .is_some_and(|(_, metadata)| !metadata.is_dir())
+    {
         return Ok(());
     }
     let directory = directory.join("etc");
@@ -83,9 +86,9 @@ fn append_accounts(existing: &str, lines: &[&str]) -> String {
         let id = line.split(':').nth(2);
         existing.lines().all(|other| other.split(':').nth(2) != id)
     };
-    (existing
+    existing
         .lines()
-        .chain(lines.iter().copied().filter(is_missing)))
-    .flat_map(|line| [line, "\n"])
-    .collect()
+        .chain(lines.iter().copied().filter(is_missing))
+        .flat_map(|line| [line, "\n"])
+        .collect()
 }

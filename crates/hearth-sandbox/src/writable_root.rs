@@ -16,11 +16,13 @@ use crate::tree::set_input_times;
 /// Fills the empty `destination` with the union of `trees`, and with an empty
 /// directory for each of the sandbox's own mounts. The first tree takes precedence.
 pub(crate) fn copy_root(trees: &[PathBuf], destination: &Path, format: Format) -> io::Result<()> {
-    let (mut directories, mut files) = (Vec::new(), Vec::new());
+    let mut directories = Vec::new();
+    let mut files = Vec::new();
     let mut stack = vec![(trees.to_vec(), destination.to_owned())];
     while let Some((sources, directory)) = stack.pop() {
         for (name, mut sources) in group_children(&sources)? {
-            let (metadata, target) = (fs_err::symlink_metadata(&sources[0])?, directory.join(name));
+            let metadata = fs_err::symlink_metadata(&sources[0])?;
+            let target = directory.join(name);
             if metadata.is_dir() {
                 fs_err::create_dir(&target)?;
                 directories.push(target.clone());
@@ -33,9 +35,10 @@ pub(crate) fn copy_root(trees: &[PathBuf], destination: &Path, format: Format) -
     files
         .par_iter()
         .try_for_each(|(source, target, metadata)| {
-            match metadata.is_symlink() {
-                true => fs_err::os::unix::fs::symlink(fs_err::read_link(source)?, target)?,
-                false => drop(fs_err::copy(source, target)?),
+            if metadata.is_symlink() {
+                fs_err::os::unix::fs::symlink(fs_err::read_link(source)?, target)?;
+            } else {
+                fs_err::copy(source, target)?;
             }
             if format < Format::V3 && !metadata.is_symlink() {
                 let mode = metadata.permissions().mode() | 0o200;

@@ -52,10 +52,8 @@ impl CacheRegistry {
     /// Returns whether the caller must probe `entry` and call [`Self::record_probe`].
     fn record_announcement(&mut self, entry: CacheEntry, sequence: u64) -> Result<bool, HttpError> {
         self.update_list();
-        let (now, volunteers) = (
-            Instant::now(),
-            self.operators.entry(entry.operator).or_default(),
-        );
+        let now = Instant::now();
+        let volunteers = self.operators.entry(entry.operator).or_default();
         if volunteers.len() >= MAX_CACHES_PER_OPERATOR && !volunteers.contains_key(&entry.key) {
             return Err(HttpError::forbidden(format!(
                 "this operator already has {MAX_CACHES_PER_OPERATOR} caches, which is the limit"
@@ -82,9 +80,12 @@ impl CacheRegistry {
         } else {
             PROBE_RETRY_INTERVAL
         };
-        let needs_probe = (volunteer.probed_at).is_none_or(|time| time + interval <= now);
+        let needs_probe = volunteer
+            .probed_at
+            .is_none_or(|time| time + interval <= now);
         if needs_probe {
-            (volunteer.probed_at, volunteer.has_passed_latest_probe) = (Some(now), false);
+            volunteer.probed_at = Some(now);
+            volunteer.has_passed_latest_probe = false;
         } else if !is_confirmed {
             let message = format!("{} has not passed a probe", entry.get_address());
             return Err(HttpError::unavailable(message));
@@ -96,7 +97,8 @@ impl CacheRegistry {
     fn record_probe(&mut self, entry: CacheEntry) {
         let volunteers = self.operators.get_mut(&entry.operator);
         if let Some(volunteer) = volunteers.and_then(|each| each.get_mut(&entry.key)) {
-            (volunteer.entry, volunteer.has_passed_latest_probe) = (Some(entry), true);
+            volunteer.entry = Some(entry);
+            volunteer.has_passed_latest_probe = true;
             volunteer.expires_at = Instant::now() + LISTING_TIMEOUT;
         }
     }
@@ -125,12 +127,17 @@ impl CacheRegistry {
         ranked_entries.truncate(MAX_CACHE_COUNT);
         let entries = Vec::from_iter(ranked_entries.into_iter().map(|(_, entry)| entry));
         let mut interval = MIN_LIST_INTERVAL;
-        if (self.list.as_ref()).is_none_or(|(_, published)| *published != entries) {
+        if self
+            .list
+            .as_ref()
+            .is_none_or(|(_, published)| *published != entries)
+        {
             interval = interval.max(LIST_INTERVAL_PER_CACHE * entries.len() as u32);
             let hash = hash_in_domain("cache-list", &entries);
-            let version = match entries.is_empty() {
-                true => EMPTY_LIST_VERSION,
-                false => u64::from_le_bytes(std::array::from_fn(|index| hash[index])),
+            let version = if entries.is_empty() {
+                EMPTY_LIST_VERSION
+            } else {
+                u64::from_le_bytes(std::array::from_fn(|index| hash[index]))
             };
             self.list = Some((version, entries));
         }
@@ -151,7 +158,9 @@ async fn authenticate_builder<T: Signable>(
     node: &Node,
     request: &Signed<T>,
 ) -> Result<OperatorId, HttpError> {
-    (request.verify(&node.network)).map_err(HttpError::forbidden)?;
+    request
+        .verify(&node.network)
+        .map_err(HttpError::forbidden)?;
     let signer = request.signer;
     let builder = node.call(move |driver| driver.find_builder(&signer));
     Ok(builder.await?.1)
@@ -169,7 +178,11 @@ async fn handle_announcement(
         port: announcement.body.port,
         access_key: announcement.body.secret,
     };
-    if !(node.caches.lock()).record_announcement(entry, announcement.body.sequence)? {
+    if !node
+        .caches
+        .lock()
+        .record_announcement(entry, announcement.body.sequence)?
+    {
         return Ok(());
     }
     let (address, charter) = (entry.get_address(), node.charter.borrow().clone());
@@ -182,7 +195,9 @@ async fn handle_announcement(
     }
     let expected = create_probe_body(&entry.key);
     let access_key = entry.access_key.derive_operator_key(entry.operator);
-    let request = (node.http.get(format!("http://{address}{CACHE_PROBE_PATH}")))
+    let request = node
+        .http
+        .get(format!("http://{address}{CACHE_PROBE_PATH}"))
         .header(AUTHORIZATION, access_key.format_header(entry.operator));
     let body = fetch_bytes(request.timeout(PROBE_TIMEOUT), expected.len()).await;
     // The error omits the response, which may be that of another service on the builder's host.
@@ -202,7 +217,9 @@ async fn list_suspended_operators(
     authenticate_builder(&node, &request).await?;
     let ids = node.call(|driver| {
         let operators = &driver.state.get_registry().get_roster().operators;
-        (operators.iter().zip(0..))
+        operators
+            .iter()
+            .zip(0..)
             .filter_map(|(operator, id)| operator.weights.is_empty().then_some(OperatorId(id)))
             .collect()
     });
@@ -214,13 +231,19 @@ async fn get_list(
     Borsh(request): Borsh<Signed<CacheListRequest>>,
 ) -> Result<Borsh<CacheList>, HttpError> {
     let reader_operator = authenticate_builder(&node, &request).await?;
-    let (version, entries) = (node.caches.lock().list.clone())
+    let (version, entries) = node
+        .caches
+        .lock()
+        .list
+        .clone()
         .ok_or_else(|| HttpError::unavailable("this node has no list of caches yet"))?;
     Ok(Borsh(CacheList {
         version,
         reader_operator,
         entries: Vec::from_iter(
-            (entries.iter()).map(|entry| entry.derive_reader_entry(reader_operator)),
+            entries
+                .iter()
+                .map(|entry| entry.derive_reader_entry(reader_operator)),
         ),
     }))
 }
@@ -259,7 +282,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_list_is_complete_from_the_start_and_outlasts_a_restart_of_a_cache() {
-        let (mut registry, mut other) = (CacheRegistry::default(), CacheRegistry::default());
+        let mut registry = CacheRegistry::default();
+        let mut other = CacheRegistry::default();
         let entries = [create_entry(0, 0), create_entry(1, 0)];
         for index in 0..2 {
             assert!(registry.announce_cache(entries[index], 1));
@@ -286,7 +310,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_replayed_or_unprobed_announcement_moves_no_entry() {
-        let (mut registry, entry) = (CacheRegistry::default(), create_entry(0, 0));
+        let mut registry = CacheRegistry::default();
+        let entry = create_entry(0, 0);
         let moved = CacheEntry {
             port: 7491,
             ..entry
@@ -311,7 +336,8 @@ mod tests {
         }
         assert!(registry.record_announcement(create_entry(0, 1), 1).is_err());
         advance(WARM_UP_DURATION).await;
-        let (version, late_entry) = (registry.get_version(), create_entry(200, 0));
+        let version = registry.get_version();
+        let late_entry = create_entry(200, 0);
         registry.announce_cache(late_entry, 1);
         let interval = LIST_INTERVAL_PER_CACHE * MAX_CACHE_COUNT as u32;
         advance(interval - MIN_LIST_INTERVAL).await;

@@ -119,7 +119,8 @@ impl Driver {
             for event in &events {
                 if let Event::Key(index) = event {
                     let builder = &self.state.get_registry().get_keys()[index.0 as usize];
-                    (self.poll_limiter).set_delegated(builder.key, !builder.is_revoked());
+                    self.poll_limiter
+                        .set_delegated(builder.key, !builder.is_revoked());
                 }
             }
             if let Some(planner) = &mut self.planner {
@@ -162,7 +163,8 @@ impl Driver {
 
     /// Returns the charter if the log is replayed.
     pub(crate) fn get_current_charter(&self) -> Option<Arc<Charter>> {
-        (self.log_contact_at).map(|_| self.state.get_registry().get_charter().clone())
+        self.log_contact_at
+            .map(|_| self.state.get_registry().get_charter().clone())
     }
 
     pub(crate) fn start_planner(&mut self) -> Result<(), StoreError> {
@@ -341,9 +343,10 @@ impl Driver {
             }
             let has_own_orders = effects.orders.iter().any(|(node, _)| *node == own_node);
             for (node, order) in effects.orders {
-                match node == own_node {
-                    true => self.dispatcher.handle_order(self.now, order),
-                    false => self.sessions.push_order(node, order),
+                if node == own_node {
+                    self.dispatcher.handle_order(self.now, order)
+                } else {
+                    self.sessions.push_order(node, order)
                 }
             }
             self.sessions.send_orders();

@@ -122,7 +122,10 @@ impl Node {
     pub(crate) fn record_inbound_contact(&self, heartbeat: &Signed<Heartbeat>) {
         self.election.with_candidate(|candidate, now| {
             if heartbeat.signer != self.key.public_key()
-                && (candidate.schedulers.iter()).any(|each| each.key == heartbeat.signer)
+                && candidate
+                    .schedulers
+                    .iter()
+                    .any(|each| each.key == heartbeat.signer)
                 && heartbeat.verify(&self.network).is_ok()
             {
                 candidate.election.record_inbound_contact(now);
@@ -160,14 +163,17 @@ pub(crate) async fn hold_elections_forever(node: &Node) -> Infallible {
         let charter = charters.borrow_and_update().clone();
         let schedulers =
             charter.map_or_else(Vec::new, |charter| charter.services.schedulers.clone());
-        let index = (schedulers.iter()).position(|each| each.key == node.key.public_key());
+        let index = schedulers
+            .iter()
+            .position(|each| each.key == node.key.public_key());
         let index = index.and_then(|index| NodeIndex::try_from(index).ok());
         *node.election.candidate.lock() = index.map(|index| Candidate {
             election: Election::new(node.election.read_clock(), index, schedulers.len()),
             schedulers: schedulers.clone(),
             heartbeats: HeartbeatTable::default(),
         });
-        let (role, heartbeat) = (watch::Sender::new(Role::Standby), watch::Sender::default());
+        let role = watch::Sender::new(Role::Standby);
+        let heartbeat = watch::Sender::default();
         let take_part = async {
             tokio::select! {
                 never = tick_forever(node, &role, &heartbeat) => never,
@@ -177,7 +183,9 @@ pub(crate) async fn hold_elections_forever(node: &Node) -> Infallible {
             }
         };
         let has_other_schedulers = |charter: &Option<std::sync::Arc<Charter>>| {
-            (charter.as_ref()).is_some_and(|charter| charter.services.schedulers != schedulers)
+            charter
+                .as_ref()
+                .is_some_and(|charter| charter.services.schedulers != schedulers)
         };
         tokio::select! {
             never = take_part, if index.is_some() => match never {},
@@ -308,7 +316,8 @@ async fn send_heartbeats(node: &Node, charter: &Charter, heartbeat: &watch::Send
     }
     let send_to_peer = async |url: &String| {
         let url = node.config.url_overrides.resolve_url(url) + HEARTBEATS_PATH;
-        let (mut bodies, mut has_failed) = (heartbeat.subscribe(), false);
+        let mut bodies = heartbeat.subscribe();
+        let mut has_failed = false;
         loop {
             let body = bodies.borrow_and_update().clone();
             let mut request = node.http.post(&url).timeout(REQUEST_TIMEOUT).body(body);
@@ -323,8 +332,11 @@ async fn send_heartbeats(node: &Node, charter: &Charter, heartbeat: &watch::Send
             let _ = bodies.changed().await;
         }
     };
-    let others = (schedulers.iter()).filter(|scheduler| scheduler.key != node.key.public_key());
-    let urls = (others.map(|scheduler| &scheduler.url))
+    let others = schedulers
+        .iter()
+        .filter(|scheduler| scheduler.key != node.key.public_key());
+    let urls = others
+        .map(|scheduler| &scheduler.url)
         .chain(charter.replicas.iter().map(|replica| &replica.url));
     join_all(Vec::from_iter(urls.map(send_to_peer))).await;
 }
@@ -363,7 +375,8 @@ async fn probe_mirrors(node: &Node, charter: &Charter) {
                     .iter()
                     .filter(|time| **time <= now)
                     .count();
-                (candidate.election)
+                candidate
+                    .election
                     .set_mirror_deficit(silent_count.saturating_sub(COPY_COUNT - 1));
             });
         }

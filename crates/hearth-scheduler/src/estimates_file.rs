@@ -71,10 +71,8 @@ pub(crate) async fn save_estimates_forever(node: &Node) -> Infallible {
         };
         let Some(bytes) = bytes else { continue };
         saved_log_size = log_size;
-        let (path, bytes) = (
-            node.config.data_directory.join(FILE_NAME),
-            bytes::Bytes::from(bytes),
-        );
+        let path = node.config.data_directory.join(FILE_NAME);
+        let bytes = bytes::Bytes::from(bytes);
         node.encoded_estimates.send_replace(bytes.clone());
         if let Err(error) = run_blocking(move || write_atomic(&path, &bytes)).await {
             tracing::warn!("cannot save the estimates: {error}");

@@ -108,7 +108,7 @@ pub(crate) struct Sessions(BTreeMap<NodeIndex, Session>);
 
 impl Sessions {
     pub(crate) fn take_reports(&mut self) -> impl Iterator<Item = (NodeIndex, Report)> {
-        (self.0.iter_mut()).flat_map(|(&node, session)| {
+        self.0.iter_mut().flat_map(|(&node, session)| {
             session.reports.drain(..).map(move |report| (node, report))
         })
     }
@@ -153,15 +153,15 @@ impl Driver {
         &mut self,
         request: Signed<LinkRequest>,
     ) -> Result<Option<oneshot::Receiver<OrderBatch>>, HttpError> {
-        let node = (self
+        let node = self
             .schedulers
             .iter()
-            .position(|scheduler| scheduler.key == request.signer))
-        .and_then(|index| NodeIndex::try_from(index).ok())
-        .filter(|node| Some(*node) != self.node)
-        .ok_or_else(|| {
-            HttpError::forbidden(format!("key {} is not another scheduler", request.signer))
-        })?;
+            .position(|scheduler| scheduler.key == request.signer)
+            .and_then(|index| NodeIndex::try_from(index).ok())
+            .filter(|node| Some(*node) != self.node)
+            .ok_or_else(|| {
+                HttpError::forbidden(format!("key {} is not another scheduler", request.signer))
+            })?;
         let planner = self
             .planner
             .as_mut()
@@ -198,7 +198,8 @@ impl Driver {
                 },
                 Some(session),
             ) if (session.id, session.report_batch_count) == (id, batch_index) => {
-                (session.report_batch_count, session.contact_at) = (batch_index + 1, self.now);
+                session.report_batch_count = batch_index + 1;
+                session.contact_at = self.now;
                 session.reports.extend(reports);
                 Ok(None)
             }
@@ -206,7 +207,8 @@ impl Driver {
                 if (session.id, session.order_batch_count) == (id, batch_index) =>
             {
                 let (sender, receiver) = oneshot::channel();
-                (session.order_batch_count, session.contact_at) = (batch_index + 1, self.now);
+                session.order_batch_count = batch_index + 1;
+                session.contact_at = self.now;
                 session.waiter = Some((self.now + ORDER_WAIT_MS, sender));
                 Ok(Some(receiver))
             }
@@ -242,12 +244,14 @@ struct SessionGuard<'a>(&'a Node);
 impl Drop for SessionGuard<'_> {
     fn drop(&mut self) {
         self.0.planner_url.send_replace(None);
-        (self.0).send_command(|driver| driver.dispatcher.stop_redirecting());
+        self.0
+            .send_command(|driver| driver.dispatcher.stop_redirecting());
     }
 }
 
 fn take_report_batch(backlog: &mut VecDeque<Report>) -> Vec<Report> {
-    let (mut batch, mut byte_count) = (Vec::new(), 0);
+    let mut batch = Vec::new();
+    let mut byte_count = 0;
     while byte_count < MAX_REPORT_BATCH_BYTES
         && let Some(report) = backlog.pop_front()
     {
@@ -332,7 +336,8 @@ mod tests {
             last_ticket_id: 0,
             runs: vec![(JobId::new(ActionId([0; 32]), Level::Base), 0); 10_000],
         }));
-        let (mut backlog, mut sent_reports) = (VecDeque::from(expected.clone()), Vec::new());
+        let mut backlog = VecDeque::from(expected.clone());
+        let mut sent_reports = Vec::new();
         while !backlog.is_empty() {
             let batch = take_report_batch(&mut backlog);
             assert!(encode(&batch).len() < crate::routes::MAX_REPORT_BYTES);

@@ -26,7 +26,9 @@ const IDLE_SAVE_INTERVAL_MS: u64 = 10_000;
 pub(crate) struct LogSizes(Vec<(u64, u64)>);
 
 pub(crate) fn get_unix_ms() -> u64 {
-    (SystemTime::UNIX_EPOCH.elapsed()).map_or(0, |time| time.as_millis() as u64)
+    SystemTime::UNIX_EPOCH
+        .elapsed()
+        .map_or(0, |time| time.as_millis() as u64)
 }
 
 impl LogSizes {
@@ -38,14 +40,19 @@ impl LogSizes {
 
     /// Returns a size that the log had reached [`BUDGET_PERIOD_MS`] before `unix_ms`.
     pub(crate) fn get_expired_size(&self, unix_ms: u64) -> u64 {
-        let samples =
-            (self.0.iter()).filter(|(time, _)| unix_ms.saturating_sub(*time) >= BUDGET_PERIOD_MS);
+        let samples = self
+            .0
+            .iter()
+            .filter(|(time, _)| unix_ms.saturating_sub(*time) >= BUDGET_PERIOD_MS);
         samples.map(|(_, size)| *size).max().unwrap_or(0)
     }
 
     /// Returns the samples, and then one of `current_size`.
     pub(crate) fn list_samples(&self, current_size: u64) -> impl Iterator<Item = (u64, u64)> {
-        (self.0.iter().copied()).chain([(get_unix_ms(), current_size)])
+        self.0
+            .iter()
+            .copied()
+            .chain([(get_unix_ms(), current_size)])
     }
 
     /// Returns the new content of the file, if it is to be rewritten.
@@ -76,9 +83,14 @@ pub(crate) async fn sample_log_sizes_forever(node: &Node) -> Infallible {
     loop {
         tokio::time::sleep(Duration::from_millis(LOG_SAMPLE_INTERVAL_MS)).await;
         // The size of an outdated state would date the missing entries too late.
-        let bytes = node.call(|driver| match driver.is_state_outdated() {
-            true => None,
-            false => (driver.log_sizes).add_sample(get_unix_ms(), driver.state.get_size()),
+        let bytes = node.call(|driver| {
+            if driver.is_state_outdated() {
+                None
+            } else {
+                driver
+                    .log_sizes
+                    .add_sample(get_unix_ms(), driver.state.get_size())
+            }
         });
         let path = node.config.data_directory.join(FILE_NAME);
         if let Some(bytes) = bytes.await

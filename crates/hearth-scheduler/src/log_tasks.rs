@@ -109,7 +109,8 @@ pub(crate) async fn append_schedules_forever(
     node: &Node,
     mut schedules: mpsc::UnboundedReceiver<Schedule>,
 ) -> Infallible {
-    let (mut pending, mut appends) = (Schedule::default(), FuturesUnordered::new());
+    let mut pending = Schedule::default();
+    let mut appends = FuturesUnordered::new();
     let mut probe = Box::pin(probe_leader(node));
     loop {
         tokio::select! {

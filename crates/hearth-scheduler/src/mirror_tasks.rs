@@ -42,7 +42,8 @@ async fn list_mirror_urls(node: &Node) -> (Vec<String>, Vec<String>) {
         .call(|driver| driver.state.get_registry().get_charter().clone())
         .await;
     // 4ae497b admitted repeated URLs, which must not count as further copies.
-    let (mut urls, mut seen_urls) = (charter.services.mirror_urls.clone(), HashSet::new());
+    let mut urls = charter.services.mirror_urls.clone();
+    let mut seen_urls = HashSet::new();
     urls.retain(|url| seen_urls.insert(url.clone()));
     let resolve_url = |url: &String| node.config.url_overrides.resolve_url(url);
     (urls.iter().map(resolve_url).collect(), urls)
@@ -75,7 +76,9 @@ async fn query_mirror(
         .post([url, path].concat())
         .timeout(REQUEST_TIMEOUT);
     let answers = fetch_borsh::<Vec<bool>>(request.body(body), MAX_RESPONSE_BYTES).await;
-    let stored_blobs = (blobs.into_iter().zip(answers.ok()?))
+    let stored_blobs = blobs
+        .into_iter()
+        .zip(answers.ok()?)
         .filter_map(|(blob, is_stored)| is_stored.then_some(blob));
     Some(stored_blobs.collect())
 }
@@ -139,11 +142,10 @@ pub(crate) async fn confirm_blobs_forever(
     mut receiver: mpsc::UnboundedReceiver<BlobRef>,
     replication: Replication,
 ) -> Infallible {
-    let (mut pending_blobs, mut queue) = (HashSet::new(), VecDeque::new());
-    let (mut queries, mut ticks) = (
-        FuturesUnordered::new(),
-        tokio::time::interval(MIN_QUERY_INTERVAL),
-    );
+    let mut pending_blobs = HashSet::new();
+    let mut queue = VecDeque::new();
+    let mut queries = FuturesUnordered::new();
+    let mut ticks = tokio::time::interval(MIN_QUERY_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut received_blobs = Vec::new();
     loop {
@@ -211,7 +213,9 @@ async fn list_lost_outputs(node: &Node) -> Option<LostOutputs> {
     );
     let stored_blobs: HashSet<_> = answers.iter().flatten().flatten().copied().collect();
     let has_silent_holder = |id| {
-        (rank_mirrors(id, &charter_urls).into_iter().take(COPY_COUNT))
+        rank_mirrors(id, &charter_urls)
+            .into_iter()
+            .take(COPY_COUNT)
             .any(|index| answers[index].is_none() || is_waiting[index])
     };
     let mut outputs = Vec::new();
@@ -228,9 +232,11 @@ async fn list_lost_outputs(node: &Node) -> Option<LostOutputs> {
     let output_ids = outputs.into_iter().map(|(_, id)| id);
     let stored_ids = BTreeSet::from_iter(stored_blobs.iter().map(|blob| blob.id));
     let unavailable_ids = output_ids.clone().filter(|id| !stored_ids.contains(id));
-    let unconfirmed_ids = (listed_blobs.iter().map(|blob| blob.id))
+    let unconfirmed_ids = listed_blobs
+        .iter()
+        .map(|blob| blob.id)
         .filter(|&id| stored_ids.contains(&id) || has_silent_holder(id));
-    (lists.iter().any(Option::is_some)).then(|| LostOutputs {
+    lists.iter().any(Option::is_some).then(|| LostOutputs {
         ids: output_ids.collect(),
         unavailable_ids: unavailable_ids.collect(),
         unconfirmed_ids: unconfirmed_ids.collect(),

@@ -73,7 +73,8 @@ impl Node {
         );
         driver.estimates = estimates_file::load_estimates(&config.data_directory);
         driver.log_sizes = log_sizes::LogSizes::load_file(&config.data_directory);
-        let (metrics, poll_limiter) = (driver.metrics.clone(), driver.poll_limiter.clone());
+        let metrics = driver.metrics.clone();
+        let poll_limiter = driver.poll_limiter.clone();
         let (commands, command_receiver) = std::sync::mpsc::channel();
         let (error_sender, error_receiver) = oneshot::channel();
         std::thread::Builder::new()
@@ -185,18 +186,21 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
 
 fn run_commands(mut driver: Driver, receiver: &Receiver<Command>) -> Result<(), StoreError> {
     let interval = Duration::from_millis(TICK_INTERVAL_MS);
-    let (mut next_tick, mut has_more_work) = (Instant::now(), false);
+    let mut next_tick = Instant::now();
+    let mut has_more_work = false;
     loop {
-        let timeout = match has_more_work {
-            true => Duration::ZERO,
-            false => next_tick.saturating_duration_since(Instant::now()),
+        let timeout = if has_more_work {
+            Duration::ZERO
+        } else {
+            next_tick.saturating_duration_since(Instant::now())
         };
         let first = match receiver.recv_timeout(timeout) {
             Ok(command) => Some(command),
             Err(RecvTimeoutError::Timeout) => None,
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         };
-        let (started_at, mut command_count) = (Instant::now(), 0);
+        let started_at = Instant::now();
+        let mut command_count = 0;
         driver.read_clock();
         for command in first
             .into_iter()

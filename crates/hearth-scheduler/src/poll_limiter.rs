@@ -128,11 +128,14 @@ impl PollLimiter {
         let permit = self
             .get_semaphore(address)
             .acquire_many_owned(byte_count as u32);
-        (timeout(REFUSAL_DELAY, permit).await.map(Result::ok)).map_err(|_| {
-            HttpError::overloaded(format!(
-                "{MAX_ADDRESS_BYTES} bytes of polls from {address} are in progress"
-            ))
-        })
+        timeout(REFUSAL_DELAY, permit)
+            .await
+            .map(Result::ok)
+            .map_err(|_| {
+                HttpError::overloaded(format!(
+                    "{MAX_ADDRESS_BYTES} bytes of polls from {address} are in progress"
+                ))
+            })
     }
 
     fn get_semaphore(&self, address: IpAddr) -> Arc<Semaphore> {
@@ -208,9 +211,10 @@ impl PollLimiter {
             return Admission::Delayed(Duration::ZERO);
         };
         if last.supersedes(sequence) {
-            return match std::mem::replace(&mut last.has_outdated_poll, true) {
-                false => Admission::Outdated,
-                true => Admission::Refused("the poll's sequence is not above its key's last one"),
+            return if !std::mem::replace(&mut last.has_outdated_poll, true) {
+                Admission::Outdated
+            } else {
+                Admission::Refused("the poll's sequence is not above its key's last one")
             };
         }
         let paid_at = self.paid_times.lock().get(&last.operator).copied();
@@ -229,7 +233,10 @@ impl PollLimiter {
         byte_count: usize,
     ) {
         let (mut last_polls, now) = (self.last_polls.lock(), Instant::now());
-        if (last_polls.get(&signer)).is_some_and(|last| last.supersedes(sequence)) {
+        if last_polls
+            .get(&signer)
+            .is_some_and(|last| last.supersedes(sequence))
+        {
             return;
         }
         let last = LastPoll {
@@ -272,7 +279,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn forged_polls_share_a_rate_that_affects_no_verified_connection_and_no_other_address() {
-        let (limiter, key) = (PollLimiter::default(), SecretKey::generate().public_key());
+        let limiter = PollLimiter::default();
+        let key = SecretKey::generate().public_key();
         let create_peer = |index, port| SocketAddr::from(([127, 0, 0, index], port));
         let send_poll = |peer, is_valid| {
             let is_admitted = limiter.check_sender(peer, &key).is_none();
@@ -296,7 +304,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn replays_are_refused_and_cost_their_operator_nothing() {
-        let (limiter, key) = (PollLimiter::default(), SecretKey::generate().public_key());
+        let limiter = PollLimiter::default();
+        let key = SecretKey::generate().public_key();
         for _ in 0..100 {
             limiter.charge_poll((key, OperatorId(0)), 5, 1 << 20);
         }
@@ -338,7 +347,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn stalled_bodies_block_no_large_poll_of_their_address() {
-        let (limiter, address) = (PollLimiter::default(), IpAddr::from([127, 0, 0, 1]));
+        let limiter = PollLimiter::default();
+        let address = IpAddr::from([127, 0, 0, 1]);
         // Each body has two bytes and no declared length, so it counts as `MAX_POLL_BYTES`.
         let read_body = |delay_seconds: [u64; 2]| {
             let chunks = futures::stream::iter(delay_seconds).then(|seconds| async move {

@@ -75,7 +75,10 @@ async fn list_machines(
 ) -> Result<Bytes, HttpError> {
     let encode_machines = |driver: &mut Driver| {
         Report::compute(|| {
-            let ages = (driver.poll_times.iter()).map(|(key, time)| (*key, driver.now - time));
+            let ages = driver
+                .poll_times
+                .iter()
+                .map(|(key, time)| (*key, driver.now - time));
             Ok(encode(&Vec::from_iter(ages)).into())
         })
     };
@@ -99,14 +102,19 @@ async fn list_build_times(
     }
     let key = hash_in_domain("build-times", &names).to_vec();
     let encode_times = move |driver: &mut Driver| {
-        let estimates = (driver.planner.as_ref()).map_or(&driver.estimates, Planner::get_estimates);
+        let estimates = driver
+            .planner
+            .as_ref()
+            .map_or(&driver.estimates, Planner::get_estimates);
         let get_seconds = |(domain, name): &(_, _)| {
             Some((estimates.find_measured_work(*domain, name)? / 1000.0).ceil() as u32)
         };
         Report::compute(|| Ok(encode(&Vec::from_iter(names.iter().map(get_seconds))).into()))
     };
     let compute = async move { node.call(encode_times).await };
-    let report = (queries.build_times).get_report(key, Report::is_recent, compute);
+    let report = queries
+        .build_times
+        .get_report(key, Report::is_recent, compute);
     Ok(report.await?.value.clone())
 }
 
@@ -122,15 +130,16 @@ async fn get_node_status(
 /// is cut off from the log gives no stale answer.
 async fn catch_up_with_log(node: &Node) -> Result<(), HttpError> {
     let applied_size = node.applied_size.subscribe();
-    match node
+    if node
         .log
         .wait_until_applied(applied_size, CATCH_UP_TIMEOUT)
         .await
     {
-        true => Ok(()),
-        false => Err(HttpError::unavailable(format!(
+        Ok(())
+    } else {
+        Err(HttpError::unavailable(format!(
             "the status is not known: this node did not catch up with the log within {CATCH_UP_TIMEOUT:?}"
-        ))),
+        )))
     }
 }
 
@@ -159,13 +168,15 @@ async fn get_release_status(
     } else {
         QUERY_CHARGE_FACTOR
     };
-    let cache = (queries
+    let cache = queries
         .release_caches
         .lock()
-        .entry((channel.clone(), is_watcher)))
-    .or_insert_with(|| ReportCache::new(charge_factor))
-    .clone();
-    let (owned_node, owned_query, caught_up_at) = (node.clone(), query.clone(), Instant::now());
+        .entry((channel.clone(), is_watcher))
+        .or_insert_with(|| ReportCache::new(charge_factor))
+        .clone();
+    let owned_node = node.clone();
+    let owned_query = query.clone();
+    let caught_up_at = Instant::now();
     let compute = async move {
         let report = owned_node.try_call(move |driver| {
             Report::compute(|| driver.report_release(&channel, &owned_query))

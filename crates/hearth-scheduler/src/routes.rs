@@ -35,7 +35,10 @@ const MIN_POLL_CHARGE_BYTES: usize = 2 << 10;
 pub(crate) fn create_router(node: Arc<Node>) -> Router {
     let health_node = node.clone();
     let monitoring = create_monitoring_router(node.metrics.create_registry(), move || {
-        (health_node.log.check_divergence()).map_err(|error| error.to_string())?;
+        health_node
+            .log
+            .check_divergence()
+            .map_err(|error| error.to_string())?;
         let is_ready = health_node.metrics.is_ready.load(Relaxed);
         is_ready.then_some(()).ok_or(NOT_READY_MESSAGE)?;
         health_node.election.check_duties()?;
@@ -89,10 +92,13 @@ async fn handle_poll(
 ) -> Result<Response, HttpError> {
     let (poll, body_permit): (Signed<Poll>, _) =
         node.poll_limiter.read_body(peer.ip(), request).await?;
-    let (signer, decoder_id) = (poll.signer, poll.body.closure_decoder_id);
+    let signer = poll.signer;
+    let decoder_id = poll.body.closure_decoder_id;
     let mut answer = answer_poll(&node, peer, memory, poll, body_permit).await;
     if let Ok(response) = &mut answer {
-        (node.closures.lock()).encode_response(signer, decoder_id, response);
+        node.closures
+            .lock()
+            .encode_response(signer, decoder_id, response);
     }
     // A builder that is refused or redirected polls another node next. Its idle connection would
     // hold one of this node's descriptors, and a refused builder would hold one on every node.
@@ -133,7 +139,7 @@ async fn answer_poll(
     let charge = borsh::object_length(&poll)
         .unwrap_or(0)
         .max(MIN_POLL_CHARGE_BYTES);
-    let permit = (memory.try_acquire_many_owned(charge as u32)).map_err(|_| {
+    let permit = memory.try_acquire_many_owned(charge as u32).map_err(|_| {
         HttpError::overloaded(format!(
             "{MAX_QUEUED_POLL_BYTES} bytes of polls are waiting"
         ))
@@ -142,10 +148,15 @@ async fn answer_poll(
     limiter.record_signature_check(peer, &poll.signer, verification.is_ok());
     verification.map_err(HttpError::forbidden)?;
     drop(body_permit);
-    let availability = (node.election.check_planner_link()).and(node.election.check_isolation());
+    let availability = node
+        .election
+        .check_planner_link()
+        .and(node.election.check_isolation());
     let mut guard = DisconnectGuard {
         node,
-        poll: (availability.is_ok()).then_some((poll.signer, poll.body.sequence)),
+        poll: availability
+            .is_ok()
+            .then_some((poll.signer, poll.body.sequence)),
     };
     let shared_node = node.clone();
     let (sender, receiver) = oneshot::channel();
@@ -257,7 +268,8 @@ mod tests {
             ..ServerLimits::default()
         };
         let listener = Listener::bind(listen, None).unwrap().with_limits(limits);
-        let (url, key) = (listener.get_url(), SecretKey::generate());
+        let url = listener.get_url();
+        let key = SecretKey::generate();
         let directory = tempfile::tempdir().unwrap();
         let mut genesis = UnsignedLog::new(&[], [], DrawPolicy::DEFAULT)
             .unwrap()

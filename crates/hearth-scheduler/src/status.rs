@@ -27,12 +27,15 @@ impl Driver {
         };
         let view = state.view_release(&logged)?;
         let ids = match &query.package {
-            Some(name) => (state.load_build_graph(&logged.release, name, &platform)?)
+            Some(name) => state
+                .load_build_graph(&logged.release, name, &platform)?
                 .map_or_else(|_| Vec::new(), |graph| graph.compute_derivation_ids()),
             None => view.unfinished.iter().map(|(id, _)| *id).collect(),
         };
         let find_reason = |action| {
-            (state.list_action_derivations(&action).iter())
+            state
+                .list_action_derivations(&action)
+                .iter()
                 .find_map(|id| planner.get_wait_reason(id))
         };
         // A package that no machine can build is listed first, however few depend on it.
@@ -45,12 +48,15 @@ impl Driver {
         if query.package.is_some() {
             unbuildable.retain(|(id, ..)| ids.contains(id));
         }
-        (status.progress).set_unbuildable_count(unbuildable.len() as u32);
+        status
+            .progress
+            .set_unbuildable_count(unbuildable.len() as u32);
         let actions = unbuildable
             .iter()
             .filter_map(|(_, derivation, _)| derivation.action);
         status.unbuildable_actions = actions.take(MAX_UNBUILDABLE_COUNT).collect();
-        let lost_reasons = (planner.list_lost_blobs())
+        let lost_reasons = planner
+            .list_lost_blobs()
             .filter_map(|blob| Some((*blob, planner.get_lost_reason(blob)?)));
         let graph_ids = query.package.as_ref().map(|_| &ids[..]);
         status.lost = report_lost(state, &logged, graph_ids, &lost_reasons.collect())?;

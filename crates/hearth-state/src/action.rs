@@ -143,15 +143,17 @@ impl Action {
 
     /// Returns the argument of [`Judge::with_repeats`].
     pub fn list_repeats(&self) -> Vec<Vote> {
-        let records =
-            (self.records.iter()).filter(|record| record.vote_status == VoteStatus::Repeated);
+        let records = self
+            .records
+            .iter()
+            .filter(|record| record.vote_status == VoteStatus::Repeated);
         records.map(|record| self.to_vote(record)).collect()
     }
 
     /// Returns what `record`, signed by `key`, counts for if it is logged next.
     pub fn derive_vote_status(&self, key: &BuilderKey, record: &Record) -> VoteStatus {
         let has_earlier = |status| {
-            (self.records.iter()).any(|other| {
+            self.records.iter().any(|other| {
                 (other.operator, other.level, other.vote_status)
                     == (key.operator, record.level, status)
             })
@@ -180,7 +182,10 @@ impl Action {
     ) -> Vec<RecordSummary> {
         let is_voucher = |record: &&RecordSummary| {
             (record.vote_status, record.level) == (VoteStatus::Vouches, level)
-                && (self.get_outcome(record).get_outputs()).is_some_and(|run| run.matches(outputs))
+                && self
+                    .get_outcome(record)
+                    .get_outputs()
+                    .is_some_and(|run| run.matches(outputs))
         };
         self.records.iter().filter(is_voucher).copied().collect()
     }
@@ -239,7 +244,9 @@ impl<S: Store> State<S> {
     /// Returns the run of [`Self::find_producer`], and then the latest others that bound `blob`.
     pub fn list_producers(&self, blob: &BlobId) -> Result<Vec<(ActionId, Level)>, StoreError> {
         let first = self.find_producer(blob)?;
-        let mut others = (OtherProducersKey(*blob).read_row(&self.store)?).unwrap_or_default();
+        let mut others = OtherProducersKey(*blob)
+            .read_row(&self.store)?
+            .unwrap_or_default();
         others.retain(|other| Some(*other) != first);
         Ok(first.into_iter().chain(others).collect())
     }
@@ -268,9 +275,10 @@ impl<S: Store> State<S> {
         let (_, version) = self.registry.get_rules_version_at(log_size);
         let format = action.get_format();
         let draw_clause =
-            (self.registry).select_draw_clause(format, action.schedule_index, seed_index, charter);
+            self.registry
+                .select_draw_clause(format, action.schedule_index, seed_index, charter);
         let get_rule = |sequence| {
-            (self.registry).get_rule(
+            self.registry.get_rule(
                 charter,
                 sequence,
                 &action.platform,

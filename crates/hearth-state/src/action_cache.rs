@@ -132,7 +132,8 @@ impl<S: Store> State<S> {
 
     /// Returns an action that another row or an entry refers to.
     pub(crate) fn require_action(&self, id: &ActionId) -> Result<Cow<'_, Action>, StoreError> {
-        (self.borrow_action(id)?).ok_or_else(|| describe_missing_action(id))
+        self.borrow_action(id)?
+            .ok_or_else(|| describe_missing_action(id))
     }
 
     /// Caches the row of `id`, if it is scheduled.
@@ -150,7 +151,8 @@ impl<S: Store> State<S> {
         change: impl FnOnce(&mut Action) -> T,
     ) -> Result<T, StoreError> {
         self.prefetch_action(id)?;
-        (self.actions.change_action(id, change, &mut self.store))
+        self.actions
+            .change_action(id, change, &mut self.store)
             .ok_or_else(|| describe_missing_action(&id))
     }
 
@@ -181,7 +183,8 @@ mod tests {
     #[test]
     fn the_cache_is_bounded_and_loses_no_change() {
         let create_id = |index: u64| ActionId(hash_in_domain("test", &index));
-        let (mut cache, mut store) = (ActionCache::default(), MemoryStore::default());
+        let mut cache = ActionCache::default();
+        let mut store = MemoryStore::default();
         let action_count = 2 * (CACHE_BYTES / ACTION_BYTES) as u64;
         for index in 0..action_count {
             let action = Action::new(Platform::get_host(), 0, 0);

@@ -29,7 +29,8 @@ impl<S: Store> State<S> {
         channel: &ChannelName,
     ) -> Result<Vec<(u64, Signed<Advisory>)>, StoreError> {
         let sentinel = AdvisoryKey(compute_sentinel_id(channel)).read_row(&self.store)?;
-        let (mut next_id, mut yanks) = (sentinel.map(|node| node.next_id), Vec::new());
+        let mut next_id = sentinel.map(|node| node.next_id);
+        let mut yanks = Vec::new();
         while let Some(id) = next_id {
             let node = AdvisoryKey(id).require_row(&self.store)?;
             next_id = node.yank.is_some().then_some(node.next_id);
@@ -54,11 +55,13 @@ impl<S: Store> State<S> {
         }
         let sentinel_id = compute_sentinel_id(&advisory.channel);
         let mut sentinel =
-            (AdvisoryKey(sentinel_id).read_row(&self.store)?).unwrap_or(AdvisoryNode {
-                previous_id: sentinel_id,
-                next_id: sentinel_id,
-                yank: None,
-            });
+            AdvisoryKey(sentinel_id)
+                .read_row(&self.store)?
+                .unwrap_or(AdvisoryNode {
+                    previous_id: sentinel_id,
+                    next_id: sentinel_id,
+                    yank: None,
+                });
         let last = AdvisoryNode {
             previous_id: std::mem::replace(&mut sentinel.previous_id, id),
             next_id: sentinel_id,

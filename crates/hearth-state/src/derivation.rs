@@ -115,9 +115,10 @@ impl Derivation {
     }
 
     fn wait_for_inputs(&mut self, is_blocked: bool) {
-        (self.status, self.phase) = match is_blocked {
-            true => (PackageStatus::Blocked, Phase::Stalled),
-            false => (PackageStatus::Waiting, Phase::Open),
+        (self.status, self.phase) = if is_blocked {
+            (PackageStatus::Blocked, Phase::Stalled)
+        } else {
+            (PackageStatus::Waiting, Phase::Open)
         };
     }
 }
@@ -195,14 +196,17 @@ impl<S: Store> State<S> {
                 .or_else(|| self.tracker.get_derivation(id))
         };
         // This decides most evaluations, and reads no row.
-        let mut unresolved = (previous.dependencies.iter().filter_map(find_in_memory))
+        let mut unresolved = previous
+            .dependencies
+            .iter()
+            .filter_map(find_in_memory)
             .filter(|dependency| dependency.outputs.is_empty())
             .peekable();
         if unresolved.peek().is_some() {
             derivation
                 .wait_for_inputs(unresolved.any(|dependency| dependency.phase == Phase::Stalled));
         } else {
-            let dependencies = (previous.dependencies.iter()).map(|id| {
+            let dependencies = previous.dependencies.iter().map(|id| {
                 find_in_memory(id)
                     .cloned()
                     .map_or_else(|| self.read_derivation(id), Ok)
@@ -214,7 +218,9 @@ impl<S: Store> State<S> {
         }
         if let Speculation::Viable(speculative_action) = derivation.speculation {
             let action = match derivation.action {
-                None => (self.resolve_candidate(&derivation)?).map(|candidate| candidate.action),
+                None => self
+                    .resolve_candidate(&derivation)?
+                    .map(|candidate| candidate.action),
                 action => action,
             };
             if action != Some(speculative_action) {
@@ -230,7 +236,9 @@ impl<S: Store> State<S> {
         dependencies: &[Arc<Derivation>],
     ) -> Result<(), StoreError> {
         let recipe = &self.get_package(&derivation.package)?.recipe;
-        let (mut is_waiting, mut is_blocked, mut has_local_input) = (false, false, false);
+        let mut is_waiting = false;
+        let mut is_blocked = false;
+        let mut has_local_input = false;
         let mut inputs = Vec::with_capacity(dependencies.len());
         for ((input, kind), dependency) in recipe.dependencies.iter().zip(dependencies) {
             let output = dependency.outputs.get(&input.output);
@@ -253,7 +261,8 @@ impl<S: Store> State<S> {
         derivation.action = Some(id);
         let action = self.borrow_action(&id)?;
         if let Some(action) = &action {
-            let provisional = (action.provisional)
+            let provisional = action
+                .provisional
                 .map(|(_, blob)| (OutputName::get_default(), Content::Blob(blob)));
             let bound = action
                 .bound_outputs
@@ -278,9 +287,10 @@ impl<S: Store> State<S> {
         };
         let out = OutputName::get_default();
         if !is_waiting && action.is_some_and(|action| action.bound_outputs.contains_key(out)) {
-            derivation.status = match derivation.outputs[out].needs_local_build {
-                true => PackageStatus::NeedsLocalBuild,
-                false => PackageStatus::Installable,
+            derivation.status = if derivation.outputs[out].needs_local_build {
+                PackageStatus::NeedsLocalBuild
+            } else {
+                PackageStatus::Installable
             };
         }
         Ok(())

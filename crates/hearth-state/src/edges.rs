@@ -121,7 +121,8 @@ mod tests {
 
     #[test]
     fn a_long_chain_is_sorted_without_recursion() {
-        let (mut edges, node_count) = (Edges::new(), 500_000);
+        let mut edges = Edges::new();
+        let node_count = 500_000;
         for node in 0..node_count {
             edges.push_node((node + 1..node_count).take(1));
         }

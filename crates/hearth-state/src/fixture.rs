@@ -127,7 +127,9 @@ impl UnsignedLog {
         };
         self.state = State::open(genesis, MemoryStore::default())?;
         self.entries[0] = Entry::Genesis(Box::new(genesis.clone()));
-        (self.entries.iter()).try_for_each(|entry| self.state.apply_entry(entry).map(drop))
+        self.entries
+            .iter()
+            .try_for_each(|entry| self.state.apply_entry(entry).map(drop))
     }
 
     /// Call [`Self::set_genesis_replicas`] first.
@@ -173,7 +175,9 @@ impl UnsignedLog {
         let leaves = Vec::from_iter(packages.iter().map(|package| package.to_trie_leaf()));
         let (root, nodes) = build_trie(leaves.clone()).map_err(std::io::Error::other)?;
         let recipe = packages.first().map(|package| &package.recipe);
-        let packages = (leaves.iter().zip(packages))
+        let packages = leaves
+            .iter()
+            .zip(packages)
             .map(|((_, id), package)| (*id, Object::Package(package.clone())));
         let mut objects = Vec::new();
         for (id, object) in

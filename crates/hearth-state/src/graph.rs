@@ -78,15 +78,16 @@ pub(crate) fn check_output(
     output: &OutputRef,
     dependency: &Recipe,
 ) -> Result<(), GraphError> {
-    match dependency
+    if dependency
         .list_output_names()
         .any(|name| *name == output.output)
     {
-        true => Ok(()),
-        false => Err(GraphError::UnknownOutput {
+        Ok(())
+    } else {
+        Err(GraphError::UnknownOutput {
             package: recipe.name.clone(),
             output: output.clone(),
-        }),
+        })
     }
 }
 
@@ -129,7 +130,8 @@ impl PackageGraph {
             let targets = unsorted.get_targets(node).iter();
             dependencies.push_node(targets.map(|&target| sorted_indexes[target as usize]));
             let (id, package) = packages[node as usize].clone();
-            let (recipe_id, recipe) = (package.recipe.compute_id(), package.recipe.clone());
+            let recipe_id = package.recipe.compute_id();
+            let recipe = package.recipe.clone();
             sorted_packages.push(GraphPackage {
                 id,
                 package,

@@ -141,7 +141,9 @@ impl Progress {
 
     /// Returns every status with its count, in the order of reports.
     pub fn list_counts(mut self) -> impl Iterator<Item = (PackageStatus, u32)> {
-        (self.list_counters().map(|(status, count)| (status, *count))).into_iter()
+        self.list_counters()
+            .map(|(status, count)| (status, *count))
+            .into_iter()
     }
 
     pub fn count_statuses(statuses: impl IntoIterator<Item = PackageStatus>) -> Self {
@@ -165,7 +167,8 @@ impl Progress {
 
     /// Returns the number of packages that the scheduler still tries to build.
     pub fn count_open(&self) -> u32 {
-        (self.waiting_count.saturating_add(self.building_count))
+        self.waiting_count
+            .saturating_add(self.building_count)
             .saturating_add(self.unbuildable_count)
     }
 

@@ -41,8 +41,9 @@ impl<S: Store> State<S> {
         }
         let mut has_local_input = false;
         for input in self.get_spec(&id)?.into_iter().flat_map(|spec| spec.inputs) {
-            has_local_input |=
-                (self.get_closure(&input)?).is_some_and(|(node, _)| node.content.is_local());
+            has_local_input |= self
+                .get_closure(&input)?
+                .is_some_and(|(node, _)| node.content.is_local());
         }
         if !has_local_input {
             return Ok(());

@@ -209,7 +209,8 @@ impl Registry {
             let operators: BTreeMap<_, _> = updates
                 .flat_map(|(_, update)| &update.body.changes)
                 .collect();
-            let weights = (operators.values())
+            let weights = operators
+                .values()
                 .map(|operator| operator.weights.get(platform).copied().unwrap_or(0));
             let policy = charter.services.target_policy;
             let create_rule = |policy| DrawRule::new(weights.collect(), &policy, format);

@@ -66,16 +66,20 @@ impl<S: Store> State<S> {
     /// Whether the log has a version 3 release. From then on it has no new release or draw of an
     /// older format, where any channel could draw for any other.
     pub fn has_retired_old_formats(&self) -> bool {
-        (self.channels.values()).any(|channel| channel.release.body.format >= Format::V3)
+        self.channels
+            .values()
+            .any(|channel| channel.release.body.format >= Format::V3)
     }
 
     pub fn is_superseded(&self, release: &Release) -> bool {
-        (self.channels.get(&release.channel))
+        self.channels
+            .get(&release.channel)
             .is_some_and(|channel| release.sequence < channel.first_live_sequence)
     }
 
     pub(crate) fn apply_release(&mut self, signed: &Signed<Release>) -> Result<(), StoreError> {
-        let (release, leaf_index) = (&signed.body, self.get_size());
+        let release = &signed.body;
+        let leaf_index = self.get_size();
         let index = self.channels.len() as ChannelIndex;
         let channel = self
             .channels
@@ -90,12 +94,14 @@ impl<S: Store> State<S> {
                 package_count: 0,
                 local_build_count: 0,
             });
-        (channel.release, channel.leaf_index) = (signed.clone(), leaf_index);
+        channel.release = signed.clone();
+        channel.leaf_index = leaf_index;
         if release.supersedes_previous {
             channel.first_live_sequence = release.sequence;
         }
         let channel = &self.channels[&release.channel];
-        let (index, mut package_count) = (channel.index, channel.package_count);
+        let index = channel.index;
+        let mut package_count = channel.package_count;
         let ((added, removed), error) = match self.compute_difference(channel, release) {
             Ok(difference) => (self.apply_difference(index, release, difference)?, None),
             Err(DifferenceError::Invalid(error)) => (Default::default(), Some(error.to_string())),
@@ -104,7 +110,8 @@ impl<S: Store> State<S> {
         package_count = package_count + added.len() as u32 - removed.len() as u32;
         self.update_channel(&release.channel, |channel| {
             if error.is_none() {
-                (channel.valid_trie, channel.package_count) = (release.get_trie(), package_count);
+                channel.valid_trie = release.get_trie();
+                channel.package_count = package_count;
                 channel.valid_domain = release.domain;
             }
         });
@@ -117,7 +124,8 @@ impl<S: Store> State<S> {
         };
         ReleaseKey(index, release.sequence).write_row(&mut self.store, &row);
         self.end_replaced_uses(release)?;
-        let (channel, sequence) = (release.channel.clone(), release.sequence);
+        let channel = release.channel.clone();
+        let sequence = release.sequence;
         self.events.push(Event::Release {
             channel,
             sequence,
@@ -170,7 +178,8 @@ impl<S: Store> State<S> {
                 DependentsKey(path).write_row(&mut self.store, &dependents);
             }
         }
-        let (mut added, mut removed) = (Vec::new(), Vec::new());
+        let mut added = Vec::new();
+        let mut removed = Vec::new();
         for key in difference
             .removed_paths
             .into_iter()

@@ -49,14 +49,19 @@ struct AffectedPackage {
 impl AffectedPackage {
     fn new(id: ObjectId, package: &Package) -> Self {
         let recipe = &package.recipe;
-        let dependencies = (recipe.dependencies.keys())
+        let dependencies = recipe
+            .dependencies
+            .keys()
             .map(|input| recipe.compute_dependency_path(&input.package));
         Self {
             path: recipe.compute_path(),
             id,
             recipe: recipe.compute_id(),
             dependencies: dependencies.collect(),
-            has_named_input: (recipe.dependencies.keys()).any(|input| !input.output.is_default()),
+            has_named_input: recipe
+                .dependencies
+                .keys()
+                .any(|input| !input.output.is_default()),
         }
     }
 }
@@ -89,7 +94,8 @@ impl<S: Store> State<S> {
             .zip(&affected)
             .map(|(index, package)| (package.path, Some(index)))
             .collect();
-        let (mut stack, mut removed_paths) = (Vec::new(), Vec::new());
+        let mut stack = Vec::new();
+        let mut removed_paths = Vec::new();
         for (_, package) in removed {
             let path = package.recipe.compute_path();
             match *indexes.entry(path).or_default() {

@@ -66,7 +66,9 @@ impl ReleaseView {
         }
         // A derivation's id covers those of its dependencies, so there is no cycle.
         let order = create_edges(&Vec::from_iter(&self.unfinished)).sort_topologically();
-        let sorted: Vec<_> = (order.iter().flatten())
+        let sorted: Vec<_> = order
+            .iter()
+            .flatten()
             .map(|&index| &self.unfinished[index as usize])
             .collect();
         let (roots, selected): (Vec<u32>, Vec<_>) = (0..)
@@ -74,7 +76,9 @@ impl ReleaseView {
             .filter(|(_, (_, derivation))| filter(derivation))
             .unzip();
         let counts = create_edges(&sorted).reverse().count_descendants(&roots);
-        let mut ranking: Vec<_> = (selected.into_iter().zip(counts))
+        let mut ranking: Vec<_> = selected
+            .into_iter()
+            .zip(counts)
             .map(|((id, derivation), count): (&(_, _), _)| (*id, derivation, count))
             .collect();
         ranking.sort_unstable_by_key(|(id, _, count)| (Reverse(*count), *id));
@@ -127,8 +131,8 @@ impl<S: Store> State<S> {
                 derivations.push(self.view_derivation(*id, derivation.clone())?);
             }
         }
-        let (mut local_build_count, mut evaluations) =
-            (channel.local_build_count, Evaluations::new());
+        let mut local_build_count = channel.local_build_count;
+        let mut evaluations = Evaluations::new();
         for later in sequence + 1..=channel.release.body.sequence {
             local_build_count -= LocalBuildsKey(channel.index, later)
                 .read_row(&self.store)?
@@ -139,9 +143,10 @@ impl<S: Store> State<S> {
             {
                 if first_sequence <= *sequence {
                     let derivation = self.evaluate_graph(&id, &mut evaluations)?;
-                    match derivation.is_counted_as_local_build() {
-                        true => local_build_count += 1,
-                        false => derivations.push(self.view_derivation(id, derivation)?),
+                    if derivation.is_counted_as_local_build() {
+                        local_build_count += 1
+                    } else {
+                        derivations.push(self.view_derivation(id, derivation)?)
                     }
                 }
             }
@@ -167,7 +172,8 @@ impl<S: Store> State<S> {
         let is_undecided = |ReleaseView { progress, .. }: ReleaseView| {
             progress.count_open() + progress.abandoned_count + progress.inconclusive_count > 0
         };
-        let (mut evaluations, mut previous) = (Evaluations::new(), None::<LoggedRelease>);
+        let mut evaluations = Evaluations::new();
+        let mut previous = None::<LoggedRelease>;
         for sequence in 1..=channel.release.body.sequence {
             let logged = self.get_release(name, Some(sequence))?;
             let Some(logged) = logged.filter(|logged| logged.error.is_none()) else {
@@ -292,7 +298,9 @@ impl<S: Store> State<S> {
         roots: Vec<(PackageName, Platform)>,
     ) -> Result<Result<PackageGraph, GraphError>, StoreError> {
         self.read_trie(|objects| {
-            let (mut stack, mut visited, mut packages) = (roots, HashSet::new(), Vec::new());
+            let mut stack = roots;
+            let mut visited = HashSet::new();
+            let mut packages = Vec::new();
             while let Some((name, platform)) = stack.pop() {
                 if visited.insert(TriePath::new(release.format, &name, &platform)) {
                     let (id, package) =
@@ -313,7 +321,8 @@ impl<S: Store> State<S> {
         &self,
         graph: &PackageGraph,
     ) -> Result<Vec<(DerivationId, Arc<Derivation>)>, StoreError> {
-        let (mut evaluations, mut rows) = (Evaluations::new(), Vec::new());
+        let mut evaluations = Evaluations::new();
+        let mut rows = Vec::new();
         for id in graph.compute_derivation_ids() {
             rows.push((id, self.evaluate_graph(&id, &mut evaluations)?));
         }
@@ -323,9 +332,8 @@ impl<S: Store> State<S> {
         {
             return Ok(rows);
         }
-        (rows
-            .into_iter()
-            .map(|(id, row)| self.view_derivation(id, row)))
-        .collect()
+        rows.into_iter()
+            .map(|(id, row)| self.view_derivation(id, row))
+            .collect()
     }
 }

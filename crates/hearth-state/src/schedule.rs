@@ -40,7 +40,8 @@ impl<S: Store> State<S> {
         derivation: &Derivation,
     ) -> Result<Option<Candidate>, StoreError> {
         let recipe = &self.get_package(&derivation.package)?.recipe;
-        let (mut inputs, mut is_final) = (Vec::new(), true);
+        let mut inputs = Vec::new();
+        let mut is_final = true;
         for (input, id) in recipe.dependencies.keys().zip(&derivation.dependencies) {
             let dependency = self.read_derivation(id)?;
             let closure = match dependency.outputs.get(&input.output) {
@@ -82,10 +83,8 @@ impl<S: Store> State<S> {
         let Some(content) = content else {
             return Ok(None);
         };
-        let (package, spec) = (
-            self.get_package(&derivation.package)?,
-            self.require_spec(&id)?,
-        );
+        let package = self.get_package(&derivation.package)?;
+        let spec = self.require_spec(&id)?;
         Ok(Some(
             spec.create_closure(&package.recipe, output, content)
                 .compute_id(),
@@ -128,7 +127,10 @@ impl<S: Store> State<S> {
             if action.status == ActionStatus::Building(Level::Serial) {
                 action.skips_serial = true;
                 self.update_action(*id, action)?;
-            } else if (self.get_draw(id, &action)).is_some_and(|draw| draw.needs_repeats(&action)) {
+            } else if self
+                .get_draw(id, &action)
+                .is_some_and(|draw| draw.needs_repeats(&action))
+            {
                 action.skips_repeats = true;
                 self.update_action(*id, action)?;
             }
@@ -161,16 +163,20 @@ impl<S: Store> State<S> {
         let Some(mut action) = action.filter(|action| {
             // No builder holds outputs that no record names, so their dependents could never run.
             // A version 2 log allowed them, and its replay must too.
-            let is_recorded =
-                (action.outcomes.iter()).any(|each| each.get_outputs() == Some(outputs));
+            let is_recorded = action
+                .outcomes
+                .iter()
+                .any(|each| each.get_outputs() == Some(outputs));
             self.open_actions.contains(&id)
                 && action.speculative_outputs.is_none()
                 && (is_recorded || !self.has_retired_old_formats())
         }) else {
             return Ok(());
         };
-        let contents =
-            (action.unbound_outputs.iter()).map(|name| (name.clone(), outputs.get_content(name)));
+        let contents = action
+            .unbound_outputs
+            .iter()
+            .map(|name| (name.clone(), outputs.get_content(name)));
         let level = match action.status {
             ActionStatus::Building(level) => level,
             _ => Level::Base,

@@ -55,10 +55,8 @@ impl Tracker {
         let mut tracker = Self::default();
         let keys = UsesKey::list_keys(store)?;
         for key in &keys {
-            let (derivation, uses) = (
-                DerivationKey(key.0).require_row(store)?,
-                key.require_row(store)?,
-            );
+            let derivation = DerivationKey(key.0).require_row(store)?;
+            let uses = key.require_row(store)?;
             tracker.insert(key.0, Tracked { derivation, uses });
         }
         keys.iter().for_each(|key| tracker.link_dependencies(key.0));
@@ -126,7 +124,8 @@ impl<S: Store> State<S> {
 
     /// [`Self::get_open_derivation`], for version 2 as well: a replay must repeat its draws.
     pub fn get_unfinished_derivation(&self, id: &DerivationId) -> Option<&Arc<Derivation>> {
-        (self.tracker.get_derivation(id))
+        self.tracker
+            .get_derivation(id)
             .filter(|derivation| derivation.format != Format::V1 && derivation.phase == Phase::Open)
     }
 
@@ -161,7 +160,9 @@ impl<S: Store> State<S> {
     pub(crate) fn list_tracked(
         &self,
     ) -> impl Iterator<Item = (&DerivationId, &Arc<Derivation>, &[DerivationUse])> {
-        (self.tracker.derivations.iter())
+        self.tracker
+            .derivations
+            .iter()
             .map(|(id, tracked)| (id, &tracked.derivation, &tracked.uses[..]))
     }
 
@@ -233,7 +234,8 @@ impl<S: Store> State<S> {
     /// Propagates a change of the status or the outputs of `action`.
     pub(crate) fn update_derivations(&mut self, action: &ActionId) -> Result<(), StoreError> {
         let roots = self.list_action_derivations(action);
-        let (mut queue, mut queued) = (VecDeque::from(roots.clone()), HashSet::default());
+        let mut queue = VecDeque::from(roots.clone());
+        let mut queued = HashSet::default();
         while let Some(id) = queue.pop_front() {
             queued.remove(&id);
             let Some(previous) = self.tracker.get_derivation(&id) else {

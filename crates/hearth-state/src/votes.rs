@@ -111,20 +111,24 @@ impl<S: Store> State<S> {
     }
 
     pub(crate) fn apply_record(&mut self, logged: &LoggedRecord) -> Result<(), StoreError> {
-        let (id, leaf_index) = (logged.record.action, self.get_size());
+        let id = logged.record.action;
+        let leaf_index = self.get_size();
         self.change_action(id, |action| action.add_record(leaf_index, logged))?;
         self.events.push(Event::Record(logged.clone()));
         self.propagate_status(id)
     }
 
     pub(crate) fn apply_binding(&mut self, binding: &Binding) -> Result<(), StoreError> {
-        let (id, leaf_index) = (binding.action, self.get_size());
+        let id = binding.action;
+        let leaf_index = self.get_size();
         let action = self.require_action(&id)?;
         let mut outputs = binding.outputs.clone();
         outputs.retain(|name, _| !action.bound_outputs.contains_key(name));
         self.index_outputs(id, action.origin, binding.level, &outputs, true)?;
         self.change_action(id, |action| {
-            (action.unbound_outputs).retain(|name| !outputs.contains_key(name));
+            action
+                .unbound_outputs
+                .retain(|name| !outputs.contains_key(name));
             action.bound_outputs.append(&mut outputs);
             action.bindings.push((leaf_index, binding.level));
         })?;
@@ -138,7 +142,8 @@ impl<S: Store> State<S> {
         &mut self,
         provisional: &v1::Provisional,
     ) -> Result<(), StoreError> {
-        let (id, row) = (provisional.action, (self.get_size(), provisional.output));
+        let id = provisional.action;
+        let row = (self.get_size(), provisional.output);
         self.change_action(id, |action| action.provisional = Some(row))?;
         self.update_status(id)?;
         self.update_derivations(&id)
@@ -157,7 +162,8 @@ impl<S: Store> State<S> {
         let Some(origin) = origin else {
             return Ok(());
         };
-        let (package, spec) = (self.get_package(&origin.package)?, self.require_spec(&id)?);
+        let package = self.get_package(&origin.package)?;
+        let spec = self.require_spec(&id)?;
         for (name, content) in outputs {
             let node = spec.create_closure(&package.recipe, name, *content);
             let key = ClosureKey(node.compute_id());
@@ -207,7 +213,9 @@ impl<S: Store> State<S> {
                 continue;
             };
             let producer = if previous.is_final && previous.action != id {
-                let domains = (self.find_domain(previous.action)?).zip(self.find_domain(id)?);
+                let domains = self
+                    .find_domain(previous.action)?
+                    .zip(self.find_domain(id)?);
                 let is_shared =
                     previous.is_shared || domains.is_some_and(|(first, later)| first != later);
                 Producer {
@@ -267,16 +275,18 @@ impl<S: Store> State<S> {
 
     /// Judges a changed action, and updates its derivations if its status changes.
     fn propagate_status(&mut self, id: ActionId) -> Result<(), StoreError> {
-        match self.update_status(id)? {
-            true => self.update_derivations(&id),
-            false => Ok(()),
+        if self.update_status(id)? {
+            self.update_derivations(&id)
+        } else {
+            Ok(())
         }
     }
 
     /// Judges a changed action. Returns whether its status changed.
     fn update_status(&mut self, id: ActionId) -> Result<bool, StoreError> {
         let action = self.require_action(&id)?;
-        let (previous_status, format) = (action.status, action.get_format());
+        let previous_status = action.status;
+        let format = action.get_format();
         // An action keeps its status between a proof and the binding that the replicas derive from it.
         let Some(status) = self.judge_action(id, &action) else {
             self.events.push(Event::Bindable(id));
@@ -319,7 +329,8 @@ impl<S: Store> State<S> {
             return Some(action.status);
         };
         if action.get_format() == Format::V1 {
-            let (votes, output) = (action.list_votes(), OutputName::get_default());
+            let votes = action.list_votes();
+            let output = OutputName::get_default();
             let judge = draw.create_judge();
             return Some(match judge.judge_output(&votes, Level::Base, output) {
                 Verdict::Accepted { .. } => action.status,

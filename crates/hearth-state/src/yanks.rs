@@ -54,12 +54,17 @@ impl YankFinder {
 
     /// Returns the yank of the version of `recipe` itself.
     pub fn match_recipe(&self, recipe: &Recipe) -> Option<&Arc<Advisory>> {
-        (self.yanks.get(&recipe.name)?.iter())
+        self.yanks
+            .get(&recipe.name)?
+            .iter()
             .find(|yank| yank.covers_output(&recipe.name, &recipe.version, None, &[]))
     }
 
     fn has_file_yank(&self, name: &PackageName) -> bool {
-        (self.yanks.get(name).into_iter().flatten())
+        self.yanks
+            .get(name)
+            .into_iter()
+            .flatten()
             .any(|yank| YankScope::parse(&yank.version).depends_on_content())
     }
 
@@ -82,12 +87,17 @@ impl YankFinder {
                 .insert(id, derivation.outputs.len());
         }
         let build = Vec::from_iter(
-            (derivation.outputs.values()).filter_map(|each| Some(each.content.get_blob()?.id)),
+            derivation
+                .outputs
+                .values()
+                .filter_map(|each| Some(each.content.get_blob()?.id)),
         );
-        let yank = (derivation.outputs.iter())
+        let yank = derivation
+            .outputs
+            .iter()
             .filter(|(each, _)| output_name.is_none_or(|output_name| output_name == *each))
             .find_map(|(_, output)| {
-                (self.yanks[name].iter()).find(|yank| {
+                self.yanks[name].iter().find(|yank| {
                     yank.covers_output(name, &recipe.version, output.content.get_blob(), &build)
                 })
             });
@@ -122,10 +132,12 @@ impl YankFinder {
         })?;
         let mut yanks = Vec::new();
         for recipe in recipes {
-            let (name, mut blobs) = (&recipe.name, vec![None]);
+            let name = &recipe.name;
+            let mut blobs = vec![None];
             if self.has_file_yank(name)
                 && let Ok(graph) = state.load_build_graph(release, name, platform)?
-                && (state.get_release(&release.channel, Some(release.sequence))?)
+                && state
+                    .get_release(&release.channel, Some(release.sequence))?
                     .is_some_and(|logged| logged.error.is_none())
                 && let Some((_, root)) = state.list_derivations(&graph)?.last()
             {
@@ -133,7 +145,9 @@ impl YankFinder {
             }
             let build = Vec::from_iter(blobs.iter().flatten().map(|blob| blob.id));
             let matches = self.yanks[name].iter().filter(|yank| {
-                (blobs.iter()).any(|blob| yank.covers_output(name, &recipe.version, *blob, &build))
+                blobs
+                    .iter()
+                    .any(|blob| yank.covers_output(name, &recipe.version, *blob, &build))
             });
             yanks.extend(matches.map(|yank| Advisory::clone(yank)));
         }
@@ -160,7 +174,10 @@ impl YankFinder {
             } else if !self.results.contains_key(&id) {
                 let derivation = state.read_derivation(&id)?;
                 let recipe = &state.get_package(&derivation.package)?.recipe;
-                let dependencies = (recipe.dependencies.iter().zip(&derivation.dependencies))
+                let dependencies = recipe
+                    .dependencies
+                    .iter()
+                    .zip(&derivation.dependencies)
                     .filter(|((_, kind), _)| **kind == DependencyKind::Runtime);
                 if self.has_file_yank(&recipe.name) {
                     self.file_yank_names.insert(id, recipe.name.clone());

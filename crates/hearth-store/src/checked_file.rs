@@ -36,7 +36,8 @@ impl CheckedFile {
     fn visit_checksums(&self, offset: u64, bytes: &[u8], mut visit: impl FnMut(&mut u32, u32)) {
         let offset = offset as usize;
         for index in offset / BLOCK_BYTES..(offset + bytes.len()).div_ceil(BLOCK_BYTES) {
-            let block = ((index * BLOCK_BYTES).checked_sub(offset))
+            let block = (index * BLOCK_BYTES)
+                .checked_sub(offset)
                 .and_then(|start| bytes.get(start..start + BLOCK_BYTES));
             let actual = block.map_or(UNKNOWN_CHECKSUM, |block| crc32fast::hash(block).max(1));
             let mut checksums = self.checksums.lock();

@@ -78,7 +78,12 @@ impl DiskStore {
     /// Waits for the running snapshot if too many rows have changed since it started.
     pub fn is_snapshot_due(&mut self) -> Result<bool, StoreError> {
         let is_full = self.dirty_bytes > MAX_DIRTY_BYTES;
-        if is_full || (self.snapshot_thread.as_ref()).is_some_and(JoinHandle::is_finished) {
+        if is_full
+            || self
+                .snapshot_thread
+                .as_ref()
+                .is_some_and(JoinHandle::is_finished)
+        {
             self.finish_snapshot()?;
         }
         let is_old =
@@ -98,7 +103,8 @@ impl DiskStore {
         let empty_rows = RowMap::with_capacity(self.dirty_rows.len());
         let rows = Arc::new(std::mem::replace(&mut self.dirty_rows, empty_rows));
         let old_rows = std::mem::replace(&mut self.snapshot_rows, rows.clone());
-        (self.dirty_bytes, self.last_snapshot_time) = (0, Instant::now());
+        self.dirty_bytes = 0;
+        self.last_snapshot_time = Instant::now();
         self.limit_factor = rand::random_range(LIMIT_FACTORS);
         let file = self.file.clone();
         let commit = move || {
@@ -140,7 +146,9 @@ impl DiskStore {
     }
 
     fn find_changed_row(&self, key: &RowKey) -> Option<&Option<Vec<u8>>> {
-        (self.dirty_rows.get(key)).or_else(|| self.snapshot_rows.get(key))
+        self.dirty_rows
+            .get(key)
+            .or_else(|| self.snapshot_rows.get(key))
     }
 }
 

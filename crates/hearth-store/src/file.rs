@@ -58,7 +58,9 @@ impl RowFile {
     }
 
     fn open_with_cache(path: &Path, cache_bytes: usize) -> Result<Self, StoreError> {
-        let file = (fs_err::File::options().read(true).write(true))
+        let file = fs_err::File::options()
+            .read(true)
+            .write(true)
             .create(true)
             .truncate(false)
             .open(path)?
@@ -147,7 +149,8 @@ impl RowReader {
 
     pub(crate) fn list_keys(&self, table: u8) -> Result<Vec<RowKey>, StoreError> {
         let (mut first, mut last): (RowKey, RowKey) = ([0; _], [u8::MAX; _]);
-        (first[0], last[0]) = (table, table);
+        first[0] = table;
+        last[0] = table;
         run_redb_operation(|| {
             let rows = redb::ReadableTable::range(&self.0, &first..=&last)?;
             rows.map(|row| Ok(*row?.0.value())).collect()
@@ -183,7 +186,8 @@ mod tests {
                 drop(file);
                 file = RowFile::open_with_cache(&path, 0).unwrap();
             }
-            let (key, bytes) = ([77; 33], std::fs::read(&path).unwrap());
+            let key = [77; 33];
+            let bytes = std::fs::read(&path).unwrap();
             let writer = std::fs::File::options().write(true).open(&path).unwrap();
             for offset in (0..bytes.len()).filter(|offset| bytes[*offset..].starts_with(&key)) {
                 writer.write_all_at(&[76], offset as u64 + 32).unwrap();

@@ -26,7 +26,7 @@ pub trait Key: BorshSerialize + Sized {
 
     /// Reads a row that another row or an entry refers to.
     fn require_row(&self, store: &impl Store) -> Result<Self::Row, StoreError> {
-        (self.read_row(store)?)
+        self.read_row(store)?
             .ok_or_else(|| describe_corruption(Self::TABLE, &"the row is missing"))
     }
 

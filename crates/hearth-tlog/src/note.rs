@@ -235,8 +235,11 @@ mod tests {
     #[test]
     fn a_noncanonical_signature_is_invalid() {
         // The identity point, as y = 1 and as y = 2^255 - 18. With s = 0 it signs under itself as the key.
-        let (mut canonical, mut noncanonical) = ([0; 32], [0xff; 32]);
-        (canonical[0], noncanonical[0], noncanonical[31]) = (1, 0xee, 0x7f);
+        let mut canonical = [0; 32];
+        let mut noncanonical = [0xff; 32];
+        canonical[0] = 1;
+        noncanonical[0] = 0xee;
+        noncanonical[31] = 0x7f;
         let key = NoteKey::for_log("example.org/log", canonical);
         let verify = |point| key.verify_bytes("text\n", &[point, [0; 32]].concat());
         assert_eq!([canonical, noncanonical].map(verify), [Some(()), None]);

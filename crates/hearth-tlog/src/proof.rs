@@ -46,7 +46,8 @@ fn find_path(
     tree_size: u64,
     is_target: impl Fn(&Range<u64>) -> bool,
 ) -> (Range<u64>, Vec<Range<u64>>) {
-    let (mut range, mut siblings) = (0..tree_size, Vec::new());
+    let mut range = 0..tree_size;
+    let mut siblings = Vec::new();
     while !is_target(&range) {
         let (left, right) = split_range(&range);
         let (child, sibling) = if index < left.end {
@@ -158,10 +159,12 @@ pub fn verify_consistency(
         }
         return check_root(&hash_empty_tree(), old_root, old_size);
     }
-    let (mut old_hash, mut new_hash) = (*old_root, *old_root);
+    let mut old_hash = *old_root;
+    let mut new_hash = *old_root;
     for (range, hash) in ranges.iter().zip(proof) {
         if range.end == old_size {
-            (old_hash, new_hash) = (*hash, *hash);
+            old_hash = *hash;
+            new_hash = *hash;
         } else if range.end < old_size {
             old_hash = hash_children(hash, &old_hash);
             new_hash = hash_children(hash, &new_hash);

@@ -63,10 +63,8 @@ fn flipping_any_bit_of_a_checkpoint_loses_a_signer() {
         size: 12,
         root: [7; 32],
     };
-    let (log, cosigner) = (
-        NoteSigner::new("example.org/log", [1; 32]),
-        NoteSigner::new("cosigner", [2; 32]),
-    );
+    let log = NoteSigner::new("example.org/log", [1; 32]);
+    let cosigner = NoteSigner::new("cosigner", [2; 32]);
     let text = checkpoint.to_string();
     let signatures = vec![log.sign(&text), cosigner.cosign(&text, 1_700_000_000)];
     let mut signed = SignedCheckpoint {

@@ -29,12 +29,14 @@ fn independent_implementation_accepts_every_proof() {
         for index in 0..size {
             let proof = prove_inclusion(&mut &tree, index, size).unwrap();
             verify_inclusion(&proof, index, &get_leaf(index).1, size, &root).unwrap();
-            let (oracle_root, leaf) = (tlog_tiles::Hash(root), index.to_le_bytes());
+            let oracle_root = tlog_tiles::Hash(root);
+            let leaf = index.to_le_bytes();
             let leaf_hash = tlog_tiles::record_hash(&leaf);
             tlog_tiles::check_record(&convert_proof(&proof), size, oracle_root, index, leaf_hash)
                 .unwrap();
 
-            let (old_size, old_root) = (index + 1, get_root(index + 1));
+            let old_size = index + 1;
+            let old_root = get_root(index + 1);
             let proof = prove_consistency(&mut &tree, old_size, size).unwrap();
             verify_consistency(&proof, old_size, &old_root, size, &root).unwrap();
             let old_root = tlog_tiles::Hash(old_root);
@@ -62,7 +64,8 @@ fn list_corruptions(proof: &[Hash]) -> Vec<Vec<Hash>> {
 
 #[test]
 fn altered_proofs_and_roots_are_refused() {
-    let (size, tree) = (37, build_tree(37));
+    let size = 37;
+    let tree = build_tree(37);
     let root = tree.compute_root();
     for index in 0..size {
         let leaf_hash = get_leaf(index).1;
@@ -82,7 +85,8 @@ fn altered_proofs_and_roots_are_refused() {
 
 #[test]
 fn multi_proof_covers_every_subset_and_nothing_else() {
-    let (size, tree) = (11, build_tree(11));
+    let size = 11;
+    let tree = build_tree(11);
     let root = tree.compute_root();
     for mask in 1u32..1 << size {
         let indexes: Vec<u64> = (0..size).filter(|index| mask >> index & 1 == 1).collect();

@@ -8,7 +8,8 @@ fn proofs_equal_those_of_the_rfc_example() {
     let leaves = [0, 1, 2, 3, 4, 5, 6].map(|index| hash_leaf(&[index]));
     let [a, b, c, d, e, f, j] = leaves;
     let [g, h, i] = [(a, b), (c, d), (e, f)].map(|(left, right)| hash_children(&left, &right));
-    let (k, l) = (hash_children(&g, &h), hash_children(&i, &j));
+    let k = hash_children(&g, &h);
+    let l = hash_children(&i, &j);
     let root = hash_children(&k, &l);
     let tree: MemoryTree = leaves.into_iter().collect();
     assert_eq!(tree.compute_root(), root);

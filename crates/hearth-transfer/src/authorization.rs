@@ -34,7 +34,8 @@ impl UploadAuthorization {
         network: &NetworkId,
         id: BlobId,
     ) -> Result<Self, HttpError> {
-        let authorization: Self = (headers.get(AUTHORIZATION_HEADER))
+        let authorization: Self = headers
+            .get(AUTHORIZATION_HEADER)
             .and_then(|value| hearth_core::decode(&hex::decode(value).ok()?).ok())
             .ok_or_else(|| {
                 HttpError::forbidden(format!(

@@ -112,9 +112,10 @@ pub(crate) async fn fetch_batch(
         // An ordinary file server. The same source may still serve the blobs singly.
         Err(Failure::Missing) => source.lacks_batches.store(true, Relaxed),
         Err(failure) => {
-            match is_overtaken {
-                true => source.record_overtaking(),
-                false => source.record_failure(&failure),
+            if is_overtaken {
+                source.record_overtaking()
+            } else {
+                source.record_failure(&failure)
             }
             group.asked_indexes.push(lease.index);
         }
@@ -131,12 +132,14 @@ pub(crate) async fn fetch_batch(
     };
     workload
         .run(move || {
-            let (mut entries, mut finished_indexes) = (entries.into_iter(), Vec::new());
+            let mut entries = entries.into_iter();
+            let mut finished_indexes = Vec::new();
             for job in std::mem::take(&mut group.jobs) {
                 match entries.next().map(|stored| verify_entry(job.blob, stored)) {
                     Some(Ok(frame)) => {
                         engine.record_delivery(&source, &frame, frame.get_stored_size());
-                        (DestinationSink::Unopened(job.blob, job.destination).finish(&frame))
+                        DestinationSink::Unopened(job.blob, job.destination)
+                            .finish(&frame)
                             .map_err(|source| FetchError::Destination {
                                 blob: job.blob,
                                 source,
@@ -177,20 +180,16 @@ async fn receive_entries(
         .iter()
         .map(|job| 4 + get_max_stored_size(job.blob.size))
         .sum();
-    let (engine, response) = (
-        context.engine.clone(),
-        context.send(&lease.state, request).await?,
-    );
+    let engine = context.engine.clone();
+    let response = context.send(&lease.state, request).await?;
     let content_type = response.headers().get(reqwest::header::CONTENT_TYPE);
     if !response.status().is_server_error()
         && content_type.is_none_or(|value| value != BATCH_CONTENT_TYPE)
     {
         return Err(Failure::Missing);
     }
-    let (mut stream, started_at) = (
-        ByteStream::from_response(context, response, max_size)?,
-        tokio::time::Instant::now(),
-    );
+    let mut stream = ByteStream::from_response(context, response, max_size)?;
+    let started_at = tokio::time::Instant::now();
     for job in jobs {
         let size = stream.read_exact(4).await?.get_u32_le();
         if u64::from(size) > get_max_stored_size(job.blob.size) {

@@ -74,12 +74,15 @@ pub struct CacheOrder(Vec<(u32, OperatorId)>);
 
 impl CacheOrder {
     pub fn new(caches: &[CacheIdentity], placement: PlacementKey) -> Self {
-        let mut scores: Vec<_> = (caches.iter().zip(0_u32..))
+        let mut scores: Vec<_> = caches
+            .iter()
+            .zip(0_u32..)
             .map(|(cache, index)| (cache.compute_score(placement), index, cache.operator))
             .collect();
         scores.sort_unstable_by_key(|&(score, index, _)| (score, index));
         let mut operators = HashSet::with_capacity(scores.len());
-        let (mut order, others): (Vec<_>, Vec<_>) = (scores.into_iter())
+        let (mut order, others): (Vec<_>, Vec<_>) = scores
+            .into_iter()
             .map(|(_, index, operator)| (index, operator))
             .partition(|&(_, operator)| operators.insert(operator));
         order.extend(others);
@@ -103,14 +106,15 @@ impl CacheOrder {
             return Vec::new();
         }
         if failure_count == 0 {
-            let own_cache = (self.0.iter()).find(|&&(index, cache_operator)| {
+            let own_cache = self.0.iter().find(|&&(index, cache_operator)| {
                 cache_operator == operator && is_usable(index as usize)
             });
             if let Some(&(index, _)) = own_cache {
                 return vec![index as usize];
             }
         }
-        (self.list_indexes().filter(|&index| is_usable(index)))
+        self.list_indexes()
+            .filter(|&index| is_usable(index))
             .take(FIRST_WINDOW_LENGTH << failure_count)
             .collect()
     }
@@ -123,7 +127,8 @@ impl CacheOrder {
         failure_count: u32,
         is_usable: impl Fn(usize) -> bool,
     ) -> Option<usize> {
-        (self.list_indexes().take_while(|&index| index != own_index))
+        self.list_indexes()
+            .take_while(|&index| index != own_index)
             .find(|&index| is_usable(index))
             .filter(|_| failure_count < MAX_CACHE_ATTEMPT_COUNT)
     }

@@ -40,7 +40,8 @@ pub struct ChunkRequest {
 
 impl ChunkRequest {
     pub fn from_headers(headers: &HeaderMap) -> Result<Self, HttpError> {
-        (headers.get(CHUNK_HEADER))
+        headers
+            .get(CHUNK_HEADER)
             .and_then(|value| borsh::from_slice::<Self>(&hex::decode(value).ok()?).ok())
             .filter(|request| usize::from(request.stream_index) < STREAM_COUNT)
             .ok_or_else(|| {

@@ -166,9 +166,9 @@ impl BaseState {
         let encoder_seconds = frames.start as f64 * FRAME_BYTES as f64 / ENCODER_BYTES_PER_SECOND;
         let encoder_time = ENCODER_STARTUP_TIME + Duration::from_secs_f64(encoder_seconds);
         let is_slower_than_encoder = match &self.content {
-            BaseContent::Tree(_) => {
-                (self.started_at).is_none_or(|start| start.elapsed() > encoder_time)
-            }
+            BaseContent::Tree(_) => self
+                .started_at
+                .is_none_or(|start| start.elapsed() > encoder_time),
             // The other blobs of an install show how fast the link is.
             BaseContent::Frames { initial_counts, .. } => {
                 let seconds = (counts.time - initial_counts.time).as_secs_f64();
@@ -212,7 +212,8 @@ impl BaseState {
                     })
             }
             // Another source may have listed the wrong frames, so this one is not blamed.
-            BaseContent::Frames { frames, .. } => (index.verify_delta(frame_index, delta, frames))
+            BaseContent::Frames { frames, .. } => index
+                .verify_delta(frame_index, delta, frames)
                 .map_err(|_| FrameError::Delta(None)),
         }
     }
@@ -224,7 +225,8 @@ mod tests {
 
     #[test]
     fn repeats_are_not_waited_for_on_a_link_that_is_faster_than_the_encoder() {
-        let (blob, start) = (BlobRef::from_nar(b""), ByteCounts::default());
+        let blob = BlobRef::from_nar(b"");
+        let start = ByteCounts::default();
         let frames = PartialNar {
             nar_size: blob.size,
             frames: Default::default(),

@@ -99,7 +99,9 @@ impl FetchError {
 }
 
 pub(crate) fn format_failures(failures: &[SourceFailure]) -> String {
-    let mut parts: Vec<_> = (failures.iter().take(MAX_LISTED_FAILURE_COUNT))
+    let mut parts: Vec<_> = failures
+        .iter()
+        .take(MAX_LISTED_FAILURE_COUNT)
         .map(|each| format!("{} {}", each.source, each.failure))
         .collect();
     match failures.len() - parts.len() {

@@ -115,7 +115,8 @@ impl Engine {
         context: Arc<BlobContext>,
         mut sink: S,
     ) -> Result<S::Output, FetchError> {
-        let (blob, frame_count) = (context.blob, context.get_frame_count());
+        let blob = context.blob;
+        let frame_count = context.get_frame_count();
         let wrap_error = |source| FetchError::Destination { blob, source };
         if !(1..=MAX_BLOB_BYTES).contains(&blob.size) {
             return Err(wrap_error(BlobError::InvalidSize(blob.size)));
@@ -139,7 +140,11 @@ impl Engine {
     }
 
     pub(crate) fn get_blob_headers(&self, blob: BlobRef) -> HeaderMap {
-        (self.blob_headers.read().get(&blob).cloned()).unwrap_or_default()
+        self.blob_headers
+            .read()
+            .get(&blob)
+            .cloned()
+            .unwrap_or_default()
     }
 
     pub(crate) fn get_sources(&self) -> Arc<SourceList> {
@@ -165,13 +170,16 @@ impl Engine {
         // Only slow sources yield samples from small blobs. If those counted here, one such source
         // would define the typical rate, and its requests would never be hedged.
         if byte_count >= MIN_RATE_SAMPLE_BYTES {
-            (self.typical_speed.lock()).record_transfer(byte_count, elapsed);
+            self.typical_speed
+                .lock()
+                .record_transfer(byte_count, elapsed);
         }
     }
 
     /// Subtracts a delivered `frame` from the verified bytes, because it will be delivered again.
     pub(crate) fn exclude_from_progress(&self, frame: &VerifiedFrame) {
-        (self.verified_bytes).fetch_sub(frame.get_nar().len() as u64, Relaxed);
+        self.verified_bytes
+            .fetch_sub(frame.get_nar().len() as u64, Relaxed);
     }
 
     fn restart_refusal_timeout(&self) {
@@ -233,7 +241,10 @@ impl Fetcher {
     /// Demotes the source at `location`, which was slow to answer another kind of request.
     pub fn demote_source(&self, location: &SourceLocation) {
         let sources = self.engine.get_sources();
-        if let Some(state) = (sources.states.iter()).find(|state| state.get_location() == location)
+        if let Some(state) = sources
+            .states
+            .iter()
+            .find(|state| state.get_location() == location)
         {
             state.health.lock().demote(tokio::time::Instant::now());
         }

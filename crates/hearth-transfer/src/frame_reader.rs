@@ -57,7 +57,9 @@ impl BlobContext {
 
     /// Returns the frames that a source has listed as repeated, unless the fetch has a base.
     pub(crate) fn get_unused_repeats(&self) -> Option<&Vec<usize>> {
-        (self.repeated_frame_indexes.get()).filter(|_| self.base.get().is_none())
+        self.repeated_frame_indexes
+            .get()
+            .filter(|_| self.base.get().is_none())
     }
 
     pub(crate) fn measures_link(&self) -> bool {
@@ -105,7 +107,9 @@ impl FrameReader {
         frames: Range<usize>,
     ) -> Result<Self, Failure> {
         let blob = blob_context.blob;
-        let delta = (blob_context.base.get())
+        let delta = blob_context
+            .base
+            .get()
             .and_then(|base| base.create_request(&frames, context.read_byte_counts()));
         // Without the base, a request for the header would make a caching proxy fetch the whole blob.
         let open_stream =
@@ -172,7 +176,8 @@ impl FrameReader {
         &self,
         bytes: Bytes,
     ) -> impl Future<Output = Result<VerifiedFrame, FrameError>> + use<> {
-        let (index, base) = (self.index.clone(), self.base.clone());
+        let index = self.index.clone();
+        let base = self.base.clone();
         let frame_index = self.next_frame_index - 1;
         let workload = match base {
             Some(_) => Workload::Compute,
@@ -180,12 +185,15 @@ impl FrameReader {
         };
         workload.run(move || match base {
             Some(base) => base.verify_delta(&index, frame_index, &bytes),
-            None => Ok((index.verify_frame(frame_index, bytes)).map_err(Failure::from)?),
+            None => Ok(index
+                .verify_frame(frame_index, bytes)
+                .map_err(Failure::from)?),
         })
     }
 
     async fn read_delta(&mut self) -> Result<Bytes, Failure> {
-        let (frame_index, started_at) = (self.next_frame_index, Instant::now());
+        let frame_index = self.next_frame_index;
+        let started_at = Instant::now();
         let size = self.stream.read_exact(4).await?.get_u32_le() as usize;
         let max_size = self.index.get_max_delta_size(frame_index);
         if size > max_size {
@@ -199,25 +207,23 @@ impl FrameReader {
         // The source is ranked by the stored bytes that it replaced. That is no rate of the link, so
         // it stays out of the typical speed, which decides hedges.
         let Range { start, end } = self.index.get_stored_range(frame_index);
-        (self.lease.state).record_transfer((end - start) as usize, started_at.elapsed());
+        self.lease
+            .state
+            .record_transfer((end - start) as usize, started_at.elapsed());
         Ok(delta)
     }
 
     async fn read_stored_frame(&mut self) -> Result<Bytes, Failure> {
-        let (range, started_at) = (
-            self.index.get_stored_range(self.next_frame_index),
-            Instant::now(),
-        );
+        let range = self.index.get_stored_range(self.next_frame_index);
+        let started_at = Instant::now();
         let stored = self
             .stream
             .read_exact((range.end - range.start) as usize)
             .await?;
         self.next_frame_index += 1;
-        (self.context.engine).record_transfer(
-            &self.lease.state,
-            stored.len(),
-            started_at.elapsed(),
-        );
+        self.context
+            .engine
+            .record_transfer(&self.lease.state, stored.len(), started_at.elapsed());
         Ok(stored)
     }
 }

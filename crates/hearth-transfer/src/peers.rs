@@ -46,7 +46,8 @@ pub async fn fetch_peer_hints(
     let mirror_scope = find_scope(&response).await.unwrap_or(AddressScope::Public);
     let body = read_body(response, MAX_RESPONSE_BYTES).await?;
     let addresses: Vec<SocketAddr> = borsh::from_slice(&body).map_err(RequestError::Malformed)?;
-    Ok((addresses.into_iter())
+    Ok(addresses
+        .into_iter()
         .filter(|address| mirror_scope.admits_address(*address))
         .take(MAX_HINT_COUNT)
         .map(|address| Source::new(&format!("http://{address}"), SourceRole::Nearby))

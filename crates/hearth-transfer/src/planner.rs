@@ -78,7 +78,8 @@ impl ConcurrencyLimit {
         let credit = total_credit - self.window_start_credit;
         if self.window_started_at.elapsed() >= THROUGHPUT_WINDOW {
             self.window_started_at = Instant::now();
-            (self.window_start_credit, self.previous_window_credit) = (total_credit, credit);
+            self.window_start_credit = total_credit;
+            self.previous_window_credit = credit;
         }
         let limit = MIN_CONCURRENCY + credit.max(self.previous_window_credit) as usize;
         limit.min(engine.options.max_concurrency).max(1)
@@ -202,7 +203,8 @@ impl Planner {
         };
         let asked_indexes = group.asked_indexes.clone();
         let typical = self.engine.get_typical_speed();
-        let lease = (self.sources)
+        let lease = self
+            .sources
             .select_source(first.blob, &typical, |index| {
                 !asked_indexes.contains(&index)
             })
@@ -211,7 +213,8 @@ impl Planner {
         match lease {
             None => self.start_single(first, asked_indexes),
             Some(lease) => {
-                let (mut size, mut jobs) = (first.blob.size, vec![first]);
+                let mut size = first.blob.size;
+                let mut jobs = vec![first];
                 let mut other_jobs = Vec::new();
                 while jobs.len() < MAX_BATCH_LENGTH
                     && let Some(job) = group

@@ -76,7 +76,8 @@ impl ProgressCheck {
 
     /// Judges a transfer that has `request_count` requests, and starts the next interval.
     pub(crate) fn advance(&mut self, context: &RequestContext, request_count: usize) -> Progress {
-        let (start, end) = (self.start, context.read_byte_counts());
+        let start = self.start;
+        let end = context.read_byte_counts();
         let seconds = (self.deadline - start.time).as_secs_f64();
         let rate = (end.transfer_bytes - start.transfer_bytes) as f64 / seconds;
         let total_rate = (end.total_bytes - start.total_bytes) as f64 / seconds;
@@ -120,7 +121,9 @@ mod tests {
     fn a_slow_source_does_not_lower_the_hedging_threshold() {
         let context = create_context();
         let source = context.engine.get_sources().states[0].clone();
-        (context.engine).record_transfer(&source, 200, Duration::from_millis(200));
+        context
+            .engine
+            .record_transfer(&source, 200, Duration::from_millis(200));
         let mut check = ProgressCheck::start(&context);
         context.record_chunk(250);
         assert_eq!(check.advance(&context, 1), Progress::Stalled);

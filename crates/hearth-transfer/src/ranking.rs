@@ -150,7 +150,10 @@ impl SourceState {
 
     pub(crate) fn record_transfer(&self, byte_count: usize, elapsed: Duration) {
         if byte_count >= MIN_RATE_SAMPLE_BYTES || elapsed >= MIN_RATE_SAMPLE_DURATION {
-            (self.health.lock().speed).record_transfer(byte_count, elapsed);
+            self.health
+                .lock()
+                .speed
+                .record_transfer(byte_count, elapsed);
         }
     }
 
@@ -162,7 +165,8 @@ impl SourceState {
             .demoted_until
             .is_some_and(|end| end <= Instant::now())
         {
-            (health.demoted_until, health.demotion_count) = (None, 0);
+            health.demoted_until = None;
+            health.demotion_count = 0;
         }
     }
 
@@ -261,8 +265,10 @@ impl SourceList {
     pub(crate) fn new(sources: Vec<Source>, previous: &Self) -> Self {
         let mut list = Self::with_preference(previous.prefers_upload_target);
         for source in sources {
-            let duplicate_index =
-                (list.states.iter()).position(|state| state.source.location == source.location);
+            let duplicate_index = list
+                .states
+                .iter()
+                .position(|state| state.source.location == source.location);
             if let SourceRole::Mirror { charter_url } = &source.role {
                 list.mirror_indexes
                     .push(duplicate_index.unwrap_or(list.states.len()));
@@ -298,8 +304,9 @@ impl SourceList {
 
     /// Returns whether `is_eligible` accepts a source that is neither demoted nor a fallback.
     pub(crate) fn has_healthy_source(&self, is_eligible: impl Fn(usize) -> bool) -> bool {
-        let (typical, now) = (Speed::default(), Instant::now());
-        (self.states.iter().enumerate()).any(|(index, state)| {
+        let typical = Speed::default();
+        let now = Instant::now();
+        self.states.iter().enumerate().any(|(index, state)| {
             is_eligible(index) && state.compute_rank(true, &typical, 0, now).0 < Tier::Demoted
         })
     }
@@ -311,9 +318,10 @@ impl SourceList {
 
     fn is_ranked_holder(&self, index: usize, ranks: Option<&[usize]>) -> bool {
         match (ranks, &self.states[index].source.role) {
-            (Some(ranks), SourceRole::Mirror { .. }) => {
-                (ranks.iter().take(COPY_COUNT)).any(|&rank| self.mirror_indexes[rank] == index)
-            }
+            (Some(ranks), SourceRole::Mirror { .. }) => ranks
+                .iter()
+                .take(COPY_COUNT)
+                .any(|&rank| self.mirror_indexes[rank] == index),
             _ => true,
         }
     }
@@ -334,7 +342,8 @@ impl SourceList {
             indexes @ [0, ..] => indexes[usize::from(blob.id.0[0]) % indexes.len()],
             _ => 0,
         };
-        let preferred_index = (self.prefers_upload_target)
+        let preferred_index = self
+            .prefers_upload_target
             .then(|| rank_mirrors(blob.id, &self.mirror_urls))
             .and_then(|ranks| Some(self.mirror_indexes[*ranks.first()?]));
         let (_, index) = (first_index..self.states.len())

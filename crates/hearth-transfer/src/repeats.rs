@@ -19,7 +19,9 @@ pub const REPEATS_HEADER: &str = "hearth-repeats";
 /// Returns `None` unless `text` lists up to [`MAX_REPEATED_FRAME_COUNT`] increasing indexes that
 /// are below `frame_count`.
 pub(crate) fn parse_repeats(text: &str, frame_count: usize) -> Option<Vec<usize>> {
-    let indexes: Vec<usize> = (text.split(',').take(MAX_REPEATED_FRAME_COUNT + 1))
+    let indexes: Vec<usize> = text
+        .split(',')
+        .take(MAX_REPEATED_FRAME_COUNT + 1)
         .map(|part| part.parse().ok().filter(|&index| index < frame_count))
         .collect::<Option<_>>()?;
     (indexes.len() <= MAX_REPEATED_FRAME_COUNT && indexes.is_sorted_by(|left, right| left < right))

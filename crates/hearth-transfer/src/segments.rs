@@ -87,8 +87,11 @@ impl SegmentReader {
         if !self.needs_stored
             && self.engine.cache_request.is_none()
             && let Some(indexes) = self.context.get_unused_repeats()
-            && let Ok(permit) =
-                (self.engine.repeat_buffers.clone()).try_acquire_many_owned(indexes.len() as u32)
+            && let Ok(permit) = self
+                .engine
+                .repeat_buffers
+                .clone()
+                .try_acquire_many_owned(indexes.len() as u32)
         {
             self._repeat_permit = Some(permit);
             self.tasks.shutdown().await;

@@ -142,7 +142,8 @@ impl TemporaryTree {
     }
 
     fn commit(mut self) -> io::Result<()> {
-        let (from, to) = (&self.path, &self.destination);
+        let from = &self.path;
+        let to = &self.destination;
         match rustix::fs::renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE) {
             // NFS and some FUSE file systems do not support the flag.
             Err(rustix::io::Errno::INVAL) if to.symlink_metadata().is_err() => {

@@ -45,12 +45,19 @@ impl Source {
             let charter_url = url.clone();
             Self::new(&resolve_url(url), SourceRole::Mirror { charter_url })
         };
-        (charter.services.mirror_urls.iter().map(create_source)).collect()
+        charter
+            .services
+            .mirror_urls
+            .iter()
+            .map(create_source)
+            .collect()
     }
 
     /// Lists the mirrors of `charter`, and its log replicas as fallbacks.
     pub fn list_nodes(charter: &Charter, resolve_url: impl Fn(&str) -> String) -> Vec<Self> {
-        let replicas = (charter.replicas.iter())
+        let replicas = charter
+            .replicas
+            .iter()
             .map(|replica| Self::new(&resolve_url(&replica.url), SourceRole::Fallback));
         let mirrors = Self::list_mirrors(charter, &resolve_url);
         mirrors.into_iter().chain(replicas).collect()

@@ -70,7 +70,8 @@ impl RequestContext {
         mut request: RequestBuilder,
     ) -> Result<Response, Failure> {
         if let Some(options) = &self.engine.cache_request {
-            request = (request.header(PLACEMENT_HEADER, &options.placements))
+            request = request
+                .header(PLACEMENT_HEADER, &options.placements)
                 .header(reqwest::header::AUTHORIZATION, &options.authorization);
         }
         let started_at = Instant::now();
@@ -126,7 +127,8 @@ impl ByteStream {
                 let url = format!("{url}/{}", get_blob_path(blob.id));
                 let mut request = context.engine.http.get(url).header(SIZE_HEADER, blob.size);
                 request = request.headers(context.engine.get_blob_headers(blob));
-                let range_text = (range.as_ref())
+                let range_text = range
+                    .as_ref()
                     .map(|range| format!("bytes={}-{}", range.start, range.end - 1));
                 if let Some(text) = &range_text {
                     request = request.header(header::RANGE, text);
@@ -269,7 +271,11 @@ impl ByteStream {
                 self.offset
             )));
         }
-        let min_rate = (self.context.engine.cache_request.as_ref())
+        let min_rate = self
+            .context
+            .engine
+            .cache_request
+            .as_ref()
             .map_or(MIN_BYTES_PER_SECOND, |options| {
                 options.get_min_bytes_per_second()
             });
@@ -290,7 +296,8 @@ impl Body {
                 Ok(chunk.unwrap_or_default())
             }
             Self::File { file, range } => {
-                let (file, offset) = (file.clone(), range.start);
+                let file = file.clone();
+                let offset = range.start;
                 let remaining_size = range.end.saturating_sub(offset);
                 let size = match remaining_size {
                     size if size <= FRAME_BYTES as u64 => size as usize,

@@ -94,10 +94,8 @@ impl Transfer {
 
     /// Call this once for each frame.
     pub(crate) async fn fetch_frame(&mut self) -> Result<VerifiedFrame, FetchError> {
-        let (started_at, mut backoff) = (
-            Instant::now(),
-            Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY),
-        );
+        let started_at = Instant::now();
+        let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
         let mut watchdog = Watchdog::new(self.context.read_byte_counts());
         loop {
             // The second half of the window is for the other sources.
@@ -116,7 +114,11 @@ impl Transfer {
             }
             let retry_delay = backoff.get_next_delay();
             let elapsed = started_at.elapsed() + retry_delay;
-            if (self.failures.values()).all(|failure| elapsed >= self.get_retry_window(failure)) {
+            if self
+                .failures
+                .values()
+                .all(|failure| elapsed >= self.get_retry_window(failure))
+            {
                 return Err(self.create_error());
             }
             tokio::time::sleep(retry_delay).await;
@@ -213,7 +215,9 @@ impl Transfer {
 
     /// Returns whether a source has asked the client to come back later.
     fn has_waiting_source(&self) -> bool {
-        (self.failures.values()).any(|failure| matches!(failure, Failure::Pending | Failure::Busy))
+        self.failures
+            .values()
+            .any(|failure| matches!(failure, Failure::Pending | Failure::Busy))
     }
 
     /// Fails if `watchdog` refuses the frame.
@@ -227,7 +231,8 @@ impl Transfer {
             self.failures.contains_key(&index)
                 || self.blob_context.deferred_indexes.contains(&index)
         };
-        let (engine, counts) = (&self.context.engine, self.context.read_byte_counts());
+        let engine = &self.context.engine;
+        let counts = self.context.read_byte_counts();
         let verdict = watchdog.judge(
             engine,
             counts,
@@ -257,11 +262,18 @@ impl Transfer {
 
     fn ask_next_source(&mut self, race: &mut Race) {
         let states = &self.blob_context.sources.states;
-        for (index, _) in (states.iter().enumerate()).filter(|(_, state)| state.is_paused()) {
+        for (index, _) in states
+            .iter()
+            .enumerate()
+            .filter(|(_, state)| state.is_paused())
+        {
             self.failures.entry(index).or_insert(Failure::Busy);
         }
         // When every mirror is slow, a second request would only add to their load.
-        let awaits_mirror = (race.active_indexes.iter()).any(|&index| states[index].is_mirror());
+        let awaits_mirror = race
+            .active_indexes
+            .iter()
+            .any(|&index| states[index].is_mirror());
         let is_congested = |state: &SourceState| {
             state.is_paused()
                 || (awaits_mirror && !race.asks_all && state.is_mirror() && state.is_demoted())
@@ -279,10 +291,12 @@ impl Transfer {
         } = &*self.blob_context;
         let typical = self.context.engine.get_typical_speed();
         let is_preferred = |index| is_eligible(index) && !deferred_indexes.contains(&index);
-        if let Some(lease) = (sources.select_source(*blob, &typical, is_preferred))
+        if let Some(lease) = sources
+            .select_source(*blob, &typical, is_preferred)
             .or_else(|| sources.select_source(*blob, &typical, is_eligible))
         {
-            let (context, blob_context) = (self.context.clone(), self.blob_context.clone());
+            let context = self.context.clone();
+            let blob_context = self.blob_context.clone();
             race.add_attempt(
                 lease.index,
                 FrameReader::open(context, blob_context, lease, self.frames.clone()),
@@ -313,7 +327,13 @@ impl Transfer {
     /// Returns for how long after the previous frame `failure` justifies a new race.
     fn get_retry_window(&self, failure: &Failure) -> Duration {
         let options = self.context.engine.options;
-        let is_lost = || (self.context.engine.lost_blobs.lock()).contains(&self.blob_context.blob);
+        let is_lost = || {
+            self.context
+                .engine
+                .lost_blobs
+                .lock()
+                .contains(&self.blob_context.blob)
+        };
         let fill_time =
             Duration::from_secs(self.blob_context.blob.size / MIN_FILL_BYTES_PER_SECOND);
         match failure {
@@ -328,7 +348,9 @@ impl Transfer {
 
     fn create_error(&self) -> FetchError {
         let BlobContext { blob, sources, .. } = &*self.blob_context;
-        let mut failures: Vec<_> = (self.failures.iter())
+        let mut failures: Vec<_> = self
+            .failures
+            .iter()
             .map(|(&index, failure)| SourceFailure {
                 source: sources.states[index].get_location().to_string(),
                 failure: failure.clone(),

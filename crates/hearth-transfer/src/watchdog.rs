@@ -96,7 +96,9 @@ mod tests {
         let http = hearth_io::build_client(&Default::default()).unwrap();
         let engine = Engine::new(http, vec![Source::parse("directory")], options);
         let blob = hearth_core::BlobRef::from_nar(b"");
-        let _lease = (engine.get_sources()).select_source(blob, &Default::default(), |_| true);
+        let _lease = engine
+            .get_sources()
+            .select_source(blob, &Default::default(), |_| true);
         let mut counts = *engine.latest_delivery.lock();
         let mut watchdog = Watchdog::new(counts);
         (1..100).find(|second| {

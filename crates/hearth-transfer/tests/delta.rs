@@ -85,10 +85,10 @@ async fn apply_fault(
 
 fn create_random_bytes(seed: usize, size: usize) -> Vec<u8> {
     let mut bytes = vec![0; size];
-    (blake3::Hasher::new()
+    blake3::Hasher::new()
         .update(&seed.to_le_bytes())
-        .finalize_xof())
-    .fill(&mut bytes);
+        .finalize_xof()
+        .fill(&mut bytes);
     bytes
 }
 
@@ -162,7 +162,8 @@ impl Fixture {
 
     /// Fetches the target from `location` alone, and checks the tree.
     async fn fetch_target(&self, location: &str) -> SourceReport {
-        let (fetcher, path) = (create_fetcher(location), self.get_target_path());
+        let fetcher = create_fetcher(location);
+        let path = self.get_target_path();
         let jobs = vec![(self.target, Destination::Path(path.clone()))];
         let bases = HashMap::from([(self.target, self.base.clone())]);
         fetcher
@@ -243,10 +244,8 @@ async fn invalid_delta_is_reported_and_the_same_source_sends_stored_frames() {
 #[tokio::test]
 async fn damaged_or_missing_base_is_no_failure_of_the_source() {
     let fixture = Fixture::new(3 * FRAME_BYTES);
-    let (url, file) = (
-        fixture.start_server(Fault::None),
-        fixture.base.path.join("5"),
-    );
+    let url = fixture.start_server(Fault::None);
+    let file = fixture.base.path.join("5");
     fs_err::copy(fixture.base.path.join("4"), fixture.get_target_path()).unwrap();
     fs_err::rename(fixture.get_target_path(), &file).unwrap();
     for removed_path in [None, Some(&file), Some(&fixture.base.path)] {
@@ -290,11 +289,18 @@ async fn identical_files_are_sent_once_unless_the_source_lists_wrong_frames() {
         let blob_url = format!("{url}/{}", get_blob_path(fixture.target.id));
         let wait_for_scan = async {
             let send_request = || http.get(&blob_url).header("range", "bytes=0-0").send();
-            while !(send_request().await.unwrap().headers()).contains_key(REPEATS_HEADER) {
+            while !send_request()
+                .await
+                .unwrap()
+                .headers()
+                .contains_key(REPEATS_HEADER)
+            {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         };
-        (tokio::time::timeout(Duration::from_secs(120), wait_for_scan).await).unwrap();
+        tokio::time::timeout(Duration::from_secs(120), wait_for_scan)
+            .await
+            .unwrap();
         let fetcher = create_fetcher(&url);
         let nar = fetcher.fetch_nar(fixture.target).await.unwrap();
         assert_eq!(BlobRef::from_nar(&nar), fixture.target);
@@ -312,11 +318,12 @@ async fn identical_files_are_sent_once_unless_the_source_lists_wrong_frames() {
 async fn copy_of_the_stored_form_ignores_the_base() {
     let fixture = Fixture::new(100_000);
     let copy = BlobDirectory::open(fixture.get_target_path(), Durability::Unsynced).unwrap();
-    let (destination, base) = (Destination::Directory(copy.clone()), fixture.base.clone());
+    let destination = Destination::Directory(copy.clone());
+    let base = fixture.base.clone();
     let fetcher = create_fetcher(&fixture.start_server(Fault::None));
-    (fetcher
+    fetcher
         .fetch_with_base(fixture.target, destination, Some(base))
-        .await)
+        .await
         .unwrap();
     assert_eq!(copy.verify(fixture.target.id).unwrap(), fixture.target);
 }
@@ -330,7 +337,10 @@ async fn deltas_are_not_cacheable_and_need_a_range_of_whole_frames() {
         get_blob_path(fixture.target.id)
     );
     let http = build_client(&Default::default()).unwrap();
-    let create_request = || (http.get(&url)).header(BASE_HEADER, fixture.base.blob.id.to_string());
+    let create_request = || {
+        http.get(&url)
+            .header(BASE_HEADER, fixture.base.blob.id.to_string())
+    };
     let response = create_request().send().await.unwrap();
     assert_eq!(response.status(), StatusCode::IM_USED);
     assert_eq!(response.headers()["cache-control"], "no-store");

@@ -44,7 +44,9 @@ async fn unread_responses_are_shed_before_they_use_up_the_descriptors() {
         }
         assert_eq!(responses[0].status(), expected);
         assert!(
-            (responses.iter().map(|response| response.status()))
+            responses
+                .iter()
+                .map(|response| response.status())
                 .all(|status| status.is_success() || status == StatusCode::TOO_MANY_REQUESTS)
         );
         Vec::from_iter((0..64).map(|_| tempfile::tempfile().unwrap()));

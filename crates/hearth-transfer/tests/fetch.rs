@@ -174,14 +174,10 @@ async fn refuses_and_leaves_nothing_when_every_source_is_bad() {
 async fn refuses_a_blob_with_any_byte_flipped() {
     let fixture = Fixture::new();
     let blob = fixture.insert_blob(100);
-    let (path, root) = (
-        fixture.directory.get_path(blob.id),
-        fixture.directory.get_root(),
-    );
-    let (stored, source) = (
-        std::fs::read(&path).unwrap(),
-        Source::parse(root.to_str().unwrap()),
-    );
+    let path = fixture.directory.get_path(blob.id);
+    let root = fixture.directory.get_root();
+    let stored = std::fs::read(&path).unwrap();
+    let source = Source::parse(root.to_str().unwrap());
     let fetcher = Fetcher::new(create_http_client(), vec![source]);
     for offset in 0..stored.len() {
         let mut damaged = stored.clone();
@@ -233,7 +229,9 @@ async fn refuses_an_authentic_but_unsafe_archive_without_blaming_the_source() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn resumes_from_a_copy_that_is_compressed_differently() {
-    let (fixture, other, target) = (Fixture::new(), Fixture::new(), Fixture::new());
+    let fixture = Fixture::new();
+    let other = Fixture::new();
+    let target = Fixture::new();
     let text: String = (0..500_000u64)
         .map(|number| format!("{}\n", number * number % 9973))
         .collect();
@@ -290,7 +288,8 @@ async fn splits_a_large_blob_between_sources() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn batches_small_blobs_and_completes_them_elsewhere() {
-    let (fixture, peer) = (Fixture::new(), Fixture::new());
+    let fixture = Fixture::new();
+    let peer = Fixture::new();
     let blobs = Vec::from_iter((0..3 * MAX_BATCH_LENGTH).map(|size| fixture.insert_blob(size)));
     for size in 0..MAX_BATCH_LENGTH {
         peer.insert_blob(3 * size);
@@ -327,7 +326,8 @@ async fn asks_only_the_mirrors_on_which_a_blob_is_placed() {
     let servers = fixtures
         .each_ref()
         .map(|fixture| Server::start(&fixture.directory, Fault::None));
-    let (urls, client) = (servers.each_ref().map(|server| &server.url), Fixture::new());
+    let urls = servers.each_ref().map(|server| &server.url);
+    let client = Fixture::new();
     let blobs = Vec::from_iter((0..100).map(|size| {
         let blob = client.insert_blob(size);
         for &index in &rank_mirrors(blob.id, &urls)[..3] {
@@ -363,14 +363,13 @@ async fn asks_only_the_mirrors_on_which_a_blob_is_placed() {
 
 #[tokio::test]
 async fn server_sends_ranges_and_never_a_damaged_frame() {
-    let (fixture, http) = (Fixture::new(), create_http_client());
+    let fixture = Fixture::new();
+    let http = create_http_client();
     let server = Server::start(&fixture.directory, Fault::None);
     for size in [1000, 5 * FRAME_BYTES] {
         let blob = fixture.insert_blob(size);
-        let (path, url) = (
-            fixture.directory.get_path(blob.id),
-            format!("{}/{}", server.url, get_blob_path(blob.id)),
-        );
+        let path = fixture.directory.get_path(blob.id);
+        let url = format!("{}/{}", server.url, get_blob_path(blob.id));
         let mut stored = std::fs::read(&path).unwrap();
         let length = stored.len();
         for (range, expected_status, expected) in [
@@ -403,12 +402,11 @@ async fn server_sends_ranges_and_never_a_damaged_frame() {
 
 #[tokio::test]
 async fn server_bounds_batches() {
-    let (fixture, http) = (Fixture::new(), create_http_client());
+    let fixture = Fixture::new();
+    let http = create_http_client();
     let server = Server::start(&fixture.directory, Fault::None);
-    let (small, large) = (
-        fixture.insert_blob(10),
-        fixture.insert_blob(FRAME_BYTES - 1000),
-    );
+    let small = fixture.insert_blob(10);
+    let large = fixture.insert_blob(FRAME_BYTES - 1000);
     let send = |query: String| {
         http.get(format!("{}{BATCH_PATH}?{query}", server.url))
             .send()
@@ -436,7 +434,8 @@ async fn a_busy_source_gets_no_request_during_its_pause_and_batches_after_it() {
         retry_window: Duration::from_secs(600),
         ..get_unhedged_options()
     };
-    let (fetcher, started_at) = (create_fetcher(&servers, options), std::time::Instant::now());
+    let fetcher = create_fetcher(&servers, options);
+    let started_at = std::time::Instant::now();
     install_blobs(&fixture, &fetcher, &blobs).await.unwrap();
     assert!(started_at.elapsed() >= Duration::from_secs(1));
     let request_count = servers[0].get_request_count();
@@ -490,7 +489,9 @@ async fn refusal_timeout_ends_a_fetch_only_after_every_mirror_was_asked() {
         };
         let fetcher = Fetcher::with_options(create_http_client(), sources.clone(), options);
         // A demoted mirror gets no hedged request.
-        (sources.iter()).for_each(|source| fetcher.demote_source(&source.location));
+        sources
+            .iter()
+            .for_each(|source| fetcher.demote_source(&source.location));
         let fetch = fetcher.fetch(blob, Destination::Discard);
         match tokio::time::timeout(Duration::from_secs(60), fetch)
             .await

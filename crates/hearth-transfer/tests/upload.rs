@@ -73,10 +73,9 @@ impl Server {
         if let Some(mut upload) = self.receiver.begin_upload(blob, request.encoding)? {
             tokio::spawn(async move { upload.wait_and_commit(std::future::pending::<()>()).await });
         }
-        (self
-            .receiver
-            .receive_chunk(blob, uploader_id, request, body.into()))
-        .await
+        self.receiver
+            .receive_chunk(blob, uploader_id, request, body.into())
+            .await
     }
 }
 
@@ -101,7 +100,8 @@ async fn patch_blob(
         return Ok(Borsh(response.clone()));
     }
     let authorization = UploadAuthorization::from_headers(&headers, &NETWORK, id)?;
-    let (blob, signer) = (authorization.get_blob(), authorization.get_signer());
+    let blob = authorization.get_blob();
+    let signer = authorization.get_signer();
     let uploader_id = u64::from_le_bytes(*signer.0.first_chunk().unwrap());
     let request = ChunkRequest::from_headers(&headers)?;
     if request.offset > server.max_offset.load(Relaxed) {
@@ -197,7 +197,8 @@ impl Output {
 #[tokio::test(flavor = "multi_thread")]
 async fn four_vouchers_together_send_one_copy() {
     for frame_count in [1, 2, 40] {
-        let (server, output) = (Server::start(None), Output::new(frame_count));
+        let server = Server::start(None);
+        let output = Output::new(frame_count);
         let servers = [&*server];
         let results = join_all((0..4).map(|number| output.upload_to(&servers, number))).await;
         results.into_iter().for_each(Result::unwrap);
@@ -210,7 +211,8 @@ async fn four_vouchers_together_send_one_copy() {
 #[tokio::test(flavor = "multi_thread")]
 async fn takes_over_the_frames_of_a_withholder() {
     for frame_count in [1, 8] {
-        let (server, output) = (Server::start(None), Output::new(frame_count));
+        let server = Server::start(None);
+        let output = Output::new(frame_count);
         let mut range = output.send_range(&server, 0..0).await;
         if frame_count > 1 {
             range = output.send_range(&server, range).await;
@@ -224,7 +226,8 @@ async fn takes_over_the_frames_of_a_withholder() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn corrupt_chunks_fail_only_their_own_request() {
-    let (server, output) = (Server::start(None), Output::new(4));
+    let server = Server::start(None);
+    let output = Output::new(4);
     for _ in ["header", "frame"] {
         let range = output.send_range(&server, 0..0).await;
         let mut body = output.stored[range.start as usize..range.end as usize].to_vec();
@@ -247,7 +250,8 @@ async fn corrupt_chunks_fail_only_their_own_request() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restarted_uploader_sends_only_the_rest() {
-    let (server, output) = (Server::start(None), Output::new(40));
+    let server = Server::start(None);
+    let output = Output::new(40);
     server.max_received_bytes.store(2 * FRAME_SIZE, Relaxed);
     output.upload_to(&[&server], 1).await.unwrap_err();
     server.max_received_bytes.store(u64::MAX, Relaxed);
@@ -282,7 +286,8 @@ async fn leaves_a_server_that_stalls_or_discards_chunks_or_assigns_an_invalid_ra
 
 #[tokio::test(flavor = "multi_thread")]
 async fn leaves_a_server_that_throttles_the_first_upload() {
-    let (server, output) = (Server::start(None), Output::new(40));
+    let server = Server::start(None);
+    let output = Output::new(40);
     let slow_server = Server::start(Some(ChunkResponse::Incomplete {
         assigned_range: 0..16 << 10,
         remaining_bytes: u64::MAX,
@@ -296,7 +301,8 @@ async fn leaves_a_server_that_throttles_the_first_upload() {
 
 #[tokio::test(start_paused = true)]
 async fn requests_without_data_keep_a_blob_pending_for_a_bounded_time() {
-    let (server, output) = (Server::start(None), Output::new(2));
+    let server = Server::start(None);
+    let output = Output::new(2);
     let mut pending_seconds = 0;
     for _ in 0..3_600 {
         output.send_range(&server, 0..0).await;
@@ -319,7 +325,8 @@ async fn chunks_shrink_to_the_body_limit_of_a_proxy() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_disk_that_fills_during_each_attempt_is_reported_as_full() {
-    let (server, output) = (Server::start(None), Output::new(8));
+    let server = Server::start(None);
+    let output = Output::new(8);
     server.max_offset.store(6 * FRAME_SIZE, Relaxed);
     server.max_body_bytes.store(FRAME_SIZE, Relaxed);
     let error = output.upload_to(&[&server], 1).await.unwrap_err();
@@ -328,12 +335,14 @@ async fn a_disk_that_fills_during_each_attempt_is_reported_as_full() {
 
 #[tokio::test]
 async fn a_failed_write_ends_the_upload() {
-    let (server, output) = (Server::start(None), Output::new(2));
-    let (receiver, request) = (&server.receiver, output.create_request(0));
-    let mut upload = (receiver
+    let server = Server::start(None);
+    let output = Output::new(2);
+    let receiver = &server.receiver;
+    let request = output.create_request(0);
+    let mut upload = receiver
         .begin_upload(output.blob, request.encoding)
-        .unwrap())
-    .unwrap();
+        .unwrap()
+        .unwrap();
     let shard = server.directory.get_path(output.blob.id);
     std::fs::write(shard.parent().unwrap(), "").unwrap();
     let range = output.send_range(&server, 0..0).await;

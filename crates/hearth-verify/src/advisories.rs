@@ -20,7 +20,11 @@ impl KnownAdvisories {
             advisory.package.clone(),
             advisory.version.clone(),
         );
-        if (self.0.get(&key)).is_none_or(|(known_index, _)| *known_index < leaf_index) {
+        if self
+            .0
+            .get(&key)
+            .is_none_or(|(known_index, _)| *known_index < leaf_index)
+        {
             self.0.insert(key, (leaf_index, advisory.clone()));
         }
     }
@@ -33,7 +37,10 @@ impl KnownAdvisories {
 
     /// The yanks that are not withdrawn, ordered by channel, package and version.
     pub fn list_yanks(&self) -> impl Iterator<Item = &Advisory> {
-        (self.0.values().map(|(_, advisory)| advisory)).filter(|advisory| advisory.is_yanked)
+        self.0
+            .values()
+            .map(|(_, advisory)| advisory)
+            .filter(|advisory| advisory.is_yanked)
     }
 }
 

@@ -100,8 +100,9 @@ impl<'a> Assessor<'a> {
             Format::V1 => vec![self.assess_v1_output(&resolved)?],
             Format::V2 | Format::V3 => self.assess_outputs(&resolved)?,
         };
-        let has_finding =
-            (records.iter()).any(|each| each.is_revoked || each.outcome != records[0].outcome);
+        let has_finding = records
+            .iter()
+            .any(|each| each.is_revoked || each.outcome != records[0].outcome);
         if needs_later_rules
             || has_finding && resolved.votes.len() > resolved.draw.rule.colluder_count()
         {
@@ -222,8 +223,11 @@ impl<'a> Assessor<'a> {
         let mut statuses = Vec::new();
         for name in resolved.recipe.list_output_names() {
             let mut status = None;
-            for (binding, policy) in
-                (resolved.entries.bindings.iter()).zip(&resolved.entries.binding_policies)
+            for (binding, policy) in resolved
+                .entries
+                .bindings
+                .iter()
+                .zip(&resolved.entries.binding_policies)
             {
                 if binding.outputs.contains_key(name)
                     && !status.as_ref().is_some_and(Status::is_usable)
@@ -263,7 +267,9 @@ impl<'a> Assessor<'a> {
             _ if judge.is_disputed(&resolved.votes, Level::Base, name) => Status::Disputed,
             _ => Status::Pending,
         };
-        Ok((statuses.into_iter().zip(names))
+        Ok(statuses
+            .into_iter()
+            .zip(names)
             .map(|(status, name)| status.unwrap_or_else(|| assess_unbound(name)))
             .collect())
     }
@@ -315,9 +321,13 @@ impl<'a> Assessor<'a> {
             .records
             .iter()
             .filter_map(RecordReport::get_vouched_outputs);
-        let blobs = (resolved.entries.get_v1_output().into_iter())
+        let blobs = resolved
+            .entries
+            .get_v1_output()
+            .into_iter()
             .chain(runs.filter_map(|run| run.get_default()));
-        let (mut seen_blobs, mut first_unmet_rule) = (BTreeSet::new(), None);
+        let mut seen_blobs = BTreeSet::new();
+        let mut first_unmet_rule = None;
         for blob in blobs.filter(|blob| seen_blobs.insert(*blob)) {
             let outputs = [(name.clone(), Content::Blob(blob))].into();
             match self.find_unmet_rule(resolved, Level::Base, &outputs)? {
@@ -362,7 +372,7 @@ impl<'a> Assessor<'a> {
             return Ok(Some(resolved.describe_draw_rule()));
         }
         Ok(self.policy.rules.iter().find_map(|rule| {
-            let pinned = (resolved.records.iter()).filter(|record| {
+            let pinned = resolved.records.iter().filter(|record| {
                 rule.root_keys.contains(&record.root_key) && record.vouches_for(level, outputs)
             });
             let count = BTreeSet::from_iter(pinned.map(|record| record.operator)).len();
@@ -393,7 +403,9 @@ impl<'a> Assessor<'a> {
             return Ok(false);
         }
         let later_rules = self.list_later_rules(resolved, target_policy)?;
-        Ok((later_rules.iter()).any(|later_rule| passes(judge.with_later_rule(later_rule))))
+        Ok(later_rules
+            .iter()
+            .any(|later_rule| passes(judge.with_later_rule(later_rule))))
     }
 
     /// Returns the rules of the rosters after the draw's, newest first.

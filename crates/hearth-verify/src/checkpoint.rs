@@ -64,7 +64,8 @@ pub fn verify_cosigned_time(
     signed: &SignedCheckpoint,
     charter: &Charter,
 ) -> Result<CosignedTime, EvidenceError> {
-    let (text, mut times) = (signed.checkpoint.to_string(), Vec::new());
+    let text = signed.checkpoint.to_string();
+    let mut times = Vec::new();
     for replica in &charter.replicas {
         let key = NoteKey {
             name: charter.get_cosigner_name(replica),
@@ -99,7 +100,8 @@ pub(crate) fn verify_extension(
             )));
         }
     };
-    let (old, new) = (&known.checkpoint, &received.checkpoint);
+    let old = &known.checkpoint;
+    let new = &received.checkpoint;
     verify_consistency(
         &consistency.proof,
         old.size,

@@ -72,16 +72,17 @@ impl BorshDeserialize for ClientState {
                 },
             )
         };
-        let accepted = match is_v1 {
-            true => BTreeMap::deserialize_reader(reader)?
+        let accepted = if is_v1 {
+            BTreeMap::deserialize_reader(reader)?
                 .into_iter()
                 .map(convert_v1)
-                .collect(),
-            false => BorshDeserialize::deserialize_reader(reader)?,
+                .collect()
+        } else {
+            BorshDeserialize::deserialize_reader(reader)?
         };
         let advisories = match first_byte {
             [STATE_VERSION] => BorshDeserialize::deserialize_reader(reader)?,
-            [..STATE_VERSION] => KnownAdvisories::default(),
+            [0..STATE_VERSION] => KnownAdvisories::default(),
             [version] => return Err(io::Error::other(format!("unknown state version {version}"))),
         };
         Ok(Self {
@@ -119,7 +120,7 @@ impl ClientState {
         for package in &graph.packages {
             // A waiver accepts nothing, though its dispute proof stays valid.
             let get_content = |output: &OutputReport| {
-                (output.content).filter(|content| {
+                output.content.filter(|content| {
                     content.is_local() || matches!(output.status, Status::Accepted { .. })
                 })
             };
@@ -174,9 +175,12 @@ impl PolicyResults<'_> {
         let is_settled = |content: &Option<Content>| {
             content.is_some_and(|each| !(has_waivers && each.is_local()))
         };
-        let results = (self.0.accepted.iter())
-            .filter(|((tag, _), result)| *tag == self.1 && result.contents.iter().all(is_settled));
-        (select_recent(results, MAX_FINGERPRINT_COUNT).into_iter())
+        let results =
+            self.0.accepted.iter().filter(|((tag, _), result)| {
+                *tag == self.1 && result.contents.iter().all(is_settled)
+            });
+        select_recent(results, MAX_FINGERPRINT_COUNT)
+            .into_iter()
             .map(|((_, action), result)| {
                 compute_fingerprint(action, result.contents.iter().flatten().copied())
             })

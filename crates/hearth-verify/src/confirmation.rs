@@ -129,7 +129,9 @@ impl ActionSummary {
             && self.binding_count >= other.binding_count
             && self.has_fixed_output >= other.has_fixed_output
             && self.votes.is_superset(&other.votes)
-            && (other.repeat_counts.iter())
+            && other
+                .repeat_counts
+                .iter()
                 .all(|(operator, count)| self.repeat_counts.get(operator) >= Some(count))
     }
 }
@@ -209,13 +211,16 @@ impl Confirmations {
     pub fn list_unseen_yanks(&self, graph: &VerifiedGraph) -> BTreeSet<PackageName> {
         let mut report_counts = BTreeMap::<_, usize>::new();
         for response in self.responses.values() {
-            let unseen =
-                (response.yanks.iter()).filter(|(index, _)| !graph.advisories.contains_key(index));
+            let unseen = response
+                .yanks
+                .iter()
+                .filter(|(index, _)| !graph.advisories.contains_key(index));
             for name in BTreeSet::from_iter(unseen.map(|(_, name)| name)) {
                 *report_counts.entry(name).or_default() += 1;
             }
         }
-        (report_counts.into_iter())
+        report_counts
+            .into_iter()
             .filter(|(_, count)| self.responses.len() - count < self.majority)
             .filter(|(name, _)| graph.packages.is_empty() || graph.get_package(name).is_some())
             .map(|(name, _)| name.clone())
@@ -234,7 +239,8 @@ impl Confirmations {
     pub fn confirms_package(&self, package: &PackageReport) -> bool {
         let summary = package.summarize_action();
         self.has_majority(|response| {
-            (package.action)
+            package
+                .action
                 .and_then(|action| response.actions.get(&action))
                 .is_some_and(|logged| summary.covers(logged))
         })
@@ -243,7 +249,8 @@ impl Confirmations {
     /// Whether repeated runs may still settle the action of `package`. No bundle shows when they end.
     pub(crate) fn allows_repeats(&self, package: &PackageReport) -> bool {
         !self.has_majority(|response| {
-            (package.action)
+            package
+                .action
                 .and_then(|action| response.actions.get(&action))
                 .is_some_and(|logged| !logged.allows_repeats)
         })
@@ -256,6 +263,8 @@ impl Confirmations {
 
     /// Whether the request names the action of `package`.
     pub fn is_requested(&self, package: &PackageReport) -> bool {
-        (package.action).is_some_and(|action| self.request.actions.contains(&action))
+        package
+            .action
+            .is_some_and(|action| self.request.actions.contains(&action))
     }
 }

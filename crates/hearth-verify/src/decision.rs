@@ -52,7 +52,10 @@ impl Judge<'_> {
         if let Some((_, binding)) = find_binding(action.unbound_outputs) {
             return binding;
         }
-        let (disputed, undisputed): (Vec<_>, Vec<_>) = (action.unbound_outputs.iter().cloned())
+        let (disputed, undisputed): (Vec<_>, Vec<_>) = action
+            .unbound_outputs
+            .iter()
+            .cloned()
             .partition(|name| self.has_dispute_proof(&successes, Level::Base, name));
         if undisputed.is_empty() {
             return self.decide_escalation(action);
@@ -78,7 +81,9 @@ impl Judge<'_> {
         } else {
             Decision::Inconclusive
         };
-        (undisputed.chunks(1).filter_map(find_binding))
+        undisputed
+            .chunks(1)
+            .filter_map(find_binding)
             .min_by_key(|(voucher_count, _)| Reverse(*voucher_count))
             .map_or(undecided, |(_, binding)| binding)
     }
@@ -92,14 +97,16 @@ impl Judge<'_> {
         {
             return binding;
         }
-        let contradictors = (successes.iter()).filter_map(|(operator, run)| {
+        let contradictors = successes.iter().filter_map(|(operator, run)| {
             (!run.matches(action.bound_outputs)).then_some(*operator)
         });
         let is_exhausted = action.skips_serial
             || self.has_failed(action.votes, Level::Serial)
             || self.has_every_answer(action.votes, Level::Serial)
             || self.check_vouchers(contradictors).is_some();
-        let outputs: BTreeMap<_, _> = (action.unbound_outputs.iter())
+        let outputs: BTreeMap<_, _> = action
+            .unbound_outputs
+            .iter()
             .filter(|name| is_exhausted || self.has_dispute_proof(&successes, Level::Serial, name))
             .map(|name| (name.clone(), Content::Local(action.action)))
             .collect();

@@ -21,7 +21,8 @@ pub struct CosignedTime(pub Option<u64>);
 impl CosignedTime {
     /// A time in the future is not current either: a slow clock must not keep old evidence current.
     pub fn is_current(self, now_unix_seconds: u64) -> bool {
-        (self.0).is_some_and(|time| time.abs_diff(now_unix_seconds) <= MAX_CURRENT_AGE_SECONDS)
+        self.0
+            .is_some_and(|time| time.abs_diff(now_unix_seconds) <= MAX_CURRENT_AGE_SECONDS)
     }
 }
 
@@ -67,7 +68,10 @@ impl VerifiedGraph {
         let confirmations = confirmations.filter(|each| each.confirms_release(self));
         for index in 0..self.packages.len() {
             let package = &self.packages[index];
-            let inputs = (package.recipe.dependencies.keys())
+            let inputs = package
+                .recipe
+                .dependencies
+                .keys()
                 .filter_map(|input| Some((&input.package, &self.get_output(input)?.status)));
             let refused_input = inputs.clone().find(|(_, status)| status.is_known_refusal());
             let are_inputs_known = inputs.clone().all(|(_, status)| status.is_known());

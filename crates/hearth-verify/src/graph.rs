@@ -88,7 +88,9 @@ impl VerifiedGraph {
     /// Returns a yank that covers `version` of the package `name`, or one of its needed outputs.
     pub fn find_yank(&self, name: &PackageName, version: &str) -> Option<&Advisory> {
         self.find_output_yank(name, version, None).or_else(|| {
-            (self.get_package(name)?.outputs.iter())
+            self.get_package(name)?
+                .outputs
+                .iter()
                 .filter(|output| output.is_needed)
                 .find_map(|output| self.find_output_yank(name, version, output.status.get_blob()))
         })
@@ -105,7 +107,9 @@ impl VerifiedGraph {
             .into_iter()
             .flat_map(|each| &each.outputs);
         let build = Vec::from_iter(outputs.filter_map(|each| Some(each.status.get_blob()?.id)));
-        (self.advisories.values()).find(|each| each.covers_output(name, version, blob, &build))
+        self.advisories
+            .values()
+            .find(|each| each.covers_output(name, version, blob, &build))
     }
 
     /// Whether the release has expired. That does not change what is accepted.
@@ -170,7 +174,8 @@ impl VerifiedGraph {
                 .filter(is_refused)
                 .map(|root| (root, None)),
         );
-        let (mut visited, mut causes) = (HashSet::new(), Vec::new());
+        let mut visited = HashSet::new();
+        let mut causes = Vec::new();
         let mut index = 0;
         while let Some(&(name, _)) = refused.get(index) {
             let package = self.get_package(&name.package)?;
@@ -205,7 +210,9 @@ impl VerifiedGraph {
     pub fn list_waived(&self) -> impl Iterator<Item = &PackageReport> {
         let is_waived =
             |each: &OutputReport| each.is_needed && matches!(each.status, Status::Waived { .. });
-        (self.packages.iter()).filter(move |package| package.outputs.iter().any(is_waived))
+        self.packages
+            .iter()
+            .filter(move |package| package.outputs.iter().any(is_waived))
     }
 }
 
@@ -219,7 +226,9 @@ fn create_closure_package(
         version: package.recipe.version.clone(),
         action: package.action?,
         output: output.status.get_blob(),
-        sibling_blob_ids: (package.outputs.iter())
+        sibling_blob_ids: package
+            .outputs
+            .iter()
             .filter(|each| each.name != output.name)
             .filter_map(|each| Some(each.status.get_blob()?.id))
             .collect(),

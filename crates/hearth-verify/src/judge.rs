@@ -72,7 +72,9 @@ impl<'a> Judge<'a> {
     /// [`DrawRule::counts_repeated_runs`] for the draw's roster or, from version 1 on, for the later one.
     pub fn counts_repeated_runs(&self) -> bool {
         self.rule.counts_repeated_runs()
-            || (self.get_deciding_later_rule()).is_some_and(DrawRule::counts_repeated_runs)
+            || self
+                .get_deciding_later_rule()
+                .is_some_and(DrawRule::counts_repeated_runs)
     }
 
     /// Whether all operators of the current roster together satisfy the count clause.
@@ -86,7 +88,8 @@ impl<'a> Judge<'a> {
 
     /// Returns the later rule if a dispute proof may follow it, apart from the number of colluders.
     fn get_deciding_later_rule(&self) -> Option<&DrawRule> {
-        (self.later_rule).filter(|_| self.rule.get_version() > 0 && self.has_enough_operators())
+        self.later_rule
+            .filter(|_| self.rule.get_version() > 0 && self.has_enough_operators())
     }
 
     /// Judges `output` by the `votes` at `level`. Every method takes votes in log order, and counts
@@ -149,7 +152,9 @@ impl<'a> Judge<'a> {
         output: &OutputName,
     ) -> bool {
         let counts_repeats = self.rule.always_counts_repeats() || self.counts_repeated_runs();
-        let repeats = (self.repeats.iter())
+        let repeats = self
+            .repeats
+            .iter()
             .filter(|vote| vote.level == level && counts_repeats)
             .filter_map(|vote| Some((vote.operator, vote.outcome.get_outputs()?)));
         let runs = successes.iter().copied().chain(repeats);
@@ -163,7 +168,8 @@ impl<'a> Judge<'a> {
     }
 
     pub(crate) fn has_failed(&self, votes: &[Vote], level: Level) -> bool {
-        let failures = (votes.iter())
+        let failures = votes
+            .iter()
             .filter(|vote| vote.level == level && vote.outcome.get_outputs().is_none());
         self.check_vouchers(failures.map(|vote| vote.operator))
             .is_some()
@@ -245,7 +251,9 @@ pub(crate) type Success<'a> = (OperatorId, &'a Outputs);
 
 /// Returns each operator's first successful vote at `level`, in log order.
 pub(crate) fn list_successes(votes: &[Vote], level: Level) -> Vec<Success<'_>> {
-    let mut successes: Vec<_> = (votes.iter().enumerate())
+    let mut successes: Vec<_> = votes
+        .iter()
+        .enumerate()
         .filter(|(_, vote)| vote.level == level)
         .filter_map(|(index, vote)| Some((index, (vote.operator, vote.outcome.get_outputs()?))))
         .collect();
@@ -267,7 +275,8 @@ pub(crate) fn group_vouchers<T: Ord>(
     }
     let mut groups = Vec::from_iter(groups);
     groups.sort_unstable_by_key(|(_, (first_index, _))| *first_index);
-    (groups.into_iter())
+    groups
+        .into_iter()
         .map(|(value, (_, vouchers))| (value, sort_distinct(vouchers)))
         .collect()
 }

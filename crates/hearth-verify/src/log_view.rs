@@ -70,7 +70,8 @@ pub(crate) fn replay_amendments(
     leaves: &[Leaf],
 ) -> Result<(Charter, Vec<CharterHash>), EvidenceError> {
     let network = genesis.compute_network_id();
-    let (mut charter, mut hashes) = (genesis.clone(), vec![genesis.compute_hash()]);
+    let mut charter = genesis.clone();
+    let mut hashes = vec![genesis.compute_hash()];
     for leaf in leaves {
         if let Entry::Amendment(amendment) = decode(&leaf.bytes)? {
             charter = charter.apply_amendment(&network, &amendment)?;
@@ -132,7 +133,8 @@ impl LogView {
                 delegation,
                 key_index,
             } => {
-                let (operator, key) = (delegation.body.operator, delegation.body.key);
+                let operator = delegation.body.operator;
+                let key = delegation.body.key;
                 self.queue_operator_entry(index, operator, &delegation, signatures)?;
                 self.keys.insert(
                     key_index,
@@ -289,12 +291,15 @@ impl LogView {
         sequence: u32,
         platform: &Platform,
     ) -> Result<Vec<u32>, EvidenceError> {
-        let updates = (self.roster_updates.get(..sequence as usize)).ok_or_else(|| {
-            EvidenceError::Malformed(format!(
-                "a draw needs {sequence} roster updates, and it has {}",
-                self.roster_updates.len()
-            ))
-        })?;
+        let updates = self
+            .roster_updates
+            .get(..sequence as usize)
+            .ok_or_else(|| {
+                EvidenceError::Malformed(format!(
+                    "a draw needs {sequence} roster updates, and it has {}",
+                    self.roster_updates.len()
+                ))
+            })?;
         let mut weights = vec![0; self.roster.operators.len()];
         for (id, operator) in updates.iter().flat_map(|update| &update.changes) {
             weights[id.0 as usize] = operator.weights.get(platform).copied().unwrap_or(0);

@@ -49,7 +49,9 @@ impl RecordReport {
 
     /// The outputs that the record vouches for, if it does.
     pub fn get_vouched_outputs(&self) -> Option<&Outputs> {
-        (self.outcome.get_outputs()).filter(|_| self.vote_status == VoteStatus::Vouches)
+        self.outcome
+            .get_outputs()
+            .filter(|_| self.vote_status == VoteStatus::Vouches)
     }
 
     pub fn vouches_for(&self, level: Level, outputs: &BTreeMap<OutputName, Content>) -> bool {
@@ -141,7 +143,8 @@ impl PackageReport {
             .iter_mut()
             .filter(|each| !each.status.is_usable())
         {
-            (output.content, output.closure_id) = (None, None);
+            output.content = None;
+            output.closure_id = None;
         }
         let needed = self.outputs.iter().filter(|output| output.is_needed);
         if let Some(output) = needed.min_by_key(|output| output.status.get_rank()) {

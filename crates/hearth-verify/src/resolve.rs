@@ -130,10 +130,15 @@ impl<'a> Resolver<'a> {
         let no_entries = ActionEntries::default();
         let entries = self.view.actions.get(&action).unwrap_or(&no_entries);
         let needs_later_rules = self.query.needs_later_rules
-            && (self.query.list_package_names()).any(|name| *name == report.recipe.name);
+            && self
+                .query
+                .list_package_names()
+                .any(|name| *name == report.recipe.name);
         let assessment =
-            (self.assessor).assess_action(action, &report.recipe, entries, needs_later_rules)?;
-        (report.draw, report.records) = (assessment.draw, assessment.records);
+            self.assessor
+                .assess_action(action, &report.recipe, entries, needs_later_rules)?;
+        report.draw = assessment.draw;
+        report.records = assessment.records;
         report.binding_count = entries.bindings.len() as u32;
         report.has_fixed_output = !entries.bindings.is_empty() || entries.provisional.is_some();
         for (index, (output, status)) in report
@@ -196,7 +201,9 @@ impl<'a> Resolver<'a> {
         if !has_local_output && self.locally_dependent_outputs.is_empty() {
             return;
         }
-        let has_local_input = (report.recipe.list_runtime_dependencies())
+        let has_local_input = report
+            .recipe
+            .list_runtime_dependencies()
             .any(|input| self.locally_dependent_outputs.contains(input));
         let record = (has_local_output && !has_local_input).then(|| {
             let known_outputs = report
@@ -210,14 +217,19 @@ impl<'a> Resolver<'a> {
             self.find_waived_record(report, &bound_outputs.chain(known_outputs).collect())
         });
         report.lacks_waived_record = matches!(record, Some(None))
-            && (self.policy.waivers.iter()).any(|waiver| waiver.covers(&report.recipe.name));
+            && self
+                .policy
+                .waivers
+                .iter()
+                .any(|waiver| waiver.covers(&report.recipe.name));
         let record = record.flatten();
         for output in &mut report.outputs {
             if let Some(record) = record.as_ref().filter(|_| is_local(output)) {
                 self.waive_output(output, record);
             }
             if has_local_input || is_local(output) {
-                let (package, output) = (report.recipe.name.clone(), output.name.clone());
+                let package = report.recipe.name.clone();
+                let output = output.name.clone();
                 self.locally_dependent_outputs
                     .insert(OutputRef { package, output });
             }
@@ -236,8 +248,9 @@ impl<'a> Resolver<'a> {
             runs.flat_map(|run| run.values())
                 .all(|blob| !self.query.unavailable_variants.contains(&blob.id))
         };
-        let installed =
-            (report.action).and_then(|action| self.query.installed_variants.get(&action));
+        let installed = report
+            .action
+            .and_then(|action| self.query.installed_variants.get(&action));
         let rank_record = |record: &RecordReport| {
             let waiver_index = self.policy.waivers.iter().position(|waiver| {
                 waiver.root_key == record.root_key && waiver.covers(&report.recipe.name)
@@ -250,7 +263,9 @@ impl<'a> Resolver<'a> {
                 record.level,
             ))
         };
-        (report.records.iter())
+        report
+            .records
+            .iter()
             .filter(|record| {
                 record.vouches_for(record.level, bound_outputs) && is_available(record)
             })

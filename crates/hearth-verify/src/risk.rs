@@ -90,7 +90,8 @@ impl RiskModel {
         // Colluders cannot score more than their count, so this threshold has no risk.
         let safe = minimum.max(self.get_colluder_count() as u32 + 1);
         let is_safe = |threshold| threshold == safe || self.compute_risk(threshold) <= max_risk;
-        let (mut low, mut high) = (minimum, minimum);
+        let mut low = minimum;
+        let mut high = minimum;
         while !is_safe(high) {
             low = high + 1;
             high = (2 * low).min(safe);

@@ -114,7 +114,8 @@ impl DrawRule {
     #[must_use]
     pub(crate) fn with_any_version(mut self) -> Self {
         if self.format == Format::V3 {
-            (self.version, self.always_counts_repeats) = (LATEST_RULES_VERSION, true);
+            self.version = LATEST_RULES_VERSION;
+            self.always_counts_repeats = true;
         }
         self
     }
@@ -155,7 +156,8 @@ impl DrawRule {
         if !self.has_odds {
             return self.threshold.min(self.count_threshold() as u32);
         }
-        let (mut vote_count, mut draw_count) = (0, 0);
+        let mut vote_count = 0;
+        let mut draw_count = 0;
         while vote_count < SAMPLED_VOTE_COUNT {
             let order = self.draw(&Seed([0; 32]), &ActionId([draw_count as u8; 32]));
             vote_count += self.count_passing_vouchers(order);

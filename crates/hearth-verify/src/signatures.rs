@@ -42,14 +42,16 @@ impl SignatureQueue {
                 return Ok(());
             }
             // Under ZIP-215 a batch fails only if a single check does.
-            (signatures.iter()).try_for_each(|(key, index, signature)| {
+            signatures.iter().try_for_each(|(key, index, signature)| {
                 key.verify(&self.messages[*index], signature)
             })
         };
         if self.signatures.len() <= MIN_BATCH_LENGTH {
             return verify_batch(&self.signatures);
         }
-        let batch_length = (self.signatures.len())
+        let batch_length = self
+            .signatures
+            .len()
             .div_ceil(rayon::current_num_threads())
             .clamp(MIN_BATCH_LENGTH, MAX_BATCH_LENGTH);
         self.signatures

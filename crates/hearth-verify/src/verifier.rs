@@ -132,7 +132,10 @@ impl Verifier {
         ConfirmationRequest {
             is_as_of_checkpoint: false,
             nonce,
-            checkpoint: (self.state.checkpoint.as_ref())
+            checkpoint: self
+                .state
+                .checkpoint
+                .as_ref()
                 .map(|signed| (signed.checkpoint.size, signed.checkpoint.root)),
             channel: self.query.channel.clone(),
             release_sequence: self.query.release_sequence,
@@ -173,7 +176,8 @@ impl Verifier {
             accepted_fingerprints: if detail == Detail::Graph {
                 BTreeSet::new()
             } else {
-                (self.state.get_results(&self.policy_hash))
+                self.state
+                    .get_results(&self.policy_hash)
                     .list_fingerprints(!self.policy.waivers.is_empty())
             },
         }
@@ -248,7 +252,8 @@ impl Verifier {
         signatures: &mut SignatureQueue,
     ) -> Result<LogView, EvidenceError> {
         let checkpoint = &bundle.checkpoint.checkpoint;
-        let (size, known_size) = (checkpoint.size, self.state.get_known_size());
+        let size = checkpoint.size;
+        let known_size = self.state.get_known_size();
         if size < known_size {
             return Err(EvidenceError::OldCheckpoint { size, known_size });
         }
@@ -292,7 +297,9 @@ impl Verifier {
                     || verify_checkpoint(&bundle.checkpoint, charter, &Default::default()).is_ok()
             }
         };
-        (self.later_charter.as_ref().is_none_or(is_consistent))
+        self.later_charter
+            .as_ref()
+            .is_none_or(is_consistent)
             .then_some(())
             .ok_or(EvidenceError::OldCharter)
     }
@@ -336,7 +343,8 @@ impl Verifier {
         let mut required_names: HashSet<_> = self.query.list_package_names().collect();
         let mut leaves = Vec::with_capacity(bundle.packages.len());
         for package in bundle.packages.iter().rev() {
-            let (recipe, leaf) = (&package.recipe, package.to_trie_leaf());
+            let recipe = &package.recipe;
+            let leaf = package.to_trie_leaf();
             if !required_names.remove(&recipe.name)
                 || leaf.0 != TriePath::new(release.format, &recipe.name, &self.query.platform)
             {

@@ -35,9 +35,13 @@ impl Magnitude for u128 {
     /// Rounds down, and saturates.
     #[inline]
     fn scale_by(self, numerator: u64, denominator: u64) -> Self {
-        let (numerator, denominator) = (Self::from(numerator), Self::from(denominator));
-        let (quotient, remainder) = (self / denominator, self % denominator);
-        (quotient.saturating_mul(numerator)).saturating_add(remainder * numerator / denominator)
+        let numerator = Self::from(numerator);
+        let denominator = Self::from(denominator);
+        let quotient = self / denominator;
+        let remainder = self % denominator;
+        quotient
+            .saturating_mul(numerator)
+            .saturating_add(remainder * numerator / denominator)
     }
 }
 
@@ -90,16 +94,20 @@ impl<'a, M: Magnitude> Walk<'a, M> {
         let weight = u64::from(self.rule.table().get_weight(operator));
         if let Some(terms) = &mut self.terms {
             // The gain `remaining_weight / suspect_weight` has mean 1 if only colluders vouch.
-            let suspect_count = (self.rule.colluder_count()).saturating_sub(self.voucher_count);
+            let suspect_count = self
+                .rule
+                .colluder_count()
+                .saturating_sub(self.voucher_count);
             let suspect_weight = weight * suspect_count.max(1) as u64;
             let max_term = M::from_integer(PASSING_TOTAL);
             for (term, (_, divisor)) in terms.iter_mut().zip(TERMS) {
-                *term = match is_voucher && weight > 0 {
-                    true => term.scale_by(
+                *term = if is_voucher && weight > 0 {
+                    term.scale_by(
                         suspect_weight + (divisor - 1) * self.remaining_weight,
                         divisor * suspect_weight,
-                    ),
-                    false => term.scale_by(1, divisor),
+                    )
+                } else {
+                    term.scale_by(1, divisor)
                 };
                 if *term > max_term {
                     *term = max_term;
@@ -109,7 +117,8 @@ impl<'a, M: Magnitude> Walk<'a, M> {
         self.remaining_weight = self.remaining_weight.saturating_sub(weight);
         self.voucher_count += usize::from(is_voucher);
         self.half_points += if is_voucher { VOUCHER_HALF_POINTS } else { -1 };
-        (self.required_half_points).take_if(|required| self.half_points >= *required);
+        self.required_half_points
+            .take_if(|required| self.half_points >= *required);
     }
 
     /// Whether the prefix passes the draw clause.
@@ -124,13 +133,16 @@ impl<'a, M: Magnitude> Walk<'a, M> {
         let remaining_count = voucher_count.saturating_sub(self.voucher_count) as i64;
         let max_half_points = self.half_points + remaining_count * VOUCHER_HALF_POINTS;
         remaining_count > 0
-            && (self.required_half_points).is_none_or(|required| max_half_points >= required)
+            && self
+                .required_half_points
+                .is_none_or(|required| max_half_points >= required)
             && self.has_total(1)
     }
 
     #[inline]
     fn has_total(&self, total: u128) -> bool {
-        (self.terms).is_none_or(|[first, second]| first + second >= M::from_integer(total))
+        self.terms
+            .is_none_or(|[first, second]| first + second >= M::from_integer(total))
     }
 
     pub fn get_voucher_count(&self) -> usize {
@@ -152,12 +164,16 @@ impl Walk<'_, f64> {
     /// Returns how much closer to passing a vote of `operator` brings the walk than skipping it
     /// does. Only ratios between operators are meaningful.
     pub fn estimate_vote_value(&self, operator: OperatorId) -> f32 {
-        let (mut vouched, mut skipped) = (*self, *self);
+        let mut vouched = *self;
+        let mut skipped = *self;
         vouched.add_operator(operator, true);
         skipped.add_operator(operator, false);
-        (vouched.terms.zip(skipped.terms)).map_or(1.0, |(vouched, skipped)| {
-            ((vouched[0] / skipped[0]) as f32).ln_1p()
-        })
+        vouched
+            .terms
+            .zip(skipped.terms)
+            .map_or(1.0, |(vouched, skipped)| {
+                ((vouched[0] / skipped[0]) as f32).ln_1p()
+            })
     }
 
     /// Makes the walk need about `voucher_count` more vouchers.

@@ -26,7 +26,8 @@ pub struct WeightPlan {
 /// about doubles the odds or more. The risk of a fixed threshold grows with the colluders' share of
 /// the weight, so there no weight exceeds 1.5 times the mean.
 pub fn choose_weights(capacities: &[f64], policy: &DrawPolicy) -> WeightPlan {
-    let mut weights: Vec<_> = (capacities.iter())
+    let mut weights: Vec<_> = capacities
+        .iter()
         .map(|capacity| ((capacity * WEIGHT_PER_CAPACITY).round() as u32).clamp(1, MAX_WEIGHT))
         .collect();
     let divisor = match policy.threshold {
@@ -58,7 +59,8 @@ fn compute_cap(weights: &[u32], divisor: usize) -> u32 {
         if uncapped_total / share_count >= u64::from(weight) {
             return (uncapped_total / share_count).min(u64::from(cap)) as u32;
         }
-        (cap, uncapped_total) = (weight, uncapped_total - u64::from(weight));
+        cap = weight;
+        uncapped_total -= u64::from(weight);
     }
     cap
 }

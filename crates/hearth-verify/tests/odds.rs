@@ -78,7 +78,8 @@ fn enumerate_risk(rule: &DrawRule, is_silence_free: bool) -> f64 {
 
 #[test]
 fn no_colluders_and_no_scheduler_exceed_the_risk() {
-    let (mut max_ratio, mut max_control_ratio) = (0.0f64, 0.0f64);
+    let mut max_ratio = 0.0f64;
+    let mut max_control_ratio = 0.0f64;
     for weights in [
         [1, 1, 1, 1, 1, 1],
         [1, 2, 3, 5, 8, 13],
@@ -107,7 +108,8 @@ fn no_colluders_and_no_scheduler_exceed_the_risk() {
 
 #[test]
 fn heavy_and_light_colluders_stay_within_the_risk_on_the_real_draw() {
-    let (risk, trial_count) = (0.02, 5_000);
+    let risk = 0.02;
+    let trial_count = 5_000;
     let rule = create_lax_rule(Vec::from_iter((0..100).map(|id| 1 + id / 5)), 0.1, risk);
     for first_colluder in [0, 45, 90] {
         let is_forged = |&trial: &u32| {
@@ -126,7 +128,8 @@ fn the_format_and_the_policy_select_one_rule() {
         let rule = DrawRule::new(vec![1; operator_count], &policy, format);
         (rule.to_string(), rule.quorum_size())
     };
-    let (default, three) = (DrawPolicy::DEFAULT, DrawPolicy::THREE);
+    let default = DrawPolicy::DEFAULT;
+    let three = DrawPolicy::THREE;
     for (operator_count, policy, format, description, quorum_size) in [
         (400, default, Format::V1, "threshold 8", 8),
         (400, default, Format::V2, "threshold 9", 9),
@@ -245,10 +248,8 @@ fn a_dispute_is_proved_only_if_honest_runs_differ_whoever_colludes() {
 #[test]
 fn repeated_runs_of_three_operators_prove_a_dispute_exactly_if_honest_runs_differ() {
     let rule = DrawRule::new(vec![1; 3], &DrawPolicy::DEFAULT, Format::V3);
-    let (judge, output) = (
-        rule.create_judge(SEED, create_action(0)),
-        OutputName::get_default(),
-    );
+    let judge = rule.create_judge(SEED, create_action(0));
+    let output = OutputName::get_default();
     for code in 0..1 << 12 {
         let [(votes, values), (repeats, repeated_values)] =
             [code >> 6, code].map(|code| decode_votes(3, code));
@@ -294,7 +295,10 @@ fn find_reference_prefix(
 ) -> Option<usize> {
     let mut total_weight: f64 = rule.table().weights().iter().copied().map(f64::from).sum();
     let mut suspect_count = rule.colluder_count() as f64;
-    let (mut first, mut second, mut score, mut best_score) = (0.9, 0.1, 0.0f64, 0.0f64);
+    let mut first = 0.9;
+    let mut second = 0.1;
+    let mut score = 0.0f64;
+    let mut best_score = 0.0f64;
     let index = rule.draw(&SEED, action).position(|operator| {
         let weight = f64::from(rule.table().get_weight(operator));
         let vote = f64::from(vouchers.contains(&operator));
@@ -303,7 +307,8 @@ fn find_reference_prefix(
         second *= 0.5 + 0.5 * gain;
         score += 1.5 * vote - 0.5;
         best_score = best_score.max(score);
-        (total_weight, suspect_count) = (total_weight - weight, suspect_count - vote);
+        total_weight -= weight;
+        suspect_count -= vote;
         best_score >= 3.0 && (first + second) * 5e-8 >= 1.0
     });
     index.map(|index| index + 1)

@@ -33,11 +33,12 @@ pub(crate) struct ProfileArguments {
 
 impl ProfileArguments {
     pub(crate) fn resolve_name(&self) -> anyhow::Result<ProfileName> {
-        Ok(match self.project {
-            true => Project::find_enclosing(".".as_ref())
+        Ok(if self.project {
+            Project::find_enclosing(".".as_ref())
                 .map_err(convert_client_error)?
-                .compute_profile_name(),
-            false => self.profile.clone(),
+                .compute_profile_name()
+        } else {
+            self.profile.clone()
         })
     }
 
@@ -51,7 +52,9 @@ impl ProfileArguments {
     /// Opens the profile, with the directories that a shell's variables and a real `/pkg` name.
     pub(crate) fn export_profile(&self, context: &Context) -> anyhow::Result<Profile> {
         let profile = self.open_profile(context)?;
-        (profile.export_links(&ProgressReporter::new(context))).map_err(convert_client_error)?;
+        profile
+            .export_links(&ProgressReporter::new(context))
+            .map_err(convert_client_error)?;
         Ok(profile)
     }
 }

@@ -98,9 +98,9 @@ pub(crate) async fn load_next_release(
             require_current_signer(charter, state, channel)?;
         }
         if release.body.format != Format::V1 {
-            let replaced = (draft
+            let replaced = draft
                 .apply_release(&network.log, release.body.root, !names.is_empty())
-                .await)
+                .await
                 .map_err(convert_log_error)?;
             if !charter.is_publisher(channel, &release.signer) {
                 draft.clear_released_blobs();

@@ -98,7 +98,8 @@ fn find_hint(error: &anyhow::Error) -> Option<&str> {
 
 /// Returns an error with `message`, and with the exit status and the hint of `error`.
 pub(crate) fn replace_message(error: &anyhow::Error, message: String) -> anyhow::Error {
-    let (status, message) = (get_exit_status(error), anyhow::Error::msg(message));
+    let status = get_exit_status(error);
+    let message = anyhow::Error::msg(message);
     match find_hint(error) {
         Some(hint) => status.wrap_with_hint(message, hint),
         None => status.wrap_error(message),

@@ -28,7 +28,9 @@ impl NetworkState {
         Ok(Self {
             id: genesis.compute_network_id(),
             domains: state.derive_domains(&genesis),
-            old_format_channels: (state.releases.into_iter())
+            old_format_channels: state
+                .releases
+                .into_iter()
                 .filter(|(_, (_, release))| release.body.format != Format::LATEST)
                 .map(|(channel, _)| channel)
                 .collect(),

@@ -165,9 +165,10 @@ impl Inspection {
 
     /// Fails if a source may have withheld a vote that answers `question`.
     pub(crate) fn require_all_votes(&self, question: &str) -> anyhow::Result<()> {
-        match self.graph.has_all_votes {
-            true => Ok(()),
-            false => Err(create_not_known_error(question, self.graph.cosigned_at)),
+        if self.graph.has_all_votes {
+            Ok(())
+        } else {
+            Err(create_not_known_error(question, self.graph.cosigned_at))
         }
     }
 

@@ -29,7 +29,8 @@ pub(crate) fn execute_in_view(
     profile: &Profile,
     pins: impl IntoIterator<Item = impl AsFd>,
 ) -> anyhow::Result<()> {
-    let (store, mut mounts) = (profile.get_store(), Vec::new());
+    let store = profile.get_store();
+    let mut mounts = Vec::new();
     for (index, package) in view.packages.iter().enumerate() {
         let paths = package.list_stored_paths(&store);
         if !paths.is_empty() {
@@ -63,7 +64,8 @@ pub(crate) fn execute_in_view(
         };
     }
     // Under a lower limit on open files, `hearth gc` still finds the process.
-    let pins: Vec<_> = (pins.into_iter())
+    let pins: Vec<_> = pins
+        .into_iter()
         .filter_map(|pin| rustix::io::fcntl_dupfd_cloexec(pin, MIN_PIN_DESCRIPTOR).ok())
         .collect();
     for pin in &pins {

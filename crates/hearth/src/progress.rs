@@ -46,7 +46,8 @@ impl ProgressBar {
             } => {
                 if last_time.elapsed() >= LINE_INTERVAL && last_message != message {
                     crate::context::print_on_stderr(message);
-                    (*last_time, *last_message) = (Instant::now(), message.to_owned());
+                    *last_time = Instant::now();
+                    *last_message = message.to_owned();
                 }
             }
             Self::Terminal(bar) => {

@@ -99,10 +99,9 @@ impl WaitArguments {
 
     /// Returns the time after which unfinished requests are abandoned.
     pub(crate) fn compute_max_duration(&self) -> Duration {
-        (self
-            .compute_remaining_time()
-            .saturating_add(LAST_POLL_TIMEOUT))
-        .max(MIN_POLL_TIMEOUT)
+        self.compute_remaining_time()
+            .saturating_add(LAST_POLL_TIMEOUT)
+            .max(MIN_POLL_TIMEOUT)
     }
 }
 
@@ -117,7 +116,8 @@ pub(crate) async fn fetch_status(
     if !wait.wait {
         return fetch_current_status(client, channel, query).await;
     }
-    let (timeout, mut outage) = (wait.compute_remaining_time(), None);
+    let timeout = wait.compute_remaining_time();
+    let mut outage = None;
     let result = tokio::time::timeout(
         wait.compute_max_duration(),
         wait_for_release(client, channel, query, timeout, &mut outage, context),
@@ -149,9 +149,10 @@ async fn fetch_current_status(
     let is_settled = logged.status.progress.is_settled();
     let (availability, mut planned) =
         tokio::join!(client.fetch_availability(&logged, query), async {
-            match is_settled {
-                true => None,
-                false => client.fetch_planner_status(channel, query).await,
+            if is_settled {
+                None
+            } else {
+                client.fetch_planner_status(channel, query).await
             }
         });
     logged.status.apply_availability(availability.as_ref());
@@ -187,8 +188,10 @@ async fn wait_for_release(
     outage: &mut Option<anyhow::Error>,
     context: &Context,
 ) -> anyhow::Result<Option<LoggedStatus>> {
-    let (started_at, mut bar) = (Instant::now(), context.create_progress_bar());
-    let (mut last_answer_at, mut unbuildable_timer) = (started_at, UnbuildableTimer::default());
+    let started_at = Instant::now();
+    let mut bar = context.create_progress_bar();
+    let mut last_answer_at = started_at;
+    let mut unbuildable_timer = UnbuildableTimer::default();
     loop {
         let is_last_poll = started_at.elapsed() >= timeout;
         let (result, poll_delay) = match client.poll_logged_status(channel, query).await {
@@ -317,11 +320,13 @@ pub(crate) fn require_finished(LoggedStatus { status, .. }: &LoggedStatus) -> an
 
 /// Starts with the count of `leading_status`, and leaves out the other counts that are 0.
 fn format_progress(status: &ReleaseStatus, leading_status: PackageStatus) -> String {
-    let (progress, mut text) = (&status.progress, String::new());
+    let progress = &status.progress;
+    let mut text = String::new();
     for (counted_status, count) in progress.list_counts() {
         let label = match counted_status {
             _ if counted_status == leading_status => {
-                let (total_count, name) = (progress.package_count, leading_status.as_str());
+                let total_count = progress.package_count;
+                let name = leading_status.as_str();
                 text.insert_str(0, &format!("{count} of {total_count} packages {name}"));
                 continue;
             }
@@ -432,7 +437,8 @@ mod tests {
 
     #[test]
     fn wait_ends_once_the_rest_has_stayed_unbuildable() {
-        let (start, mut timer) = (Instant::now(), UnbuildableTimer::default());
+        let start = Instant::now();
+        let mut timer = UnbuildableTimer::default();
         for (seconds, building_count, expected) in [
             (0, 0, false),
             (59, 0, false),

@@ -42,15 +42,14 @@ pub(crate) async fn build_sample_collection(
 ) -> anyhow::Result<()> {
     let collection = load_collection(directory, directory).await?;
     let http = build_client(&ClientOptions::default())?;
-    let (genesis, key) = (devnet.genesis.clone(), devnet.publisher_key.clone());
+    let genesis = devnet.genesis.clone();
+    let key = devnet.publisher_key.clone();
     let options = PublishOptions::new("stable".parse()?);
     Publisher::new(http.clone(), genesis, key, Default::default())
         .publish_collection(&collection, &options)
         .await?;
-    let (client, query) = (
-        StatusClient::new(http, &devnet.genesis, &devnet.genesis),
-        ReleaseQuery::default(),
-    );
+    let client = StatusClient::new(http, &devnet.genesis, &devnet.genesis);
+    let query = ReleaseQuery::default();
     let wait = WaitArguments {
         wait: true,
         timeout: Some(BUILD_TIMEOUT_SECONDS),

@@ -6,7 +6,8 @@ use tokio::signal::unix::{SignalKind, signal};
 /// Cancels `shutdown` on SIGTERM or SIGINT. Must be called inside a tokio runtime.
 pub(crate) fn cancel_on_signal(shutdown: &CancellationToken) -> std::io::Result<()> {
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
-        let (mut signals, shutdown) = (signal(kind)?, shutdown.clone());
+        let mut signals = signal(kind)?;
+        let shutdown = shutdown.clone();
         tokio::spawn(async move {
             signals.recv().await;
             tracing::info!("shutting down");

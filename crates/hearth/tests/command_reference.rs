@@ -136,7 +136,8 @@ fn append_command(
 
 #[test]
 fn command_reference_is_current() {
-    let (mut command, mut page) = (hearth::describe_command_line(), INTRODUCTION.to_owned());
+    let mut command = hearth::describe_command_line();
+    let mut page = INTRODUCTION.to_owned();
     command.build();
     append_command(&mut page, &mut command, 0, &[]);
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/commands.md");

@@ -129,7 +129,8 @@ impl LogClient {
         &self,
         amendments: Vec<MultiSigned<Amendment>>,
     ) -> io::Result<Arc<CharterChain>> {
-        let (chain, newest) = (self.get_chain(), self.get_charter());
+        let chain = self.get_chain();
+        let newest = self.get_charter();
         let create_error = || {
             io::Error::other(format!(
                 "its amendments do not include charter {}, which was verified earlier",
@@ -206,11 +207,16 @@ impl LogClient {
     /// Asks the nodes of each charter that it learns of. Returns whether one is confirmed as the latest.
     /// `newest` receives the charter of the longest chain, confirmed or not.
     async fn discover_charter(&self, newest: &mut Arc<Charter>) -> bool {
-        let (mut asked_urls, mut seen_chains) = (BTreeSet::new(), vec![self.encode_amendments()]);
-        let (mut chains, mut confirmations) = (FuturesUnordered::new(), FuturesUnordered::new());
+        let mut asked_urls = BTreeSet::new();
+        let mut seen_chains = vec![self.encode_amendments()];
+        let mut chains = FuturesUnordered::new();
+        let mut confirmations = FuturesUnordered::new();
         let mut charter = self.get_charter();
         loop {
-            let urls = (charter.replicas.iter().map(|each| &each.url))
+            let urls = charter
+                .replicas
+                .iter()
+                .map(|each| &each.url)
                 .chain(charter.services.schedulers.iter().map(|each| &each.url))
                 .chain(&charter.services.mirror_urls);
             let urls = Vec::from_iter(
@@ -259,9 +265,10 @@ impl LogClient {
                 result = timeout(duration, discover) => result == Ok(true),
             };
             let charter = self.get_charter();
-            match is_confirmed {
-                true => Ok(charter),
-                false => Err(std::cmp::max_by_key(newest, charter, |each| each.sequence)),
+            if is_confirmed {
+                Ok(charter)
+            } else {
+                Err(std::cmp::max_by_key(newest, charter, |each| each.sequence))
             }
         })
     }

@@ -23,12 +23,18 @@ impl LogClient {
         forwarder_id: u64,
         leader_id: u64,
     ) -> bool {
-        let (submissions, mut results): (Vec<_>, Vec<_>) = (submissions.iter().zip(results))
+        let (submissions, mut results): (Vec<_>, Vec<_>) = submissions
+            .iter()
+            .zip(results)
             .filter(|(_, result)| result.is_err())
             .unzip();
-        let (body, length) = (&Bytes::from(encode(&submissions)), submissions.len());
+        let body = &Bytes::from(encode(&submissions));
+        let length = submissions.len();
         let send_append = |(_, url): (u64, String)| async move {
-            let request = (self.http.post(url + APPEND_PATH).body(body.clone()))
+            let request = self
+                .http
+                .post(url + APPEND_PATH)
+                .body(body.clone())
                 .header(NETWORK_HEADER, self.replicas.network.to_string())
                 .header(UNREACHABLE_HEADER, leader_id)
                 .timeout(FIRST_COMMIT_TIMEOUT.min(self.timeout));

@@ -52,19 +52,21 @@ impl LogClient {
         decode: &ReplicaDecoder<'_, T>,
         decide: &(dyn Fn(&Responses<T>) -> Option<R> + Sync),
     ) -> Result<R, LogError> {
-        let (body, network) = (
-            Bytes::from(encode(query)),
-            self.replicas.network.to_string(),
-        );
+        let body = Bytes::from(encode(query));
+        let network = self.replicas.network.to_string();
         let create_request = &|url: &str| {
-            (self.http.post([url, path].concat()).body(body.clone()))
+            self.http
+                .post([url, path].concat())
+                .body(body.clone())
                 .header(NETWORK_HEADER, &network)
         };
         // The URL of each replica that has answered directly, by index.
-        let (responder_urls, body) = (&Mutex::new(BTreeMap::new()), &body);
+        let responder_urls = &Mutex::new(BTreeMap::new());
+        let body = &body;
         let ask_directly = &|charter: Arc<Charter>, index: usize| async move {
             let endpoints = vec![self.list_endpoints(&charter).swap_remove(index)];
-            let (set, preferred_index) = (ReplicaSet::default(), AtomicUsize::new(0));
+            let set = ReplicaSet::default();
+            let preferred_index = AtomicUsize::new(0);
             let options = self.create_read_options(Duration::ZERO);
             let decode = |body| decode(&charter.replicas[index], body);
             let call = set.send(
@@ -116,7 +118,8 @@ impl LogClient {
             (index, result)
         };
         let collect = |charter: Arc<Charter>| async move {
-            let (started_at, replica_count) = (Instant::now(), charter.replicas.len());
+            let started_at = Instant::now();
+            let replica_count = charter.replicas.len();
             let mut calls = FuturesUnordered::new();
             calls.extend(
                 (0..replica_count).map(|index| ask_replica(charter.clone(), index, Duration::ZERO)),
@@ -127,7 +130,8 @@ impl LogClient {
                 is_round_complete: false,
             };
             // A response that keeps arriving outlasts the timeout, unless only a minority's remain.
-            let (mut error, mut max_wait) = (LogError::InvalidResponse, Duration::MAX);
+            let mut error = LogError::InvalidResponse;
+            let mut max_wait = Duration::MAX;
             let mut first_round_duration = None;
             while let Ok(Some((index, result))) = timeout(max_wait, calls.next()).await {
                 match result {

@@ -166,7 +166,9 @@ impl LogClient {
     }
 
     fn list_endpoints(&self, charter: &Charter) -> Vec<(u64, String)> {
-        (charter.replicas.iter())
+        charter
+            .replicas
+            .iter()
             .map(|replica| {
                 (
                     replica.id,
@@ -216,7 +218,9 @@ impl LogClient {
                 .await?;
             if is_attested {
                 // The leader is the first replica to have each entry.
-                (self.replicas.reader_index).store(leader_index.load(Relaxed), Relaxed);
+                self.replicas
+                    .reader_index
+                    .store(leader_index.load(Relaxed), Relaxed);
                 *self.replicas.reader_selected_at.lock() = Instant::now();
             }
             Ok((is_attested.then_some(results), responder))
@@ -248,10 +252,13 @@ impl LogClient {
         let old_tree = tree.as_deref();
         let fetch = self.retry_until_attested(|| async {
             let (page, responder) = self.fetch_leaves_from(replica_index, start, wait).await?;
-            let (end, mut new_tree) = (start + page.leaves.len() as u64, old_tree.cloned());
+            let end = start + page.leaves.len() as u64;
+            let mut new_tree = old_tree.cloned();
             let claim = match &mut new_tree {
                 Some(tree) => {
-                    (page.leaves.iter()).for_each(|leaf| tree.push(hearth_tlog::hash_leaf(leaf)));
+                    page.leaves
+                        .iter()
+                        .for_each(|leaf| tree.push(hearth_tlog::hash_leaf(leaf)));
                     let roots = tree.get_subtree_roots().to_vec();
                     Claim::Leaves { start: 0, roots }
                 }
@@ -288,9 +295,10 @@ impl LogClient {
 
     /// Repeats the last verdict of [`Self::confirm_applied_tree`].
     pub fn check_divergence(&self) -> Result<(), LogError> {
-        match self.replicas.has_diverged.load(Relaxed) {
-            true => Err(LogError::Diverged),
-            false => Ok(()),
+        if self.replicas.has_diverged.load(Relaxed) {
+            Err(LogError::Diverged)
+        } else {
+            Ok(())
         }
     }
 
@@ -404,7 +412,9 @@ impl LogClient {
     pub(crate) async fn fetch_other_size(&self, excluded_ids: &[u64]) -> Option<(u64, u64)> {
         let network = self.replicas.network.to_string();
         let create_request = &|url: &str| {
-            (self.http.get([url, SIZE_PATH].concat())).header(NETWORK_HEADER, &network)
+            self.http
+                .get([url, SIZE_PATH].concat())
+                .header(NETWORK_HEADER, &network)
         };
         let send = |charter: Arc<Charter>| async move {
             let mut endpoints = self.list_endpoints(&charter);
@@ -414,7 +424,9 @@ impl LogClient {
             }
             let index = AtomicUsize::new(self.select_reader().load(Relaxed));
             let options = self.create_read_options(Duration::ZERO);
-            let (size, responder) = (self.replicas.set)
+            let (size, responder) = self
+                .replicas
+                .set
                 .send(
                     &self.http,
                     endpoints,
@@ -450,10 +462,8 @@ impl LogClient {
     ) -> Result<T, LogError> {
         let body = Bytes::from(encode(query));
         let create_request = |url: &str| self.http.post([url, path].concat()).body(body.clone());
-        let (index, options) = (
-            self.select_reader(),
-            self.create_read_options(Duration::ZERO),
-        );
+        let index = self.select_reader();
+        let options = self.create_read_options(Duration::ZERO);
         Ok(self.send(index, options, &create_request, decode).await?.0)
     }
 
@@ -475,7 +485,9 @@ impl LogClient {
                 |(_, state)| (state.log_size, Claim::from_state(state)),
             )
             .await?;
-        let roster = (state.roster_updates.iter())
+        let roster = state
+            .roster_updates
+            .iter()
             .try_fold(Roster::default(), |roster, update| {
                 roster.apply_update(&update.body)
             })?;
@@ -534,7 +546,8 @@ impl LogClient {
         decode: &Decoder<'_, T>,
     ) -> Result<(T, Responder), LogError> {
         let create_request = |url: &str| self.http.get([url, path].concat());
-        let (index, options) = (self.select_reader(), self.create_read_options(wait));
+        let index = self.select_reader();
+        let options = self.create_read_options(wait);
         self.send(index, options, &create_request, decode).await
     }
 
@@ -558,7 +571,7 @@ impl LogClient {
         let create_request = |url: &str| create_request(url).header(NETWORK_HEADER, &network);
         let send = |charter: Arc<Charter>| {
             let endpoints = self.list_endpoints(&charter);
-            (self.replicas.set).send(
+            self.replicas.set.send(
                 &self.http,
                 endpoints,
                 preferred_index,

@@ -44,12 +44,20 @@ impl LogClient {
         timeout: Duration,
     ) -> Result<Signed<Attestation>, RequestError> {
         let create_permits = || Arc::new(Semaphore::new(MAX_REQUESTS_PER_REPLICA));
-        let permits = (self.replicas.attestation_permits.lock().entry(replica.id))
+        let permits = self
+            .replicas
+            .attestation_permits
+            .lock()
+            .entry(replica.id)
             .or_insert_with(create_permits)
             .clone();
         let permit = permits.acquire_owned().await;
         let url = self.replicas.overrides.resolve_url(&replica.url) + ATTEST_PATH;
-        let mut request = (self.http.post(url).body(body).timeout(timeout))
+        let mut request = self
+            .http
+            .post(url)
+            .body(body)
+            .timeout(timeout)
             .header(NETWORK_HEADER, self.replicas.network.to_string());
         if let Some(id) = leader_id {
             request = request.header(UNREACHABLE_HEADER, id);
@@ -78,11 +86,14 @@ impl LogClient {
             log_size,
             claim: claim.clone(),
         };
-        let (body, request_hash) = (&Bytes::from(encode(&request)), request.compute_hash());
+        let body = &Bytes::from(encode(&request));
+        let request_hash = request.compute_hash();
         // The latest failure of each replica that has not answered, by index.
         let indexes = 0..charter.replicas.len();
         let errors = &Mutex::new(BTreeMap::from_iter(
-            (indexes.clone()).map(|index| (index, RequestError::TimedOut(self.timeout))),
+            indexes
+                .clone()
+                .map(|index| (index, RequestError::TimedOut(self.timeout))),
         ));
         let is_signed_by = |signed: &Signed<Attestation>, replica: &Replica| {
             (signed.signer, signed.body.request_hash) == (replica.key, request_hash)
@@ -94,10 +105,10 @@ impl LogClient {
             let leader = &charter.replicas[index];
             loop {
                 tokio::time::sleep(RELAY_DELAY).await;
-                let relay = (relays
+                let relay = relays
                     .lock()
-                    .extract_if(.., |(_, id)| *id == Some(leader.id)))
-                .next();
+                    .extract_if(.., |(_, id)| *id == Some(leader.id))
+                    .next();
                 if let Some((relay_index, leader_id)) = relay
                     && let Ok(signed) = self
                         .request_attestation(
@@ -114,7 +125,8 @@ impl LogClient {
             }
         };
         let ask_directly = |index: usize| async move {
-            let (replica, mut timeout) = (&charter.replicas[index], FIRST_ATTEMPT_TIMEOUT);
+            let replica = &charter.replicas[index];
+            let mut timeout = FIRST_ATTEMPT_TIMEOUT;
             let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
             loop {
                 let error = match self
@@ -145,8 +157,11 @@ impl LogClient {
             (charter.replicas[index].id, attestation)
         };
         let mut responses = FuturesUnordered::from_iter(indexes.map(ask_replica));
-        let (start_time, majority) = (Instant::now(), charter.get_majority());
-        let (mut deadline, mut supporters, mut count) = (start_time + self.timeout, Vec::new(), 0);
+        let start_time = Instant::now();
+        let majority = charter.get_majority();
+        let mut deadline = start_time + self.timeout;
+        let mut supporters = Vec::new();
+        let mut count = 0;
         while let Ok(Some((id, attestation))) = timeout_at(deadline, responses.next()).await {
             if attestation.charter_sequence > charter.sequence {
                 self.request_charter_refresh();
@@ -214,8 +229,8 @@ impl LogClient {
         results: &mut [AppendResult],
         responder: &Responder,
     ) -> Result<bool, LogError> {
-        let (has_rejection, other_leader_id) =
-            (results.iter().any(Result::is_err), OnceLock::new());
+        let has_rejection = results.iter().any(Result::is_err);
+        let other_leader_id = OnceLock::new();
         let is_sufficient = |_, attestation: &Attestation| match attestation.leader_id {
             _ if !has_rejection => true,
             Some(id) if Some(id) == responder.forwarded_to => {
@@ -250,7 +265,9 @@ impl LogClient {
     ) -> Result<bool, LogError> {
         let mut remaining = submissions.iter().zip(results);
         while remaining.len() > 0 {
-            let (mut receipts, mut byte_count, mut log_size) = (Vec::new(), 0, 0);
+            let mut receipts = Vec::new();
+            let mut byte_count = 0;
+            let mut log_size = 0;
             while byte_count < MAX_CLAIM_BYTES
                 && let Some((submission, result)) = remaining.next()
             {
@@ -309,7 +326,8 @@ impl LogClient {
         F: Future<Output = Result<(T, Responder), LogError>>,
     {
         // Each replica's first size during the call. The next result covers it, however busy the log is.
-        let (first_sizes, fetch) = (&Mutex::new(BTreeMap::new()), &fetch);
+        let first_sizes = &Mutex::new(BTreeMap::new());
+        let fetch = &fetch;
         self.retry_until_attested(|| async move {
             let mut is_repetition = false;
             loop {

@@ -11,12 +11,19 @@ type Report = Result<LoggedStatus, String>;
 /// Whether the reports agree on everything from which a command decides.
 fn has_same_verdict(left: &LoggedStatus, right: &LoggedStatus) -> bool {
     let [left, right] = [left, right].map(|logged| {
-        let (status, regressions) = (&logged.status, &logged.regressions);
+        let status = &logged.status;
+        let regressions = &logged.regressions;
         (
             (&status.channel, status.sequence, status.is_superseded),
             (&status.error, logged.has_ended(), regressions.count > 0),
-            (status.package.as_ref()).map(|each| (each.status, each.action, each.output)),
-            (status.progress.is_settled()).then_some((status.progress, regressions)),
+            status
+                .package
+                .as_ref()
+                .map(|each| (each.status, each.action, each.output)),
+            status
+                .progress
+                .is_settled()
+                .then_some((status.progress, regressions)),
             status.progress.package_count,
             // A replica leaves these empty.
             (
@@ -44,20 +51,20 @@ fn compute_distance(left: &LoggedStatus, right: &LoggedStatus) -> usize {
         left.regressions.count.abs_diff(right.regressions.count),
         count_differences(&left.regressions.packages, &right.regressions.packages),
     ];
-    let (left, right) = (&left.status, &right.status);
-    (left
-        .progress
+    let left = &left.status;
+    let right = &right.status;
+    left.progress
         .list_counts()
-        .zip(right.progress.list_counts()))
-    .map(|((_, left), (_, right))| left.abs_diff(right) as usize)
-    .chain(regression_distances)
-    .chain([
-        count_differences(left.package.as_slice(), right.package.as_slice()),
-        count_differences(&left.blockers, &right.blockers),
-        count_differences(&left.building, &right.building),
-        count_differences(&left.yanks, &right.yanks),
-    ])
-    .fold(0, usize::saturating_add)
+        .zip(right.progress.list_counts())
+        .map(|((_, left), (_, right))| left.abs_diff(right) as usize)
+        .chain(regression_distances)
+        .chain([
+            count_differences(left.package.as_slice(), right.package.as_slice()),
+            count_differences(&left.blockers, &right.blockers),
+            count_differences(&left.building, &right.building),
+            count_differences(&left.yanks, &right.yanks),
+        ])
+        .fold(0, usize::saturating_add)
 }
 
 /// Returns counts that move in one direction, so that the last report of a first round lies within
@@ -66,7 +73,8 @@ fn list_counts(logged: &LoggedStatus) -> Vec<usize> {
     let (status, mut progress) = (&logged.status, logged.status.progress);
     let building_count = std::mem::take(&mut progress.building_count);
     progress.waiting_count = progress.waiting_count.saturating_add(building_count);
-    (progress.list_counts())
+    progress
+        .list_counts()
         .map(|(_, count)| count as usize)
         .chain([
             logged.regressions.count,
@@ -137,12 +145,15 @@ pub(super) fn select_report(
         if group.len() < responses.majority {
             return None;
         }
-        let confirmed = (history.iter().rev()).filter(|each| {
+        let confirmed = history.iter().rev().filter(|each| {
             has_same_verdict(logged, each)
                 && ranges.is_confirmed(&list_counts(each), responses.majority)
         });
         let medoid = confirmed.min_by_key(|each| {
-            (group.iter().map(|other| compute_distance(each, other))).fold(0, usize::saturating_add)
+            group
+                .iter()
+                .map(|other| compute_distance(each, other))
+                .fold(0, usize::saturating_add)
         })?;
         // Mirrors are asked for this size, so at least one honest replica must have reached it.
         let mut log_sizes = Vec::from_iter(group.iter().map(|each| each.log_size));

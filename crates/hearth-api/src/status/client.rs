@@ -68,10 +68,10 @@ impl StatusClient {
         channel: &ChannelName,
         query: &ReleaseQuery,
     ) -> Result<(Result<LoggedStatus, String>, Duration), LogError> {
-        let response: ProgressResponse = (self
+        let response: ProgressResponse = self
             .log
-            .post_query(RELEASE_PROGRESS_PATH, &(channel, query)))
-        .await?;
+            .post_query(RELEASE_PROGRESS_PATH, &(channel, query))
+            .await?;
         let result = match serde_json::from_str::<Result<LoggedStatus, String>>(&response.json) {
             Ok(Ok(logged)) if !logged.has_ended() => Ok(logged),
             _ => self.fetch_logged_status(channel, query).await?,
@@ -120,12 +120,13 @@ impl StatusClient {
             let is_authentic = replica.key == signed.signer
                 && signed.body.request == request
                 && signed.verify(&self.network).is_ok();
-            match is_authentic {
-                true => Ok(serde_json::from_str(&signed.body.json)?),
-                false => Err(std::io::Error::other(format!(
+            if is_authentic {
+                Ok(serde_json::from_str(&signed.body.json)?)
+            } else {
+                Err(std::io::Error::other(format!(
                     "replica {} did not sign the status for this request",
                     replica.id
-                ))),
+                )))
             }
         };
         let ranges = Mutex::default();
@@ -203,7 +204,12 @@ impl StatusClient {
             let status: NodeStatus = serde_json::from_slice(&body).ok()?;
             Some(status.online_slot_count).filter(|count| *count > 0)
         };
-        let responses: FuturesUnordered<_> = (self.log.get_charter().services.schedulers.iter())
+        let responses: FuturesUnordered<_> = self
+            .log
+            .get_charter()
+            .services
+            .schedulers
+            .iter()
             .map(|scheduler| fetch_count([&scheduler.url, NODE_STATUS_PATH].concat()))
             .collect();
         responses.filter_map(std::future::ready).next().await
@@ -235,10 +241,8 @@ impl StatusClient {
         mode: &str,
     ) -> Option<ReleaseStatus> {
         let charter = self.log.get_charter();
-        let (schedulers, query) = (
-            &charter.services.schedulers,
-            serde_urlencoded::to_string(query).ok()?,
-        );
+        let schedulers = &charter.services.schedulers;
+        let query = serde_urlencoded::to_string(query).ok()?;
         for _ in schedulers {
             // The index advances first, so a call that is cancelled leaves a silent scheduler.
             let index = self.scheduler_index.fetch_add(1, Relaxed) % schedulers.len();

@@ -33,13 +33,15 @@ impl ReleaseAvailability {
         let bound_count = progress
             .installable_count
             .saturating_add(progress.needs_local_build_count);
-        progress.installable_count =
-            (self.installable_count.min(progress.installable_count)).min(remaining_count);
+        progress.installable_count = self
+            .installable_count
+            .min(progress.installable_count)
+            .min(remaining_count);
         remaining_count -= progress.installable_count;
-        progress.needs_local_build_count = (self
+        progress.needs_local_build_count = self
             .needs_local_build_count
-            .min(bound_count - progress.installable_count))
-        .min(remaining_count);
+            .min(bound_count - progress.installable_count)
+            .min(remaining_count);
         remaining_count -= progress.needs_local_build_count;
         progress.accepted_count = remaining_count;
     }
@@ -48,7 +50,8 @@ impl ReleaseAvailability {
 impl ReleaseStatus {
     /// Leaves only the packages installable that a mirror serves and that no yank affects.
     pub fn apply_availability(&mut self, availability: Option<&ReleaseAvailability>) {
-        (availability.unwrap_or(&ReleaseAvailability::default()))
+        availability
+            .unwrap_or(&ReleaseAvailability::default())
             .refine_progress(&mut self.progress);
         if let Some(package) = &mut self.package {
             // The mirror lists the package of the query first.
@@ -106,7 +109,8 @@ impl PackageReport {
     /// Has no effect unless the package is being built.
     pub fn set_wait_reason(&mut self, detail: Option<String>, is_unbuildable: bool) {
         if self.status == PackageStatus::Building {
-            (self.detail, self.is_unbuildable) = (detail, is_unbuildable);
+            self.detail = detail;
+            self.is_unbuildable = is_unbuildable;
             self.status = self.status.refine(Conditions {
                 is_unbuildable,
                 ..Conditions::default()

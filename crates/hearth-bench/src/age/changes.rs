@@ -47,7 +47,8 @@ impl ChangeGenerator {
             ..SyntheticJob::default()
         });
         // Its root has no shell.
-        let (mut failing, root) = (create_recipe("failing", 0)?, &generated[0].recipe.name);
+        let mut failing = create_recipe("failing", 0)?;
+        let root = &generated[0].recipe.name;
         failing
             .dependencies
             .insert(root.clone().into(), DependencyKind::Build);

@@ -111,7 +111,8 @@ impl Channel {
             sequence: Some(*sequence),
             ..ReleaseQuery::default()
         };
-        let (mut progress, mut advanced_at) = (Progress::default(), Instant::now());
+        let mut progress = Progress::default();
+        let mut advanced_at = Instant::now();
         loop {
             let status = match self
                 .status_client

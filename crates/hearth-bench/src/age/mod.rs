@@ -123,10 +123,8 @@ impl AgeCommand {
         devnet.start().await?;
         let http = hearth_io::build_client(&Default::default())?;
         let changes = Arc::new(ChangeGenerator::new(self.package_count, self.seed)?);
-        let (publisher, collection) = (
-            create_publisher(&devnet, &http),
-            Collection::from_packages(changes.base_packages.clone())?,
-        );
+        let publisher = create_publisher(&devnet, &http);
+        let collection = Collection::from_packages(changes.base_packages.clone())?;
         let mut channels = Vec::new();
         for name in devnet.genesis.channels.keys() {
             tracing::info!("publishing the base release of {name}");
@@ -149,7 +147,8 @@ impl AgeCommand {
 
     async fn age_network(&self, directory: &Path) -> Result<AgeReport> {
         let mut network = self.start_network(directory).await?;
-        let (mut samples, mut release_count) = (Vec::new(), 0);
+        let mut samples = Vec::new();
+        let mut release_count = 0;
         let probe_count = (self.release_count / 100).clamp(21, 100);
         let later_counts =
             (1..=LATER_SAMPLE_COUNT).map(|index| self.release_count * index / LATER_SAMPLE_COUNT);
@@ -170,8 +169,10 @@ impl AgeCommand {
         for role in ROLES {
             restart_ms.insert(role.as_str(), network.measure_restart(role).await?);
         }
-        let (first, last) = (&samples[0], &samples[samples.len() - 1]);
-        let (mut violations, budget) = (Violations::default(), self.compute_mirror_budget());
+        let first = &samples[0];
+        let last = &samples[samples.len() - 1];
+        let mut violations = Violations::default();
+        let budget = self.compute_mirror_budget();
         if last.mirror_blob_bytes > budget {
             violations.add(format!(
                 "a mirror holds {} bytes of blobs, above its budget of {budget}",
@@ -186,7 +187,9 @@ impl AgeCommand {
         Ok(AgeReport {
             dispute_count: count_changes(DISPUTED_INDEX),
             failure_count: count_changes(FAILING_INDEX),
-            memory_ratios: (last.memory_bytes.iter())
+            memory_ratios: last
+                .memory_bytes
+                .iter()
                 .map(|(role, bytes)| (*role, *bytes as f64 / first.memory_bytes[role] as f64))
                 .collect(),
             latency_ratio: last.change_p50_ms / first.change_p50_ms,
@@ -203,12 +206,11 @@ impl AgeCommand {
 impl AgingNetwork {
     /// The channels share `release_numbers`. Each waits for its release before it publishes the next.
     async fn publish_releases(&mut self, release_numbers: RangeInclusive<u64>) -> Result<()> {
-        let (mut tasks, channel_count) = (JoinSet::new(), self.channels.len());
+        let mut tasks = JoinSet::new();
+        let channel_count = self.channels.len();
         for (index, mut channel) in self.channels.drain(..).enumerate() {
-            let (changes, numbers) = (
-                self.changes.clone(),
-                release_numbers.clone().skip(index).step_by(channel_count),
-            );
+            let changes = self.changes.clone();
+            let numbers = release_numbers.clone().skip(index).step_by(channel_count);
             tasks.spawn(async move {
                 for number in numbers {
                     let submissions = channel.prepare_release(changes.list_changes(number))?;

@@ -49,7 +49,8 @@ impl AgingNetwork {
             tokio::time::sleep(PROBE_INTERVAL).await;
             change_ms.push(self.measure_change(&[]).await?);
         }
-        let (mut memory_bytes, mut mirror_blob_bytes) = (BTreeMap::new(), 0);
+        let mut memory_bytes = BTreeMap::new();
+        let mut mirror_blob_bytes = 0;
         for node in &self.devnet.nodes {
             let largest = memory_bytes.entry(node.role.as_str()).or_default();
             *largest =
@@ -87,10 +88,8 @@ impl AgingNetwork {
         self.probe_count += 1;
         let change = self.changes.change_package(PROBE_INDEX, self.probe_count);
         let (_, action) = resolve_leaf_recipe(&change.1.recipe);
-        let (submissions, start) = (
-            self.channels[0].prepare_release(vec![change])?,
-            Instant::now(),
-        );
+        let submissions = self.channels[0].prepare_release(vec![change])?;
+        let start = Instant::now();
         restarted_indexes
             .iter()
             .for_each(|&index| self.devnet.nodes[index].kill());
@@ -167,7 +166,8 @@ impl AgingNetwork {
         let Some(nar) = (1..=release_count).find_map(find_evicted_output) else {
             return Ok(None);
         };
-        let (blob, start) = (BlobRef::from_nar(&nar), Instant::now());
+        let blob = BlobRef::from_nar(&nar);
+        let start = Instant::now();
         self.wait_for_mirror(1, blob.id).await?;
         let rebuild_ms = start.elapsed().as_secs_f64() * 1e3;
         let fetcher = Fetcher::new(

@@ -84,7 +84,9 @@ pub(super) async fn prepare_directory(directory: &Path, shape: &CollectionShape)
     for name in ["blobs", hearth_evidence::EVIDENCE_DIRECTORY] {
         fs_err::rename(mirror_directory.join(name), directory.join(name))?;
     }
-    let outputs = (packages.iter()).map(|package| (&package.recipe.name, package.blob));
+    let outputs = packages
+        .iter()
+        .map(|package| (&package.recipe.name, package.blob));
     write_manifest(directory, shape, CHANNEL, &packages, &outputs.collect())
 }
 
@@ -95,11 +97,10 @@ pub(super) fn extend_workload(
     shape: &CollectionShape,
     workload_directory: &Path,
 ) -> Result<()> {
-    let (packages, mut workload) = (
-        generate_packages(shape)?,
-        Workload::load(workload_directory)?,
-    );
-    let (mut inputs_by_name, mut outputs) = (HashMap::new(), HashMap::new());
+    let packages = generate_packages(shape)?;
+    let mut workload = Workload::load(workload_directory)?;
+    let mut inputs_by_name = HashMap::new();
+    let mut outputs = HashMap::new();
     for package in &packages {
         let Recipe {
             name, dependencies, ..
@@ -166,17 +167,19 @@ fn write_manifest(
     packages: &[Package],
     outputs: &HashMap<&PackageName, BlobRef>,
 ) -> Result<()> {
-    let profiles = (packages.iter().map(|package| &package.recipe))
+    let profiles = packages
+        .iter()
+        .map(|package| &package.recipe)
         .filter(|recipe| !recipe.dependencies.is_empty())
         .map(|root| Profile {
             root: root.name.clone(),
-            outputs: (root
+            outputs: root
                 .dependencies
                 .keys()
                 .map(|input| &input.package)
-                .chain([&root.name]))
-            .map(|name| outputs[name])
-            .collect(),
+                .chain([&root.name])
+                .map(|name| outputs[name])
+                .collect(),
         });
     let manifest = Manifest {
         shape: shape.clone(),
@@ -215,7 +218,8 @@ fn generate_packages(shape: &CollectionShape) -> Result<Vec<Package>> {
     for index in 0..shape.profile_count {
         let get_weight = |index: usize| 1.0 / (index + 1) as f64;
         let members = sample_weighted(&mut random, library_count, get_weight, dependency_count)?;
-        let dependencies = (members.iter())
+        let dependencies = members
+            .iter()
             .map(|index| (packages[index].recipe.name.clone(), DependencyKind::Runtime))
             .collect();
         packages.push(create_package(

@@ -97,10 +97,14 @@ pub(super) async fn install_profile(plan: InstallPlan<'_>) -> Result<InstallResu
     let destination = plan
         .directory
         .map_or(Destination::Discard, Destination::Directory);
-    let jobs: Vec<_> = (outputs.iter())
-        .map(|&blob| match blob == sample {
-            true => (blob, Destination::Directory(sample_directory.clone())),
-            false => (blob, destination.clone()),
+    let jobs: Vec<_> = outputs
+        .iter()
+        .map(|&blob| {
+            if blob == sample {
+                (blob, Destination::Directory(sample_directory.clone()))
+            } else {
+                (blob, destination.clone())
+            }
         })
         .collect();
     let mut finished_indexes = BTreeSet::new();
@@ -134,10 +138,8 @@ pub(super) fn start_sharing(
     mirror_urls: Vec<String>,
     shutdown: CancellationToken,
 ) -> Result<()> {
-    let (listener, http) = (
-        Listener::bind(address, None)?,
-        build_client(&ClientOptions::default())?,
-    );
+    let listener = Listener::bind(address, None)?;
+    let http = build_client(&ClientOptions::default())?;
     let port = listener.get_address().port();
     let router = BlobServer::new(directory, PEER_CACHE_BYTES, Arc::new(())).create_router();
     tokio::spawn(listener.serve(router, shutdown.clone()));

@@ -128,7 +128,8 @@ impl Crowd {
     /// A client with a `peer` directory and address shares after its install.
     async fn run_client(&self, peer: Option<(BlobDirectory, SocketAddr)>) -> Result<InstallResult> {
         let plan = {
-            let (mut random, profiles) = (rand::rng(), &self.manifest.profiles);
+            let mut random = rand::rng();
+            let profiles = &self.manifest.profiles;
             let rank = random.sample(Zipf::new(profiles.len() as f64, 1.0)?) as usize;
             let bad_count = self.mirror_urls.len().div_ceil(MIRRORS_PER_BAD_SOURCE);
             let bad_urls = self
@@ -218,8 +219,8 @@ impl CrowdCommand {
         });
         let _guard = crowd.shutdown.clone().drop_guard();
         let read_cpu_seconds = |pid| read_cpu_seconds(pid).unwrap_or(0.0);
-        let (start_cpu_seconds, peers_directory) =
-            (read_cpu_seconds(std::process::id()), tempfile::tempdir()?);
+        let start_cpu_seconds = read_cpu_seconds(std::process::id());
+        let peers_directory = tempfile::tempdir()?;
         let started_at = Instant::now();
         let kill_mirror = async {
             tokio::time::sleep(Duration::from_secs(self.duration_seconds) / 2).await;
@@ -251,8 +252,10 @@ impl CrowdCommand {
     }
 
     async fn run_clients(&self, crowd: &Arc<Crowd>, peers_directory: &Path) -> Result<Vec<Sample>> {
-        let (mut clients, mut results) = (JoinSet::new(), Vec::new());
-        let (gaps, mut arrival) = (Exp::new(self.installs_per_second)?, Instant::now());
+        let mut clients = JoinSet::new();
+        let mut results = Vec::new();
+        let gaps = Exp::new(self.installs_per_second)?;
+        let mut arrival = Instant::now();
         let end = arrival + Duration::from_secs(self.duration_seconds);
         for client_index in 0u64.. {
             match self.concurrency {
@@ -280,7 +283,8 @@ impl CrowdCommand {
                 });
                 continue;
             }
-            let (peer_index, mut peer) = (client_index / CLIENTS_PER_PEER, None);
+            let peer_index = client_index / CLIENTS_PER_PEER;
+            let mut peer = None;
             if crowd.scenario == Scenario::Sharing
                 && client_index % CLIENTS_PER_PEER == 0
                 && peer_index < self.peer_count.into()
@@ -311,7 +315,8 @@ impl CrowdCommand {
 fn start_bad_sources(scenario: Scenario, mirror_urls: &[String]) -> Result<Vec<ScriptedSource>> {
     let upstream_urls = mirror_urls[..(mirror_urls.len() - 1).max(1)].iter().cycle();
     let start_source = |(behaviour, upstream_url): (_, &String)| {
-        let (name, role) = (format!("{behaviour:?}"), "mirror".to_owned());
+        let name = format!("{behaviour:?}");
+        let role = "mirror".to_owned();
         let script = Source {
             name,
             role,

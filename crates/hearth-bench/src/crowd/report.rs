@@ -75,7 +75,8 @@ pub(super) fn summarize_results(
     let mut times_ms: Vec<_> = minutes.values().flatten().copied().collect();
     report.installs_per_second = times_ms.len() as f64 / started_at.elapsed().as_secs_f64();
     [report.p50_ms_by_minute, report.p99_ms_by_minute] = [0.5, 0.99].map(|quantile| {
-        (minutes.values_mut())
+        minutes
+            .values_mut()
             .filter_map(|times_ms| Some(select_quantile(times_ms, quantile)? as u64))
             .collect()
     });

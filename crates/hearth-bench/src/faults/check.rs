@@ -64,7 +64,8 @@ fn list_acceptances(event: &Event) -> Vec<(ActionId, BlobRef, u64)> {
 
 /// Returns the operators that signed each outcome, attributed by the logged delegations.
 fn collect_signers(entries: &[Entry]) -> HashMap<ActionId, HashMap<Outcome, BTreeSet<OperatorId>>> {
-    let (mut owners, mut signers) = (HashMap::new(), HashMap::<_, HashMap<_, BTreeSet<_>>>::new());
+    let mut owners = HashMap::new();
+    let mut signers = HashMap::<_, HashMap<_, BTreeSet<_>>>::new();
     for entry in entries {
         match entry {
             Entry::Delegation {
@@ -239,7 +240,8 @@ fn check_durability(history: &History<'_>, violations: &mut Vec<String>) {
 /// keeps no state, a checkpoint size or a client's directory. Every node catches up after healing.
 fn check_monotonicity(history: &History<'_>, violations: &mut Vec<String>) {
     // For each action: the earliest end of an acceptance, and the smallest checkpoint of one.
-    let (mut first_shown, mut smallest_size) = (HashMap::new(), HashMap::new());
+    let mut first_shown = HashMap::new();
+    let mut smallest_size = HashMap::new();
     // For each client: the size of its newest checkpoint.
     let mut client_sizes = HashMap::new();
     for operation in history.operations {

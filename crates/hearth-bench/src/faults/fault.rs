@@ -88,7 +88,8 @@ impl Fault<'_> {
     }
 
     pub(super) async fn run(mut self, kind: FaultKind) -> Result<()> {
-        let (injector, duration) = (self.injector, self.duration);
+        let injector = self.injector;
+        let duration = self.duration;
         match kind {
             FaultKind::Kill if self.role == Role::Builder => {
                 let operators: Vec<_> = (0..OPERATOR_COUNT)
@@ -155,9 +156,10 @@ impl Fault<'_> {
                 !is_outbound && is_request
             }),
         ];
-        let (mode, is_blocked): (&str, Selector) = match is_one_way {
-            true => one_way_modes[self.rng.random_range(0..one_way_modes.len())],
-            false => ("is cut off", |_, _| true),
+        let (mode, is_blocked): (&str, Selector) = if is_one_way {
+            one_way_modes[self.rng.random_range(0..one_way_modes.len())]
+        } else {
+            ("is cut off", |_, _| true)
         };
         let party_count = self.injector.devnet.lock().nodes.len() + 1;
         let bridge =
@@ -226,7 +228,8 @@ impl Fault<'_> {
 
     /// The new replica takes the old one's URL, as a reinstalled machine would.
     async fn replace_replica(self) -> Result<()> {
-        let (injector, index) = (self.injector, self.nodes[0]);
+        let injector = self.injector;
+        let index = self.nodes[0];
         let deadline = Instant::now() + REPLACEMENT_TIMEOUT;
         // Losing a member while others recover would need an operator's `declare-lost`.
         let wait_until_settled = async |voter_id: Option<u64>| loop {

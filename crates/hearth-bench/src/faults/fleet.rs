@@ -67,10 +67,8 @@ impl Executor for ScriptedExecutor {
             let nar = create_nar(&run.assignment.task.build.recipe, &run.action, variant);
             BuildResult::from_nars([(OutputName::get_default().clone(), nar)])
         };
-        let (script, is_misbehaving) = (
-            SCRIPTS[self.operator],
-            rand::random_bool(MISBEHAVIOR_PROBABILITY),
-        );
+        let script = SCRIPTS[self.operator];
+        let is_misbehaving = rand::random_bool(MISBEHAVIOR_PROBABILITY);
         if script == Script::Collude {
             return Ok(create_build_result(FORGED_VARIANT));
         }
@@ -146,7 +144,9 @@ impl Fleet {
     }
 
     pub(super) fn describe_operators(&self) -> Result<Vec<DevnetOperator>> {
-        (self.keys.iter().enumerate())
+        self.keys
+            .iter()
+            .enumerate()
             .map(|(index, keys)| create_operator(&format!("operator-{index}"), 1, keys))
             .collect()
     }
@@ -171,7 +171,8 @@ impl Fleet {
             if running.contains_key(&operator) {
                 continue;
             }
-            let (genesis, key) = (self.genesis.clone(), self.keys[operator][0].clone());
+            let genesis = self.genesis.clone();
+            let key = self.keys[operator][0].clone();
             let builder = create_builder(
                 genesis,
                 key,

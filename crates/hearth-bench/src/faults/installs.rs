@@ -132,7 +132,8 @@ impl Load {
         packages: BTreeSet<PackageName>,
         release_sequence: Option<u64>,
     ) -> Result<()> {
-        let (start, opened) = (Instant::now(), self.open_client(client, sources, true)?);
+        let start = Instant::now();
+        let opened = self.open_client(client, sources, true)?;
         let options = InstallOptions {
             release_sequence,
             ..InstallOptions::new(packages)
@@ -157,12 +158,14 @@ impl Load {
                 .record_event(start, Event::ForkReported { client }),
             _ => {}
         }
-        let (report, store) = (result?, Store::new(&opened.get_directories().data));
+        let report = result?;
+        let store = Store::new(&opened.get_directories().data);
         let release = report
             .releases
             .first()
             .context("the install names no release")?;
-        let (sequence, checkpoint_size) = (release.sequence, release.checkpoint_size);
+        let sequence = release.sequence;
+        let checkpoint_size = release.checkpoint_size;
         let inspect = move |package: hearth_verify::ClosurePackage| {
             // No true output equals the default, so the checker reports an install without a blob.
             let output = package.output.unwrap_or(BlobRef::from_nar(&[]));

@@ -77,14 +77,15 @@ async fn run_proxy(
     let mut connections = JoinSet::new();
     while let Ok((mut client, _)) = listener.accept().await {
         while connections.try_join_next().is_some() {}
-        let (address, mut blocked) = (address.clone(), blocked.clone());
+        let address = address.clone();
+        let mut blocked = blocked.clone();
         connections.spawn(async move {
             wait_until_open(&mut blocked, flow).await?;
             let mut server = TcpStream::connect(address).await?;
             client.set_nodelay(true)?;
             server.set_nodelay(true)?;
-            let ((client_reader, client_writer), (server_reader, server_writer)) =
-                (client.split(), server.split());
+            let (client_reader, client_writer) = client.split();
+            let (server_reader, server_writer) = server.split();
             let response_flow = Flow {
                 sender: flow.receiver,
                 receiver: flow.sender,

@@ -111,10 +111,8 @@ impl Load {
             .iter()
             .take_while(|_| Instant::now() < deadline)
         {
-            let (collection, options) = (
-                release.to_collection()?,
-                PublishOptions::new(self.channel.clone()),
-            );
+            let collection = release.to_collection()?;
+            let options = PublishOptions::new(self.channel.clone());
             let (start, publication) = loop {
                 let start = Instant::now();
                 match publisher.publish_collection(&collection, &options).await {
@@ -240,14 +238,12 @@ impl Load {
         ) {
             records.push(self.sign_nar(key, action, &rand::random::<[u8; 32]>()));
         }
-        let (start, submissions) = (
-            Instant::now(),
-            records
-                .iter()
-                .cloned()
-                .map(Submission::Record)
-                .collect::<Vec<_>>(),
-        );
+        let start = Instant::now();
+        let submissions = records
+            .iter()
+            .cloned()
+            .map(Submission::Record)
+            .collect::<Vec<_>>();
         let request = self
             .http
             .post([&self.genesis.replicas[replica].url, APPEND_PATH].concat());
@@ -324,12 +320,10 @@ impl Load {
         action: ActionId,
         min_size: Option<u64>,
     ) -> Result<u64> {
-        let (start, query) = (
-            Instant::now(),
-            min_size
-                .map(|size| format!("?min_size={size}"))
-                .unwrap_or_default(),
-        );
+        let start = Instant::now();
+        let query = min_size
+            .map(|size| format!("?min_size={size}"))
+            .unwrap_or_default();
         let request = self
             .create_get(replica, &format!("{ACTIONS_PATH}/{action}{query}"))
             .header("accept", "application/json");

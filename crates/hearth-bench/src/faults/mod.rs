@@ -93,10 +93,8 @@ impl FaultsCommand {
         let mut rng = StdRng::seed_from_u64(self.seed);
         let release_count =
             Duration::from_secs(self.duration_seconds).div_duration_f64(RELEASE_INTERVAL) as usize;
-        let (truth, recorder) = (
-            Arc::new(Truth::generate(release_count, &mut rng)?),
-            Arc::new(Recorder::new()),
-        );
+        let truth = Arc::new(Truth::generate(release_count, &mut rng)?);
+        let recorder = Arc::new(Recorder::new());
         let result = runtime.block_on(self.run_network(&directory, &truth, &recorder, rng));
         runtime.shutdown_timeout(Duration::from_secs(5));
         let operations = recorder.take_operations();

@@ -14,7 +14,10 @@ pub(super) fn list_scheduled_actions(truth: &Truth, entries: &[Entry]) -> BTreeS
     if let Some(Entry::Genesis(genesis)) = entries.first() {
         let mut state = State::open(genesis, MemoryStore::default()).expect("the store is empty");
         for entry in entries {
-            for event in (state.apply_entry(entry)).expect("a replica has applied the entry") {
+            for event in state
+                .apply_entry(entry)
+                .expect("a replica has applied the entry")
+            {
                 if let Event::Scheduled(action) = event {
                     actions.insert(action);
                 }
@@ -36,12 +39,16 @@ pub(super) fn list_unfinished_actions(truth: &Truth, entries: &[Entry]) -> BTree
 /// Uses no product code. An action was scheduled if it has a record, or if a `Schedule` entry named
 /// it while the latest release held it and its dependencies were bound.
 fn derive_scheduled_actions(truth: &Truth, entries: &[Entry]) -> BTreeSet<ActionId> {
-    let (mut scheduled, mut bound) = (BTreeSet::new(), BTreeSet::new());
-    let (mut releases, mut latest_root, mut latest_release) = (truth.releases.iter(), None, None);
+    let mut scheduled = BTreeSet::new();
+    let mut bound = BTreeSet::new();
+    let mut releases = truth.releases.iter();
+    let mut latest_root = None;
+    let mut latest_release = None;
     for entry in entries {
         match entry {
             Entry::Release(release) if latest_root != Some(release.body.root) => {
-                (latest_root, latest_release) = (Some(release.body.root), releases.next());
+                latest_root = Some(release.body.root);
+                latest_release = releases.next();
             }
             Entry::Record(logged) => drop(scheduled.insert(logged.record.action)),
             Entry::Binding(binding) => drop(bound.insert(binding.action)),
@@ -50,8 +57,15 @@ fn derive_scheduled_actions(truth: &Truth, entries: &[Entry]) -> BTreeSet<Action
                     continue;
                 };
                 let ready_packages = release.0.values().filter(|package| {
-                    (schedule.body.actions.iter()).any(|(_, action)| *action == package.action)
-                        && (package.recipe.dependencies.keys())
+                    schedule
+                        .body
+                        .actions
+                        .iter()
+                        .any(|(_, action)| *action == package.action)
+                        && package
+                            .recipe
+                            .dependencies
+                            .keys()
                             .all(|input| bound.contains(&release.0[&input.package].action))
                 });
                 scheduled.extend(ready_packages.map(|package| package.action));

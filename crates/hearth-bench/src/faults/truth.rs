@@ -183,9 +183,10 @@ impl Truth {
         let is_canonical = |size: &u64| {
             BlobRef::from_nar(&create_random_nar(action, *size, CANONICAL_VARIANT)) == output
         };
-        match self.actions.contains_key(action) {
-            true => self.get_acceptable_output(action) == Some(output),
-            false => OUTPUT_BYTES.iter().any(is_canonical),
+        if self.actions.contains_key(action) {
+            self.get_acceptable_output(action) == Some(output)
+        } else {
+            OUTPUT_BYTES.iter().any(is_canonical)
         }
     }
 

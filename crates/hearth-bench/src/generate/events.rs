@@ -79,7 +79,8 @@ pub(super) fn generate_activity(
             revision: FIX_REVISION.to_owned(),
             submitter: MAINTAINER.to_owned(),
             parent: Some(CHANGE_REVISION.to_owned()),
-            changed: (scored.sample(rng, 30))
+            changed: scored
+                .sample(rng, 30)
                 .map(|&package| workload.packages[package].name.clone())
                 .collect(),
             supersedes: Some(CHANGE_REVISION.to_owned()),
@@ -179,11 +180,13 @@ fn generate_background_jobs(
     horizon_ms: f64,
     rng: &mut impl Rng,
 ) -> Vec<Event> {
-    let mean_interval_ms = (options.background_interval_ms).unwrap_or(match options.shape {
-        super::Shape::Noop => MIN_BACKGROUND_INTERVAL_MS,
-        super::Shape::Chain => f64::INFINITY,
-        _ => (BACKGROUND_INTERVAL_MS * options.time_factor).max(MIN_BACKGROUND_INTERVAL_MS),
-    });
+    let mean_interval_ms = options
+        .background_interval_ms
+        .unwrap_or(match options.shape {
+            super::Shape::Noop => MIN_BACKGROUND_INTERVAL_MS,
+            super::Shape::Chain => f64::INFINITY,
+            _ => (BACKGROUND_INTERVAL_MS * options.time_factor).max(MIN_BACKGROUND_INTERVAL_MS),
+        });
     let mut events = Vec::new();
     let mut at_ms = mean_interval_ms * rng.sample::<f64, _>(Exp1);
     while at_ms < horizon_ms {
@@ -216,11 +219,13 @@ fn generate_profiles(
         ("workstation", &scored, 20, Profile::INSTALLED),
         ("disputed", &blocked, 1, Profile::REFUSED),
     ];
-    (definitions.into_iter())
+    definitions
+        .into_iter()
         .filter(|(_, candidates, ..)| !candidates.is_empty())
         .map(|(name, candidates, root_count, expected_result)| Profile {
             name: name.to_owned(),
-            roots: (candidates.sample(rng, root_count))
+            roots: candidates
+                .sample(rng, root_count)
                 .map(|&package| workload.packages[package].name.clone())
                 .collect(),
             expected_result: Some(expected_result.to_owned()),

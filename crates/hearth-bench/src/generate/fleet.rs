@@ -41,10 +41,15 @@ const BAD_SOURCE_BEHAVIOURS: [SourceBehaviour; 8] = [
 ];
 
 pub(super) fn generate_fleet(options: &GenerateOptions, rng: &mut impl Rng) -> Fleet {
-    let operator_count = (options.operator_count).unwrap_or(options.scale_count(400).max(4));
+    let operator_count = options
+        .operator_count
+        .unwrap_or(options.scale_count(400).max(4));
     let machine_counts = sample_machine_counts(options.shape, operator_count, rng);
     let behaviours = assign_behaviours(options, operator_count, rng);
-    let operators = (machine_counts.into_iter().zip(behaviours).enumerate())
+    let operators = machine_counts
+        .into_iter()
+        .zip(behaviours)
+        .enumerate()
         .map(|(index, (machine_count, behaviour))| {
             let name = format!("operator-{index}");
             let machines = (0..machine_count)
@@ -78,7 +83,9 @@ pub(super) fn assign_links(options: &GenerateOptions, fleet: &mut Fleet, rng: &m
         let bits_per_second = 1e6 * mbit_s * options.size_factor / options.time_factor;
         Some(bits_per_second.round().max(1.0) / 1e6)
     };
-    let mut machines: Vec<_> = (fleet.operators.iter_mut())
+    let mut machines: Vec<_> = fleet
+        .operators
+        .iter_mut()
         .flat_map(|operator| &mut operator.machines)
         .collect();
     machines.shuffle(rng);
@@ -95,7 +102,9 @@ pub(super) fn assign_links(options: &GenerateOptions, fleet: &mut Fleet, rng: &m
 /// faulty.
 pub(super) fn assign_caches(options: &GenerateOptions, fleet: &mut Fleet, rng: &mut impl Rng) {
     let mirror_mbit_s = fleet.mirror_mbit_s;
-    let mut machines: Vec<_> = (fleet.operators.iter_mut())
+    let mut machines: Vec<_> = fleet
+        .operators
+        .iter_mut()
         .flat_map(|operator| &mut operator.machines)
         .filter(|machine| machine.upload_mbit_s == mirror_mbit_s)
         .collect();
@@ -103,9 +112,10 @@ pub(super) fn assign_caches(options: &GenerateOptions, fleet: &mut Fleet, rng: &
     machines.truncate((machines.len() as f64 * options.cache_share).round() as usize);
     let mut bad_behaviours = [&BAD_SOURCE_BEHAVIOURS[..], &[SourceBehaviour::Pending]].concat();
     bad_behaviours.shuffle(rng);
-    let faulty_count = match options.shape.is_overhead_only() {
-        true => 0,
-        false => (machines.len() as f64 / 5.0).round() as usize,
+    let faulty_count = if options.shape.is_overhead_only() {
+        0
+    } else {
+        (machines.len() as f64 / 5.0).round() as usize
     };
     for (index, machine) in machines.into_iter().enumerate() {
         machine.serves_cache = true;
@@ -123,7 +133,8 @@ fn sample_machine_counts(shape: Shape, operator_count: usize, rng: &mut impl Rng
         .map(|_| sample_log_normal(1.0, sigma, rng))
         .collect();
     samples.sort_by(f64::total_cmp);
-    let mut shares: Vec<_> = (samples.chunks(STRATUM_SIZE))
+    let mut shares: Vec<_> = samples
+        .chunks(STRATUM_SIZE)
         .map(|stratum| stratum[STRATUM_SIZE / 2])
         .collect();
     shares.shuffle(rng);
@@ -131,7 +142,8 @@ fn sample_machine_counts(shape: Shape, operator_count: usize, rng: &mut impl Rng
     let machines_per_share = spare_count / shares.iter().sum::<f64>();
     // Rounding the running sum keeps the total exact.
     let mut cumulative_count = 0.0_f64;
-    (shares.iter())
+    shares
+        .iter()
         .map(|share| {
             let previous_count = cumulative_count.round();
             cumulative_count += share * machines_per_share;

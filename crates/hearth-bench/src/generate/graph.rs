@@ -38,7 +38,9 @@ pub(super) fn generate_packages(options: &GenerateOptions, rng: &mut impl Rng) -
         CORE_PACKAGE => "core".to_owned(),
         _ => format!("package-{index}"),
     };
-    let mut packages: Vec<_> = (dependencies.iter().enumerate())
+    let mut packages: Vec<_> = dependencies
+        .iter()
+        .enumerate()
         .map(|(index, dependencies)| {
             let (cpu_ms, output_bytes) = sample_costs(options, rng);
             Package {
@@ -79,7 +81,10 @@ pub(super) fn assign_causes(packages: &mut [Package], rng: &mut impl Rng) {
 
 pub(super) fn select_embedded_dependencies(packages: &mut [Package], rng: &mut impl Rng) {
     for package in packages {
-        let embedded = (package.deps.iter()).filter(|_| rng.random_bool(EMBEDDED_EDGE_SHARE));
+        let embedded = package
+            .deps
+            .iter()
+            .filter(|_| rng.random_bool(EMBEDDED_EDGE_SHARE));
         package.embedded_deps = Some(embedded.cloned().collect());
     }
 }
@@ -111,7 +116,8 @@ fn compute_level_sizes(shape: Shape, package_count: usize) -> Vec<usize> {
         }
     };
     let spare_count = (package_count - shares.len()) as f64 / shares.iter().sum::<f64>();
-    let mut sizes: Vec<_> = (shares.iter())
+    let mut sizes: Vec<_> = shares
+        .iter()
         .map(|share| 1 + (share * spare_count) as usize)
         .collect();
     let remainder = package_count - sizes.iter().sum::<usize>();
@@ -195,11 +201,14 @@ fn add_nondeterminism(
     let dependent_limit = MAX_NONDETERMINISTIC_DEPENDENTS.min(packages.len() / 20 + 1);
     let mut candidates: Vec<_> = (1..packages.len()).collect();
     candidates.shuffle(rng);
-    let selected = (candidates.into_iter())
+    let selected = candidates
+        .into_iter()
         .filter(|&package| {
             options.uniform_nondeterminism
                 || options.shape == Shape::Uniform
-                || (reachability.list_reachable(package, &excluded, dependent_limit)).is_some()
+                || reachability
+                    .list_reachable(package, &excluded, dependent_limit)
+                    .is_some()
         })
         .take((packages.len() as f64 * NONDETERMINISTIC_SHARE).round() as usize);
     for package in selected {

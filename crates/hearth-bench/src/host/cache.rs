@@ -93,7 +93,9 @@ impl ScriptedCache {
             shaper,
             state,
         });
-        let router = (cache.create_router()).layer(from_fn_with_state(script, handle_request));
+        let router = cache
+            .create_router()
+            .layer(from_fn_with_state(script, handle_request));
         tokio::spawn(listener.serve(router, CancellationToken::new()));
         Ok(Arc::new(Self {
             cache,
@@ -142,10 +144,10 @@ async fn handle_request(
     let delay_chunk = move |bytes: bytes::Bytes| {
         let script = script.clone();
         async move {
-            (script
+            script
                 .shaper
-                .wait_for_uplink(bytes.len() as u64, size_factor))
-            .await;
+                .wait_for_uplink(bytes.len() as u64, size_factor)
+                .await;
             script.wait_until_online().await;
             Ok(bytes)
         }

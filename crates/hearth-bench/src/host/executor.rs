@@ -54,7 +54,8 @@ impl Drop for WorkTimer<'_> {
             .elapsed()
             .min(self.duration)
             .mul_f64(self.speed);
-        (self.total_us).fetch_add(work.as_micros() as u64, Ordering::Relaxed);
+        self.total_us
+            .fetch_add(work.as_micros() as u64, Ordering::Relaxed);
     }
 }
 
@@ -116,7 +117,10 @@ impl ScriptedExecutor {
     /// Writes which inputs and local copies the machine has into `directory`.
     pub(super) fn save_cache(&self, directory: &Path) -> anyhow::Result<()> {
         let copies = Vec::from_iter(self.local_copies.lock().iter().filter_map(
-            |(action, cell)| (cell.get()).map(|copy| (*action, copy.interface, copy.content)),
+            |(action, cell)| {
+                cell.get()
+                    .map(|copy| (*action, copy.interface, copy.content))
+            },
         ));
         let bytes = borsh::to_vec(&(self.cache.list_inputs(), copies))?;
         Ok(fs_err::write(self.get_saved_cache_path(directory), bytes)?)
@@ -139,10 +143,16 @@ impl ScriptedExecutor {
 
     /// Fetches the closure, and builds the local inputs of which this machine has no copy.
     async fn prepare_inputs(&self, run: &Run) -> Result<RunInputs, RunError> {
-        let (task, trees) = (&run.assignment.task, self.cache.fetch_closure(run).await?);
-        let builds = (task.local_builds.iter().map(|local| &local.build)).chain([&task.build]);
+        let task = &run.assignment.task;
+        let trees = self.cache.fetch_closure(run).await?;
+        let builds = task
+            .local_builds
+            .iter()
+            .map(|local| &local.build)
+            .chain([&task.build]);
         let direct_ids = HashSet::from_iter(builds.flat_map(|build| &build.inputs));
-        let (mut inputs, mut pins) = (RunInputs::default(), trees.iter());
+        let mut inputs = RunInputs::default();
+        let mut pins = trees.iter();
         for node in &task.closure {
             let tree = node
                 .content
@@ -150,7 +160,9 @@ impl ScriptedExecutor {
                 .and_then(|blob| Some((blob, pins.next()?)));
             if direct_ids.contains(&node.get_id()) {
                 inputs.contents.insert(node.get_id(), node.content);
-                (inputs.trees).extend(tree.map(|(blob, tree)| (blob, tree.path.clone())));
+                inputs
+                    .trees
+                    .extend(tree.map(|(blob, tree)| (blob, tree.path.clone())));
             }
         }
         inputs.pins = trees;
@@ -220,7 +232,9 @@ impl ScriptedExecutor {
 
 impl Executor for ScriptedExecutor {
     async fn execute(&self, run: &Run) -> Result<BuildResult, RunError> {
-        let (host, action, build) = (&self.host, run.action, &run.assignment.task.build);
+        let host = &self.host;
+        let action = run.action;
+        let build = &run.assignment.task.build;
         let package = self.get_package(build);
         let (is_setup_complete, has_collusion_started) = {
             let state = host.state.borrow();
@@ -256,10 +270,8 @@ impl Executor for ScriptedExecutor {
             | RunScript::Equivocate(variant, _) => variant,
         };
         let run_inputs = self.prepare_inputs(run).await?;
-        let (inputs, start) = (
-            run_inputs.read_direct_inputs(build, package)?,
-            Instant::now(),
-        );
+        let inputs = run_inputs.read_direct_inputs(build, package)?;
+        let start = Instant::now();
         let mut build_result = BuildResult::from_nars(
             self.run_build(build, &inputs, variant, &host.run_work_us)
                 .await,

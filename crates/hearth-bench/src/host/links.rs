@@ -166,14 +166,22 @@ impl TrafficShaper {
             tasks.spawn(self.clone().run_proxy(listener, address, peer));
             anyhow::Ok(proxy_url)
         };
-        let mirrors =
-            (charter.services.mirror_urls.iter()).zip((0..).map(|index| Peer::Mirror { index }));
-        let other_nodes = (charter.replicas.iter().map(|replica| &replica.url))
+        let mirrors = charter
+            .services
+            .mirror_urls
+            .iter()
+            .zip((0..).map(|index| Peer::Mirror { index }));
+        let other_nodes = charter
+            .replicas
+            .iter()
+            .map(|replica| &replica.url)
             .chain(charter.services.schedulers.iter().map(|each| &each.url));
         let other_nodes = other_nodes.filter(|_| self.is_machine_limited);
         let mut overrides = UrlOverrides::default();
         for (url, peer) in mirrors.chain(other_nodes.map(|url| (url, Peer::Control))) {
-            (overrides.0).insert(url.clone(), start_proxy(Some(url), peer)?);
+            overrides
+                .0
+                .insert(url.clone(), start_proxy(Some(url), peer)?);
         }
         let cache_proxy = reqwest::Proxy::all(start_proxy(None, Peer::Cache)?)?;
         Ok((overrides, cache_proxy))
@@ -198,10 +206,15 @@ impl TrafficShaper {
         peer: Peer,
     ) -> Result<()> {
         loop {
-            let (builder, _) = (listener.accept().await)
+            let (builder, _) = listener
+                .accept()
+                .await
                 .context("a link's proxy cannot accept a connection; raise --host-count")?;
             // An error closes the connection, which the builder handles.
-            tokio::spawn((self.clone()).forward_connection(builder, node_address.clone(), peer));
+            tokio::spawn(
+                self.clone()
+                    .forward_connection(builder, node_address.clone(), peer),
+            );
         }
     }
 
@@ -343,7 +356,8 @@ mod tests {
             let node_address = node.local_addr()?.to_string();
             tokio::spawn(shaper.clone().run_proxy(listener, Some(node_address), peer));
             let (mut node, _) = node.accept().await?;
-            let (request, mut received) = (vec![7; BYTE_COUNT], vec![0; BYTE_COUNT]);
+            let request = vec![7; BYTE_COUNT];
+            let mut received = vec![0; BYTE_COUNT];
             tokio::try_join!(builder.write_all(&request), node.read_exact(&mut received))?;
             assert!(received == request);
             node.write_u32(9).await?;

@@ -114,7 +114,10 @@ impl HostCommand {
             };
             let builder = create_builder(
                 genesis.clone(),
-                (machine.list_keys().next()).context("the machine has no key")?,
+                machine
+                    .list_keys()
+                    .next()
+                    .context("the machine has no key")?,
                 machine.machine.slots * slot_multiplier,
                 url_overrides,
                 Some(cache_proxy),
@@ -163,7 +166,8 @@ impl HostCommand {
             let started_runs = std::mem::take(&mut *host.started_runs.lock());
             let finished_builds = std::mem::take(&mut *host.finished_builds.lock());
             let state_version = state_sender.borrow().version;
-            let listed_cache_count = (machines.iter())
+            let listed_cache_count = machines
+                .iter()
                 .filter(|machine| !machine.is_offline(&state_sender.borrow()))
                 .map(|machine| machine.builder.count_listed_caches() as u32)
                 .fold(u32::MAX, u32::min);
@@ -179,10 +183,12 @@ impl HostCommand {
                         local_work_us: host.local_work_us.load(Relaxed),
                     },
                     listed_cache_count,
-                    started_runs: (started_runs.iter())
+                    started_runs: started_runs
+                        .iter()
                         .map(|(action, start)| (*action, measure_age(start)))
                         .collect(),
-                    finished_builds: (finished_builds.iter())
+                    finished_builds: finished_builds
+                        .iter()
                         .map(|(action, machine, time)| {
                             (
                                 *action,
@@ -237,7 +243,9 @@ struct RunningMachine {
 
 impl RunningMachine {
     fn is_offline(&self, state: &DriverState) -> bool {
-        (state.offline_machines).contains(&self.executor.machine_index)
+        state
+            .offline_machines
+            .contains(&self.executor.machine_index)
     }
 
     /// Runs the builder whenever the machine is online. Going offline loses the runs in progress.

@@ -173,7 +173,8 @@ pub(super) fn create_extra_packages(
             .map(|child| Ok((format_name(child).parse()?, DependencyKind::Build)))
             .collect::<Result<_>>()?;
         let nar = Tree::from_contents(format_name(index)).to_nar();
-        let (blob, content) = (BlobRef::from_nar(&nar), Content::Nar(nar.into()));
+        let blob = BlobRef::from_nar(&nar);
+        let content = Content::Nar(nar.into());
         packages.push(Package::new(
             &format_name(index),
             dependencies,
@@ -187,7 +188,8 @@ pub(super) fn create_extra_packages(
 /// Writes a file of `size` bytes that compresses to half, and returns its package.
 pub(super) fn create_large_package(path: &Path, size: u64) -> Result<Package> {
     let mut random = blake3::Hasher::new().finalize_xof().take(size);
-    let (mut file, mut chunk) = (fs_err::File::create(path)?, vec![0; 1 << 20]);
+    let mut file = fs_err::File::create(path)?;
+    let mut chunk = vec![0; 1 << 20];
     while let length @ 1.. = random.read(&mut chunk)? {
         chunk.iter_mut().for_each(|byte| *byte &= 0x0f);
         file.write_all(&chunk[..length])?;

@@ -83,13 +83,15 @@ impl<'a> ClientHome<'a> {
     pub(super) async fn run_install(&self, arguments: &[String]) -> Result<Sample> {
         // Otherwise the client's flush would also pay for earlier runs.
         hearth_io::fs::sync_file_system(&self.path)?;
-        let (start_time, start_cpu_ms) = (Instant::now(), get_children_cpu_ms());
+        let start_time = Instant::now();
+        let start_cpu_ms = get_children_cpu_ms();
         let child = self
             .create_command()?
             .arg("install")
             .args(arguments)
             .spawn()?;
-        let (pid, mut max_rss_bytes) = (child.id().context("the client has no process id")?, 0);
+        let pid = child.id().context("the client has no process id")?;
+        let mut max_rss_bytes = 0;
         let sample_memory = async {
             while start_time.elapsed() < INSTALL_TIMEOUT {
                 tokio::time::sleep(MEMORY_SAMPLE_INTERVAL).await;

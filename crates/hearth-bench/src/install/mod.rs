@@ -119,10 +119,8 @@ impl InstallCommand {
         }
         let directory = tempfile::tempdir()?;
         let mut packages = closure::load_closure(&self.closure_directory)?;
-        let (package_count, nar_bytes) = (
-            packages.len(),
-            packages.iter().map(|each| each.blob.size).sum(),
-        );
+        let package_count = packages.len();
+        let nar_bytes = packages.iter().map(|each| each.blob.size).sum();
         let has_graph = scenarios.contains(&Scenario::Graph);
         let graph_action_count = if has_graph {
             closure::GRAPH_ACTION_COUNT

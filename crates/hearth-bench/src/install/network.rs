@@ -65,7 +65,8 @@ struct PackageAction<'a> {
 
 /// `packages` is in topological order.
 fn resolve_packages(packages: &[Package]) -> Result<Vec<PackageAction<'_>>> {
-    let (mut indexes, mut actions) = (HashMap::<_, usize>::new(), Vec::<PackageAction>::new());
+    let mut indexes = HashMap::<_, usize>::new();
+    let mut actions = Vec::<PackageAction>::new();
     for package in packages {
         let recipe = &package.recipe;
         let find_input = |input: &OutputRef| Some(&actions[*indexes.get(&input.package)?]);
@@ -132,7 +133,9 @@ impl Witnesses {
                 .collect()
         };
         let builder_keys: Vec<Vec<_>> = (0..operator_count).map(generate_keys).collect();
-        let operators = (builder_keys.iter().enumerate())
+        let operators = builder_keys
+            .iter()
+            .enumerate()
             .map(|(index, keys)| create_operator(&format!("operator-{index}"), 1, keys))
             .collect::<Result<Vec<_>>>()?;
         let roster = devnet.admit_operators(&operators).await?;
@@ -178,10 +181,8 @@ impl Witnesses {
 
         let uploader = &Uploader::new(self.http.clone(), &self.devnet.genesis, str::to_owned);
         let upload_output = async |(action, operator): (&PackageAction<'_>, &OperatorId)| {
-            let (key, output) = (
-                &self.builder_keys[operator.0 as usize][0],
-                action.package.output.clone(),
-            );
+            let key = &self.builder_keys[operator.0 as usize][0];
+            let output = action.package.output.clone();
             let authorization =
                 UploadAuthorization::sign(&self.devnet.network, key, action.package.blob);
             let content = tokio::task::spawn_blocking(move || output.read_content()).await??;
@@ -217,7 +218,8 @@ impl Witnesses {
             Signed::new(&self.devnet.network, &self.scheduler_key, schedule),
         )
         .await?;
-        let records: Vec<_> = (actions.par_iter())
+        let records: Vec<_> = actions
+            .par_iter()
             .map(|action| self.sign_records(action.package, action.id, &seed))
             .collect();
         let first_operators = records.iter().map(|records| records[0].0).collect();
@@ -240,7 +242,8 @@ impl Witnesses {
         let is_disputed = package.is_disputed();
         // A small roster has no operator to spare.
         let may_skip = !is_disputed && self.builder_keys.len() >= 100;
-        let (mut records, judge) = (Vec::new(), self.rule.create_judge(*seed, action));
+        let mut records = Vec::new();
+        let judge = self.rule.create_judge(*seed, action);
         for operator in self.rule.draw(seed, &action) {
             let key_bytes = [&action.0[..], &operator.0.to_le_bytes()].concat();
             let is_answering =
@@ -261,7 +264,9 @@ impl Witnesses {
             }
             let passes_without = |excluded: Option<OperatorId>| {
                 let operators = records.iter().map(|(operator, _)| *operator);
-                (judge.check_vouchers(operators.filter(|each| Some(*each) != excluded))).is_some()
+                judge
+                    .check_vouchers(operators.filter(|each| Some(*each) != excluded))
+                    .is_some()
             };
             let is_proved = |(operator, _): &(OperatorId, _)| passes_without(Some(*operator));
             if passes_without(None) && (!is_disputed || records.iter().all(is_proved)) {
@@ -297,10 +302,8 @@ impl Witnesses {
 
     /// Waits until replication has ended, so that it does not run during a measurement.
     pub(crate) async fn wait_for_mirrors(&self, packages: &[Package]) -> Result<()> {
-        let (deadline, log_size) = (
-            Instant::now() + SETUP_TIMEOUT,
-            self.devnet.log.fetch_state().await?.log_size,
-        );
+        let deadline = Instant::now() + SETUP_TIMEOUT;
+        let log_size = self.devnet.log.fetch_state().await?.log_size;
         let urls = &self.devnet.genesis.services.mirror_urls;
         for (index, url) in urls.iter().enumerate() {
             let is_holder = |id: &_| {

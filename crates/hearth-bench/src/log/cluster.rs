@@ -174,10 +174,8 @@ pub(super) struct Cluster {
 impl Cluster {
     /// Returns a publisher with new connections.
     pub(super) fn create_publisher(&self, seed: u64) -> Result<Publisher> {
-        let (http, key) = (
-            hearth_io::build_client(&Default::default())?,
-            derive_key(seed, "publisher", 0),
-        );
+        let http = hearth_io::build_client(&Default::default())?;
+        let key = derive_key(seed, "publisher", 0);
         Ok(Publisher::new(
             http,
             self.genesis.clone(),
@@ -195,13 +193,15 @@ impl Cluster {
         remote_addresses: &[String],
         round_trip: Duration,
     ) -> Result<Self> {
-        let (mut addresses, mut reservations) = (remote_addresses.to_vec(), Vec::new());
+        let mut addresses = remote_addresses.to_vec();
+        let mut reservations = Vec::new();
         while remote_addresses.is_empty() && addresses.len() < local_count {
             let (address, reservation) = hearth_devnet::reserve_address()?;
             addresses.push(address.to_string());
             reservations.push(reservation);
         }
-        let (mut charter_addresses, mut overrides) = (addresses.clone(), UrlOverrides::default());
+        let mut charter_addresses = addresses.clone();
+        let mut overrides = UrlOverrides::default();
         if !round_trip.is_zero() {
             for address in &mut charter_addresses {
                 let direct_url = format!("http://{address}");
@@ -214,7 +214,9 @@ impl Cluster {
         let connect =
             |overrides| LogClient::new(http.clone(), &genesis, overrides).with_timeout(LOG_TIMEOUT);
         let connect_replica = |replica: &hearth_core::Replica| {
-            let urls = (genesis.replicas.iter())
+            let urls = genesis
+                .replicas
+                .iter()
                 .map(|each| (each.url.clone(), overrides.resolve_url(&replica.url)));
             connect(UrlOverrides(urls.collect()))
         };

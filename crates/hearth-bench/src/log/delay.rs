@@ -20,7 +20,8 @@ pub(super) fn spawn_proxy(target_address: &str, round_trip: Duration) -> Result<
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
     listener.set_nonblocking(true)?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
-    let (address, target_address) = (listener.local_addr()?, target_address.to_owned());
+    let address = listener.local_addr()?;
+    let target_address = target_address.to_owned();
     tokio::spawn(async move {
         while let Ok((client, _)) = listener.accept().await {
             tokio::spawn(forward_connection(

@@ -64,11 +64,14 @@ pub(super) async fn append_at_full_speed(
     batch_length: usize,
     connection_count: usize,
 ) -> Result<Tally> {
-    let (shared, mut tasks) = (Arc::new((records, AtomicUsize::new(0))), JoinSet::new());
+    let shared = Arc::new((records, AtomicUsize::new(0)));
+    let mut tasks = JoinSet::new();
     for _ in 0..connection_count {
-        let (log, shared) = (log.clone(), shared.clone());
+        let log = log.clone();
+        let shared = shared.clone();
         tasks.spawn(async move {
-            let ((records, next_batch), mut tally) = (&*shared, Tally::default());
+            let (records, next_batch) = &*shared;
+            let mut tally = Tally::default();
             while let Some(batch) = records
                 .chunks(batch_length)
                 .nth(next_batch.fetch_add(1, Relaxed))
@@ -97,7 +100,8 @@ async fn record_checkpoints(
     replica: LogClient,
     final_size: watch::Receiver<u64>,
 ) -> Result<Vec<(u64, Instant)>> {
-    let (mut timeline, mut size) = (Vec::new(), 0);
+    let mut timeline = Vec::new();
+    let mut size = 0;
     loop {
         let mut final_size = final_size.clone();
         tokio::select! {
@@ -117,8 +121,9 @@ pub(super) async fn append_at_rate(
     batch_length: usize,
     rate: u32,
 ) -> Result<Latencies> {
-    let (final_size, mut watchers, mut requests) =
-        (watch::Sender::new(u64::MAX), JoinSet::new(), JoinSet::new());
+    let final_size = watch::Sender::new(u64::MAX);
+    let mut watchers = JoinSet::new();
+    let mut requests = JoinSet::new();
     for replica in &cluster.replicas {
         watchers.spawn(record_checkpoints(replica.clone(), final_size.subscribe()));
     }
@@ -127,7 +132,8 @@ pub(super) async fn append_at_rate(
         let due_time =
             start_time + Duration::from_secs_f64((index * batch_length) as f64 / f64::from(rate));
         tokio::time::sleep_until(due_time).await;
-        let (log, batch) = (cluster.log.clone(), batch.to_vec());
+        let log = cluster.log.clone();
+        let batch = batch.to_vec();
         requests.spawn(async move {
             anyhow::Ok((
                 append_records(&log, &batch).await?,

@@ -138,7 +138,8 @@ impl LogCommand {
             Duration::from_millis(self.round_trip_ms.into()),
         )?;
         let mut generator = RecordGenerator::admit(&cluster, self.seed).await?;
-        let (mut tally, batch_length) = (Tally::default(), usize::from(self.batch_length));
+        let mut tally = Tally::default();
+        let batch_length = usize::from(self.batch_length);
         let mut report = LogReport {
             replica_count: cluster.genesis.replicas.len(),
             batch_length: self.batch_length,
@@ -151,8 +152,9 @@ impl LogCommand {
             let records = generator
                 .create_records(ROUND_RECORD_COUNT.min(self.records - tally.record_count as usize))
                 .await?;
-            let (record_count, cpu_before, start_time) =
-                (records.len(), cluster.read_cpu_seconds()?, Instant::now());
+            let record_count = records.len();
+            let cpu_before = cluster.read_cpu_seconds()?;
+            let start_time = Instant::now();
             tally.add(
                 load::append_at_full_speed(
                     &cluster.log,
@@ -190,10 +192,8 @@ impl LogCommand {
         let records = generator
             .create_records(self.rate as usize * self.latency_seconds as usize)
             .await?;
-        let (cpu_before, start_time) = (
-            cluster.read_cpu_seconds()?.iter().sum::<f64>(),
-            Instant::now(),
-        );
+        let cpu_before = cluster.read_cpu_seconds()?.iter().sum::<f64>();
+        let start_time = Instant::now();
         let loaded_level_count = if self.levels_under_load {
             self.levels
         } else {
@@ -253,7 +253,8 @@ async fn audit_records(
     report: &mut LogReport,
 ) -> Result<()> {
     let found = Arc::new(Mutex::new(Tally::default()));
-    let (visited, mut index) = (found.clone(), 0);
+    let visited = found.clone();
+    let mut index = 0;
     let visit = move |entries: Vec<Entry>, _| {
         let mut tally = visited.lock();
         for entry in entries {

@@ -54,14 +54,13 @@ impl ProbeReport {
         tally: &mut Tally,
         level_count: usize,
     ) -> Result<()> {
-        let (mut seed_ms, mut evidence_ms) = (Vec::new(), Vec::new());
+        let mut seed_ms = Vec::new();
+        let mut evidence_ms = Vec::new();
         for _ in 0..level_count {
             tokio::time::sleep(LEVEL_INTERVAL).await;
             let action = generator.get_action(generator.action_count)?;
-            let (schedule, start_time) = (
-                generator.create_schedules(1).await?.remove(0),
-                Instant::now(),
-            );
+            let schedule = generator.create_schedules(1).await?.remove(0);
+            let start_time = Instant::now();
             let seed = draw_seed(&cluster.log, schedule).await?;
             seed_ms.push(get_elapsed_ms(start_time));
             let records: Vec<_> = generator.sign_records(&seed, action, 0).collect();
@@ -107,7 +106,8 @@ impl ProbeReport {
             get_recipe_mut(&mut packages[0]).retry += 1;
             let collection = Collection::from_packages(packages.clone())?;
             let publisher = cluster.create_publisher(seed)?;
-            let (options, start_time) = (PublishOptions::new(CHANNEL.parse()?), Instant::now());
+            let options = PublishOptions::new(CHANNEL.parse()?);
+            let start_time = Instant::now();
             publisher.publish_collection(&collection, &options).await?;
             *elapsed_ms = Some(get_elapsed_ms(start_time));
         }

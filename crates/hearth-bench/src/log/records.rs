@@ -43,14 +43,12 @@ fn create_action_recipe(index: u64) -> Result<Recipe> {
 impl RecordGenerator {
     pub(super) async fn admit(cluster: &Cluster, seed: u64) -> Result<Self> {
         let network = cluster.genesis.compute_network_id();
-        let (mut update, mut delegations, mut builder_keys) = (
-            RosterUpdate {
-                previous: Roster::default().hash,
-                changes: Default::default(),
-            },
-            Vec::new(),
-            Vec::new(),
-        );
+        let mut update = RosterUpdate {
+            previous: Roster::default().hash,
+            changes: Default::default(),
+        };
+        let mut delegations = Vec::new();
+        let mut builder_keys = Vec::new();
         for index in 0..OPERATOR_COUNT {
             let (operator, root_key) = (
                 OperatorId(index as u32),

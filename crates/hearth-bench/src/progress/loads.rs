@@ -115,7 +115,8 @@ impl Targets {
             }
         };
         Ok(Self {
-            cache: (tokio::time::timeout(ELECTION_TIMEOUT, wait_for_cache).await)
+            cache: tokio::time::timeout(ELECTION_TIMEOUT, wait_for_cache)
+                .await
                 .with_context(|| format!("{url} lists no cache after {ELECTION_TIMEOUT:?}"))?,
             genesis: devnet.genesis.clone(),
             network,
@@ -184,7 +185,8 @@ impl Clients {
             genesis, rebuild, ..
         } = &*self.targets;
         let client = StatusClient::new(self.http.clone(), genesis, genesis);
-        let (channel, query) = (&rebuild.channel, create_query(rebuild));
+        let channel = &rebuild.channel;
+        let query = create_query(rebuild);
         loop {
             let result = client.poll_logged_status(channel, &query).await;
             self.count_result(result.is_ok());
@@ -194,13 +196,13 @@ impl Clients {
     }
 
     fn create_request(&self) -> Result<RequestBuilder> {
-        let (targets, http, url) = (&*self.targets, &self.http, &self.url);
+        let targets = &*self.targets;
+        let http = &self.http;
+        let url = &self.url;
         let draw_name =
             || format_name(rand::random_range(0..targets.package_count) as usize).parse();
-        let (channel, mut query) = (
-            targets.rebuild.channel.clone(),
-            create_query(&targets.rebuild),
-        );
+        let channel = targets.rebuild.channel.clone();
+        let mut query = create_query(&targets.rebuild);
         let create_post = |path: &str, body| http.post([url, path].concat()).body(body);
         Ok(match self.load {
             Load::Status => {
@@ -302,7 +304,9 @@ impl Clients {
 
     /// Sends `per_second` requests a second, whatever the answers.
     pub(super) async fn offer_requests(self: Arc<Self>, per_second: f64) -> Result<Infallible> {
-        let (started_at, mut due_count, mut requests) = (Instant::now(), 0, JoinSet::new());
+        let started_at = Instant::now();
+        let mut due_count = 0;
+        let mut requests = JoinSet::new();
         loop {
             sleep(OFFER_INTERVAL).await;
             while let Some(result) = requests.try_join_next() {

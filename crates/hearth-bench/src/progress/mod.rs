@@ -48,7 +48,8 @@ impl SmallReleases {
     /// after [`RELEASE_TIMEOUT`].
     async fn time_release(&mut self, observers: &[StatusClient]) -> Result<Option<f64>> {
         self.version += 1;
-        let (directory, version) = (self.directory.path(), self.version);
+        let directory = self.directory.path();
+        let version = self.version;
         fs_err::write(directory.join("source"), version.to_string())?;
         let mut text = format!(
             "[[package]]\nname = \"small-0\"\nversion = \"{version}\"\nimport = {{ path = \"source\" }}\n"
@@ -139,12 +140,12 @@ async fn list_nodes(devnet: &Devnet, http: &reqwest::Client, role: Role) -> Resu
     let is_active = async |index: usize| {
         let url = devnet.nodes[index].url.as_deref().unwrap_or_default();
         match role {
-            Role::Log => (fetch_status(http, [url, STATUS_PATH].concat(), STATUS_TIMEOUT).await)
+            Role::Log => fetch_status(http, [url, STATUS_PATH].concat(), STATUS_TIMEOUT)
+                .await
                 .is_some_and(|status: ReplicaStatus| status.role == "leader"),
-            Role::Scheduler => {
-                (fetch_status(http, [url, NODE_STATUS_PATH].concat(), STATUS_TIMEOUT).await)
-                    .is_some_and(|status: NodeStatus| status.is_planner)
-            }
+            Role::Scheduler => fetch_status(http, [url, NODE_STATUS_PATH].concat(), STATUS_TIMEOUT)
+                .await
+                .is_some_and(|status: NodeStatus| status.is_planner),
             Role::Mirror | Role::Builder => true,
         }
     };
@@ -155,11 +156,13 @@ async fn list_nodes(devnet: &Devnet, http: &reqwest::Client, role: Role) -> Resu
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     };
-    (tokio::time::timeout(ELECTION_TIMEOUT, rotate_indexes).await).with_context(|| {
-        format!(
-            "no {} node is active after {ELECTION_TIMEOUT:?}",
-            role.as_str()
-        )
-    })?;
+    tokio::time::timeout(ELECTION_TIMEOUT, rotate_indexes)
+        .await
+        .with_context(|| {
+            format!(
+                "no {} node is active after {ELECTION_TIMEOUT:?}",
+                role.as_str()
+            )
+        })?;
     Ok(indexes)
 }

@@ -92,7 +92,8 @@ impl OverloadCommand {
         fs_err::create_dir_all(&self.directory)?;
         let directory = tempfile::tempdir_in(&self.directory)?;
         let report = tokio::runtime::Runtime::new()?.block_on(self.measure(directory.path()))?;
-        (self.report).write_report(&report, report.violations.violation_count)
+        self.report
+            .write_report(&report, report.violations.violation_count)
     }
 
     async fn measure(&self, directory: &std::path::Path) -> Result<OverloadReport> {
@@ -115,10 +116,8 @@ impl OverloadCommand {
             let dependency = index.checked_sub(LEVEL_WIDTH).map(format_name);
             write_package(&mut text, &format_name(index), dependency, self.build_ms);
         }
-        let (publisher, collection) = (
-            create_publisher(&devnet, &http),
-            tempfile::tempdir_in(directory)?,
-        );
+        let publisher = create_publisher(&devnet, &http);
+        let collection = tempfile::tempdir_in(directory)?;
         let source_path = collection.path().join("source");
         fs_err::write(
             &source_path,
@@ -185,10 +184,8 @@ impl OverloadCommand {
         releases: &mut SmallReleases,
     ) -> Result<PhaseReport> {
         let get_pid = |index: usize| devnet.nodes[index].get_pid().unwrap_or_default();
-        let (load, warm_up) = (
-            clients.load,
-            Duration::from_secs(self.warm_up_seconds.into()),
-        );
+        let load = clients.load;
+        let warm_up = Duration::from_secs(self.warm_up_seconds.into());
         let start_clients = |client_count| {
             JoinSet::from_iter((0..client_count).map(|index| {
                 clients
@@ -196,8 +193,9 @@ impl OverloadCommand {
                     .run_client(warm_up / 2 * index / client_count)
             }))
         };
-        let factor =
-            (self.capacity_factor).filter(|_| ![Load::None, Load::Watchers].contains(&load));
+        let factor = self
+            .capacity_factor
+            .filter(|_| ![Load::None, Load::Watchers].contains(&load));
         let mut capacity_per_second = None;
         let mut tasks = match (load, factor) {
             (Load::None, _) => JoinSet::new(),
@@ -234,8 +232,9 @@ impl OverloadCommand {
         let observers = [StatusClient::new(http, &devnet.genesis, &devnet.genesis)];
         // This resets the peak: see proc_pid_clear_refs(5).
         fs_err::write(format!("/proc/{}/clear_refs", get_pid(target)), "5")?;
-        let (earlier, started_at, mut max_release_seconds) =
-            (read_counters().await?, Instant::now(), Some(0.0));
+        let earlier = read_counters().await?;
+        let started_at = Instant::now();
+        let mut max_release_seconds = Some(0.0);
         while started_at.elapsed().as_secs() < self.phase_seconds {
             let seconds = releases.time_release(&observers).await?;
             max_release_seconds = seconds
@@ -243,7 +242,8 @@ impl OverloadCommand {
                 .map(|(new, max)| new.max(max));
             sleep(RELEASE_INTERVAL).await;
         }
-        let (later, seconds) = (read_counters().await?, started_at.elapsed().as_secs_f64());
+        let later = read_counters().await?;
+        let seconds = started_at.elapsed().as_secs_f64();
         tasks.try_join_next().transpose()?.transpose()?;
         drop(tasks);
         let recovery = tokio::time::timeout(MAX_RECOVERY_DURATION, clients.measure_recovery());

@@ -179,7 +179,8 @@ impl SingleFaultsCommand {
             ));
         }
         let violation_count = violations.violation_count;
-        (self.report).write_report(&SingleFaultsReport { faults, violations }, violation_count)
+        self.report
+            .write_report(&SingleFaultsReport { faults, violations }, violation_count)
     }
 
     async fn time_fault(&self, fault: Fault) -> Result<FaultReport> {
@@ -191,7 +192,8 @@ impl SingleFaultsCommand {
             ..create_devnet_options(directory.path())?
         })?;
         let urls = Vec::from_iter(devnet.nodes.iter().filter_map(|node| node.url.clone()));
-        let (mut links, http) = (Links::default(), build_client(&ClientOptions::default())?);
+        let mut links = Links::default();
+        let http = build_client(&ClientOptions::default())?;
         for (index, node) in devnet.nodes.iter_mut().enumerate() {
             let overrides = toml::Value::try_from(links.connect_party(index, &urls).await?)?;
             node.config.insert("url_overrides".into(), overrides);
@@ -199,15 +201,22 @@ impl SingleFaultsCommand {
         let publisher_index = devnet.nodes.len();
         let overrides = links.connect_party(publisher_index, &urls).await?;
         devnet.start().await?;
-        let (genesis, key) = (devnet.genesis.clone(), devnet.publisher_key.clone());
+        let genesis = devnet.genesis.clone();
+        let key = devnet.publisher_key.clone();
         let publisher = Publisher::new(http.clone(), genesis.clone(), key, overrides);
         let mut releases = SmallReleases::new(publisher, &devnet)?;
         let mut observers = Vec::from_iter(
-            (genesis.services.mirror_urls.iter()).map(|url| create_observer(&http, &genesis, url)),
+            genesis
+                .services
+                .mirror_urls
+                .iter()
+                .map(|url| create_observer(&http, &genesis, url)),
         );
         // The first release also waits for the planner's start.
         releases.time_release(&observers).await?;
-        let healthy_seconds = (releases.time_release(&observers).await?)
+        let healthy_seconds = releases
+            .time_release(&observers)
+            .await?
             .context("a release stalled before the fault")?;
 
         let find_node = async |party: Party| match party.1 {
@@ -256,7 +265,8 @@ impl SingleFaultsCommand {
                 "{url} answers {status}, expected 503"
             );
         }
-        let delay_seconds = (release_seconds.iter())
+        let delay_seconds = release_seconds
+            .iter()
             .map(|seconds| seconds.unwrap_or(RELEASE_TIMEOUT.as_secs_f64()) - healthy_seconds)
             .fold(0.0, f64::max);
         tracing::info!("{}: {release_seconds:.1?}", fault.get_name());
@@ -283,7 +293,9 @@ fn list_flows(fault: Fault, from: usize, to: usize) -> BTreeSet<Flow> {
         Fault::OneWay(..) => 2,
         _ => flows.len(),
     };
-    (flows.into_iter().take(count))
+    flows
+        .into_iter()
+        .take(count)
         .map(|(sender, receiver, is_request)| Flow {
             sender,
             receiver,

@@ -52,7 +52,9 @@ impl Adversary {
         log: LogClient,
         uploader: Uploader,
     ) -> Self {
-        let operators = (fleet.machines.chunk_by(|left, right| left.0 == right.0))
+        let operators = fleet
+            .machines
+            .chunk_by(|left, right| left.0 == right.0)
             .filter(|machines| machines[0].1.behaviour != Behaviour::Honest)
             .map(|machines| {
                 let keys = machines.iter().flat_map(|(_, script)| script.list_keys());
@@ -89,14 +91,17 @@ impl Adversary {
             }
         }
         let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_BATCHES));
-        let has_colluders = (self.operators.iter())
+        let has_colluders = self
+            .operators
+            .iter()
             .any(|(behaviour, _)| matches!(behaviour, Behaviour::Collude { .. }));
         let mut events = Vec::new();
         while receiver.recv_many(&mut events, MAX_EVENTS_PER_BATCH).await > 0 {
             if let Some(LogEvent::Building(action, ..)) = events.last() {
                 latest_action.send_replace(Some(*action));
             }
-            let (adversary, events) = (self.clone(), std::mem::take(&mut events));
+            let adversary = self.clone();
+            let events = std::mem::take(&mut events);
             if has_colluders {
                 let permit = permits.clone().acquire_owned().await?;
                 tokio::spawn(async move {
@@ -160,7 +165,8 @@ impl Adversary {
             Submission::Record(Signed::new(&self.network, key, record))
         };
         let uses_all_keys = action.0[0].is_multiple_of(ALL_KEYS_PERIOD);
-        (self.operators.iter())
+        self.operators
+            .iter()
             .filter(|(behaviour, _)| {
                 matches!(
                     behaviour,
@@ -173,12 +179,15 @@ impl Adversary {
             .flat_map(|(_, keys)| {
                 keys.sample(&mut rand::rng(), if uses_all_keys { keys.len() } else { 1 })
             })
-            .flat_map(|key| match fakes_dispute {
-                true => vec![
-                    sign_record(key, Level::Base, generate_blob_ref()),
-                    sign_record(key, Level::Serial, forgery),
-                ],
-                false => vec![sign_record(key, level, forgery)],
+            .flat_map(|key| {
+                if fakes_dispute {
+                    vec![
+                        sign_record(key, Level::Base, generate_blob_ref()),
+                        sign_record(key, Level::Serial, forgery),
+                    ]
+                } else {
+                    vec![sign_record(key, level, forgery)]
+                }
             })
             .collect()
     }

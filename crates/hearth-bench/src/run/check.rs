@@ -45,10 +45,8 @@ fn is_forged(binding: &Binding) -> bool {
 impl Checker<'_> {
     /// Fills in the violations, the bindings and the counts of forged and disputed actions.
     pub(super) fn check_run(&self, measurements: &mut RolloutMeasurements) -> Result<()> {
-        let (packages, bindings) = (
-            create_package_table(self.workload),
-            &self.observations.bindings,
-        );
+        let packages = create_package_table(self.workload);
+        let bindings = &self.observations.bindings;
         let builds = self.list_honest_builds(&packages)?;
         let check_binding = |(entry_index, binding): &(u64, Binding)| {
             let build = builds
@@ -60,15 +58,17 @@ impl Checker<'_> {
                 ensure!(!is_forged(binding), "its output is forged");
                 build.check_escalation(binding)?;
             }
-            match is_forged(binding) {
-                true => Ok(()),
-                false => build.check_contents(&binding.outputs, &builds),
+            if is_forged(binding) {
+                Ok(())
+            } else {
+                build.check_contents(&binding.outputs, &builds)
             }
         };
         let results: Vec<_> = bindings.par_iter().map(check_binding).collect();
         let mut contents = HashMap::<_, BTreeMap<_, _>>::new();
         for ((_, binding), result) in bindings.iter().zip(results) {
-            let (action, violations) = (binding.action, &mut measurements.violations);
+            let action = binding.action;
+            let violations = &mut measurements.violations;
             measurements.forged_accepted_count += u64::from(is_forged(binding));
             if let Err(cause) = result {
                 violations.add(format!("P1: action {action} was bound, but {cause}"));
@@ -97,7 +97,8 @@ impl Checker<'_> {
 
     fn list_honest_builds<'p>(&self, packages: &'p PackageTable) -> Result<HonestBuilds<'p>> {
         let state = &self.observations.state;
-        let (mut builds, mut interfaces) = (HashMap::new(), HashMap::new());
+        let mut builds = HashMap::new();
+        let mut interfaces = HashMap::new();
         for &id in &self.observations.requested_actions {
             let Some(action) = state.get_action(&id)?.filter(|_| !builds.contains_key(&id)) else {
                 continue;
@@ -119,8 +120,8 @@ impl Checker<'_> {
                     "the observer's state has a wrong preimage of closure {input}"
                 );
                 let producer = self.observations.producers[&input];
-                let (blob, is_embedded) =
-                    (node.content.get_blob(), package.embeds(node.name.as_str()));
+                let blob = node.content.get_blob();
+                let is_embedded = package.embeds(node.name.as_str());
                 if let (Content::Local(action), true) = (node.content, is_embedded) {
                     build.local_inputs.push((build.inputs.len(), action));
                 }
@@ -205,7 +206,8 @@ impl Checker<'_> {
             .records
             .retain(|record| record.leaf_index < entry_index);
         if binding.outputs.values().all(Content::is_local) {
-            let (votes, repeats) = (action.list_votes(), action.list_repeats());
+            let votes = action.list_votes();
+            let repeats = action.list_repeats();
             let judge = judge.with_repeats(&repeats);
             ensure!(
                 binding
@@ -216,7 +218,9 @@ impl Checker<'_> {
             );
             return Ok(());
         }
-        let mut votes: Vec<_> = (binding.witnesses.iter())
+        let mut votes: Vec<_> = binding
+            .witnesses
+            .iter()
             .map(|witness| {
                 (
                     binding.to_record(Format::V2),
@@ -235,9 +239,13 @@ impl Checker<'_> {
                 votes.push((record, vote.key_index, signatures[&vote.leaf_index]));
             }
         }
-        let (mut batch, mut operators) = (SignatureBatch::default(), BTreeSet::new());
+        let mut batch = SignatureBatch::default();
+        let mut operators = BTreeSet::new();
         for (record, key_index, signature) in votes {
-            let (key, operator) = (state.get_registry().get_keys().get(key_index.0 as usize))
+            let (key, operator) = state
+                .get_registry()
+                .get_keys()
+                .get(key_index.0 as usize)
                 .and_then(|entry| self.key_owners.get_key_value(&entry.key))
                 .context("a witness key is unknown")?;
             batch.push(key, &record.to_message(state.get_network()), &signature);
@@ -255,8 +263,9 @@ impl Checker<'_> {
     /// downstream of a truly nondeterministic package that has no accepted output.
     fn check_completion(&self, measurements: &mut RolloutMeasurements) -> Result<()> {
         let revision = &self.observations.revisions[&self.ground_truth.final_revision];
-        measurements.propagation =
-            (self.observations).compute_propagation(self.workload, self.ground_truth)?;
+        measurements.propagation = self
+            .observations
+            .compute_propagation(self.workload, self.ground_truth)?;
         let mut is_excused = vec![false; self.workload.packages.len()];
         for (index, package) in self.workload.packages.iter().enumerate() {
             let binding = revision.get_binding(index);

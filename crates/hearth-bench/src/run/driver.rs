@@ -83,7 +83,11 @@ impl Driver {
                     .set_offline(OfflineName::Machine(machine.clone()), is_offline);
             }
             EventKind::OperatorOffline { operator } | EventKind::OperatorOnline { operator } => {
-                let index = (self.workload.fleet.operators.iter())
+                let index = self
+                    .workload
+                    .fleet
+                    .operators
+                    .iter()
                     .position(|each| each.name == *operator)
                     .with_context(|| format!("an event names the unknown operator {operator:?}"))?;
                 let is_offline = matches!(kind, EventKind::OperatorOffline { .. });
@@ -104,7 +108,8 @@ impl Driver {
     }
 
     async fn perform_event(self: Arc<Self>, index: usize) -> Result<()> {
-        let (event, start) = (&self.workload.events[index], Instant::now());
+        let event = &self.workload.events[index];
+        let start = Instant::now();
         let get_channel = || self.channels[&index].clone();
         match &event.kind {
             EventKind::Submit { revision, .. } | EventKind::Resubmit { revision, .. } => {

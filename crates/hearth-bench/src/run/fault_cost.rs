@@ -56,7 +56,9 @@ impl Activity {
         let slots_before = self.count_slots(start - SECOND * reference_seconds, reference_seconds);
         let slots_after = self.count_slots(start, count_seconds(start, end));
         let reference_slots = slots_before.iter().sum::<f64>() / f64::from(reference_seconds);
-        let lost_seconds = (slots_after.iter()).map(|slots| 1.0 - slots / reference_slots);
+        let lost_seconds = slots_after
+            .iter()
+            .map(|slots| 1.0 - slots / reference_slots);
         FaultCost {
             role: fault.role,
             kind: fault.kind,
@@ -71,8 +73,11 @@ impl Activity {
 
     fn count_slots(&self, start: Instant, second_count: u32) -> Vec<f64> {
         let count_in_second = |index| {
-            let (from, to) = (start + SECOND * index, start + SECOND * (index + 1));
-            let overlaps = (self.witness_builds.iter())
+            let from = start + SECOND * index;
+            let to = start + SECOND * (index + 1);
+            let overlaps = self
+                .witness_builds
+                .iter()
                 .map(|build| build.end.min(to).duration_since(build.start.max(from)));
             overlaps.sum::<Duration>().as_millis() as f64 / 1000.0
         };
@@ -85,7 +90,8 @@ fn measure_max_gap_ms(times: &[Instant], window: &Range<Instant>) -> f64 {
     let mut boundaries = vec![window.start, window.end];
     boundaries.extend(times.iter().filter(|time| window.contains(*time)));
     boundaries.sort_unstable();
-    (boundaries.windows(2))
+    boundaries
+        .windows(2)
         .map(|pair| measure_ms(pair[0], pair[1]))
         .fold(0.0, f64::max)
 }

@@ -89,7 +89,10 @@ impl FleetDriver {
         key_seed: &SecretKey,
         is_restored: bool,
     ) -> Self {
-        let machines = (workload.fleet.list_machines().zip(0..))
+        let machines = workload
+            .fleet
+            .list_machines()
+            .zip(0..)
             .map(|((operator, machine), index)| {
                 let script = MachineScript {
                     index,
@@ -134,17 +137,17 @@ impl FleetDriver {
         roster: &FleetRoster,
     ) -> Result<Vec<DevnetOperator>> {
         let operator_machines = self.machines.chunk_by(|left, right| left.0 == right.0);
-        (workload
+        workload
             .fleet
             .operators
             .iter()
             .zip(&roster.weights)
-            .zip(operator_machines))
-        .map(|((operator, &weight), machines)| {
-            let keys = machines.iter().flat_map(|(_, script)| script.list_keys());
-            create_operator(&operator.name, weight, &keys.collect::<Vec<_>>())
-        })
-        .collect()
+            .zip(operator_machines)
+            .map(|((operator, &weight), machines)| {
+                let keys = machines.iter().flat_map(|(_, script)| script.list_keys());
+                create_operator(&operator.name, weight, &keys.collect::<Vec<_>>())
+            })
+            .collect()
     }
 
     /// Returns the routes that serve the hosts.
@@ -184,7 +187,8 @@ impl FleetDriver {
 
     pub(super) fn count_online_machines(&self) -> usize {
         let state = self.state.lock();
-        (self.machines.iter())
+        self.machines
+            .iter()
             .filter(|machine| !state.is_offline(machine))
             .count()
     }
@@ -198,8 +202,13 @@ impl FleetDriver {
         self.update_state(|_| {});
         let version = self.state.lock().common.version;
         let deadline = Instant::now() + HOST_TIMEOUT;
-        let find_lagging_host =
-            || (self.state.lock().applied_versions.iter()).position(|&applied| applied < version);
+        let find_lagging_host = || {
+            self.state
+                .lock()
+                .applied_versions
+                .iter()
+                .position(|&applied| applied < version)
+        };
         while let Some(host_index) = find_lagging_host() {
             anyhow::ensure!(
                 Instant::now() < deadline,
@@ -217,7 +226,8 @@ impl FleetDriver {
             let (expected, listed_count) = {
                 let state = self.state.lock();
                 let count_caches = |machines: &[(usize, MachineScript)]| {
-                    let caches = (machines.iter())
+                    let caches = machines
+                        .iter()
                         .filter(|each| each.1.machine.serves_cache && !state.is_offline(each));
                     caches.count().min(MAX_CACHES_PER_OPERATOR)
                 };
@@ -302,7 +312,8 @@ async fn handle_reservations(
     let now_ms = fleet.created_at.elapsed().as_secs_f64() * 1e3;
     let delays_ms = reservations.into_iter().map(|reservation| {
         let index = usize::from(reservation.mirror_index);
-        let links = (mirror_links.get_mut(index))
+        let links = mirror_links
+            .get_mut(index)
             .ok_or_else(|| HttpError::not_found(format!("no mirror has index {index}")))?;
         Ok(links[reservation.direction as usize].reserve_bytes(now_ms, reservation.byte_count))
     });
@@ -313,9 +324,11 @@ async fn handle_report(
     State(fleet): State<Arc<FleetDriver>>,
     Borsh(report): Borsh<HostReport>,
 ) -> Result<Borsh<DriverState>, HttpError> {
-    let (now, host_index) = (Instant::now(), report.host_index as usize);
+    let now = Instant::now();
+    let host_index = report.host_index as usize;
     let mut state = fleet.state.lock();
-    let offline_machines = (fleet.list_host_machines(host_index, state.applied_versions.len())?)
+    let offline_machines = fleet
+        .list_host_machines(host_index, state.applied_versions.len())?
         .filter(|machine| state.is_offline(machine))
         .map(|(_, script)| script.index)
         .collect();
@@ -323,7 +336,10 @@ async fn handle_report(
     state.totals[host_index] = report.totals;
     state.listed_cache_counts[host_index] = report.listed_cache_count;
     state.run_count += report.started_runs.len() as u64;
-    let convert_age = |age_us| (now.checked_sub(Duration::from_micros(age_us))).unwrap_or(now);
+    let convert_age = |age_us| {
+        now.checked_sub(Duration::from_micros(age_us))
+            .unwrap_or(now)
+    };
     for (action, age_us) in report.started_runs {
         state
             .run_starts

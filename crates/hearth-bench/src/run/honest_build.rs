@@ -55,7 +55,10 @@ impl<'a> HonestBuild<'a> {
     pub(super) fn check_escalation(&self, binding: &Binding) -> Result<()> {
         ensure!(
             binding.level == Level::Base
-                || (self.recipe.list_output_names()).any(|name| self.can_differ(name, Level::Base)),
+                || self
+                    .recipe
+                    .list_output_names()
+                    .any(|name| self.can_differ(name, Level::Base)),
             "it was escalated although it is reproducible"
         );
         for (name, content) in &binding.outputs {
@@ -74,7 +77,9 @@ impl<'a> HonestBuild<'a> {
     ) -> Result<()> {
         ensure!(
             contents.values().all(|content| content.is_local())
-                || (self.list_repeatable_outputs(builds).iter())
+                || self
+                    .list_repeatable_outputs(builds)
+                    .iter()
                     .any(|outputs| outputs.matches(contents)),
             "no two honest builds give its outputs"
         );
@@ -95,7 +100,8 @@ impl<'a> HonestBuild<'a> {
                         inputs
                     })
                 };
-                combinations = (copies.flat_map(combine))
+                combinations = copies
+                    .flat_map(combine)
                     .take(MAX_INPUT_COMBINATION_COUNT)
                     .collect();
             }
@@ -155,7 +161,8 @@ mod tests {
             outputs: [(OutputName::get_default().clone(), content)].into(),
             witnesses: Vec::new(),
         };
-        (build.check_escalation(&binding))
+        build
+            .check_escalation(&binding)
             .and(build.check_contents(&binding.outputs, builds))
             .is_ok()
     }
@@ -163,7 +170,8 @@ mod tests {
     #[test]
     fn a_reproducible_package_may_only_be_bound_to_its_canonical_output_at_base() {
         let package = Package::new("lua".to_owned(), 0.0, 100);
-        let (build, builds) = (create_build(&package), HashMap::new());
+        let build = create_build(&package);
+        let builds = HashMap::new();
         let [canonical, unique] = [OutputVariant::Canonical, OutputVariant::Unique(7)]
             .map(|variant| Content::Blob(compute_output(&build, &[], variant)));
         assert!(is_valid(&build, &builds, Level::Base, canonical));
@@ -187,7 +195,8 @@ mod tests {
                 nondeterminism_cause: cause,
                 ..Package::new("lua".to_owned(), 0.0, 100)
             };
-            let (build, content) = (create_build(&package), Content::Local(ACTION));
+            let build = create_build(&package);
+            let content = Content::Local(ACTION);
             assert_eq!(
                 is_valid(&build, &HashMap::new(), Level::Base, content),
                 cause == Irreducible

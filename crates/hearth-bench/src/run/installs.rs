@@ -80,11 +80,11 @@ impl Installer {
         directory: PathBuf,
     ) -> Result<Self> {
         let scripts = &workload.fleet.sources;
-        let sources = (scripts
+        let sources = scripts
             .iter()
-            .zip(genesis.services.mirror_urls.iter().cycle()))
-        .map(|(script, url)| ScriptedSource::start(script.clone(), url))
-        .collect::<Result<_>>()?;
+            .zip(genesis.services.mirror_urls.iter().cycle())
+            .map(|(script, url)| ScriptedSource::start(script.clone(), url))
+            .collect::<Result<_>>()?;
         let mut clients = HashMap::new();
         for (index, event) in workload.events.iter().enumerate() {
             if let EventKind::Install { client, .. } = &event.kind {
@@ -126,7 +126,11 @@ impl Installer {
         profile: &str,
         has_base_cached: bool,
     ) -> Result<()> {
-        let profile = (self.profiles.lock().get(profile).cloned())
+        let profile = self
+            .profiles
+            .lock()
+            .get(profile)
+            .cloned()
             .with_context(|| format!("an install event names the undefined profile {profile:?}"))?;
         let roots = profile
             .roots
@@ -290,7 +294,9 @@ impl Installer {
 /// not observed.
 fn is_installable(driver: &Driver, revision: usize, roots: &[usize]) -> bool {
     let observations = driver.observer.observations.lock();
-    (observations.revisions.get(&revision))
+    observations
+        .revisions
+        .get(&revision)
         .is_some_and(|revision| roots.iter().all(|&root| revision.is_installable(root)))
 }
 
@@ -303,7 +309,8 @@ fn is_fetchable(driver: &Driver, revision: usize, roots: &[usize]) -> bool {
         .get(&revision)
         .is_some_and(|revision| {
             packages.into_iter().all(|package| {
-                (revision.get_action(package))
+                revision
+                    .get_action(package)
                     .is_some_and(|action| observations.get_fetchable_time(&action).is_some())
             })
         })
@@ -326,7 +333,8 @@ async fn check_installation(
         .iter()
         .filter_map(|name| Some(manifest.roots.get(name)?.closure_id));
     let store = Store::new(&directories.data);
-    let (mut trees, mut local_recipes) = (BTreeMap::new(), Vec::new());
+    let mut trees = BTreeMap::new();
+    let mut local_recipes = Vec::new();
     for id in manifest.list_closure(root_ids) {
         let package = &manifest.packages[&id];
         let (name, index) = (
@@ -334,15 +342,22 @@ async fn check_installation(
             driver.workload.find_package(package.name.as_str())?,
         );
         let observations = driver.observer.observations.lock();
-        let content = (observations.acceptances.get(&package.action)).map(|each| each.content);
-        let (tree_id, output) = (package.get_tree_id().zip(package.output))
+        let content = observations
+            .acceptances
+            .get(&package.action)
+            .map(|each| each.content);
+        let (tree_id, output) = package
+            .get_tree_id()
+            .zip(package.output)
             .with_context(|| format!("package {name} was installed without files"))?;
         if package.local_run.is_some() {
             ensure!(
                 options.builds_locally && content == Some(Content::Local(package.action)),
                 "package {name} was built locally without consent, or without a local binding"
             );
-            let origin = (observations.state.get_action(&package.action)?)
+            let origin = observations
+                .state
+                .get_action(&package.action)?
                 .and_then(|action| action.origin)
                 .context("a bound action has no origin")?;
             let recipe = observations
@@ -361,17 +376,24 @@ async fn check_installation(
             );
         }
         ensure!(
-            (observations.revisions.get(&revision))
+            observations
+                .revisions
+                .get(&revision)
                 .is_none_or(|revision| revision.get_action(index) == Some(package.action)),
             "package {name} was installed from another revision"
         );
         ensure!(
-            (trees.insert(index, (store.get_path(tree_id), output))).is_none(),
+            trees
+                .insert(index, (store.get_path(tree_id), output))
+                .is_none(),
             "the closure has two variants of package {name}"
         );
     }
     ensure!(
-        (trees.keys().copied()).eq(driver.workload.compute_runtime_closure(roots)),
+        trees
+            .keys()
+            .copied()
+            .eq(driver.workload.compute_runtime_closure(roots)),
         "the installed packages are not the closure of the roots"
     );
     let workload = driver.workload.clone();
@@ -385,7 +407,8 @@ async fn check_installation(
         }
         for (index, recipe) in local_recipes {
             // A published recipe is deterministic, and embeds every input.
-            let inputs = (workload.dependencies[index].iter())
+            let inputs = workload.dependencies[index]
+                .iter()
                 .map(|dependency| SyntheticInput::read(&trees[dependency].0, true))
                 .collect::<Result<Vec<_>>>()?;
             let package = &workload.packages[index];

@@ -169,11 +169,11 @@ impl RunCommand {
         );
         let workload = Arc::new(Workload::load(&self.workload_directory)?);
         let temporary_directory = tempfile::Builder::new().prefix("hearth-bench-").tempdir()?;
-        let directory = (self
+        let directory = self
             .save_setup
             .as_deref()
-            .or(self.work_directory.as_deref()))
-        .unwrap_or(temporary_directory.path());
+            .or(self.work_directory.as_deref())
+            .unwrap_or(temporary_directory.path());
         let result = tokio::runtime::Runtime::new()?.block_on(async {
             tokio::select! {
                 result = self.run_workload(workload, directory) => result,
@@ -202,7 +202,9 @@ impl RunCommand {
     fn get_host_count(&self, workload: &Workload) -> usize {
         let machine_count = workload.fleet.list_machines().count();
         let choose_count = || choose_host_count(&workload.fleet);
-        (self.host_count.unwrap_or_else(choose_count)).clamp(1, machine_count)
+        self.host_count
+            .unwrap_or_else(choose_count)
+            .clamp(1, machine_count)
     }
 
     fn compute_setup_hash(&self, workload: &Workload) -> [u8; 32] {
@@ -240,7 +242,8 @@ impl RunCommand {
                 return Ok(None);
             }
             driver.prepare_rebuild().await?;
-            let (setup_times, start) = (driver.network.read_cpu_times(), Instant::now());
+            let setup_times = driver.network.read_cpu_times();
+            let start = Instant::now();
             driver.run_rebuild(start).await?;
             let usage = driver.network.read_usage(&setup_times);
             driver.fleet.synchronize_hosts().await?;
@@ -274,7 +277,7 @@ impl RunCommand {
         }
         if let Some(stalled_at) = *driver.stalled_at.lock() {
             let seconds = (stalled_at - start).as_secs();
-            (measurements.violations).add(format!(
+            measurements.violations.add(format!(
                 "P4: the rebuild had stalled after {seconds} s, so its remaining events were dropped"
             ));
         }
@@ -353,8 +356,8 @@ impl RunCommand {
             let setup_hash = self.compute_setup_hash(&workload);
             restore_setup(setup_directory, setup_hash, directory, &mut devnet, &http)?;
         }
-        let (host_count, is_restored) =
-            (self.get_host_count(&workload), self.restore_setup.is_some());
+        let host_count = self.get_host_count(&workload);
+        let is_restored = self.restore_setup.is_some();
         let fleet = Arc::new(FleetDriver::new(
             &workload,
             host_count,
@@ -364,17 +367,20 @@ impl RunCommand {
             &devnet.curator_key,
             is_restored,
         ));
-        let driver_url = (self
+        let driver_url = self
             .remote
-            .start_nodes(&mut devnet, &http, fleet.create_router()))
-        .await?;
-        let (genesis, log) = (devnet.genesis.clone(), devnet.log.clone());
+            .start_nodes(&mut devnet, &http, fleet.create_router())
+            .await?;
+        let genesis = devnet.genesis.clone();
+        let log = devnet.log.clone();
         let operators = fleet.describe_operators(&workload, roster)?;
         if !is_restored {
             devnet.admit_operators(&operators).await?;
         }
         fleet.genesis.set(genesis.clone())?;
-        let key_owners = (operators.iter().zip(0..))
+        let key_owners = operators
+            .iter()
+            .zip(0..)
             .flat_map(|(operator, id)| {
                 operator
                     .builder_keys

@@ -108,8 +108,11 @@ impl Network {
 
     /// Returns the leader's index among the replicas.
     async fn fetch_leader_index(&self) -> Option<usize> {
-        let urls =
-            (self.genesis.replicas.iter()).map(|replica| [&replica.url, STATUS_PATH].concat());
+        let urls = self
+            .genesis
+            .replicas
+            .iter()
+            .map(|replica| [&replica.url, STATUS_PATH].concat());
         let is_leader = |status: &ReplicaStatus| status.role == "leader";
         Some(self.find_active_node(urls, is_leader).await?.0)
     }
@@ -192,8 +195,10 @@ impl Network {
     /// Returns the role and the id of each local process that runs now.
     fn list_processes(&self) -> Vec<(&'static str, u32)> {
         let (devnet, hosts) = (self.devnet.lock(), self.hosts.lock());
-        let nodes =
-            (devnet.nodes.iter()).filter_map(|node| Some((node.role.as_str(), node.get_pid()?)));
+        let nodes = devnet
+            .nodes
+            .iter()
+            .filter_map(|node| Some((node.role.as_str(), node.get_pid()?)));
         let hosts = hosts
             .iter()
             .filter_map(|host| Some(("builder_host", host.id()?)));
@@ -205,7 +210,8 @@ impl Network {
 
     /// Returns the CPU seconds so far, by process id.
     pub(super) fn read_cpu_times(&self) -> HashMap<u32, f64> {
-        (self.list_processes().into_iter())
+        self.list_processes()
+            .into_iter()
             .filter_map(|(_, pid)| Some((pid, read_cpu_seconds(pid).ok()?)))
             .collect()
     }

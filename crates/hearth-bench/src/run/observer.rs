@@ -46,11 +46,14 @@ impl ObservedRevision {
     }
 
     pub(super) fn get_status(&self, package: usize) -> PackageStatus {
-        (self.derivations[package].as_ref()).map_or(PackageStatus::Waiting, |row| row.status)
+        self.derivations[package]
+            .as_ref()
+            .map_or(PackageStatus::Waiting, |row| row.status)
     }
 
     pub(super) fn get_binding(&self, package: usize) -> OutputBinding {
-        (self.derivations[package].as_deref())
+        self.derivations[package]
+            .as_deref()
             .map_or(OutputBinding::Unbound, OutputBinding::from_derivation)
     }
 
@@ -110,7 +113,8 @@ pub(super) struct Observations {
 impl Observations {
     /// Starts following the revision that `packages`, in the workload's order, make up.
     pub(super) fn observe_revision(&mut self, revision: usize, packages: &[Arc<Package>]) {
-        let (mut indexes, mut derivations) = (HashMap::new(), Vec::new());
+        let mut indexes = HashMap::new();
+        let mut derivations = Vec::new();
         for id in compute_derivation_ids(packages) {
             indexes.insert(id, derivations.len());
             derivations.push(self.state.get_derivation(&id).ok());
@@ -137,7 +141,11 @@ impl Observations {
             &self.state,
             hearth_planner::Limits::default().min_propagation_budget,
             &Vec::from_iter((0..workload.packages.len()).map(|index| revision.get_binding(index))),
-            |index| (revision.get_action(index)).is_some_and(|id| !requested_actions.contains(&id)),
+            |index| {
+                revision
+                    .get_action(index)
+                    .is_some_and(|id| !requested_actions.contains(&id))
+            },
         )
     }
 
@@ -153,8 +161,9 @@ impl Observations {
     /// Returns when the action's evidence and output could both be fetched from a mirror.
     pub(super) fn get_fetchable_time(&self, action: &ActionId) -> Option<Instant> {
         let acceptance = self.acceptances.get(action)?;
-        let index =
-            (self.served_sizes).partition_point(|(size, _)| *size <= acceptance.entry_index);
+        let index = self
+            .served_sizes
+            .partition_point(|(size, _)| *size <= acceptance.entry_index);
         Some(
             self.served_sizes
                 .get(index)?
@@ -212,7 +221,8 @@ impl Observations {
             if let Some(&content) = binding.outputs.get(OutputName::get_default())
                 && !self.acceptances.contains_key(&binding.action)
             {
-                let (action, blob) = (binding.action, content.get_blob());
+                let action = binding.action;
+                let blob = content.get_blob();
                 events.extend(blob.map(|blob| LogEvent::Accepted(action, blob)));
                 let available_at = (!self.is_probing || blob.is_none()).then_some(observed_at);
                 self.acceptances.insert(
@@ -244,7 +254,9 @@ impl Observations {
             .state
             .get_action(action)?
             .and_then(|action| action.origin);
-        Ok((self.revisions.values())
+        Ok(self
+            .revisions
+            .values()
             .find_map(|revision| revision.indexes.get(&origin?.derivation).copied()))
     }
 }
@@ -291,8 +303,9 @@ impl Observer {
         follower.set_attestation(false);
         loop {
             let page = follower.fetch_page().await;
-            let (is_last, observed_at, mut new_events) =
-                (page.is_last(), Instant::now(), Vec::new());
+            let is_last = page.is_last();
+            let observed_at = Instant::now();
+            let mut new_events = Vec::new();
             let is_probing = {
                 let mut observations = self.observations.lock();
                 for entry in page.entries {

@@ -90,14 +90,19 @@ impl Driver {
         }));
         let get_work_ms = |index: usize| self.workload.packages[index].cpu_ms;
         let compute_total_ms = |package: usize| -> f64 {
-            (self.workload.compute_build_graph(&[package]).into_iter())
+            self.workload
+                .compute_build_graph(&[package])
+                .into_iter()
                 .filter(|&index| {
                     index == package || revision.get_binding(index) == OutputBinding::Local
                 })
                 .map(get_work_ms)
                 .sum()
         };
-        let longest_ms = (open_packages.into_iter().map(compute_total_ms)).fold(0.0, f64::max);
+        let longest_ms = open_packages
+            .into_iter()
+            .map(compute_total_ms)
+            .fold(0.0, f64::max);
         let machines = self.workload.fleet.list_machines();
         let slowest_speed = machines.fold(f64::INFINITY, |slowest, (_, machine)| {
             machine.speed.min(slowest)
@@ -131,9 +136,13 @@ impl Driver {
                     return false;
                 };
                 observed.is_published()
-                    && (propagation.is_deferred.iter().enumerate()).all(|(index, &is_deferred)| {
-                        is_deferred || observed.get_status(index) != PackageStatus::Building
-                    })
+                    && propagation
+                        .is_deferred
+                        .iter()
+                        .enumerate()
+                        .all(|(index, &is_deferred)| {
+                            is_deferred || observed.get_status(index) != PackageStatus::Building
+                        })
             }
         }
     }
@@ -199,7 +208,12 @@ impl Driver {
         let has_fleet = |(_, status): (usize, NodeStatus)| {
             status.online_machine_count >= self.fleet.count_online_machines() as u64
         };
-        while !(self.network.fetch_planner_status().await).is_some_and(has_fleet) {
+        while !self
+            .network
+            .fetch_planner_status()
+            .await
+            .is_some_and(has_fleet)
+        {
             ensure!(
                 Instant::now() < deadline,
                 "the planner does not see the whole fleet after {STALL_TIMEOUT:?}"
@@ -249,7 +263,9 @@ impl Driver {
         let mut pending = self.workload.compute_build_graph(&invalidated);
         pending.reverse();
         // No stall is declared while a scripted outage or a submission is still to come.
-        let last_disruption_ms = (self.workload.get_phase_events(Phase::Rebuild))
+        let last_disruption_ms = self
+            .workload
+            .get_phase_events(Phase::Rebuild)
             .map(|event| match event.kind {
                 EventKind::NodeFault { duration_ms, .. } => event.at_ms + duration_ms,
                 EventKind::Submit { .. } | EventKind::OperatorOnline { .. } => event.at_ms,
@@ -265,7 +281,8 @@ impl Driver {
                 let observations = self.observer.observations.lock();
                 let revision = &observations.revisions[&final_revision];
                 let is_fetchable = |package: &mut usize| {
-                    (revision.get_action(*package))
+                    revision
+                        .get_action(*package)
                         .is_some_and(|action| observations.get_fetchable_time(&action).is_some())
                 };
                 if is_settled {

@@ -42,8 +42,11 @@ pub(super) fn restore_setup(
     ensure!(status.success(), "copying the setup ended with {status}");
 
     let genesis = read_trust_file(&devnet.get_trust_path())?;
-    let missing_channel =
-        (devnet.genesis.channels.keys()).find(|name| !genesis.channels.contains_key(*name));
+    let missing_channel = devnet
+        .genesis
+        .channels
+        .keys()
+        .find(|name| !genesis.channels.contains_key(*name));
     if let Some(name) = missing_channel {
         anyhow::bail!(
             "the setup in {} has no channel {name}",
@@ -51,7 +54,10 @@ pub(super) fn restore_setup(
         );
     }
     let services = &genesis.services;
-    let urls = (genesis.replicas.iter().map(|replica| &replica.url))
+    let urls = genesis
+        .replicas
+        .iter()
+        .map(|replica| &replica.url)
         .chain(services.schedulers.iter().map(|scheduler| &scheduler.url))
         .chain(&services.mirror_urls);
     for (node, url) in devnet.nodes.iter_mut().zip(urls) {

@@ -136,12 +136,12 @@ impl Submitter {
     }
 
     async fn lock_channel(&self, channel: &ChannelName) -> OwnedMutexGuard<()> {
-        let lock = (self
+        let lock = self
             .channel_locks
             .lock()
             .entry(channel.clone())
-            .or_default())
-        .clone();
+            .or_default()
+            .clone();
         lock.lock_owned().await
     }
 

@@ -86,7 +86,9 @@ impl Driver {
             ),
             ..RolloutMeasurements::default()
         };
-        let end = (self.ground_truth.list_invalidated())
+        let end = self
+            .ground_truth
+            .list_invalidated()
             .filter_map(|package| installable_times[package])
             .fold(start, Instant::max);
 
@@ -125,7 +127,9 @@ impl Driver {
         let activity = Activity {
             phase: start..end,
             run_starts: run_starts.into_values().flatten().collect(),
-            acceptances: (observations.acceptances.values())
+            acceptances: observations
+                .acceptances
+                .values()
                 .map(|acceptance| acceptance.observed_at)
                 .collect(),
             witness_builds: self.list_witness_builds(&observations),
@@ -139,7 +143,9 @@ impl Driver {
 
     fn list_witness_builds(&self, observations: &Observations) -> Vec<Range<Instant>> {
         let keys = observations.state.get_registry().get_keys();
-        (observations.acceptances.iter())
+        observations
+            .acceptances
+            .iter()
             .flat_map(|(action, acceptance)| {
                 acceptance.binding.witnesses.iter().filter_map(|witness| {
                     let operator = keys.get(witness.key_index.0 as usize)?.operator;

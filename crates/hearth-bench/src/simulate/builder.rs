@@ -158,7 +158,8 @@ pub(super) fn compute_blob_id(
     output_index: u64,
     variant: OutputVariant,
 ) -> BlobId {
-    let (mut id, nonce) = (action.0, variant.to_nonce() ^ (output_index << 32));
+    let mut id = action.0;
+    let nonce = variant.to_nonce() ^ (output_index << 32);
     for (byte, nonce_byte) in id.iter_mut().zip(nonce.to_le_bytes()) {
         *byte ^= nonce_byte;
     }
@@ -213,7 +214,8 @@ impl World<'_> {
         builder.cache.retain_downloads(std::iter::empty());
         builder.ended_runs.clear();
         builder.sequence += 1;
-        let (node, sequence) = (builder.node, builder.sequence);
+        let node = builder.node;
+        let sequence = builder.sequence;
         let event = Event::Disconnect {
             node,
             key,
@@ -223,7 +225,8 @@ impl World<'_> {
     }
 
     fn send_poll(&mut self, key: KeyIndex) {
-        let (builder, now) = (&mut self.builders[key.0 as usize], self.now);
+        let builder = &mut self.builders[key.0 as usize];
+        let now = self.now;
         builder.sequence += 1;
         builder.ended_runs.retain(|ended| {
             ended.last_sequence >= builder.answered_sequence
@@ -256,7 +259,8 @@ impl World<'_> {
         }
         let node = builder.node;
         self.reserve_message(key, Direction::Upload, &poll);
-        let (from, to) = (Endpoint::Machine(key), Endpoint::Scheduler(node));
+        let from = Endpoint::Machine(key);
+        let to = Endpoint::Scheduler(node);
         match self.get_outage_ms(from, to) + self.get_connection_outage_ms(from, to) {
             0 => self.send_message(from, to, Event::Poll { node, key, poll }),
             _ => self.fail_poll(node, key),
@@ -308,15 +312,18 @@ impl World<'_> {
     }
 
     fn start_run(&mut self, key: KeyIndex, assignment: &Assignment) {
-        let (builder, lease) = (&mut self.builders[key.0 as usize], assignment.lease);
+        let builder = &mut self.builders[key.0 as usize];
+        let lease = assignment.lease;
         if builder.finished_leases.contains(&lease)
             || builder.runs.iter().any(|run| run.lease == lease)
         {
             return;
         }
-        let (task, operator) = (assignment.task.clone(), builder.operator);
+        let task = assignment.task.clone();
+        let operator = builder.operator;
         let package_name = strip_rename_suffix(task.build.recipe.name.as_str());
-        let (action, package) = (task.build.compute_action_id(), &self.packages[package_name]);
+        let action = task.build.compute_action_id();
+        let package = &self.packages[package_name];
         let script = choose_run_script(
             &builder.behaviour,
             package,
@@ -366,9 +373,10 @@ impl World<'_> {
 
     fn sample_build_ms(&mut self, key: KeyIndex, build: &Build) -> Millis {
         let package = &self.packages[strip_rename_suffix(build.recipe.name.as_str())];
-        let work_ms = match self.options.exact_durations {
-            true => package.cpu_ms,
-            false => sample_work_ms(package, self.is_setup, &mut self.rng),
+        let work_ms = if self.options.exact_durations {
+            package.cpu_ms
+        } else {
+            sample_work_ms(package, self.is_setup, &mut self.rng)
         };
         let factor = if self.is_setup {
             self.options.setup_time_factor
@@ -384,7 +392,8 @@ impl World<'_> {
         let Some(index) = runs.iter().position(|run| run.lease == lease) else {
             return;
         };
-        let (task, mut starts_at) = (runs[index].task.clone(), self.now);
+        let task = runs[index].task.clone();
+        let mut starts_at = self.now;
         let speed = self.builders[key.0 as usize].speed;
         for local in &task.local_builds {
             let build_ms = self.sample_build_ms(key, &local.build);
@@ -413,7 +422,7 @@ impl World<'_> {
         let package = &self.packages[strip_rename_suffix(recipe.name.as_str())];
         let is_honest = matches!(run.script, RunScript::Build(_) | RunScript::Withhold(_));
         let has_differing_input = run.task.local_builds.iter().any(|local| {
-            (recipe.dependencies.keys()).any(|input| {
+            recipe.dependencies.keys().any(|input| {
                 input.package == local.build.recipe.name
                     && local
                         .bound_outputs
@@ -473,7 +482,10 @@ impl World<'_> {
             RunScript::Equivocate(first, second) => vec![succeed(first), succeed(second)],
             RunScript::Stall => Vec::new(),
         };
-        let result = (outcomes.first().cloned().map(RunResult::Completed))
+        let result = outcomes
+            .first()
+            .cloned()
+            .map(RunResult::Completed)
             .or(missing_input.map(RunResult::InputUnavailable));
         let builder = &mut self.builders[key.0 as usize];
         let publication =

@@ -37,15 +37,20 @@ impl World<'_> {
             }
             let node = &mut self.nodes[usize::from(index)];
             let state = node.own_state.as_ref().unwrap_or(&self.log.state);
-            if (node.log_sizes.last())
+            if node
+                .log_sizes
+                .last()
                 .is_none_or(|last| self.now >= last.0 + LOG_SAMPLE_INTERVAL_MS)
             {
                 node.log_sizes.push((self.now, state.get_size()));
             }
-            let machine_count = (node.planner.as_ref())
+            let machine_count = node
+                .planner
+                .as_ref()
                 .map_or(0, |active| active.planner.count_work(state).machine_count);
             let (role, heartbeat) = node.election.handle_tick(self.now, machine_count);
-            (node.dispatcher).set_unreachable_nodes(node.election.list_unreachable_peers(self.now));
+            node.dispatcher
+                .set_unreachable_nodes(node.election.list_unreachable_peers(self.now));
             if std::mem::replace(&mut node.role, role) != role {
                 self.stop_planner(index);
                 if role == Role::Planner {
@@ -80,7 +85,9 @@ impl World<'_> {
         for peer in peers.chain([Log]) {
             if self.get_round_trip_outage_ms(Scheduler(sender), peer) == 0 {
                 if let Scheduler(index) = peer {
-                    (self.nodes[usize::from(index)].election).record_inbound_contact(self.now);
+                    self.nodes[usize::from(index)]
+                        .election
+                        .record_inbound_contact(self.now);
                 }
                 let answer = self.heartbeats.get(&peer).cloned().unwrap_or_default();
                 let request = BTreeMap::from([(sender, heartbeat)]);
@@ -97,8 +104,12 @@ impl World<'_> {
         node: NodeIndex,
         heartbeat: Heartbeat,
     ) {
-        let newest =
-            (self.heartbeats.entry(receiver).or_default().entry(node)).or_insert(heartbeat);
+        let newest = self
+            .heartbeats
+            .entry(receiver)
+            .or_default()
+            .entry(node)
+            .or_insert(heartbeat);
         if newest.sequence < heartbeat.sequence {
             *newest = heartbeat;
         }
@@ -172,21 +183,24 @@ impl World<'_> {
     fn keep_session(&mut self, index: NodeIndex, planner_node: NodeIndex) {
         let is_reachable = self.nodes[usize::from(planner_node)].fault.is_none()
             && self.get_round_trip_outage_ms(Scheduler(index), Scheduler(planner_node)) == 0;
-        let [node, peer] = (self
+        let [node, peer] = self
             .nodes
-            .get_disjoint_mut([index, planner_node].map(usize::from)))
-        .expect("a node is not its own dispatcher");
+            .get_disjoint_mut([index, planner_node].map(usize::from))
+            .expect("a node is not its own dispatcher");
         let Some(session) = &mut node.session else {
             if is_reachable {
                 self.start_session(index, planner_node);
             }
             return;
         };
-        let other_end = (peer.planner.as_mut())
+        let other_end = peer
+            .planner
+            .as_mut()
             .and_then(|active| active.sessions.get_mut(&index))
             .filter(|other_end| is_reachable && other_end.id == session.id);
         if let Some(other_end) = other_end {
-            (session.contact_at, other_end.contact_at) = (self.now, self.now);
+            session.contact_at = self.now;
+            other_end.contact_at = self.now;
             node.election.record_session_contact(self.now);
         } else if is_reachable || self.now >= session.contact_at + SESSION_TIMEOUT_MS {
             self.stop_planner(index);

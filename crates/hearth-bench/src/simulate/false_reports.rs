@@ -81,8 +81,12 @@ impl FalseReport {
             }
             Self::OmittedRuns => {}
             Self::BuildTime { build_ms } => {
-                (poll.active_runs.iter_mut()).for_each(|run| run.build_ms = build_ms);
-                (poll.finished_runs.iter_mut()).for_each(|run| run.build_ms = build_ms);
+                poll.active_runs
+                    .iter_mut()
+                    .for_each(|run| run.build_ms = build_ms);
+                poll.finished_runs
+                    .iter_mut()
+                    .for_each(|run| run.build_ms = build_ms);
             }
             Self::Offer { slot_count } => {
                 poll.slot_count = slot_count;

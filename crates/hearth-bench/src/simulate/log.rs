@@ -47,7 +47,7 @@ impl World<'_> {
             .state
             .get_action(&record.action)?
             .is_some_and(|action| {
-                (action.records.iter()).all(|other| {
+                action.records.iter().all(|other| {
                     (other.operator, other.level, action.get_outcome(other))
                         != (operator, record.level, &record.outcome)
                 })
@@ -63,7 +63,9 @@ impl World<'_> {
     fn notify_planner(&mut self, index: NodeIndex, events: &[LogEvent]) -> Result<()> {
         let now = self.now;
         self.call_planner(index, |planner, state| {
-            (events.iter()).try_for_each(|event| planner.handle_event(now, state, event))
+            events
+                .iter()
+                .try_for_each(|event| planner.handle_event(now, state, event))
         })
     }
 

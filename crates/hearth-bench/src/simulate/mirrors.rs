@@ -124,10 +124,8 @@ impl World<'_> {
     }
 
     pub(super) fn continue_upload(&mut self, mut upload: Box<Upload>) {
-        let (builder, machine) = (
-            &self.builders[upload.key.0 as usize],
-            Endpoint::Machine(upload.key),
-        );
+        let builder = &self.builders[upload.key.0 as usize];
+        let machine = Endpoint::Machine(upload.key);
         let is_online = builder.is_online && builder.start_count == upload.start_count;
         let outage_ms = self.get_round_trip_outage_ms(machine, Endpoint::Mirrors);
         let mut delay_ms = 0;

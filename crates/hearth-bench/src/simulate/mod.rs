@@ -162,7 +162,8 @@ pub fn simulate_workload(
     let roster = FleetRoster::new(&workload.fleet, options.policy);
     let lower_bound = compute_lower_bound(workload, &ground_truth, &roster);
     let create_world = || world::World::new(workload, &ground_truth, &roster, options, settings);
-    let (mut world, bound_ms) = (create_world()?, lower_bound.p100.bound_ms);
+    let mut world = create_world()?;
+    let bound_ms = lower_bound.p100.bound_ms;
     if let Some(path) = &options.setup_file {
         if !path.exists() {
             script::run_setup(&mut world, bound_ms)?;

@@ -63,9 +63,13 @@ impl World<'_> {
         if self.now >= self.network.healed_at || from == to {
             return 0;
         }
-        let (from, to) = (Some(from), Some(to));
+        let from = Some(from);
+        let to = Some(to);
         let ends = [(from, to), (from, None), (None, to)].map(|link| self.network.cuts.get(&link));
-        (ends.into_iter().flatten().max()).map_or(0, |end| end.saturating_sub(self.now))
+        ends.into_iter()
+            .flatten()
+            .max()
+            .map_or(0, |end| end.saturating_sub(self.now))
     }
 
     /// Returns the time until the connections of `client` to `server` are no longer cut.
@@ -82,7 +86,7 @@ impl World<'_> {
 
     /// Returns the time until a request and its response can both pass.
     pub(super) fn get_round_trip_outage_ms(&self, from: Endpoint, to: Endpoint) -> Millis {
-        (self.get_outage_ms(from, to))
+        self.get_outage_ms(from, to)
             .max(self.get_outage_ms(to, from))
             .max(self.get_connection_outage_ms(from, to))
     }
@@ -96,9 +100,10 @@ impl World<'_> {
 
     /// Delivers `event` once the link works, as a retransmission or a retry would.
     pub(super) fn send_message(&mut self, from: Endpoint, to: Endpoint, event: Event) {
-        let delay_ms = match from == to {
-            true => 0,
-            false => self.get_outage_ms(from, to) + self.sample_latency_ms(),
+        let delay_ms = if from == to {
+            0
+        } else {
+            self.get_outage_ms(from, to) + self.sample_latency_ms()
         };
         self.push_event(delay_ms, event);
     }

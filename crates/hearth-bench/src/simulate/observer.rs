@@ -177,9 +177,10 @@ impl Observer {
     pub(super) fn count_fetched_bytes(&mut self, byte_count: u64, is_from_cache: bool) {
         if self.is_timing {
             self.details.fetched_input_bytes += byte_count;
-            match is_from_cache {
-                true => self.measurements.cache_egress_bytes += byte_count,
-                false => self.measurements.mirror_egress_bytes += byte_count,
+            if is_from_cache {
+                self.measurements.cache_egress_bytes += byte_count
+            } else {
+                self.measurements.mirror_egress_bytes += byte_count
             }
         }
     }
@@ -230,14 +231,20 @@ impl Observer {
         mirrors: &Mirrors,
         id: DerivationId,
     ) -> Result<()> {
-        let Some(target) =
-            (self.target.as_mut()).filter(|target| target.packages.contains_key(&id))
+        let Some(target) = self
+            .target
+            .as_mut()
+            .filter(|target| target.packages.contains_key(&id))
         else {
             return Ok(());
         };
         let derivation = state.get_derivation(&id)?;
         if let Some(output) = derivation.outputs.get(OutputName::get_default()) {
-            match (output.content.get_blob()).filter(|blob| !mirrors.has_blob(&blob.id)) {
+            match output
+                .content
+                .get_blob()
+                .filter(|blob| !mirrors.has_blob(&blob.id))
+            {
                 Some(blob) => drop(target.unstored_outputs.insert(blob.id, id)),
                 None => self.finish_package(id, Some(now)),
             }
@@ -339,7 +346,8 @@ impl Observer {
             self.measurements.installable_ms.clone();
         let violations = &mut self.measurements.violations;
         for (id, &index) in self.target.iter().flat_map(|target| &target.packages) {
-            let (name, derivation) = (&workload.packages[index].name, state.get_derivation(id)?);
+            let name = &workload.packages[index].name;
+            let derivation = state.get_derivation(id)?;
             if self.measurements.propagation.is_deferred[index] {
                 continue;
             }

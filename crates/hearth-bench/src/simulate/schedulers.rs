@@ -96,13 +96,17 @@ impl World<'_> {
         self.measure(|world| {
             let node = &mut world.nodes[usize::from(index)];
             let state = node.own_state.as_ref().unwrap_or(&world.log.state);
-            let result = (node.planner.as_mut()).map(|active| work(&mut active.planner, state));
+            let result = node
+                .planner
+                .as_mut()
+                .map(|active| work(&mut active.planner, state));
             Ok(result.transpose()?.unwrap_or_default())
         })
     }
 
     pub(super) fn handle_poll(&mut self, node: NodeIndex, key: KeyIndex, poll: &Poll) {
-        let (now, operator) = (self.now, self.builders[key.0 as usize].operator);
+        let now = self.now;
+        let operator = self.builders[key.0 as usize].operator;
         let Node {
             fault, election, ..
         } = &mut self.nodes[usize::from(node)];
@@ -128,9 +132,10 @@ impl World<'_> {
             };
             return self.answer_machine(node, key, event);
         }
-        let answered_sequence = match is_held {
-            true => self.nodes[usize::from(node)].held_polls[key.0 as usize].replace(poll.sequence),
-            false => Some(poll.sequence),
+        let answered_sequence = if is_held {
+            self.nodes[usize::from(node)].held_polls[key.0 as usize].replace(poll.sequence)
+        } else {
+            Some(poll.sequence)
         };
         if let Some(sequence) = answered_sequence {
             self.answer_poll(node, key, sequence, PollResponse::default());
@@ -203,14 +208,19 @@ impl World<'_> {
         session: Session,
         reports: Vec<Report>,
     ) -> Result<()> {
-        let (now, receiver) = (self.now, &self.nodes[usize::from(session.peer)]);
-        let other_end = (receiver.planner.as_ref()).and_then(|active| active.sessions.get(&node));
+        let now = self.now;
+        let receiver = &self.nodes[usize::from(session.peer)];
+        let other_end = receiver
+            .planner
+            .as_ref()
+            .and_then(|active| active.sessions.get(&node));
         if receiver.fault.is_some() || other_end.is_none_or(|other_end| other_end.id != session.id)
         {
             return Ok(());
         }
         self.call_planner(session.peer, |planner, state| {
-            (reports.into_iter())
+            reports
+                .into_iter()
                 .try_for_each(|report| planner.handle_report(now, state, node, report))
         })
     }
@@ -332,7 +342,8 @@ impl World<'_> {
         self.fail_node(site, FaultKind::Partition, SITE_OUTAGE_MS);
         for index in (usize::from(site)..self.builders.len()).step_by(self.nodes.len()) {
             let key = KeyIndex(index as u32);
-            (self.network).isolate_endpoint(Machine(key), self.now + SITE_OUTAGE_MS);
+            self.network
+                .isolate_endpoint(Machine(key), self.now + SITE_OUTAGE_MS);
         }
     }
 

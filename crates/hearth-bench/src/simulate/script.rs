@@ -73,9 +73,12 @@ pub(super) fn run_rebuild(world: &mut World, bound_ms: f64) -> Result<()> {
     }
     script.run_phase(Phase::Rebuild, |world, _| {
         // The planner is idle with pending packages if the budget of the third stage defers them.
-        (world.observer.count_pending_packages()).is_some_and(|count| {
-            count == 0 || (world.observer.measurements.run_count > 0 && is_settled(world))
-        })
+        world
+            .observer
+            .count_pending_packages()
+            .is_some_and(|count| {
+                count == 0 || (world.observer.measurements.run_count > 0 && is_settled(world))
+            })
     })?;
     script.world.observer.is_timing = false;
     script.world.lose_outputs()?;
@@ -158,7 +161,8 @@ impl<'w, 'a> Script<'w, 'a> {
     }
 
     fn play_event(&mut self, event: &EventKind) -> Result<()> {
-        let (ground_truth, world) = (self.world.ground_truth, &mut *self.world);
+        let ground_truth = self.world.ground_truth;
+        let world = &mut *self.world;
         match event {
             _ if world.is_setup && world.is_restored && !event.is_setting() => {}
             EventKind::Submit { revision: name, .. }

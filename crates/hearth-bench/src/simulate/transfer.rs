@@ -117,7 +117,10 @@ impl InputCache {
     /// base of another size is a forgery, which shares no content.
     fn compute_download_size(&self, input: PendingInput) -> u64 {
         let size = input.blob.size;
-        let base = (self.bases.get(&(input.name_hash as u32))).and_then(|id| self.blobs.get(id));
+        let base = self
+            .bases
+            .get(&(input.name_hash as u32))
+            .and_then(|id| self.blobs.get(id));
         if size >= MIN_DELTA_BLOB_BYTES
             && base.is_some_and(|base| base.0 == truncate_size(&input.blob))
         {
@@ -130,7 +133,9 @@ impl InputCache {
     /// Receives up to `max_bytes` more of `input`, and returns their number.
     fn receive_bytes(&mut self, input: PendingInput, max_bytes: u64) -> u64 {
         let id = compute_cache_key(&input.blob);
-        let remaining_bytes = (self.partial_downloads.remove(&id))
+        let remaining_bytes = self
+            .partial_downloads
+            .remove(&id)
             .unwrap_or_else(|| self.compute_download_size(input));
         let byte_count = max_bytes.min(remaining_bytes);
         if byte_count == remaining_bytes {
@@ -246,10 +251,15 @@ impl World<'_> {
     pub(super) fn start_fetch(&mut self, key: KeyIndex, assignment: &Assignment) -> Fetch {
         let builder = &mut self.builders[key.0 as usize];
 
-        let mut pending_inputs: Vec<_> = (assignment.task.closure.iter())
+        let mut pending_inputs: Vec<_> = assignment
+            .task
+            .closure
+            .iter()
             .filter_map(|node| {
-                let blob =
-                    (node.content.get_blob()).filter(|blob| !builder.cache.use_blob(blob))?;
+                let blob = node
+                    .content
+                    .get_blob()
+                    .filter(|blob| !builder.cache.use_blob(blob))?;
                 let name_hash = FixedState::default().hash_one((&node.name, &node.output));
                 Some(PendingInput::new(blob, name_hash))
             })
@@ -282,13 +292,16 @@ impl World<'_> {
     /// Downloads chunks until one has to wait for a link. After the last one, starts the build.
     pub(super) fn continue_fetch(&mut self, key: KeyIndex, lease: LeaseId) {
         let outage_ms = self.get_round_trip_outage_ms(Endpoint::Machine(key), Endpoint::Mirrors);
-        let (mut delay_ms, mut parts) = (0, Vec::new());
+        let mut delay_ms = 0;
+        let mut parts = Vec::new();
         while delay_ms == 0 {
             let builder = &mut self.builders[key.0 as usize];
             let Some(run) = builder.runs.iter_mut().find(|run| run.lease == lease) else {
                 return;
             };
-            let (fetch, cache, mut byte_count) = (&mut run.fetch, &mut builder.cache, 0);
+            let fetch = &mut run.fetch;
+            let cache = &mut builder.cache;
+            let mut byte_count = 0;
             while let Some(&input) = fetch.pending_inputs.last() {
                 let id = compute_cache_key(&input.blob);
                 if cache.blobs.contains_key(&id) {

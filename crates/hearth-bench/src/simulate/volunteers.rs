@@ -44,7 +44,9 @@ impl World<'_> {
         let keys = self.log.state.get_registry().get_keys();
         for (key, (_, machine)) in keys.iter().zip(self.workload.fleet.list_machines()) {
             if machine.serves_cache {
-                (self.volunteers.identities).push(CacheIdentity::new(&key.key, key.operator));
+                self.volunteers
+                    .identities
+                    .push(CacheIdentity::new(&key.key, key.operator));
                 self.volunteers.caches.push(Volunteer {
                     key: key.index,
                     behaviour: machine.cache_behaviour,
@@ -68,10 +70,12 @@ impl World<'_> {
         let Volunteers {
             orders, identities, ..
         } = &mut self.volunteers;
-        let order = (orders.entry(input.name_hash))
+        let order = orders
+            .entry(input.name_hash)
             .or_insert_with(|| CacheOrder::new(identities, PlacementKey(input.name_hash)).into())
             .clone();
-        let (operator, mut failed) = (self.builders[reader.0 as usize].operator, Vec::new());
+        let operator = self.builders[reader.0 as usize].operator;
+        let mut failed = Vec::new();
         input.ready_at = self.now;
         for failure_count in 0..MAX_CACHE_ATTEMPT_COUNT {
             let is_usable = |index| !failed.contains(&index) && self.is_usable(reader, index);
@@ -101,10 +105,8 @@ impl World<'_> {
 
     /// Returns the time that the attempt takes if the cache is faulty or busy.
     fn request_cache(&mut self, reader: KeyIndex, index: usize) -> Result<(), Millis> {
-        let (cache, round_trip_ms) = (
-            &self.volunteers.caches[index],
-            2 * self.options.network_latency_ms,
-        );
+        let cache = &self.volunteers.caches[index];
+        let round_trip_ms = 2 * self.options.network_latency_ms;
         let uplink = &self.builders[cache.key.0 as usize].links[Direction::Upload as usize];
         let is_busy = uplink.count_queued_bytes(self.now as f64)
             >= MAX_CACHE_REQUEST_COUNT as u64 * CHUNK_BYTES;
@@ -126,7 +128,8 @@ impl World<'_> {
         input: &PendingInput,
         byte_count: u64,
     ) -> Millis {
-        let (cache, id) = (&self.volunteers.caches[index], truncate_id(&input.blob.id));
+        let cache = &self.volunteers.caches[index];
+        let id = truncate_id(&input.blob.id);
         if let Some(&ready_at) = cache.ready_times.get(&(id, byte_count)) {
             return ready_at;
         } else if self.volunteers.setup_blobs.contains(&id)
@@ -134,7 +137,10 @@ impl World<'_> {
         {
             return 0;
         }
-        let (key, mut failed, mut source, mut starts_at) = (cache.key, Vec::new(), None, self.now);
+        let key = cache.key;
+        let mut failed = Vec::new();
+        let mut source = None;
+        let mut starts_at = self.now;
         while source.is_none() {
             let is_usable = |other| !failed.contains(&other) && self.is_usable(key, other);
             let Some(other) = order.select_fill_source(index, failed.len() as u32, is_usable)
@@ -152,7 +158,9 @@ impl World<'_> {
         }
         let transfer_ms = self.reserve_download(key, source, byte_count);
         let ready_at = starts_at + 2 * self.options.network_latency_ms + transfer_ms;
-        (self.volunteers.caches[index].ready_times).insert((id, byte_count), ready_at);
+        self.volunteers.caches[index]
+            .ready_times
+            .insert((id, byte_count), ready_at);
         ready_at
     }
 }

@@ -143,7 +143,8 @@ impl<'a> World<'a> {
         settings: Settings,
     ) -> Result<Self> {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(options.seed);
-        let (mut builders, mut operator_keys) = (Vec::new(), Vec::new());
+        let mut builders = Vec::new();
+        let mut operator_keys = Vec::new();
         for (index, operator) in (0..).zip(&workload.fleet.operators) {
             operator_keys.push(KeyIndex(builders.len() as u32));
             builders.extend(operator.machines.iter().map(|machine| {
@@ -176,7 +177,9 @@ impl<'a> World<'a> {
             mirror_links: [Link::new(None); 2],
             volunteers: Volunteers::default(),
 
-            subscribers: ((0..).map(OperatorId).zip(&workload.fleet.operators))
+            subscribers: (0..)
+                .map(OperatorId)
+                .zip(&workload.fleet.operators)
                 .filter(|(_, operator)| operator.behaviour == Behaviour::Honest)
                 .map(|(id, _)| id)
                 .take(options.subscriber_count)
@@ -213,7 +216,9 @@ impl<'a> World<'a> {
         };
         if let Some(replica_count) = options.replica_count {
             world.log.set_genesis_replicas(replica_count.into())?;
-            (world.log).append(hearth_core::Entry::Rules(hearth_core::LATEST_RULES_VERSION))?;
+            world
+                .log
+                .append(hearth_core::Entry::Rules(hearth_core::LATEST_RULES_VERSION))?;
         }
         world.log.reference_operator = world.subscribers.first().copied();
         world.nodes =
@@ -316,10 +321,8 @@ impl<'a> World<'a> {
 
     /// Submits the colluders' unassigned records for a job, as soon as its first run starts.
     pub(super) fn publish_unassigned(&mut self, job: JobId, recipe: &Recipe) -> Option<()> {
-        let (id, package) = (
-            job.action,
-            &self.packages[strip_rename_suffix(recipe.name.as_str())],
-        );
+        let id = job.action;
+        let package = &self.packages[strip_rename_suffix(recipe.name.as_str())];
         let is_forger = |operator: &OperatorId| {
             let behaviour = &self.workload.fleet.operators[operator.0 as usize].behaviour;
             matches!(

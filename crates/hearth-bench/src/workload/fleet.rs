@@ -161,9 +161,15 @@ impl Operator {
 impl Fleet {
     /// Lists every machine with the index of its operator. The position is the machine's index.
     pub fn list_machines(&self) -> impl Iterator<Item = (usize, &Machine)> {
-        (self.operators.iter().enumerate()).flat_map(|(index, operator)| {
-            (operator.machines.iter()).map(move |machine| (index, machine))
-        })
+        self.operators
+            .iter()
+            .enumerate()
+            .flat_map(|(index, operator)| {
+                operator
+                    .machines
+                    .iter()
+                    .map(move |machine| (index, machine))
+            })
     }
 
     pub(super) fn validate(&self) -> Result<()> {

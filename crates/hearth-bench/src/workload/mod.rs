@@ -84,7 +84,8 @@ impl Package {
     /// Whether a difference in the dependency `dependency_name` reaches this package's output.
     pub fn embeds(&self, dependency_name: &str) -> bool {
         let dependency_name = strip_rename_suffix(dependency_name);
-        (self.embedded_deps.as_ref())
+        self.embedded_deps
+            .as_ref()
             .is_none_or(|names| names.iter().any(|name| name == dependency_name))
     }
 
@@ -168,7 +169,9 @@ impl Workload {
         }
         fleet.validate()?;
         events.sort_by(|left, right| {
-            (left.phase.cmp(&right.phase)).then(left.at_ms.total_cmp(&right.at_ms))
+            left.phase
+                .cmp(&right.phase)
+                .then(left.at_ms.total_cmp(&right.at_ms))
         });
         Ok(Self {
             packages,
@@ -226,7 +229,8 @@ impl Workload {
             } = *machine;
             (operator, behaviour, slots, speed, key_count, churn)
         });
-        let events = (self.get_phase_events(Phase::Setup))
+        let events = self
+            .get_phase_events(Phase::Setup)
             .filter(|event| !matches!(event.kind, EventKind::DefineProfiles { .. }));
         let setup = (
             &self.packages,
@@ -303,7 +307,9 @@ fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
 }
 
 fn read_json_lines<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
-    (read_text(path)?.lines().zip(1..))
+    read_text(path)?
+        .lines()
+        .zip(1..)
         .filter(|(line, _)| !line.trim().is_empty())
         .map(|(line, line_number)| {
             serde_json::from_str(line)

@@ -60,7 +60,8 @@ fn create_plain_workload(shape: Shape, operator_count: usize, slot_count: u32) -
     })
     .unwrap();
     for package in &mut workload.packages {
-        (package.cpu_ms, package.nondeterminism_kind) = (1_000.0, NondeterminismKind::None);
+        package.cpu_ms = 1_000.0;
+        package.nondeterminism_kind = NondeterminismKind::None;
         package.embedded_deps = Some(Vec::new());
         package.nondeterminism_cause = NondeterminismCause::Irreducible;
     }
@@ -68,7 +69,9 @@ fn create_plain_workload(shape: Shape, operator_count: usize, slot_count: u32) -
         operator.behaviour = Behaviour::Honest;
         operator.machines.truncate(1);
         let machine = &mut operator.machines[0];
-        (machine.slots, machine.speed, machine.churn) = (slot_count, 1.0, None);
+        machine.slots = slot_count;
+        machine.speed = 1.0;
+        machine.churn = None;
     }
     workload.events.retain(|event| {
         matches!(
@@ -96,7 +99,8 @@ fn add_events(workload: &mut Workload, events: impl IntoIterator<Item = (f64, Ev
 
 fn create_background_jobs(interval_ms: f64, count: u32) -> impl Iterator<Item = (f64, EventKind)> {
     (1..=count).map(move |index| {
-        let (name, submitter) = (format!("job-{index}"), "developer".to_owned());
+        let name = format!("job-{index}");
+        let submitter = "developer".to_owned();
         let job = EventKind::BackgroundJob {
             name,
             submitter,
@@ -146,8 +150,8 @@ fn dependents_of_a_nondeterministic_core_library_are_built_on_local_copies() {
     for operator_count in [3, 4, 8, 20, 40, 100, 400] {
         let mut workload = create_plain_workload(Shape::Deep, operator_count, 4);
         let core = &mut workload.packages[0];
-        (core.nondeterminism_kind, core.nondeterminism_probability) =
-            (NondeterminismKind::Unique, 1.0);
+        core.nondeterminism_kind = NondeterminismKind::Unique;
+        core.nondeterminism_probability = 1.0;
         for exact_durations in [true, false] {
             let options = SimulateOptions {
                 subscriber_count: 1,
@@ -157,9 +161,10 @@ fn dependents_of_a_nondeterministic_core_library_are_built_on_local_copies() {
             let report = simulate_with(&workload, &options);
             assert_eq!(report.rollout.disputed_count, 1);
             // Where machines seem unequal, a large fleet skips slow ones at the cost of further runs.
-            let run_count = match exact_durations || operator_count <= 40 {
-                true => report.details.max_action_run_count,
-                false => report.details.max_level_run_count,
+            let run_count = if exact_durations || operator_count <= 40 {
+                report.details.max_action_run_count
+            } else {
+                report.details.max_level_run_count
             };
             let max_run_count = match (operator_count, exact_durations) {
                 (400, true) => MAX_HOPELESS_RUN_COUNT,
@@ -177,7 +182,8 @@ fn dependents_of_a_nondeterministic_core_library_are_built_on_local_copies() {
 pub(crate) fn count_hopeless_runs(operator_count: usize, exact_durations: bool) -> u32 {
     let mut workload = create_plain_workload(Shape::Deep, operator_count, 4);
     let core = &mut workload.packages[0];
-    (core.nondeterminism_kind, core.nondeterminism_probability) = (NondeterminismKind::Unique, 1.0);
+    core.nondeterminism_kind = NondeterminismKind::Unique;
+    core.nondeterminism_probability = 1.0;
     let options = SimulateOptions {
         subscriber_count: 1,
         ..create_simulate_options(exact_durations)
@@ -194,8 +200,8 @@ fn a_difference_that_every_dependent_embeds_propagates_only_within_the_budget() 
             package.embedded_deps = None;
         }
         let core = &mut workload.packages[0];
-        (core.nondeterminism_kind, core.nondeterminism_probability) =
-            (NondeterminismKind::Unique, 1.0);
+        core.nondeterminism_kind = NondeterminismKind::Unique;
+        core.nondeterminism_probability = 1.0;
         // Setup spends its budget too, and every package that it defers is invalidated.
         let options = SimulateOptions {
             settings: vec!["min_propagation_budget=40".to_owned()],
@@ -226,8 +232,8 @@ fn a_two_valued_core_library_is_accepted_once_enough_operators_agree() {
         for operator_count in [8, 100, 400] {
             let mut workload = create_plain_workload(Shape::Deep, operator_count, 4);
             let core = &mut workload.packages[0];
-            (core.nondeterminism_kind, core.nondeterminism_probability) =
-                (NondeterminismKind::TwoValued, 0.5);
+            core.nondeterminism_kind = NondeterminismKind::TwoValued;
+            core.nondeterminism_probability = 0.5;
             assert_eq!(
                 simulate(&workload, exact_durations).rollout.disputed_count,
                 0
@@ -249,10 +255,8 @@ fn nondeterminism_of_either_kind_settles_and_disputes_no_other_package() {
                 ] {
                     let mut workload = plain_workload.clone();
                     let package = &mut workload.packages[index];
-                    (
-                        package.nondeterminism_kind,
-                        package.nondeterminism_probability,
-                    ) = (kind, probability);
+                    package.nondeterminism_kind = kind;
+                    package.nondeterminism_probability = probability;
                     let report =
                         run_simulation(&workload, &create_simulate_options(exact_durations));
                     let case = format!("{operator_count} operators, package {index}, {kind:?}");
@@ -265,7 +269,7 @@ fn nondeterminism_of_either_kind_settles_and_disputes_no_other_package() {
                         "{case}"
                     );
                     let ground_truth = GroundTruth::new(&workload).unwrap();
-                    let dependents = (ground_truth.list_scored()).filter(|scored| {
+                    let dependents = ground_truth.list_scored().filter(|scored| {
                         workload
                             .compute_runtime_closure(&[*scored])
                             .contains(&index)
@@ -363,8 +367,8 @@ fn a_long_build_finishes_once_although_forgers_answer_at_once() {
 /// Poisoned actions are still built to a verdict, on idle capacity, so they must cost no time.
 fn count_poisoned_runs(workload: &Workload, options: &SimulateOptions) -> u64 {
     let report = simulate_with(workload, options);
-    let (poisoned_run_count, run_count) =
-        (report.details.abandoned_run_count, report.rollout.run_count);
+    let poisoned_run_count = report.details.abandoned_run_count;
+    let run_count = report.rollout.run_count;
     assert!(
         poisoned_run_count < run_count / 3,
         "{poisoned_run_count} of {run_count}"
@@ -378,10 +382,8 @@ fn count_poisoned_runs(workload: &Workload, options: &SimulateOptions) -> u64 {
         settings: vec!["speculation=false".to_owned()],
         ..options.clone()
     };
-    let (duration_ms, cautious_ms) = (
-        get_duration_ms(&report),
-        get_duration_ms(&simulate_with(workload, &cautious_options)),
-    );
+    let duration_ms = get_duration_ms(&report);
+    let cautious_ms = get_duration_ms(&simulate_with(workload, &cautious_options));
     assert!(
         duration_ms < 1.1 * cautious_ms,
         "{duration_ms} against {cautious_ms}"
@@ -695,7 +697,8 @@ fn each_kind_of_link_limits_a_rebuild() {
             workload.fleet.mirror_mbit_s = mirror_mbit_s;
             for operator in &mut workload.fleet.operators {
                 let machine = &mut operator.machines[0];
-                (machine.download_mbit_s, machine.upload_mbit_s) = (download_mbit_s, upload_mbit_s);
+                machine.download_mbit_s = download_mbit_s;
+                machine.upload_mbit_s = upload_mbit_s;
             }
             let report = simulate(&workload, exact_durations);
             // Each output is uploaded at least once.

@@ -67,7 +67,8 @@ pub(super) fn read_members(bytes: &[u8], remaining_bytes: &mut u64) -> Option<Me
 
 impl Collector<'_> {
     fn add_member(&mut self, name: &[u8], attributes: String, reader: impl Read) -> io::Result<()> {
-        let (mut name, mut contents) = (name.escape_ascii().to_string(), Vec::new());
+        let mut name = name.escape_ascii().to_string();
+        let mut contents = Vec::new();
         let result = reader
             .take(*self.remaining_bytes)
             .read_to_end(&mut contents);
@@ -123,20 +124,24 @@ impl Collector<'_> {
             // The library cannot parse a pax value that has a newline.
             let extension_range =
                 end_offset + TAR_BLOCK_BYTES..entry.raw_header_position() as usize;
-            let mut pax_records =
-                (entry.pax_extensions()?.and(bytes.get(extension_range))).unwrap_or_default();
+            let mut pax_records = entry
+                .pax_extensions()?
+                .and(bytes.get(extension_range))
+                .unwrap_or_default();
             while let [records @ .., 0] = pax_records {
                 pax_records = records;
             }
             // The size of a sparse file includes its holes.
-            let stored_size = match entry.header().entry_type().is_gnu_sparse() {
-                true => entry.header().entry_size()?,
-                false => entry.size(),
+            let stored_size = if entry.header().entry_type().is_gnu_sparse() {
+                entry.header().entry_size()?
+            } else {
+                entry.size()
             };
             let data_end = entry.raw_file_position().saturating_add(stored_size);
             end_offset =
                 (data_end.min(bytes.len() as u64) as usize).next_multiple_of(TAR_BLOCK_BYTES);
-            let (name, header) = (entry.path_bytes().into_owned(), entry.header());
+            let name = entry.path_bytes().into_owned();
+            let header = entry.header();
             let mut attributes = format_attributes(
                 [
                     header.mode().map(u64::from),
@@ -223,7 +228,8 @@ impl Collector<'_> {
                 &[local_extra, central_extra].concat(),
             )?;
             self.add_metadata(raw_name, "comment", comment)?;
-            let (name, mode) = (file.name_raw().to_vec(), file.unix_mode().unwrap_or(0));
+            let name = file.name_raw().to_vec();
+            let mode = file.unix_mode().unwrap_or(0);
             let attributes = format!(
                 "mode {mode:o}, time {}",
                 file.last_modified().unwrap_or_default()
@@ -264,7 +270,7 @@ fn format_attributes(fields: [Option<u64>; 4]) -> String {
 pub(super) fn find_section(bytes: &[u8], offset: u64) -> Option<String> {
     let file = object::File::parse(bytes).ok()?;
     let section = file.sections().find(|section| {
-        (section.file_range()).is_some_and(|(start, size)| {
+        section.file_range().is_some_and(|(start, size)| {
             offset
                 .checked_sub(start)
                 .is_some_and(|distance| distance < size)

@@ -89,7 +89,8 @@ pub fn diff_trees(left: &Path, right: &Path) -> io::Result<TreeDifference> {
     let mut difference = TreeDifference::default();
     let mut pending = vec![(PathBuf::new(), left.to_owned(), right.to_owned())];
     while let Some((path, left_path, right_path)) = pending.pop() {
-        let (left, right) = (read_node(&left_path)?, read_node(&right_path)?);
+        let left = read_node(&left_path)?;
+        let right = read_node(&right_path)?;
         if (&left, &right) == (&Node::Directory, &Node::Directory) {
             let names = &list_names(&left_path)? | &list_names(&right_path)?;
             let children = names.iter().rev();
@@ -233,10 +234,8 @@ impl FileDifference {
     fn compare_contents<R: Read + Seek>(&mut self, mut left: R, mut right: R) -> io::Result<()> {
         let mut last_offset = None;
         for chunk_offset in (0..).step_by(CHUNK_BYTES as usize) {
-            let (left_chunk, right_chunk) = (
-                read_chunk(&mut left, CHUNK_BYTES)?,
-                read_chunk(&mut right, CHUNK_BYTES)?,
-            );
+            let left_chunk = read_chunk(&mut left, CHUNK_BYTES)?;
+            let right_chunk = read_chunk(&mut right, CHUNK_BYTES)?;
             let length = left_chunk.len().max(right_chunk.len());
             if length == 0 {
                 break;
@@ -315,12 +314,16 @@ impl fmt::Display for TreeDifference {
                 writeln!(formatter, "  - {}\n  + {}", file.left, file.right)?;
             }
             if file.members.file_count > 0 {
-                (file.members.to_string().lines())
+                file.members
+                    .to_string()
+                    .lines()
                     .try_for_each(|line| writeln!(formatter, "  {line}"))?;
                 continue;
             }
             if !file.lines.is_empty() {
-                (file.lines.iter()).try_for_each(|line| writeln!(formatter, "  {line}"))?;
+                file.lines
+                    .iter()
+                    .try_for_each(|line| writeln!(formatter, "  {line}"))?;
                 continue;
             }
             for range in &file.ranges {

@@ -15,7 +15,9 @@ const DIFF_TIMEOUT: Duration = Duration::from_millis(50);
 fn parse_text(bytes: &[u8]) -> Option<&str> {
     let is_text = bytes.len() <= MAX_TEXT_BYTES
         && !bytes.contains(&0)
-        && (bytes.split(|byte| *byte == b'\n')).all(|line| line.len() <= MAX_LINE_BYTES);
+        && bytes
+            .split(|byte| *byte == b'\n')
+            .all(|line| line.len() <= MAX_LINE_BYTES);
     is_text.then(|| str::from_utf8(bytes).ok())?
 }
 
@@ -32,12 +34,20 @@ fn escape_line(line: &str) -> String {
 
 /// Returns the lines of a unified diff, or `None` unless both files are text.
 pub(super) fn diff_text(left: &[u8], right: &[u8]) -> Option<Vec<String>> {
-    let difference = (TextDiff::configure().timeout(DIFF_TIMEOUT))
+    let difference = TextDiff::configure()
+        .timeout(DIFF_TIMEOUT)
         .diff_lines(parse_text(left)?, parse_text(right)?);
-    let text = (difference.unified_diff().context_radius(CONTEXT_LINE_COUNT)).to_string();
+    let text = difference
+        .unified_diff()
+        .context_radius(CONTEXT_LINE_COUNT)
+        .to_string();
     let mut remaining_lines = text.split_terminator('\n');
-    let mut lines =
-        Vec::from_iter((remaining_lines.by_ref().take(MAX_LISTED_LINE_COUNT)).map(escape_line));
+    let mut lines = Vec::from_iter(
+        remaining_lines
+            .by_ref()
+            .take(MAX_LISTED_LINE_COUNT)
+            .map(escape_line),
+    );
     match remaining_lines.count() {
         0 => {}
         count => lines.push(format!("and {count} more lines")),

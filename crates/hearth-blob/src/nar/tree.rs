@@ -34,7 +34,10 @@ impl Tree {
     pub fn from_nar(nar: &[u8]) -> Result<Self, BlobError> {
         let mut parser = NarParser::new(TreeBuilder::default());
         parser.push(nar)?;
-        let (_, root) = (parser.finish()?.open_nodes.pop())
+        let (_, root) = parser
+            .finish()?
+            .open_nodes
+            .pop()
             .expect("a complete archive leaves its root on the stack");
         Ok(root)
     }

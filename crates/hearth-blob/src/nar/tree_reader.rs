@@ -28,7 +28,9 @@ impl TreeReader {
         let mut reader = Self::default();
         let add_file = |reader: &mut &mut Self, path: &Path, size| {
             let start = reader.get_nar_size();
-            (reader.extents).push((start..start + size, Extent::File(path.to_owned())));
+            reader
+                .extents
+                .push((start..start + size, Extent::File(path.to_owned())));
             Ok(())
         };
         let mut writer = TokenWriter::new(&mut reader)?;
@@ -45,7 +47,8 @@ impl Write for TreeReader {
             tokens.extend_from_slice(bytes);
             range.end = end;
         } else {
-            (self.extents).push((start..end, Extent::Tokens(bytes.to_vec())));
+            self.extents
+                .push((start..end, Extent::Tokens(bytes.to_vec())));
         }
         Ok(bytes.len())
     }
@@ -61,7 +64,9 @@ impl NarReader for TreeReader {
     }
 
     fn read_range(&self, range: Range<u64>, output: &mut Vec<u8>) -> Result<(), BlobError> {
-        let first_index = (self.extents).partition_point(|(each, _)| each.end <= range.start);
+        let first_index = self
+            .extents
+            .partition_point(|(each, _)| each.end <= range.start);
         let extents = self.extents[first_index..].iter();
         for (extent_range, extent) in extents.take_while(|(each, _)| each.start < range.end) {
             let start = range.start.max(extent_range.start);

@@ -31,7 +31,8 @@ impl<W: Write> Decoder<W> {
     /// Consumes the next stored bytes. After an error, the decoder must be dropped.
     pub fn push(&mut self, mut input: &[u8]) -> Result<(), BlobError> {
         while !input.is_empty() {
-            let size = (self.get_next_size())
+            let size = self
+                .get_next_size()
                 .ok_or_else(|| BlobError::corrupt(self.blob.id, "bytes follow the last frame"))?;
             let (part, rest) = input.split_at(input.len().min(size - self.partial.len()));
             input = rest;

@@ -48,7 +48,8 @@ impl BaseIndex {
     pub fn build(base: &impl NarReader, frame_indexes: &[usize]) -> Result<Self, BlobError> {
         let size = base.get_nar_size();
         let anchor_spacing = (size / MAX_ANCHOR_COUNT).max(MIN_ANCHOR_SPACING_BYTES) as u32;
-        let (mut anchors, mut frame) = (Vec::new(), Vec::new());
+        let mut anchors = Vec::new();
+        let mut frame = Vec::new();
         if size > MAX_UNSAMPLED_BYTES {
             for &frame_index in frame_indexes {
                 read_frame(base, frame_index, &mut frame)?;
@@ -97,8 +98,12 @@ impl BaseIndex {
         let mut block_index = (frame_index as u64 * FRAME_BYTES as u64 / BLOCK_BYTES) as u32;
         visit_anchors(nar, self.anchor_spacing, |hash, _| {
             // Content that the base repeats counts for the block nearest to the previous match.
-            let index = (self.anchors).partition_point(|&anchor| anchor < (hash, block_index));
-            let nearest = (self.anchors[index.saturating_sub(1)..].iter().take(2))
+            let index = self
+                .anchors
+                .partition_point(|&anchor| anchor < (hash, block_index));
+            let nearest = self.anchors[index.saturating_sub(1)..]
+                .iter()
+                .take(2)
                 .filter(|anchor| anchor.0 == hash)
                 .min_by_key(|anchor| anchor.1.abs_diff(block_index));
             if let Some(anchor) = nearest {
@@ -119,7 +124,8 @@ impl BaseIndex {
 pub(super) fn visit_anchors(bytes: &[u8], spacing: u32, mut visit: impl FnMut(u32, usize)) {
     const MULTIPLIER: u64 = 0x9E37_79B9_7F4A_7C15;
     let threshold = u64::MAX / u64::from(spacing);
-    let (mut state, mut min_offset) = (0u64, 0);
+    let mut state = 0u64;
+    let mut min_offset = 0;
     for (offset, &byte) in bytes.iter().enumerate() {
         let product = (byte as u64 + 1).wrapping_mul(MULTIPLIER);
         state = (state << 2).wrapping_add(product ^ (product >> 29));
@@ -165,7 +171,9 @@ fn parse_delta(delta: &[u8], base_size: u64) -> Option<(Vec<u32>, &[u8])> {
     let block_indexes: Vec<_> = entries.map(u32::from_le_bytes).collect();
     let is_valid = block_indexes.len() <= MAX_BLOCK_COUNT
         && block_indexes.is_sorted_by(|left, right| left < right)
-        && (block_indexes.last()).is_none_or(|&index| u64::from(index) * BLOCK_BYTES < base_size);
+        && block_indexes
+            .last()
+            .is_none_or(|&index| u64::from(index) * BLOCK_BYTES < base_size);
     is_valid.then_some((block_indexes, body))
 }
 

@@ -96,7 +96,8 @@ fn create_truncation_error(id: BlobId, stored: &[u8]) -> BlobError {
 
 /// Returns the blob that a stored file claims to be. Only decoding every frame confirms the size.
 pub fn parse_preamble(id: BlobId, stored: &[u8]) -> Result<BlobRef, BlobError> {
-    let size = (stored.get(..PREAMBLE_BYTES))
+    let size = stored
+        .get(..PREAMBLE_BYTES)
         .and_then(|preamble| preamble.last_chunk().copied())
         .map(u64::from_le_bytes)
         .ok_or_else(|| create_truncation_error(id, stored))?;
@@ -118,7 +119,8 @@ impl FrameIndex {
                 index.create_error(format!("its size is {claimed_size}, not {}", blob.size))
             );
         }
-        let entries = (stored.get(PREAMBLE_BYTES..get_header_size(blob.size)))
+        let entries = stored
+            .get(PREAMBLE_BYTES..get_header_size(blob.size))
             .ok_or_else(|| create_truncation_error(blob.id, stored))?;
         for &entry in entries.as_chunks::<ENTRY_BYTES>().0 {
             let [s0, s1, s2, s3, c0, c1, c2, c3, hash @ ..] = entry;
@@ -159,7 +161,9 @@ impl FrameIndex {
     /// Returns the size of the stored file.
     pub fn get_stored_size(&self) -> u64 {
         let header_size = get_header_size(self.blob.size) as u64;
-        (self.frames.last()).map_or(header_size, |frame| frame.stored_range.end)
+        self.frames
+            .last()
+            .map_or(header_size, |frame| frame.stored_range.end)
     }
 
     /// Detects accidental damage to a frame without decompressing it. This is no proof against a
@@ -240,7 +244,10 @@ impl FrameIndex {
     /// Returns the uncompressed size of a frame, which is zero past the last one.
     pub(super) fn get_nar_size(&self, frame_index: usize) -> usize {
         let offset = frame_index as u64 * FRAME_BYTES as u64;
-        (self.blob.size.saturating_sub(offset)).min(FRAME_BYTES as u64) as usize
+        self.blob
+            .size
+            .saturating_sub(offset)
+            .min(FRAME_BYTES as u64) as usize
     }
 
     pub(super) fn hash_frame(&self, frame_index: usize, nar: &[u8]) -> ChainingValue {

@@ -79,11 +79,14 @@ pub(super) fn count_common_bytes(left: &[u8], right: &[u8]) -> usize {
 
 /// Returns the length of the prefix of `scores` with the greatest sum.
 fn find_best_length(scores: impl Iterator<Item = isize>) -> usize {
-    let (mut sum, mut best_sum, mut best_length) = (0, 0, 0);
+    let mut sum = 0;
+    let mut best_sum = 0;
+    let mut best_length = 0;
     for (index, score) in scores.enumerate() {
         sum += score;
         if sum > best_sum {
-            (best_sum, best_length) = (sum, index + 1);
+            best_sum = sum;
+            best_length = index + 1;
         }
     }
     best_length
@@ -124,7 +127,9 @@ impl BaseCopy {
 /// Returns disjoint copies in the order of `target`.
 pub(super) fn find_copies(base: &[u8], target: &[u8]) -> Vec<BaseCopy> {
     let seeds = SeedIndex::build(base);
-    let (mut copies, mut current, mut offset) = (Vec::new(), BaseCopy::default(), 0);
+    let mut copies = Vec::new();
+    let mut current = BaseCopy::default();
+    let mut offset = 0;
     while offset < target.len() {
         let rest = &target[offset..];
         let aligned_start = current.base_start + offset - current.target_start;

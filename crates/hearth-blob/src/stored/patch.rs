@@ -26,7 +26,9 @@ const MAX_BASE_BYTES_PER_LITERAL: usize = 1024;
 
 pub(super) fn encode_patch(base: &[u8], target: &[u8], output: &mut Vec<u8>) -> io::Result<()> {
     let [mut copies, mut gaps, mut differences, mut literals] = <[Vec<u8>; 4]>::default();
-    let (mut target_end, mut base_end, mut difference_end) = (0, 0, 0);
+    let mut target_end = 0;
+    let mut base_end = 0;
+    let mut difference_end = 0;
     for copy in find_copies(base, target) {
         let literal_size = copy.target_start - target_end;
         literals.extend(&target[target_end..copy.target_start]);
@@ -35,7 +37,8 @@ pub(super) fn encode_patch(base: &[u8], target: &[u8], output: &mut Vec<u8>) -> 
         for number in [literal_size, copy.size, zigzag_jump] {
             write_number(number, &mut copies);
         }
-        (target_end, base_end) = (copy.target_start + copy.size, copy.base_start + copy.size);
+        target_end = copy.target_start + copy.size;
+        base_end = copy.base_start + copy.size;
         let mut old = &base[copy.base_start..base_end];
         let mut new = &target[copy.target_start..target_end];
         while let index = count_common_bytes(old, new)
@@ -44,7 +47,9 @@ pub(super) fn encode_patch(base: &[u8], target: &[u8], output: &mut Vec<u8>) -> 
             let offset = target_end - new.len() + index;
             write_number(offset - difference_end, &mut gaps);
             differences.push(new[index].wrapping_sub(old[index]));
-            (old, new, difference_end) = (&old[index + 1..], &new[index + 1..], offset + 1);
+            old = &old[index + 1..];
+            new = &new[index + 1..];
+            difference_end = offset + 1;
         }
     }
     literals.extend(&target[target_end..]);
@@ -71,9 +76,13 @@ pub(super) fn apply_patch(
         decompressor.decompress(&mut *section, compressed).ok()?;
         Some(section)
     };
-    let (copies, gaps) = (read_section(&[][..])?, read_section(&[])?);
-    let (differences, literals) = (read_section(&[])?, read_section(base)?);
-    let (mut copies, mut gaps, mut literals) = (&copies[..], &gaps[..], &literals[..]);
+    let copies = read_section(&[][..])?;
+    let gaps = read_section(&[])?;
+    let differences = read_section(&[])?;
+    let literals = read_section(base)?;
+    let mut copies = &copies[..];
+    let mut gaps = &gaps[..];
+    let mut literals = &literals[..];
 
     let mut target = FrameBuffer::with_capacity(target_size);
     let mut append = |bytes: &[u8]| {
@@ -81,7 +90,8 @@ pub(super) fn apply_patch(
     };
     let mut base_end = 0;
     while !copies.is_empty() {
-        let (literal_size, size) = (read_number(&mut copies)?, read_number(&mut copies)?);
+        let literal_size = read_number(&mut copies)?;
+        let size = read_number(&mut copies)?;
         let zigzag_jump = read_number(&mut copies)? as isize;
         let jump = (zigzag_jump >> 1) ^ -(zigzag_jump & 1);
         let base_start = (base_end + literal_size).checked_add_signed(jump)?;
@@ -103,7 +113,8 @@ fn write_section(section: &[u8], prefix: &[u8], output: &mut Vec<u8>) -> io::Res
     let mut compressed = Vec::with_capacity(zstd_safe::compress_bound(section.len()));
     if !section.is_empty() {
         let mut compressor = CCtx::create();
-        (compressor.set_parameter(CParameter::CompressionLevel(COMPRESSION_LEVEL)))
+        compressor
+            .set_parameter(CParameter::CompressionLevel(COMPRESSION_LEVEL))
             .and_then(|_| compressor.set_parameter(CParameter::WindowLog(WINDOW_LOG)))
             .and_then(|_| compressor.ref_prefix(prefix))
             .and_then(|_| compressor.compress2(&mut compressed, section))

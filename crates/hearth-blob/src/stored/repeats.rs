@@ -21,7 +21,8 @@ impl FrameIndex {
     /// saves little. It reads all of `nar`, which is this blob.
     pub fn find_repeated_frames(&self, nar: &impl NarReader) -> Result<Vec<usize>, BlobError> {
         let spacing = (nar.get_nar_size() / MAX_ANCHOR_COUNT).max(MIN_MEAN_CHUNK_BYTES) as u32;
-        let (mut first_frame_indexes, mut frame) = (HashMap::new(), Vec::new());
+        let mut first_frame_indexes = HashMap::new();
+        let mut frame = Vec::new();
         let mut saved_bytes = vec![0; self.get_frame_count()];
         for frame_index in 0..self.get_frame_count() {
             read_frame(nar, frame_index, &mut frame)?;
@@ -65,7 +66,9 @@ impl NarReader for PartialNar {
 
     fn read_range(&self, range: Range<u64>, output: &mut Vec<u8>) -> Result<(), BlobError> {
         for (frame_index, range) in split_at_frames(range) {
-            let frame = (self.frames.get(&frame_index))
+            let frame = self
+                .frames
+                .get(&frame_index)
                 .ok_or_else(|| io::Error::other(format!("the base lacks frame {frame_index}")))?;
             output.extend(&frame.get_nar()[range]);
         }
@@ -78,7 +81,9 @@ pub fn split_at_frames(range: Range<u64>) -> impl Iterator<Item = (usize, Range<
     let frame_bytes = FRAME_BYTES as u64;
     (range.start / frame_bytes..range.end.div_ceil(frame_bytes)).map(move |frame_index| {
         let clamp_offset = |offset: u64| {
-            (offset.saturating_sub(frame_index * frame_bytes)).min(frame_bytes) as usize
+            offset
+                .saturating_sub(frame_index * frame_bytes)
+                .min(frame_bytes) as usize
         };
         (
             frame_index as usize,

@@ -130,9 +130,10 @@ impl Builder {
             records: RecordQueue::new(),
             fetcher: VolunteerFetcher {
                 // An operator's own cache nodes replace the volunteers' caches.
-                list: match options.cache_urls.is_empty() {
-                    true => volunteers.clone(),
-                    false => VolunteerList::new(cache_http),
+                list: if options.cache_urls.is_empty() {
+                    volunteers.clone()
+                } else {
+                    VolunteerList::new(cache_http)
                 },
                 role: ReaderRole::Builder,
                 fallback: Fetcher::with_options(
@@ -212,8 +213,11 @@ impl Builder {
     fn adopt_charter(&self, charter: Arc<Charter>) {
         if charter.sequence > self.get_charter().sequence {
             let resolve_url = |url: &str| self.options.url_overrides.resolve_url(url);
-            (self.fetcher.fallback).set_sources(self.options.list_sources(&charter));
-            (self.fill_fetcher).set_sources(Source::list_nodes(&charter, resolve_url));
+            self.fetcher
+                .fallback
+                .set_sources(self.options.list_sources(&charter));
+            self.fill_fetcher
+                .set_sources(Source::list_nodes(&charter, resolve_url));
             let uploader = Uploader::new(self.http.clone(), &charter, resolve_url);
             *self.charter.write() = (charter, uploader);
         }

@@ -126,7 +126,9 @@ impl MockNode {
             let mut results: Vec<AppendResult> = vec![Ok(receipt); records.len()];
             let limited_count = std::mem::take(&mut *node.limited_count.lock());
             results[..limited_count].fill(Err(hearth_api::log::Rejection::RateLimited));
-            (node.records.lock()).extend(records.into_iter().skip(limited_count));
+            node.records
+                .lock()
+                .extend(records.into_iter().skip(limited_count));
             Borsh(results)
         };
         let attest_claim =
@@ -147,16 +149,17 @@ impl MockNode {
             };
         let put_blob = async |node: Node, BlobPath(id), _: Bytes| node.stored_ids.lock().push(id);
         let patch_blob = async |node: Node, headers| {
-            Borsh(match node.accepts_chunks.load(Relaxed) {
-                true => ChunkResponse::Stored,
-                false => ChunkResponse::Incomplete {
+            Borsh(if node.accepts_chunks.load(Relaxed) {
+                ChunkResponse::Stored
+            } else {
+                ChunkResponse::Incomplete {
                     assigned_range: 0..0,
                     remaining_bytes: ChunkRequest::from_headers(&headers)
                         .unwrap()
                         .encoding
                         .stored_size,
                     uploader_count: 1,
-                },
+                }
             })
         };
         let list_missing_blobs = async |node: Node| {
@@ -235,7 +238,8 @@ async fn a_long_upload_stops_new_runs_but_not_its_record() {
 
 #[tokio::test]
 async fn a_record_whose_output_is_not_on_disk_waits_for_a_mirror() {
-    let ((node, url), directory) = (MockNode::start(), tempfile::tempdir().unwrap());
+    let (node, url) = MockNode::start();
+    let directory = tempfile::tempdir().unwrap();
     let publisher = create_builder(&url, Some(directory.path())).get_publisher();
     let blob_directory = directory.path().join("outputs/blobs");
     fs_err::remove_dir(&blob_directory).unwrap();
@@ -245,7 +249,8 @@ async fn a_record_whose_output_is_not_on_disk_waits_for_a_mirror() {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&[seed]).finalize_xof().fill(&mut log);
         let result = BuildResult::from_failure_log(log);
-        (publisher.clone())
+        publisher
+            .clone()
             .start_publishing(ActionId([seed; 32]), Level::Base, result)
             .await;
     };
@@ -253,7 +258,7 @@ async fn a_record_whose_output_is_not_on_disk_waits_for_a_mirror() {
     fs_err::remove_file(&blob_directory).unwrap();
     publish_failure(2).await;
     let has_record = |seed: u8| {
-        (node.records.lock().iter()).any(
+        node.records.lock().iter().any(
             |each| matches!(each, Submission::Record(record) if record.body.action.0[0] == seed),
         )
     };
@@ -265,7 +270,8 @@ async fn a_record_whose_output_is_not_on_disk_waits_for_a_mirror() {
 
 #[tokio::test]
 async fn uploads_a_lost_output_again_after_a_restart() {
-    let ((node, url), directory) = (MockNode::start(), tempfile::tempdir().unwrap());
+    let (node, url) = MockNode::start();
+    let directory = tempfile::tempdir().unwrap();
     let create_nar = |name: &str| {
         (
             name.parse().unwrap(),
@@ -289,7 +295,8 @@ async fn uploads_a_lost_output_again_after_a_restart() {
 
 #[tokio::test]
 async fn delivers_a_version_1_outbox() {
-    let ((node, url), directory) = (MockNode::start(), tempfile::tempdir().unwrap());
+    let (node, url) = MockNode::start();
+    let directory = tempfile::tempdir().unwrap();
     let output = BlobRef::from_nar(&hearth_blob::Tree::from_contents("output").to_nar());
     let body = Record {
         format: Format::V1,
@@ -334,10 +341,16 @@ async fn polls_list_a_finished_run_until_the_log_has_its_record() {
     node.assignments.lock().push(create_assignment(1));
     let builder = create_builder(&url, None);
     tokio::spawn(async move {
-        (builder.run(Arc::new(FailingExecutor), CancellationToken::new())).await
+        builder
+            .run(Arc::new(FailingExecutor), CancellationToken::new())
+            .await
     });
-    let count_listed_runs =
-        || (node.last_poll.lock().as_ref()).map(|poll| poll.finished_runs.len());
+    let count_listed_runs = || {
+        node.last_poll
+            .lock()
+            .as_ref()
+            .map(|poll| poll.finished_runs.len())
+    };
     wait_until(|| count_listed_runs() == Some(1)).await;
     for _ in 0..5 {
         *node.last_poll.lock() = None;

@@ -108,10 +108,8 @@ impl Publisher {
         level: Level,
         build_result: BuildResult,
     ) {
-        let (builder, outputs) = (
-            self.builder.clone(),
-            self.store_outputs(build_result.contents).await,
-        );
+        let builder = self.builder.clone();
+        let outputs = self.store_outputs(build_result.contents).await;
         let record = Record::new(action, level, build_result.outcome);
         builder.spawn_task(async move { self.publish_record(record, outputs).await });
     }
@@ -138,7 +136,8 @@ impl Publisher {
             }
         }
         if let Some(outbox) = self.builder.outbox.clone() {
-            let (action, record) = (record.body.action, record.clone());
+            let action = record.body.action;
+            let record = record.clone();
             if let Err(error) = run_disk_step(move || outbox.insert(&record)).await {
                 tracing::warn!(%action, %error, "the record is held in memory only");
             }
@@ -155,10 +154,8 @@ impl Publisher {
             &self.builder.options.key,
             RunLog { action, text },
         );
-        let (id, body) = (
-            compute_run_log_id(&action, &signed.signer),
-            hearth_core::encode(&signed),
-        );
+        let id = compute_run_log_id(&action, &signed.signer);
+        let body = hearth_core::encode(&signed);
         let uploader = self.builder.get_uploader();
         self.builder.spawn_task(async move {
             if let Err(error) = uploader.upload_file(RUN_LOGS_PATH, id, body.into()).await {
@@ -173,7 +170,8 @@ impl Publisher {
             return Ok(());
         };
         for (record, tree_path) in outbox.load()? {
-            let (publisher, blobs) = (self.clone(), record.body.outcome.list_blobs());
+            let publisher = self.clone();
+            let blobs = record.body.outcome.list_blobs();
             let pin_output = |&blob| Some((blob, self.builder.outputs.pin_output(blob)?));
             let mut outputs = Vec::from_iter(blobs.iter().filter_map(pin_output));
             let tree = blobs.first().copied().zip(tree_path.map(Content::Path));
@@ -187,7 +185,8 @@ impl Publisher {
 
     /// The record waits briefly for the uploads, so that dependents of a small output find it at once.
     async fn deliver_record(&self, record: Signed<Record>, outputs: PinnedOutputs) {
-        let (builder, upload_ended) = (&self.builder, Notify::new());
+        let builder = &self.builder;
+        let upload_ended = Notify::new();
         let upload = async {
             let remaining_outputs = self.upload_outputs(outputs).await;
             upload_ended.notify_one();
@@ -274,8 +273,10 @@ impl Publisher {
 
     /// Retries until the log stores the record, or refuses it permanently.
     async fn append_record(&self, record: &Signed<Record>) -> bool {
-        let (builder, submission) = (&self.builder, Submission::Record(record.clone()));
-        let result = (builder.records)
+        let builder = &self.builder;
+        let submission = Submission::Record(record.clone());
+        let result = builder
+            .records
             .append_record(&builder.log, submission)
             .await;
         if let Err(rejection) = &result {

@@ -31,7 +31,8 @@ impl OutputStore {
     /// Evicts nothing, so that the caller can first pin the outputs of unfinished uploads.
     pub(crate) fn open(path: Option<&Path>, max_bytes: u64) -> io::Result<Self> {
         let open_directory = |path| BlobDirectory::open(path, Durability::Synced);
-        let (directory, mut outputs) = (path.map(open_directory).transpose()?, SizedLru::default());
+        let directory = path.map(open_directory).transpose()?;
+        let mut outputs = SizedLru::default();
         if let Some(directory) = &directory {
             let mut files = Vec::new();
             for id in directory.list_ids()? {
@@ -179,7 +180,9 @@ mod tests {
     async fn keeps_pinned_and_recent_outputs_across_a_restart_and_deletes_damaged_ones() {
         let directory = tempfile::tempdir().unwrap();
         let open_store = || OutputStore::open(Some(directory.path()), 2 * BLOCK_BYTES).unwrap();
-        let (store, mut pins, mut blobs) = (open_store(), Vec::new(), Vec::new());
+        let store = open_store();
+        let mut pins = Vec::new();
+        let mut blobs = Vec::new();
         for text in ["pinned", "evicted", "recent"] {
             let nar = Tree::from_contents(text).to_nar();
             let blob = BlobRef::from_nar(&nar);

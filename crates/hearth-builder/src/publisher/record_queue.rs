@@ -39,7 +39,11 @@ impl RecordQueue {
                 backoff = self.backoff.lock() => backoff,
             };
             let batch = Vec::from_iter(
-                (self.pending.lock().iter().take(MAX_BATCH_LENGTH)).map(|each| each.0.clone()),
+                self.pending
+                    .lock()
+                    .iter()
+                    .take(MAX_BATCH_LENGTH)
+                    .map(|each| each.0.clone()),
             );
             let is_complete = match log.append_batch(&batch).await {
                 Ok(results) => self.deliver_results(results),
@@ -48,9 +52,10 @@ impl RecordQueue {
                     false
                 }
             };
-            match is_complete {
-                true => backoff.reset(),
-                false => backoff.wait().await,
+            if is_complete {
+                backoff.reset()
+            } else {
+                backoff.wait().await
             }
         }
     }

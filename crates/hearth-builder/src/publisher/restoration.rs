@@ -100,7 +100,10 @@ impl Restorer {
     fn record_listing(&self, blob: BlobRef, charter_url: &str) -> bool {
         let mut active_blobs = self.active_blobs.lock();
         let is_new = !active_blobs.contains_key(&blob);
-        (active_blobs.entry(blob).or_default()).insert(charter_url.to_owned());
+        active_blobs
+            .entry(blob)
+            .or_default()
+            .insert(charter_url.to_owned());
         is_new
     }
 
@@ -127,7 +130,9 @@ impl Restorer {
         let copy_duration = Duration::from_secs(blob.size / COPY_BYTES_PER_SECOND);
         tokio::time::sleep(COPY_TIMEOUT + copy_duration).await;
         while let Some(url) = self.take_listing_url(blob) {
-            (publisher.upload_blob(blob, &content, Some(&url), permits)).await;
+            publisher
+                .upload_blob(blob, &content, Some(&url), permits)
+                .await;
         }
     }
 }

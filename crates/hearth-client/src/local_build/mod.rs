@@ -94,7 +94,8 @@ impl<'a> LocalBuilder<'a> {
         change: &ProfileChange<'_>,
         closure: &mut [ClosurePackage],
     ) -> Result<(), ClientError> {
-        let (graph, builds) = (change.graph, plan_builds(change, closure));
+        let graph = change.graph;
+        let builds = plan_builds(change, closure);
         if builds.is_empty() {
             return Ok(());
         }
@@ -118,14 +119,18 @@ impl<'a> LocalBuilder<'a> {
                     .chain(inputs)
                     .filter(|blob| !store.contains(blob.id)),
             );
-            let schedulers = match self.client.settings.use_mirrors {
-                true => &graph.charter.services.schedulers[..],
-                false => &[],
+            let schedulers = if self.client.settings.use_mirrors {
+                &graph.charter.services.schedulers[..]
+            } else {
+                &[]
             };
             let recipes = Vec::from_iter(work.builds.iter().map(|each| &*each.task.build.recipe));
             let seconds = fetch_build_seconds(&self.client.http, schedulers, &recipes).await;
             self.confirm_plan(LocalBuildPlan {
-                builds: (work.builds.iter().zip(&seconds))
+                builds: work
+                    .builds
+                    .iter()
+                    .zip(&seconds)
                     .map(|(build, &seconds)| summarize_build(build, seconds))
                     .collect(),
                 download_bytes: downloads
@@ -143,9 +148,13 @@ impl<'a> LocalBuilder<'a> {
                 client: self.client,
                 charter: &graph.charter,
                 release: Some((graph.release.channel.clone(), Some(graph.release.sequence))),
-                outputs: (graph.packages.iter())
+                outputs: graph
+                    .packages
+                    .iter()
                     .flat_map(|package| {
-                        (package.outputs.iter())
+                        package
+                            .outputs
+                            .iter()
                             .filter_map(|each| package.action.zip(each.content?.get_blob()))
                     })
                     .collect(),
@@ -188,7 +197,9 @@ impl<'a> LocalBuilder<'a> {
             .filter(|build| !build.installed_outputs.is_empty())
         {
             let result = self.install_build(change, &local_store, &work.copies, build, closure);
-            let run = (result.await).map_err(|error| convert_failure((build.clone(), error)))?;
+            let run = result
+                .await
+                .map_err(|error| convert_failure((build.clone(), error)))?;
             self.local_runs.insert(build.action, run);
         }
         Ok(())
@@ -203,8 +214,11 @@ impl<'a> LocalBuilder<'a> {
         build: &PlannedBuild,
         closure: &mut [ClosurePackage],
     ) -> anyhow::Result<LocalRun> {
-        let (store, copies, action) = (local_store.clone(), copies.clone(), build.action);
-        let copy = (run_blocking(move || store.find_copy(action, &copies)).await?)
+        let store = local_store.clone();
+        let copies = copies.clone();
+        let action = build.action;
+        let copy = run_blocking(move || store.find_copy(action, &copies))
+            .await?
             .context("its result was modified")?;
         let run = LocalRun {
             inputs: build.local_inputs.clone(),
@@ -214,9 +228,15 @@ impl<'a> LocalBuilder<'a> {
         if let Err(error) = replace_diverging_siblings(change, build, &run.outputs, closure) {
             // A retry builds again, unless a generation may use this copy.
             let store = Store::new(&self.client.directories.data);
-            let is_accepted =
-                |name| (build.installed_outputs.get(name)).is_some_and(|each| !each.is_local());
-            if (run.outputs.iter())
+            let is_accepted = |name| {
+                build
+                    .installed_outputs
+                    .get(name)
+                    .is_some_and(|each| !each.is_local())
+            };
+            if run
+                .outputs
+                .iter()
                 .all(|(name, blob)| is_accepted(name) || !store.contains(TreeId::Local(blob.id)))
             {
                 let local_store = local_store.clone();
@@ -264,11 +284,13 @@ fn find_missing_work(
     store: &LocalStore,
     builds: Vec<Arc<PlannedBuild>>,
 ) -> Result<MissingWork, BuildFailure> {
-    let (mut missing_builds, mut blobs) = (Vec::new(), BTreeSet::new());
+    let mut missing_builds = Vec::new();
+    let mut blobs = BTreeSet::new();
     let mut listed_actions = HashSet::new();
     let mut copies = LocalCopies::for_install();
     for build in &builds {
-        (copies.add_task(&build.task, &build.required_outputs))
+        copies
+            .add_task(&build.task, &build.required_outputs)
             .map_err(|error| (build.clone(), error))?;
     }
     let copies = Arc::new(copies);

@@ -34,7 +34,8 @@ pub(crate) struct ProfileChange<'a> {
 impl ProfileChange<'_> {
     /// Returns the closure of each requested package. Its outputs are used together.
     pub(super) fn list_package_closures(&self) -> Vec<Vec<ClosurePackage>> {
-        (Vec::from_iter(self.roots).chunk_by(|left, right| left.package == right.package))
+        Vec::from_iter(self.roots)
+            .chunk_by(|left, right| left.package == right.package)
             .flat_map(|roots| self.graph.to_closure_of(roots.iter().copied()))
             .collect()
     }
@@ -76,7 +77,8 @@ pub(super) fn estimate_total_seconds(
     build_seconds: &[u64],
     cpu_count: u32,
 ) -> u64 {
-    let (mut finish_seconds, mut cpu_seconds) = (HashMap::new(), 0u64);
+    let mut finish_seconds = HashMap::new();
+    let mut cpu_seconds = 0u64;
     for (build, &seconds) in builds.iter().zip(build_seconds) {
         let inputs = build
             .local_inputs
@@ -101,8 +103,11 @@ pub(super) fn plan_builds(
     change: &ProfileChange<'_>,
     closure: &mut [ClosurePackage],
 ) -> Vec<Arc<PlannedBuild>> {
-    let local_packages =
-        (change.installed.packages.iter()).filter(|(_, each)| each.local_run.is_some());
+    let local_packages = change
+        .installed
+        .packages
+        .iter()
+        .filter(|(_, each)| each.local_run.is_some());
     let (local_ids, installed_actions): (HashSet<_>, HashSet<_>) =
         local_packages.map(|(id, each)| (*id, each.action)).unzip();
     for index in 0..closure.len() {
@@ -120,7 +125,7 @@ pub(super) fn plan_builds(
                 .installed
                 .list_pinned_closure()
                 .contains(&package.closure_id)
-                || !(change.installed).is_orphaned_sibling(
+                || !change.installed.is_orphaned_sibling(
                     change.graph,
                     &package.closure_id,
                     is_retained,
@@ -140,7 +145,13 @@ pub(super) fn plan_builds(
         }
     }
     let mut builds = Vec::new();
-    for action in (change.graph.packages.iter().rev()).filter_map(|package| package.action) {
+    for action in change
+        .graph
+        .packages
+        .iter()
+        .rev()
+        .filter_map(|package| package.action)
+    {
         if !actions.contains(&action) {
             continue;
         }
@@ -197,10 +208,13 @@ fn list_mixed_waivers(
     let is_mixed = |action: &ActionId| {
         let inputs = list_local_inputs(&create_task(tasks, *action));
         !inputs.is_empty()
-            && (variant_actions.iter())
+            && variant_actions
+                .iter()
                 .any(|actions| actions.contains(action) && !actions.is_disjoint(&inputs))
     };
-    (closure.iter().filter(|package| package.waived_by.is_some()))
+    closure
+        .iter()
+        .filter(|package| package.waived_by.is_some())
         .filter(|package| get_content(change.graph, package).is_some_and(|each| each.is_local()))
         .map(|package| package.action)
         .filter(is_mixed)
@@ -208,7 +222,9 @@ fn list_mixed_waivers(
 }
 
 fn create_task(tasks: &GraphTasks, action: ActionId) -> Task {
-    (tasks.create_task(action)).expect("the graph has every input of a resolved action")
+    tasks
+        .create_task(action)
+        .expect("the graph has every input of a resolved action")
 }
 
 fn list_local_inputs(task: &Task) -> BTreeSet<ActionId> {

@@ -28,8 +28,10 @@ pub(super) async fn run_builds(
     let cancel = CancellationToken::new();
     let _guard = cancel.clone().drop_guard();
     let mut unfinished: HashSet<_> = waiting.iter().map(|build| build.action).collect();
-    let (mut running, mut results) = (Vec::new(), FuturesUnordered::new());
-    let (total_count, mut failure) = (waiting.len(), None);
+    let mut running = Vec::new();
+    let mut results = FuturesUnordered::new();
+    let total_count = waiting.len();
+    let mut failure = None;
     loop {
         waiting.retain(|build| {
             let is_ready = !build
@@ -40,7 +42,9 @@ pub(super) async fn run_builds(
                 return true;
             }
             running.push(build.clone());
-            let (store, build, cancel) = (store.clone(), build.clone(), cancel.clone());
+            let store = store.clone();
+            let build = build.clone();
+            let cancel = cancel.clone();
             let copies = copies.clone();
             results.push(run_blocking(move || {
                 (run_build(&store, &build, &copies, machine, &cancel), build)

@@ -15,16 +15,25 @@ use crate::{InstalledPackage, Manifest};
 impl Manifest {
     /// Returns whether a local copy replaces an accepted output, and no local output of its run remains.
     pub(crate) fn has_orphaned_sibling(&self) -> bool {
-        let mut siblings = (self.packages.values()).filter(|each| each.replaces_accepted_output);
+        let mut siblings = self
+            .packages
+            .values()
+            .filter(|each| each.replaces_accepted_output);
         siblings.any(|sibling| {
-            !(self.packages.values()).any(|each| is_local_output_of(each, sibling.action))
+            !self
+                .packages
+                .values()
+                .any(|each| is_local_output_of(each, sibling.action))
         })
     }
 
     /// Returns whether a local copy replaces an accepted output that no package's closure has together
     /// with a local output of its run.
     pub(crate) fn has_separate_sibling(&self) -> bool {
-        let mut siblings = (self.packages.iter()).filter(|(_, each)| each.replaces_accepted_output);
+        let mut siblings = self
+            .packages
+            .iter()
+            .filter(|(_, each)| each.replaces_accepted_output);
         siblings.any(|(sibling_id, sibling)| {
             !self.roots.keys().any(|name| {
                 let ids = self.list_closure(
@@ -55,13 +64,17 @@ impl Manifest {
             return false;
         };
         let is_accepted = |id: &ClosureId| {
-            (graph.get_output(&self.packages[id].to_output_ref())).is_some_and(|output| {
-                output.closure_id == Some(*id)
-                    && output.content.is_some_and(|each| !each.is_local())
-            })
+            graph
+                .get_output(&self.packages[id].to_output_ref())
+                .is_some_and(|output| {
+                    output.closure_id == Some(*id)
+                        && output.content.is_some_and(|each| !each.is_local())
+                })
         };
         is_accepted(id)
-            && (self.packages.iter())
+            && self
+                .packages
+                .iter()
                 .filter(|(_, each)| each.action == sibling.action && each.local_run.is_some())
                 .all(|(id, _)| is_accepted(id) || !is_retained(id))
     }
@@ -79,10 +92,12 @@ pub(super) fn select_required_outputs(
     outputs: &BTreeMap<OutputName, Content>,
 ) -> Option<BTreeMap<OutputName, Content>> {
     let package = change.graph.get_package(name)?;
-    let (mut installed_names, mut run) = (BTreeSet::new(), None);
+    let mut installed_names = BTreeSet::new();
+    let mut run = None;
     for output in &package.outputs {
-        if let Some(installed) =
-            (output.closure_id).and_then(|id| change.installed.packages.get(&id))
+        if let Some(installed) = output
+            .closure_id
+            .and_then(|id| change.installed.packages.get(&id))
         {
             installed_names.insert(&output.name);
             if Some(installed.action) == package.action {
@@ -98,9 +113,12 @@ pub(super) fn select_required_outputs(
         Some(names) => names.contains(name),
         None => installed_names.contains(name) && is_reproduced(name, content),
     };
-    let contents =
-        (package.outputs.iter()).filter_map(|each| Some((each.name.clone(), each.content?)));
-    (outputs.iter())
+    let contents = package
+        .outputs
+        .iter()
+        .filter_map(|each| Some((each.name.clone(), each.content?)));
+    outputs
+        .iter()
         .all(|(name, content)| installed_names.contains(name) || is_reproduced(name, content))
         .then(|| contents.filter(is_required).collect())
 }
@@ -113,13 +131,19 @@ pub(super) fn has_accepted_dependent(
     sibling: &ClosurePackage,
 ) -> bool {
     let is_local = |input: &OutputRef| {
-        (graph.get_output(input).and_then(|output| output.content))
+        graph
+            .get_output(input)
+            .and_then(|output| output.content)
             .is_some_and(|each| each.is_local())
     };
     closure.iter().any(|package| {
-        let mut inputs =
-            (package.runtime_dependencies.iter()).filter(|input| input.package == sibling.name);
-        (inputs.clone()).any(|input| input.output == sibling.output_name)
+        let mut inputs = package
+            .runtime_dependencies
+            .iter()
+            .filter(|input| input.package == sibling.name);
+        inputs
+            .clone()
+            .any(|input| input.output == sibling.output_name)
             && !(package.is_built_locally && inputs.any(is_local))
     })
 }
@@ -132,7 +156,9 @@ fn is_used_with_local_output(change: &ProfileChange<'_>, sibling: &ClosurePackag
     };
     change.list_package_closures().iter().any(|packages| {
         packages.iter().any(is_local_output)
-            && (packages.iter()).any(|each| each.closure_id == sibling.closure_id)
+            && packages
+                .iter()
+                .any(|each| each.closure_id == sibling.closure_id)
     })
 }
 
@@ -152,18 +178,21 @@ pub(super) fn needs_reproducing_run(
     closure: &[ClosurePackage],
     action: ActionId,
 ) -> bool {
-    let installed_run = (change.installed.packages.values())
+    let installed_run = change
+        .installed
+        .packages
+        .values()
         .filter(|each| each.action == action)
         .find_map(|each| each.local_run.as_ref());
-    (closure
+    closure
         .iter()
-        .filter(|each| each.action == action && !each.is_built_locally))
-    .any(|sibling| {
-        installed_run
-            .is_none_or(|run| run.outputs.get(&sibling.output_name) != sibling.output.as_ref())
-            && !is_replaceable(change, closure, sibling)
-            && is_used_with_local_output(change, sibling)
-    })
+        .filter(|each| each.action == action && !each.is_built_locally)
+        .any(|sibling| {
+            installed_run
+                .is_none_or(|run| run.outputs.get(&sibling.output_name) != sibling.output.as_ref())
+                && !is_replaceable(change, closure, sibling)
+                && is_used_with_local_output(change, sibling)
+        })
 }
 
 /// Takes each accepted output of `closure` that `run` of `build` did not reproduce from that run, if

@@ -21,7 +21,9 @@ impl Manifest {
             .filter(|each| each.waived_by.is_some())
         {
             let content = package.output.map_or(Content::Empty, Content::Blob);
-            (variants.entry(package.action).or_default())
+            variants
+                .entry(package.action)
+                .or_default()
                 .insert(package.output_name.clone(), content);
         }
         variants
@@ -30,7 +32,8 @@ impl Manifest {
     /// Sets an output of `graph` to `BuiltLocally` if its roots use this machine's build of it: at
     /// run time, or as an input of a local build. The inputs of other builds keep their status.
     pub fn mark_local_builds(&self, graph: &mut VerifiedGraph) {
-        let (mut runtime_outputs, mut mounted_outputs) = (graph.roots.clone(), BTreeSet::new());
+        let mut runtime_outputs = graph.roots.clone();
+        let mut mounted_outputs = BTreeSet::new();
         for package in graph.packages.iter_mut().rev() {
             let recipe = &package.recipe;
             for output in &mut package.outputs {
@@ -119,9 +122,11 @@ impl Manifest {
             })
         };
         let is_conflict = |package: &&ClosurePackage| {
-            (self.packages.get(&package.closure_id)).is_some_and(|installed| {
-                installed.output != package.output && is_required(installed, package)
-            })
+            self.packages
+                .get(&package.closure_id)
+                .is_some_and(|installed| {
+                    installed.output != package.output && is_required(installed, package)
+                })
         };
         closure
             .iter()
@@ -147,7 +152,10 @@ impl Manifest {
 
     fn replaces_waiver(&self, package: &ClosurePackage) -> bool {
         package.is_built_locally
-            && (self.packages.get(&package.closure_id)).is_some_and(|each| each.waived_by.is_some())
+            && self
+                .packages
+                .get(&package.closure_id)
+                .is_some_and(|each| each.waived_by.is_some())
     }
 }
 
@@ -157,5 +165,7 @@ pub(crate) fn is_variant(package: &ClosurePackage) -> bool {
 }
 
 pub(super) fn select_local_build(package: &mut ClosurePackage) {
-    (package.output, package.waived_by, package.is_built_locally) = (None, None, true);
+    package.output = None;
+    package.waived_by = None;
+    package.is_built_locally = true;
 }

@@ -28,11 +28,13 @@ impl Transaction<'_> {
         let (sender, mut previews) = tokio::sync::mpsc::channel::<(Preview, Charter)>(1);
         let on_preview =
             move |preview, charter: &Charter| drop(sender.try_send((preview, charter.clone())));
-        let (manifest, recency) = (&self.profile.current.manifest, self.get_unchanged_recency());
+        let manifest = &self.profile.current.manifest;
+        let recency = self.get_unchanged_recency();
         let get_recency = |graph: &VerifiedGraph| select_recency(graph, manifest, recency);
         self.downloader.release = Some((query.channel.clone(), query.release_sequence));
         let cancellation = self.downloader.cancellation.clone();
-        let (previewed, verified) = (OnceLock::new(), OnceLock::<VerifiedGraph>::new());
+        let previewed = OnceLock::new();
+        let verified = OnceLock::<VerifiedGraph>::new();
         let cancel_if_unused = || {
             if let (Some((closure, charter)), Some(graph)) = (previewed.get(), verified.get())
                 && (graph.to_closure().as_ref() != Ok(closure)
@@ -44,7 +46,8 @@ impl Transaction<'_> {
             }
         };
         let verify = async {
-            let result = (self.client)
+            let result = self
+                .client
                 .fetch_graph_with_preview(query, get_recency, on_preview)
                 .await;
             let graph = result.inspect_err(|_| cancellation.cancel())?;
@@ -71,7 +74,9 @@ impl Transaction<'_> {
         let (verification, download) = tokio::join!(verify, prefetch);
         self.downloader.cancellation = CancellationToken::new();
         verification?;
-        let prefetch = (previewed.into_inner().zip(download))
+        let prefetch = previewed
+            .into_inner()
+            .zip(download)
             .filter(|_| !cancellation.is_cancelled())
             .map(|((closure, _), result)| Prefetch { closure, result });
         Ok((

@@ -170,11 +170,10 @@ impl PackageTable {
         self.validate_dependencies()?;
         if let Some(outputs) = &self.outputs {
             let hint = "write, for example, outputs = { dev = [\"include\"] }";
-            (self
-                .to_package(|_| BlobRef::from_nar(&[]))
+            self.to_package(|_| BlobRef::from_nar(&[]))
                 .recipe
-                .validate_outputs())
-            .map_err(|message| (outputs.span(), message, hint))?;
+                .validate_outputs()
+                .map_err(|message| (outputs.span(), message, hint))?;
         }
         for source in self.list_sources() {
             match (&source.path, &source.url, &source.sha256) {
@@ -228,7 +227,7 @@ impl PackageTable {
                 (&self.build_dependencies, DependencyKind::Build),
                 (&self.runtime_dependencies, DependencyKind::Runtime),
             ]);
-        (root.map(|root| (root, DependencyKind::Build))).chain(
+        root.map(|root| (root, DependencyKind::Build)).chain(
             lists.flat_map(|(outputs, kind)| {
                 outputs.iter().map(move |output| (output.clone(), kind))
             }),
@@ -297,10 +296,14 @@ impl PackageTable {
                     .clone()
                     .expect("validation requires a script")
                     .into_inner(),
-                environment: (command.environment.iter())
+                environment: command
+                    .environment
+                    .iter()
                     .map(|(name, value)| (name.clone(), value.get_ref().clone()))
                     .collect(),
-                sources: (command.sources.iter())
+                sources: command
+                    .sources
+                    .iter()
                     .map(|(name, source)| (name.clone(), get_blob(source)))
                     .collect(),
                 root: command
@@ -394,7 +397,9 @@ impl CommandTable {
                 let message = "`seal` has no effect in the `isolated` profile".to_owned();
                 return Err((seal.span(), message, "remove `seal` or `profile`"));
             }
-            (seal.get_ref().to_parameters().validate(SystemTime::now()))
+            seal.get_ref()
+                .to_parameters()
+                .validate(SystemTime::now())
                 .map_err(|message| (seal.span(), message, "omit the key to use its default"))?;
         }
         if let Some(layer) = self.root_layers.get(usize::from(u8::MAX) + 1) {
@@ -432,7 +437,10 @@ impl CommandTable {
 impl SourceTable {
     /// Returns the span of `path` or `url`.
     pub(crate) fn get_span(&self) -> Option<Range<usize>> {
-        (self.path.as_ref().map(Spanned::span)).or(self.url.as_ref().map(Spanned::span))
+        self.path
+            .as_ref()
+            .map(Spanned::span)
+            .or(self.url.as_ref().map(Spanned::span))
     }
 
     /// Converts a validated table. A path is relative to the directory of `file`.

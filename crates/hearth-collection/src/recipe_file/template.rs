@@ -45,11 +45,12 @@ impl TryFrom<String> for ParameterName {
             && name
                 .bytes()
                 .all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
-        match is_valid {
-            true => Ok(Self(name)),
-            false => Err(format!(
+        if is_valid {
+            Ok(Self(name))
+        } else {
+            Err(format!(
                 "invalid parameter name {name:?}: expected ASCII letters, digits or `_`, starting with a letter"
-            )),
+            ))
         }
     }
 }
@@ -57,21 +58,32 @@ impl TryFrom<String> for ParameterName {
 impl Template {
     /// Returns the bytes of text in each copy, and the number of its entries.
     fn measure_copy(&self) -> (usize, usize) {
-        let layer_dependencies = (self.root_layers.iter())
+        let layer_dependencies = self
+            .root_layers
+            .iter()
             .flat_map(|layer| layer.dependencies.iter().map(Spanned::get_ref));
-        let dependencies = (self
+        let dependencies = self
             .build_dependencies
             .iter()
-            .chain(&self.runtime_dependencies))
-        .chain(layer_dependencies);
-        let lengths = (dependencies.map(|output| output.package.as_str().len()))
+            .chain(&self.runtime_dependencies)
+            .chain(layer_dependencies);
+        let lengths = dependencies
+            .map(|output| output.package.as_str().len())
             .chain(
                 self.root_layers
                     .iter()
                     .map(|layer| layer.script.get_ref().len()),
             )
-            .chain((self.parameters.iter()).map(|(name, value)| name.0.len() + value.len()))
-            .chain((self.environment.iter()).map(|(name, value)| name.len() + value.len()));
+            .chain(
+                self.parameters
+                    .iter()
+                    .map(|(name, value)| name.0.len() + value.len()),
+            )
+            .chain(
+                self.environment
+                    .iter()
+                    .map(|(name, value)| name.len() + value.len()),
+            );
         lengths.fold(
             (self.script.len(), 0),
             |(byte_count, entry_count), length| (byte_count + length, entry_count + 1),
@@ -84,7 +96,8 @@ pub(crate) fn check_template_sizes<'a>(
     tables: impl Iterator<Item = &'a PackageTable>,
     templates: &HashMap<String, Template>,
 ) -> Result<(), (usize, Defect)> {
-    let sizes: HashMap<_, _> = (templates.iter())
+    let sizes: HashMap<_, _> = templates
+        .iter()
         .map(|(name, template)| (name, template.measure_copy()))
         .collect();
     let mut total_bytes = 0;

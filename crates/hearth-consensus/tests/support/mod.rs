@@ -108,8 +108,9 @@ async fn inject_link_faults(
         return Ok(request);
     }
     let (parts, body) = request.into_parts();
-    let bytes =
-        (axum::body::to_bytes(body, usize::MAX).await).map_err(|_| StatusCode::BAD_GATEWAY)?;
+    let bytes = axum::body::to_bytes(body, usize::MAX)
+        .await
+        .map_err(|_| StatusCode::BAD_GATEWAY)?;
     let packets = Vec::from_iter(bytes.chunks(1_000).map(<[u8]>::to_vec));
     let packets = futures::stream::iter(packets).then(async |packet| {
         tokio::time::sleep(Duration::from_micros(50) * packet.len() as u32).await;
@@ -205,10 +206,8 @@ impl Group {
             unanswered_ids.clone(),
             drop_response,
         ));
-        let (commands, shutdown) = (
-            Arc::<Mutex<Vec<Bytes>>>::default(),
-            CancellationToken::new(),
-        );
+        let commands = Arc::<Mutex<Vec<Bytes>>>::default();
+        let shutdown = CancellationToken::new();
         let max_batch_length = Arc::<AtomicUsize>::default();
         let is_slow = Arc::<AtomicBool>::default();
         let recorder = Recorder {
@@ -218,7 +217,8 @@ impl Group {
             all_members: self.members.clone(),
             member_ids: (0..self.genesis_count).collect(),
         };
-        let (node, token) = (consensus.clone(), shutdown.clone());
+        let node = consensus.clone();
+        let token = shutdown.clone();
         let task = tokio::spawn(async move {
             let run = async {
                 let _guard = token.drop_guard_ref();

@@ -18,7 +18,8 @@ use hearth_core::Package;
 use std::sync::Arc;
 
 pub(super) fn find_action(state: &LogState, id: &ActionId) -> PageResult<Action> {
-    (state.get_action(id)?)
+    state
+        .get_action(id)?
         .ok_or_else(|| PageError::not_found(format!("action {id} is not scheduled")))
 }
 
@@ -43,7 +44,8 @@ fn list_uses(
     let mut uses = Vec::new();
     if let Some(origin) = find_action(state, id)?.origin {
         let package = state.get_package(&origin.package)?;
-        let (name, platform) = (&package.recipe.name, &package.recipe.platform);
+        let name = &package.recipe.name;
+        let platform = &package.recipe.platform;
         for channel in state.get_channels().keys() {
             if let Some((_, derivation)) = state.find_member(channel, name, platform)?
                 && state.get_derivation(&derivation)?.action == Some(*id)
@@ -116,7 +118,10 @@ pub(super) fn render_action(
             ranks.get(&record.operator).copied().unwrap_or(u32::MAX),
         )
     });
-    let reference = (action.outcomes.iter().filter_map(Outcome::get_outputs))
+    let reference = action
+        .outcomes
+        .iter()
+        .filter_map(Outcome::get_outputs)
         .find(|run| run.matches(&action.bound_outputs));
     let render_record = |record: &RecordSummary| {
         Ok([

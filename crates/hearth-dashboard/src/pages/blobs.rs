@@ -25,11 +25,11 @@ fn find_blob(
 ) -> PageResult<(BlobRef, Markup)> {
     dashboard.read_state(|state| {
         let row = find_action(state, action)?;
-        let (blobs, operators): (Vec<_>, BTreeSet<_>) = (row.records.iter())
+        let (blobs, operators): (Vec<_>, BTreeSet<_>) = row.records.iter()
             .flat_map(|record| row.get_outcome(record).list_blobs().into_iter().map(|blob| (blob, record.operator)))
             .filter(|(blob, _)| blob.id == id)
             .unzip();
-        let blob = (blobs.first()).ok_or_else(|| PageError::not_found(format!("no record of action {action} names blob {id}")))?;
+        let blob = blobs.first().ok_or_else(|| PageError::not_found(format!("no record of action {action} names blob {id}")))?;
         Ok((*blob, html! { code { (format!("{id:.16}")) } " by " @for operator in operators { (render_operator_link(state, operator)) " " } }))
     })
 }
@@ -58,8 +58,10 @@ async fn render_download(
 ) -> PageResult {
     let subject =
         dashboard.read_state(|state| format_subject(state, id, &find_action(state, id)?))?;
-    let _permit =
-        (dashboard.downloads.try_acquire()).context("too many downloads are in progress")?;
+    let _permit = dashboard
+        .downloads
+        .try_acquire()
+        .context("too many downloads are in progress")?;
     let text = download.await.map_err(Into::into)?.to_string();
     let body = html! {
         dl.links { dt { "Action" } dd { a href={ "/actions/" (id) } { code { (format!("{id:.16}")) } } } (sources) }
@@ -107,14 +109,14 @@ pub(super) async fn show_run_log(
 ) -> PageResult {
     let (network, key, line) = dashboard.read_state(|state| -> PageResult<_> {
         let records = find_action(state, &action)?.records;
-        let record = (records
+        let record = records
             .iter()
-            .find(|record| record.leaf_index == leaf_index))
-        .ok_or_else(|| {
-            PageError::not_found(format!(
-                "action {action} has no record at leaf {leaf_index}"
-            ))
-        })?;
+            .find(|record| record.leaf_index == leaf_index)
+            .ok_or_else(|| {
+                PageError::not_found(format!(
+                    "action {action} has no record at leaf {leaf_index}"
+                ))
+            })?;
         let key = state.get_registry().get_keys()[record.key_index.0 as usize].key;
         Ok((
             *state.get_network(),
@@ -124,7 +126,7 @@ pub(super) async fn show_run_log(
     })?;
     let urls = &dashboard.get_charter().services.mirror_urls;
     let download = async {
-        (fetch_run_log(&dashboard.http, urls, &network, action, key).await).ok_or_else(|| {
+        fetch_run_log(&dashboard.http, urls, &network, action, key).await.ok_or_else(|| {
             PageError::not_found("no mirror that answers has this log: mirrors keep the log of a successful build while they have space")
         })
     };

@@ -78,7 +78,10 @@ fn classify_change(state: &LogState, sides: &[Option<Side>; 2]) -> PageResult<Ef
     if effect > Effect::Blocked
         && let Some(after) = find_dispute(state, sides[1])?
         && find_dispute(state, sides[0])?.is_none_or(|before| {
-            (after.local_outputs.iter()).any(|name| !before.local_outputs.contains(name))
+            after
+                .local_outputs
+                .iter()
+                .any(|name| !before.local_outputs.contains(name))
         })
     {
         return Ok(Effect::Dispute);
@@ -220,7 +223,8 @@ pub(super) async fn show_release(
         let regressions = changes.iter().filter(|(effect, _)| *effect <= Effect::Blocked);
         let regressions = Progress::count_statuses(regressions.filter_map(|(effect, [_, after])| Some(if *effect == Effect::Dispute { PackageStatus::Disputed } else { after.as_ref()?.status })));
         let pager = Pager { query: &serde_urlencoded::to_string(&query)?, ..Pager::new(query.page) };
-        let (release, open_count) = (&snapshot.logged.release, snapshot.view.progress.count_open());
+        let release = &snapshot.logged.release;
+        let open_count = snapshot.view.progress.count_open();
         let form = html! {
             form {
                 select name="base_channel" aria-label="Channel to compare with" {

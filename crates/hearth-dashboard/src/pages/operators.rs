@@ -81,8 +81,9 @@ pub(super) async fn show_operator(
 ) -> PageResult {
     let machines = dashboard.fetch_machines().await;
     dashboard.read_state(|state| {
-        let (registry, roster) = (state.get_registry(), state.get_registry().get_roster());
-        let id = (roster.find_operator(&name)).ok_or_else(|| PageError::not_found(format!("the roster has no operator {name}")))?;
+        let registry = state.get_registry();
+        let roster = state.get_registry().get_roster();
+        let id = roster.find_operator(&name).ok_or_else(|| PageError::not_found(format!("the roster has no operator {name}")))?;
         let operator = &roster.operators[id.0 as usize];
         let keys = Vec::from_iter(registry.get_keys().iter().filter(|key| key.operator == id));
         let headings = ["Builder key", "State", "Last seen", "Records", "Latest build"];
@@ -154,16 +155,16 @@ fn render_records(state: &LogState, list: RecordList, pager: Pager) -> PageResul
 fn render_record(state: &LogState, leaf_index: u64) -> PageResult<[Markup; 4]> {
     let row = RecordKey(leaf_index).require_row(state.get_store())?;
     let action = find_action(state, &row.action)?;
-    let record = (action
+    let record = action
         .records
         .iter()
-        .find(|record| record.leaf_index == leaf_index))
-    .ok_or_else(|| {
-        PageError::not_found(format!(
-            "action {} has no record at leaf {leaf_index}",
-            row.action
-        ))
-    })?;
+        .find(|record| record.leaf_index == leaf_index)
+        .ok_or_else(|| {
+            PageError::not_found(format!(
+                "action {} has no record at leaf {leaf_index}",
+                row.action
+            ))
+        })?;
     let outcome = match action.get_outcome(record) {
         Outcome::Failure { .. } => "failed",
         _ if row.is_contradicted => "contradicted",

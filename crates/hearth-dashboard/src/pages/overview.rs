@@ -25,7 +25,9 @@ const SHOWN_PACKAGE_COUNT: usize = 5;
 
 pub(super) async fn show_overview(dashboard: State) -> PageResult {
     let mut snapshots = dashboard.read_state(|state| {
-        let releases = (state.get_channels().keys())
+        let releases = state
+            .get_channels()
+            .keys()
             .filter_map(|name| state.get_release(name, None).transpose());
         let snapshots = releases.map(|logged| Snapshot::new(&dashboard, state, logged?));
         snapshots.collect::<Result<Vec<_>, _>>()
@@ -38,7 +40,7 @@ pub(super) async fn show_overview(dashboard: State) -> PageResult {
     ))
     .await;
     dashboard.read_state(|state| {
-        let form = (snapshots.first()).map(|first| render_search_form(state, &first.logged.release.channel, &PackagesQuery::default()));
+        let form = snapshots.first().map(|first| render_search_form(state, &first.logged.release.channel, &PackagesQuery::default()));
         let body = html! {
             (render_warnings(&dashboard, state))
             @if snapshots.is_empty() { p.muted { "No release has been published." } }
@@ -54,8 +56,9 @@ fn render_warnings(dashboard: &Dashboard, state: &LogState) -> Markup {
     let rule = state.get_registry().get_latest_rule(&Platform::get_host());
     let operator_count = rule.table().operator_count();
     // A draw's score rises only if over a third of the operators answer.
-    let required_count =
-        (rule.count_threshold()).min((operator_count / 3 + 1).max(rule.quorum_size() as usize));
+    let required_count = rule
+        .count_threshold()
+        .min((operator_count / 3 + 1).max(rule.quorum_size() as usize));
     let online_count = nodes.iter().find_map(|node| node.online_operator_count);
     html! {
         @if unhealthy_count > 0 { p.warning { a href="/cluster" { "Unhealthy nodes: " (unhealthy_count) } } }
@@ -78,7 +81,7 @@ fn render_release(
     } = snapshot;
     let channel = &logged.release.channel;
     let timeline = dashboard.timelines.lock().get(channel).cloned();
-    let samples = (timeline.unwrap_or_default()).into_samples(
+    let samples = timeline.unwrap_or_default().into_samples(
         Instant::now(),
         logged.release.sequence,
         view.progress,

@@ -40,10 +40,8 @@ pub(super) async fn show_package(
 ) -> PageResult {
     let platform = query.platform.clone().unwrap_or_else(Platform::get_host);
     let mut snapshot = load_snapshot(&dashboard, &channel, query.release)?;
-    let (catalog, sequence) = (
-        dashboard.get_catalog(&snapshot)?,
-        snapshot.logged.release.sequence,
-    );
+    let catalog = dashboard.get_catalog(&snapshot)?;
+    let sequence = snapshot.logged.release.sequence;
     let member = catalog.find_member(&name, &platform).ok_or_else(|| {
         PageError::not_found(format!(
             "{channel} release {sequence} has no package {name} for {platform}"
@@ -52,13 +50,14 @@ pub(super) async fn show_package(
     snapshot.select_package(&name, &platform);
     snapshot.fetch_reports(&dashboard).await;
     dashboard.read_state(|state| {
-        let (package, derivation) = (state.get_package(&member.entry.package)?, state.get_derivation(&member.derivation)?);
+        let package = state.get_package(&member.entry.package)?;
+        let derivation = state.get_derivation(&member.derivation)?;
         let status = snapshot.get_status(state, &member.derivation, &name)?;
-        let dependents = (catalog.members.iter().map(|each| &each.entry))
+        let dependents = catalog.members.iter().map(|each| &each.entry)
             .filter(|entry| entry.dependencies.binary_search(&name).is_ok() && entry.platform == platform);
         let lists = [
             (if derivation.phase == Phase::Open { "Waiting for" } else { "Blocked by" }, list_causes(state, &derivation)?),
-            ("Lost below it", (snapshot.planned.iter().flat_map(|planned| &planned.lost)).map(|each| each.name.clone()).filter(|other| *other != name).collect()),
+            ("Lost below it", snapshot.planned.iter().flat_map(|planned| &planned.lost).map(|each| each.name.clone()).filter(|other| *other != name).collect()),
             ("Dependencies", member.entry.dependencies.iter().cloned().collect()),
             ("Dependents", dependents.map(|entry| entry.name.clone()).collect()),
         ];
@@ -112,7 +111,9 @@ fn list_causes(state: &LogState, root: &Derivation) -> PageResult<BTreeSet<Packa
             PackageStatus::Waiting | PackageStatus::Blocked
         )
     };
-    let (mut stack, mut visited, mut names) = (Vec::new(), HashSet::new(), BTreeSet::new());
+    let mut stack = Vec::new();
+    let mut visited = HashSet::new();
+    let mut names = BTreeSet::new();
     stack.extend(root.dependencies.iter().filter(|_| is_dependent(root)));
     while let Some(id) = stack.pop() {
         if visited.insert(id)
@@ -131,10 +132,8 @@ fn list_causes(state: &LogState, root: &Derivation) -> PageResult<BTreeSet<Packa
 
 /// Returns `root`, and each derivation with a local output that an install of `root` builds.
 fn list_local_builds(state: &LogState, root: DerivationId) -> PageResult<HashSet<DerivationId>> {
-    let (mut stack, mut visited) = (
-        vec![(root, OutputName::get_default().clone())],
-        HashSet::new(),
-    );
+    let mut stack = vec![(root, OutputName::get_default().clone())];
+    let mut visited = HashSet::new();
     let mut ids = HashSet::from([root]);
     while let Some((id, name)) = stack.pop() {
         let derivation = state.get_derivation(&id)?;
@@ -145,11 +144,12 @@ fn list_local_builds(state: &LogState, root: DerivationId) -> PageResult<HashSet
             && visited.insert((id, name))
         {
             // A local build needs every input, and any other install only the runtime inputs.
-            let (recipe, is_local) = (
-                &state.get_package(&derivation.package)?.recipe,
-                output.content.is_local(),
-            );
-            let inputs = (recipe.dependencies.iter().zip(&derivation.dependencies))
+            let recipe = &state.get_package(&derivation.package)?.recipe;
+            let is_local = output.content.is_local();
+            let inputs = recipe
+                .dependencies
+                .iter()
+                .zip(&derivation.dependencies)
                 .filter(|((_, kind), _)| is_local || **kind == DependencyKind::Runtime);
             stack.extend(inputs.map(|((input, _), id)| (*id, input.output.clone())));
             ids.extend(is_local.then_some(id));
@@ -180,10 +180,8 @@ fn render_disputes(
     if disputes.is_empty() {
         return Ok(html! {});
     }
-    let (channel, sequence) = (
-        &snapshot.logged.release.channel,
-        snapshot.logged.release.sequence,
-    );
+    let channel = &snapshot.logged.release.channel;
+    let sequence = snapshot.logged.release.sequence;
     let headings = ["Package", "Settled by", "Explanation"];
     let table = render_table(
         headings,
@@ -212,7 +210,8 @@ fn render_disputes(
 }
 
 fn explain_status(snapshot: &Snapshot, member: &Member, status: PackageStatus) -> Markup {
-    let report = (snapshot.find_planner_report(&member.derivation))
+    let report = snapshot
+        .find_planner_report(&member.derivation)
         .or(snapshot.find_lost_report(&member.entry.name));
     let reason = html! { @if let Some(text) = report.and_then(|report| report.detail.as_ref()) { ": " (render_text(text.trim_end_matches('.'))) } "." };
     let agreement =

@@ -55,7 +55,10 @@ pub(super) fn render_search_form(
 }
 
 pub(super) async fn search_packages(dashboard: State, query: Query<PackagesQuery>) -> PageResult {
-    let channel = (query.channel.clone()).or_else(|| dashboard.list_channels().into_iter().next());
+    let channel = query
+        .channel
+        .clone()
+        .or_else(|| dashboard.list_channels().into_iter().next());
     let channel = channel.ok_or_else(|| PageError::not_found("no release has been published"))?;
     show_packages(dashboard, Path(channel), query).await
 }
@@ -105,7 +108,8 @@ fn list_matches<'a>(
     text: &str,
     status: Option<PackageStatus>,
 ) -> PageResult<Vec<&'a Member>> {
-    let (text, mut matches) = (text.trim().to_lowercase(), Vec::new());
+    let text = text.trim().to_lowercase();
+    let mut matches = Vec::new();
     for member @ Member { entry, derivation } in &catalog.members {
         if text
             .split_whitespace()

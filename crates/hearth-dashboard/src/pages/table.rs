@@ -35,10 +35,8 @@ pub(super) fn render_table<T, const N: usize>(
     let rows = rows.into_iter();
     let row_count = rows.len();
     let index = pager.index.min(row_count.saturating_sub(1) / PAGE_LENGTH);
-    let (start, end) = (
-        index * PAGE_LENGTH,
-        row_count.min((index + 1) * PAGE_LENGTH),
-    );
+    let start = index * PAGE_LENGTH;
+    let end = row_count.min((index + 1) * PAGE_LENGTH);
     let format_url = |index| format!("?{}&{}={index}", pager.query, pager.parameter);
     Ok(html! {
         @if row_count == 0 { p.muted { "None." } } @else {

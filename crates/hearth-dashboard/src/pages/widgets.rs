@@ -18,7 +18,8 @@ pub(super) fn find_release(
     channel: &ChannelName,
     sequence: Option<u64>,
 ) -> PageResult<LoggedRelease> {
-    let logged = (state.get_release(channel, sequence)?)
+    let logged = state
+        .get_release(channel, sequence)?
         .ok_or_else(|| PageError::not_found(format!("channel {channel} has no such release")))?;
     match &logged.error {
         Some(error) => Err(PageError::not_found(format!(

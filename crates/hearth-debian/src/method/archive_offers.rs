@@ -43,7 +43,11 @@ fn strip_epoch(version: &str) -> &str {
 }
 
 fn get_upstream_version(version: &str) -> &str {
-    strip_epoch((version.rsplit_once('-')).map_or(version, |(upstream, _)| upstream))
+    strip_epoch(
+        version
+            .rsplit_once('-')
+            .map_or(version, |(upstream, _)| upstream),
+    )
 }
 
 /// Whether an update of `archive_version` replaces the patch that gave the source `version`. A later
@@ -52,11 +56,13 @@ fn yields_to_updates(version: &str, archive_version: &str, is_offered: bool) -> 
     let [version, archive_version] = [version, archive_version].map(strip_epoch);
     let [upstream, archive_upstream] = [version, archive_version].map(get_upstream_version);
     // The native `1.2+deb13u1` is an update of the upstream release `1.2`.
-    let native_upstream = (["+deb", "~deb", "+nmu"].into_iter())
+    let native_upstream = ["+deb", "~deb", "+nmu"]
+        .into_iter()
         .filter_map(|marker| Some(archive_version.split_once(marker)?.0))
         .min()
         .filter(|_| archive_upstream == archive_version);
-    let suffix = (version.strip_prefix(archive_version))
+    let suffix = version
+        .strip_prefix(archive_version)
         .or_else(|| version.strip_prefix(native_upstream?))
         .unwrap_or("0");
     // `1.2.1` is a later upstream release of the native `1.2`.
@@ -106,7 +112,8 @@ impl<'a> ArchiveOffers<'a> {
         installed: &'a InstalledBinaries,
         offered: &'a BTreeMap<&'a str, &'a Build>,
     ) -> Self {
-        let (foreign_instances, installed) = (&installed.foreign_instances, &installed.controls);
+        let foreign_instances = &installed.foreign_instances;
+        let installed = &installed.controls;
         let mut builds = BTreeMap::from_iter(installed.iter().map(|(name, control)| {
             let shown_version = control.get_value("Version");
             let build = HighestBuild {
@@ -124,21 +131,26 @@ impl<'a> ArchiveOffers<'a> {
             let Some(build) = builds.get_mut(name.as_str()) else {
                 continue;
             };
-            let recorded_version = (binary.find_version(build.shown_version)).and_then(|index| {
+            let recorded_version = binary.find_version(build.shown_version).and_then(|index| {
                 build.built_version = &binary.builds[index].built_version;
                 binary.builds[index].find_patched_version()
             });
-            let searched_version = (binary.patch_search.as_ref())
+            let searched_version = binary
+                .patch_search
+                .as_ref()
                 .filter(|search| search.built_version == build.built_version)
                 .filter(|_| !build.shown_version.ends_with(ARCHIVE_REVISION))
                 .and_then(|search| search.patched_version.as_deref());
             if let Some(version) = recorded_version.or(searched_version) {
                 // The instance of another architecture has the archive's version in `Source`.
-                let control = (binary.find_version(build.shown_version))
+                let control = binary
+                    .find_version(build.shown_version)
                     .and_then(|index| Control::parse(&binary.builds[index].stanza).ok());
-                let source_version =
-                    (control.as_ref()).map_or(build.built_version, Control::get_source_version);
-                let is_offered = (offered.get(name.as_str()))
+                let source_version = control
+                    .as_ref()
+                    .map_or(build.built_version, Control::get_source_version);
+                let is_offered = offered
+                    .get(name.as_str())
                     .is_some_and(|offer| offer.built_version == build.built_version);
                 let source = [installed[name.as_str()].get_source_name(), source_version];
                 patches.insert(
@@ -173,7 +185,9 @@ impl<'a> ArchiveOffers<'a> {
         }
         // The binaries of one later upstream release return to the archive's together.
         let incomplete_releases = BTreeSet::from_iter(
-            (patches.values().filter(|(.., is_offered)| !is_offered))
+            patches
+                .values()
+                .filter(|(.., is_offered)| !is_offered)
                 .map(|([source, version], ..)| (source, get_upstream_version(version))),
         );
         for (&name, ([source, version], archive_version, _)) in &patches {
@@ -197,7 +211,11 @@ impl<'a> ArchiveOffers<'a> {
     /// Returns the stanza of the highest build of `name`, if that is from a channel.
     fn parse_channel_stanza(&self, name: &str) -> Option<Control> {
         let build = self.builds.get(name).filter(|each| each.is_from_channel)?;
-        match (self.offered.get(name)).filter(|offer| offer.apt_version == build.shown_version) {
+        match self
+            .offered
+            .get(name)
+            .filter(|offer| offer.apt_version == build.shown_version)
+        {
             Some(offer) => Control::parse(&offer.stanza).ok(),
             None => self.installed.get(name).cloned(),
         }
@@ -237,7 +255,7 @@ impl<'a> ArchiveOffers<'a> {
             };
             let has_revision = builds().any(|build| build.shown_version != build.built_version);
             let may_be_raised = builds().any(HighestBuild::may_hide_update);
-            names.extend((binaries.keys().map(ToString::to_string)).filter(|name| {
+            names.extend(binaries.keys().map(ToString::to_string).filter(|name| {
                 may_be_raised || has_revision && !self.offered.contains_key(&**name)
             }));
         }
@@ -245,7 +263,9 @@ impl<'a> ArchiveOffers<'a> {
             !names.contains(control.get_value("Package"))
                 && control.list_bounded_names().any(|name| {
                     names.contains(name)
-                        || (self.builds.get(name))
+                        || self
+                            .builds
+                            .get(name)
                             .is_some_and(|build| build.shown_version != build.built_version)
                 })
         }) {
@@ -262,19 +282,22 @@ impl<'a> ArchiveOffers<'a> {
 
     /// Whether `name` is installed only for another architecture, under a revision that no native file has.
     fn lacks_native_file(&self, name: &str, archive: &HashMap<String, Control>) -> bool {
-        (self.installed.get(name).zip(archive.get(name))).is_some_and(|(installed, file)| {
-            let [installed_version, archive_version] =
-                [installed, file].map(|each| each.get_value("Version"));
-            !self.offered.contains_key(name)
-                && installed.get_value("Architecture") != file.get_value("Architecture")
-                && installed_version != archive_version
-                && installed.get_built_version() == archive_version
-        })
+        self.installed
+            .get(name)
+            .zip(archive.get(name))
+            .is_some_and(|(installed, file)| {
+                let [installed_version, archive_version] =
+                    [installed, file].map(|each| each.get_value("Version"));
+                !self.offered.contains_key(name)
+                    && installed.get_value("Architecture") != file.get_value("Architecture")
+                    && installed_version != archive_version
+                    && installed.get_built_version() == archive_version
+            })
     }
 
     /// Whether the archive has the source version of `file` for every installed architecture.
     fn has_all_instances(&self, file: &Control) -> bool {
-        (self.foreign_instances)
+        self.foreign_instances
             .list_archive_stanzas(file.get_value("Package"), file.get_source_version())
             .is_ok()
     }
@@ -292,7 +315,8 @@ impl<'a> ArchiveOffers<'a> {
         archive: &'b HashMap<String, Control>,
         versions: &BTreeMap<&str, String>,
     ) -> Option<&'b str> {
-        let (build, file) = (self.builds.get(name)?, archive.get(name)?);
+        let build = self.builds.get(name)?;
+        let file = archive.get(name)?;
         let version = file.get_value("Version");
         if versions.contains_key(name) && self.has_all_instances(file) {
             return Some(version);
@@ -310,7 +334,8 @@ impl<'a> ArchiveOffers<'a> {
         versions: &mut BTreeMap<&'a str, String>,
     ) {
         let mut remaining = Vec::from_iter(archive.iter().filter_map(|(name, file)| {
-            let (control, build) = (self.parse_channel_stanza(name)?, &self.builds[&**name]);
+            let control = self.parse_channel_stanza(name)?;
+            let build = &self.builds[&**name];
             (parse_version(file.get_value("Version")) < parse_version(build.shown_version)
                 && !versions.contains_key(&**name)
                 && self.has_all_instances(file))
@@ -323,10 +348,11 @@ impl<'a> ArchiveOffers<'a> {
                         *is_required || self.installed.contains_key(&each.name)
                     })
                     .any(|(Relation { name, .. }, _)| {
-                        (self.find_revised_file(&name, archive, versions)).is_some_and(|version| {
-                            violates_relation(control, &name, version)
-                                && !violates_relation(file, &name, version)
-                        })
+                        self.find_revised_file(&name, archive, versions)
+                            .is_some_and(|version| {
+                                violates_relation(control, &name, version)
+                                    && !violates_relation(file, &name, version)
+                            })
                     });
                 excludes_file
                     || versions.keys().map(|each| &archive[*each]).any(|sibling| {
@@ -338,7 +364,9 @@ impl<'a> ArchiveOffers<'a> {
             });
             let replacements = Vec::from_iter(incompatible.map(|(name, _, build, file)| {
                 // The offer is above an installed replacement again, which must not be repeated.
-                let installed_version = (self.installed.get(name))
+                let installed_version = self
+                    .installed
+                    .get(name)
                     .filter(|each| each.get_built_version() == file.get_value("Version"))
                     .map(|each| each.get_value("Version").to_owned())
                     .filter(|version| {
@@ -364,7 +392,7 @@ impl<'a> ArchiveOffers<'a> {
     ) -> BTreeMap<&'a str, String> {
         let mut versions = BTreeMap::new();
         for (&name, build) in &self.builds {
-            if (archive.get(name)).is_some_and(|file| {
+            if archive.get(name).is_some_and(|file| {
                 build.hides_update(file)
                     || self.hides_foreign_rebuild(name, file)
                     || replacements.contains_key(name)
@@ -377,7 +405,9 @@ impl<'a> ArchiveOffers<'a> {
         self.replace_incompatible_builds(archive, &mut versions);
         for (&name, build) in &self.builds {
             if self.lacks_native_file(name, archive) {
-                (versions.entry(name)).or_insert_with(|| build.shown_version.to_owned());
+                versions
+                    .entry(name)
+                    .or_insert_with(|| build.shown_version.to_owned());
             }
         }
         for (name, control) in archive
@@ -388,7 +418,10 @@ impl<'a> ArchiveOffers<'a> {
                 .get(&**name)
                 .map_or(control.get_value("Version"), String::as_str);
             if parse_version(version)
-                > (self.builds.get(&**name)).and_then(|each| parse_version(each.shown_version))
+                > self
+                    .builds
+                    .get(&**name)
+                    .and_then(|each| parse_version(each.shown_version))
             {
                 versions.insert(
                     name,
@@ -397,7 +430,7 @@ impl<'a> ArchiveOffers<'a> {
             }
         }
         let names = BTreeSet::from_iter(archive.keys().map(String::as_str));
-        while let Some((name, version)) = (names.iter()).find_map(|name| {
+        while let Some((name, version)) = names.iter().find_map(|name| {
             Some((
                 *name,
                 self.find_compatible_version(name, archive, &versions)?,
@@ -427,12 +460,15 @@ impl<'a> ArchiveOffers<'a> {
                     built_version,
                 )
             });
-            let build = (self
+            let build = self
                 .builds
                 .get(name)
-                .filter(|_| !versions.contains_key(name)))
-            .map(|each| (each.shown_version, each.built_version));
-            (build.into_iter().chain(from_archive)).max_by_key(|(shown, _)| parse_version(shown))
+                .filter(|_| !versions.contains_key(name))
+                .map(|each| (each.shown_version, each.built_version));
+            build
+                .into_iter()
+                .chain(from_archive)
+                .max_by_key(|(shown, _)| parse_version(shown))
         };
         let (version, _) = find_candidate(name).filter(|(shown, built)| {
             *built == archive_version && (shown == built || shown.ends_with(ARCHIVE_REVISION))
@@ -440,21 +476,25 @@ impl<'a> ArchiveOffers<'a> {
         control.list_bounded_names().find_map(|sibling| {
             let pair = find_candidate(sibling)
                 .filter(|pair| control.breaks_revision(version, sibling, *pair))?;
-            let revised = match version == archive_version {
-                true => format!("{version}{ARCHIVE_REVISION}"),
-                false => version.to_owned(),
+            let revised = if version == archive_version {
+                format!("{version}{ARCHIVE_REVISION}")
+            } else {
+                version.to_owned()
             };
             let bounded = append_sibling_bound(&revised, pair.0) + ARCHIVE_REVISION;
-            ([revised, bounded].into_iter())
+            [revised, bounded]
+                .into_iter()
                 .find(|version| !control.breaks_revision(version, sibling, pair))
         })
     }
 
     /// Returns the warning for a `file` that [`Self::select_versions`] has selected, if a patch may be lost.
     pub(super) fn format_warning(&self, name: &str, file: &Control) -> Option<String> {
-        let (build, version) = (self.builds.get(name)?, file.get_value("Version"));
+        let build = self.builds.get(name)?;
+        let version = file.get_value("Version");
         if build.hides_update(file) {
-            return (build.patched_version)
+            return build
+                .patched_version
                 .map(|_| format!("the archive's update {version} replaces the patched {name}"));
         }
         (build.is_from_channel
@@ -481,7 +521,8 @@ mod tests {
             "built_version": built_version, "apt_version": shown_version,
             "yank_version": "1-1+b1+patch.0123abcd",
         }]}}});
-        let (history, offered) = (serde_json::from_value(history).unwrap(), BTreeMap::new());
+        let history = serde_json::from_value(history).unwrap();
+        let offered = BTreeMap::new();
         let mut tool = Control::parse(&stanza).unwrap();
         tool.replace_version(shown_version);
         let installed = InstalledBinaries {

@@ -36,14 +36,18 @@ pub(super) fn fetch_archive_stanzas(
     };
     let policies = split_policies(&query_cache("policy", names.iter().cloned().collect())?);
     let has_several_priorities = policies.iter().any(|(_, policy)| {
-        (parse_version_table(policy).windows(2)).any(|pair| pair[0].priority != pair[1].priority)
+        parse_version_table(policy)
+            .windows(2)
+            .any(|pair| pair[0].priority != pair[1].priority)
     });
-    let index_table = match has_several_priorities {
-        true => query_cache("policy", Vec::new())?,
-        false => String::new(),
+    let index_table = if has_several_priorities {
+        query_cache("policy", Vec::new())?
+    } else {
+        String::new()
     };
     let arguments = Vec::from_iter(policies.iter().filter_map(|(name, policy)| {
-        let version = (list_archive_versions(policy, &index_table).into_iter())
+        let version = list_archive_versions(policy, &index_table)
+            .into_iter()
             .max_by_key(|version| parse_version(version))?;
         names.contains(name).then(|| format!("{name}={version}"))
     }));
@@ -75,8 +79,10 @@ pub(super) fn fetch_stanzas_and_providers(
     keys: &BTreeSet<String>,
     mut send_query: impl FnMut(Message) -> anyhow::Result<Message>,
 ) -> anyhow::Result<HashMap<String, Control>> {
-    let (provider_keys, names): (BTreeSet<_>, _) =
-        (keys.iter().cloned()).partition(|key| key.starts_with(PROVIDER_PREFIX));
+    let (provider_keys, names): (BTreeSet<_>, _) = keys
+        .iter()
+        .cloned()
+        .partition(|key| key.starts_with(PROVIDER_PREFIX));
     let mut stanzas = fetch_archive_stanzas(&names, &mut send_query)?;
     for key in provider_keys {
         let Ok(relation) = key[PROVIDER_PREFIX.len()..].parse::<Relation>() else {
@@ -84,9 +90,11 @@ pub(super) fn fetch_stanzas_and_providers(
         };
         let text = run_cache_query("showpkg", &relation.name, &mut send_query)?;
         let (_, rows) = text.split_once("\nReverse Provides:").unwrap_or_default();
-        let names =
-            (rows.lines()).filter_map(|row| Some(row.split_whitespace().next()?.to_owned()));
-        let provider = (fetch_archive_stanzas(&names.collect(), &mut send_query)?.into_iter())
+        let names = rows
+            .lines()
+            .filter_map(|row| Some(row.split_whitespace().next()?.to_owned()));
+        let provider = fetch_archive_stanzas(&names.collect(), &mut send_query)?
+            .into_iter()
             .filter(|(_, control)| control.matches_relation(&relation))
             .min_by(|(left, _), (right, _)| left.cmp(right));
         stanzas.extend(provider.map(|(_, control)| (key, control)));
@@ -151,7 +159,7 @@ fn parse_installed_policies(policies: &str) -> InstalledPolicies {
             result.unlisted_names.insert(name.to_owned());
         }
         let priority = find_value(" *** ").and_then(|text| text.rsplit(' ').next()?.parse().ok());
-        let has_update = (entries.iter()).any(|entry| {
+        let has_update = entries.iter().any(|entry| {
             entry.priority >= MIN_PRIORITY && parse_version(entry.version) > installed
         });
         if candidate <= installed && has_update
@@ -182,14 +190,16 @@ fn select_bounded_relations(stanzas: &str) -> String {
         (control.get_value("Replaces").contains('=') || control.list_bounded_names().count() > 0)
             .then(|| fields.concat() + "\n")
     };
-    (split_stanzas(stanzas).filter(|text| text.contains("\nReplaces:") || text.contains("(>> ")))
+    split_stanzas(stanzas)
+        .filter(|text| text.contains("\nReplaces:") || text.contains("(>> "))
         .filter_map(format_relations)
         .collect()
 }
 
 /// Runs `apt-cache` for a worker, whose user may be unable to read apt's sources and preferences.
 pub(super) fn answer_cache_query(query: &Message) -> anyhow::Result<Message> {
-    let (operation, argument) = (query.get_field("Operation")?, query.get_field("Argument")?);
+    let operation = query.get_field("Operation")?;
+    let argument = query.get_field("Argument")?;
     let (operation, filter_output): (_, fn(&str) -> String) = match operation {
         "policy" | "show" | "showpkg" | "excluded" => (operation, str::to_owned),
         "dumpavail" => (operation, select_bounded_relations),
@@ -241,7 +251,8 @@ pub(super) fn fetch_archive_binary(
         create_apt_command("apt-get").current_dir(&directory),
         ["download", "--", &argument],
     )?;
-    let archive_path = (fs_err::read_dir(directory.path())?.next())
+    let archive_path = fs_err::read_dir(directory.path())?
+        .next()
         .with_context(|| format!("apt-get did not download {argument}"))??
         .path();
     let sha256 = hash_file(&archive_path)?;
@@ -275,7 +286,8 @@ pub(super) fn run_without_channels<'a>(
     for entry in entries.into_iter().flatten() {
         let entry = entry?;
         let is_channel = fs_err::read_to_string(entry.path()).is_ok_and(|text| {
-            (text.lines().map(str::trim))
+            text.lines()
+                .map(str::trim)
                 .all(|line| line.is_empty() || line.starts_with('#') || line.contains(" hearth:/"))
         });
         if !is_channel {
@@ -283,12 +295,17 @@ pub(super) fn run_without_channels<'a>(
         }
     }
     let option = format!("-oDir::Etc::sourceparts={}", directory.path().display());
-    run_program((command.args([&option, "-oAPT::Default-Release="])).args(arguments))
+    run_program(
+        command
+            .args([&option, "-oAPT::Default-Release="])
+            .args(arguments),
+    )
 }
 
 /// Returns each name in the output of `apt-cache policy NAME...`, with its part of that.
 pub(super) fn split_policies(policies: &str) -> Vec<(String, String)> {
-    (Vec::from_iter(policies.lines()).chunk_by(|_, next| next.starts_with(' ')))
+    Vec::from_iter(policies.lines())
+        .chunk_by(|_, next| next.starts_with(' '))
         .filter_map(|lines| Some((lines[0].strip_suffix(':')?.to_owned(), lines.join("\n"))))
         .collect()
 }
@@ -307,7 +324,8 @@ struct VersionEntry<'a> {
 impl<'a> VersionEntry<'a> {
     /// `index_table` is the output of `apt-cache policy`, which resolves an alias such as `stable`.
     fn find_codename(&self, index_table: &'a str) -> &'a str {
-        (index_table.split_once(&format!(" {} {} ", self.uri, self.distribution)))
+        index_table
+            .split_once(&format!(" {} {} ", self.uri, self.distribution))
             .and_then(|(_, rest)| rest.lines().nth(1)?.trim().strip_prefix("release "))
             .and_then(|fields| fields.split(',').find_map(|field| field.strip_prefix("n=")))
             .unwrap_or(self.distribution)
@@ -315,7 +333,8 @@ impl<'a> VersionEntry<'a> {
 }
 
 fn parse_version_table(policy: &str) -> Vec<VersionEntry<'_>> {
-    let (mut entries, mut current_version) = (Vec::new(), None);
+    let mut entries = Vec::new();
+    let mut current_version = None;
     for line in policy
         .lines()
         .skip_while(|line| line.trim() != "Version table:")
@@ -360,7 +379,8 @@ fn list_archive_versions<'a>(policy: &'a str, index_table: &'a str) -> Vec<&'a s
                     && find_release(other) == find_release(entry)
             })
     };
-    (entries.iter())
+    entries
+        .iter()
         .filter(|entry| is_preferred(entry) || is_update(entry))
         .map(|entry| entry.version)
         .collect()

@@ -41,9 +41,13 @@ impl ForeignInstances {
 
     /// Returns `NAME:ARCHITECTURE` and `NAME` of each instance.
     pub(super) fn list_names(&self) -> BTreeSet<String> {
-        (self.0.iter())
+        self.0
+            .iter()
             .flat_map(|(name, instances)| {
-                (instances.keys().map(move |each| format!("{name}:{each}"))).chain([name.clone()])
+                instances
+                    .keys()
+                    .map(move |each| format!("{name}:{each}"))
+                    .chain([name.clone()])
             })
             .collect()
     }
@@ -52,7 +56,8 @@ impl ForeignInstances {
         for (name, instances) in &mut self.0 {
             for (architecture, instance) in instances {
                 instance.archive_stanza = stanzas.remove(&format!("{name}:{architecture}"));
-                instance.native_archive_version = (stanzas.get(name))
+                instance.native_archive_version = stanzas
+                    .get(name)
                     .and_then(|stanza| parse_version(stanza.get_value("Version")));
             }
         }
@@ -75,9 +80,9 @@ impl ForeignInstances {
         name: &str,
         source_version: &str,
     ) -> Result<Vec<&Control>, String> {
-        (self.0.get(name).into_iter().flatten())
+        self.0.get(name).into_iter().flatten()
             .map(|(architecture, instance)| {
-                (instance.archive_stanza.as_ref().filter(|each| each.get_source_version() == source_version))
+                instance.archive_stanza.as_ref().filter(|each| each.get_source_version() == source_version)
                     .ok_or_else(|| format!("would remove {name}:{architecture}, of which the archive has no build of {source_version}"))
             })
             .collect()
@@ -86,16 +91,20 @@ impl ForeignInstances {
     /// Whether an instance of `name` is installed as `version`, which hides a later file of the
     /// archive. See [`Control::adopt_versions`].
     pub(crate) fn has_hidden_rebuild(&self, name: &str, version: &str) -> bool {
-        (self.0.get(name).into_iter().flat_map(BTreeMap::values)).any(|instance| {
-            instance.archive_stanza.as_ref().is_some_and(|stanza| {
-                let installed_version = instance.installed.get_value(ARCHIVE_VERSION_KEY);
-                let archive_version = parse_version(stanza.get_value("Version"));
-                instance.installed.get_value("Version") == version
-                    && !installed_version.is_empty()
-                    && parse_version(installed_version) < archive_version
-                    && archive_version < parse_version(version)
+        self.0
+            .get(name)
+            .into_iter()
+            .flat_map(BTreeMap::values)
+            .any(|instance| {
+                instance.archive_stanza.as_ref().is_some_and(|stanza| {
+                    let installed_version = instance.installed.get_value(ARCHIVE_VERSION_KEY);
+                    let archive_version = parse_version(stanza.get_value("Version"));
+                    instance.installed.get_value("Version") == version
+                        && !installed_version.is_empty()
+                        && parse_version(installed_version) < archive_version
+                        && archive_version < parse_version(version)
+                })
             })
-        })
     }
 
     /// Returns the highest version of the archive's rebuilds that apt prefers to `build` only for another
@@ -103,7 +112,9 @@ impl ForeignInstances {
     fn find_higher_rebuild(&self, name: &str, build: &Build) -> Option<&str> {
         let source_version = build.offer.as_ref()?.get_source_version();
         let offered_version = parse_version(&build.apt_version);
-        (self.0.get(name)?.values())
+        self.0
+            .get(name)?
+            .values()
             .filter(|instance| instance.native_archive_version < offered_version)
             .filter_map(|instance| instance.archive_stanza.as_ref())
             .filter(|stanza| stanza.get_source_version() == source_version)
@@ -140,10 +151,8 @@ impl ForeignInstances {
         binary: &OutputRef,
         build: Option<&Build>,
     ) -> anyhow::Result<()> {
-        let (name, offer) = (
-            binary.output.as_str(),
-            build.and_then(|build| build.offer.as_ref()),
-        );
+        let name = binary.output.as_str();
+        let offer = build.and_then(|build| build.offer.as_ref());
         for architecture in self.list_architectures(name) {
             if offer.is_none_or(|offer| !offer.foreign_architectures.contains(&architecture)) {
                 bail!(

@@ -21,7 +21,10 @@ pub(super) struct HistoryFile {
 impl HistoryFile {
     pub(super) fn read(client: &Client, channel: &ChannelName) -> anyhow::Result<Self> {
         let network = client.get_genesis().compute_network_id();
-        let directory = (client.get_directories().data).join(format!("{DIRECTORY_NAME}/{network}"));
+        let directory = client
+            .get_directories()
+            .data
+            .join(format!("{DIRECTORY_NAME}/{network}"));
         Self::read_from_directory(&directory, channel)
     }
 
@@ -30,11 +33,11 @@ impl HistoryFile {
         let directory = Directories::under(&get_state_directory(home))
             .data
             .join(DIRECTORY_NAME);
-        (ignore_not_found(fs_err::read_dir(directory))?
+        ignore_not_found(fs_err::read_dir(directory))?
             .into_iter()
-            .flatten())
-        .map(|entry| Self::read_from_directory(&entry?.path(), channel))
-        .collect()
+            .flatten()
+            .map(|entry| Self::read_from_directory(&entry?.path(), channel))
+            .collect()
     }
 
     /// A missing or damaged history is empty, and is recomputed from the channel's releases.
@@ -42,11 +45,11 @@ impl HistoryFile {
         let path = directory.join(format!("{channel}.json"));
         let bytes = ignore_not_found(fs_err::read(&path))?.unwrap_or_default();
         let mut history: ChannelHistory = serde_json::from_slice(&bytes).unwrap_or_default();
-        (history
+        history
             .values_mut()
-            .flat_map(|binaries| binaries.values_mut()))
-        .flat_map(|binary| &mut binary.builds)
-        .for_each(Build::migrate_raised_version);
+            .flat_map(|binaries| binaries.values_mut())
+            .flat_map(|binary| &mut binary.builds)
+            .for_each(Build::migrate_raised_version);
         Ok(Self {
             path,
             bytes,
@@ -75,7 +78,11 @@ impl HistoryFile {
             for (package, binaries) in Self::read_from_directory(&directory, &channel)?.history {
                 let own_binaries = self.history.entry(package).or_default();
                 for (name, binary) in binaries {
-                    (own_binaries.entry(name).or_default().builds).splice(..0, binary.builds);
+                    own_binaries
+                        .entry(name)
+                        .or_default()
+                        .builds
+                        .splice(..0, binary.builds);
                 }
             }
         }
@@ -94,9 +101,12 @@ impl HistoryFile {
 /// Returns the date for the `Release` that apt requests as `lists/partial/NAME`: the current time, unless
 /// its copy `lists/NAME` has a later date. apt silently ignores a `Release` that is dated before that.
 pub(super) fn compute_release_date(destination: &Path) -> anyhow::Result<String> {
-    let path = (destination.with_file_name("..")).join(destination.file_name().unwrap_or_default());
+    let path = destination
+        .with_file_name("..")
+        .join(destination.file_name().unwrap_or_default());
     let bytes = ignore_not_found(fs_err::read(path))?.unwrap_or_default();
-    let date = (String::from_utf8_lossy(&bytes).lines())
+    let date = String::from_utf8_lossy(&bytes)
+        .lines()
         .filter_map(|line| httpdate::parse_http_date(line.strip_prefix("Date: ")?).ok())
         .fold(SystemTime::now(), SystemTime::max);
     Ok(httpdate::fmt_http_date(date))

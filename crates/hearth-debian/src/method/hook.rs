@@ -48,10 +48,12 @@ pub async fn check_apt_files(
         }
     }
     let list_files = |name: &OutputName| files.get(name.as_str()).into_iter().flatten();
-    let has_revision =
-        (files.values().flatten()).any(|file| split_revision(&file.version).1.is_some());
+    let has_revision = files
+        .values()
+        .flatten()
+        .any(|file| split_revision(&file.version).1.is_some());
     let has_known_version = |file: &HistoryFile| {
-        (file.history.values().flatten()).any(|(name, binary)| {
+        file.history.values().flatten().any(|(name, binary)| {
             list_files(name).any(|file| binary.find_version(&file.version).is_some())
         })
     };
@@ -144,11 +146,13 @@ fn is_file_of_build(
     build: &Build,
     all_channels: &BinaryHistory,
 ) -> anyhow::Result<bool> {
-    let (path, version) = (&file.path, file.version.as_str());
+    let path = &file.path;
+    let version = file.version.as_str();
     let has_revision = version != build.built_version;
-    let sha256 = match has_revision || file.is_foreign {
-        true => read_built_sha256(fs_err::File::open(path)?)?,
-        false => Some(hash_file(path)?),
+    let sha256 = if has_revision || file.is_foreign {
+        read_built_sha256(fs_err::File::open(path)?)?
+    } else {
+        Some(hash_file(path)?)
     };
     let may_be_file = |build: &Build| {
         build.has_version(version)
@@ -157,7 +161,9 @@ fn is_file_of_build(
                     .is_ok_and(|control| control.get_value("SHA256").eq_ignore_ascii_case(sha256))
             })
     };
-    let may_be_other_build = (all_channels.builds.iter())
+    let may_be_other_build = all_channels
+        .builds
+        .iter()
         .any(|other| other.blob_id != build.blob_id && may_be_file(other));
     if may_be_other_build || has_revision && !may_be_file(build) {
         if path.parent() == Some(Path::new(&read_apt_option("Dir::Cache::archives/d")?)) {
@@ -190,7 +196,10 @@ fn check_known_yanks<'a>(
             id: build.blob_id,
             size: 0,
         };
-        let sequence = (build.offer.as_ref()).map_or(build.sequence, |offer| offer.sequence);
+        let sequence = build
+            .offer
+            .as_ref()
+            .map_or(build.sequence, |offer| offer.sequence);
         let siblings = Vec::from_iter(history[&output.package].values().filter_map(|binary| {
             Some(
                 binary

@@ -75,20 +75,18 @@ impl Message {
     }
 
     pub(super) fn get_field(&self, key: &str) -> anyhow::Result<&str> {
-        (self
-            .lines
+        self.lines
             .iter()
-            .find_map(|line| line.strip_prefix(key)?.strip_prefix(": ")))
-        .with_context(|| format!("apt's request lacks the field {key}"))
+            .find_map(|line| line.strip_prefix(key)?.strip_prefix(": "))
+            .with_context(|| format!("apt's request lacks the field {key}"))
     }
 
     /// Returns an option of `601 Configuration`.
     pub(super) fn find_option(&self, name: &str) -> Option<&str> {
-        (self
-            .lines
+        self.lines
             .iter()
-            .filter_map(|line| line.strip_prefix("Config-Item: ")?.split_once('=')))
-        .find_map(|(key, value)| key.eq_ignore_ascii_case(name).then_some(value))
+            .filter_map(|line| line.strip_prefix("Config-Item: ")?.split_once('='))
+            .find_map(|(key, value)| key.eq_ignore_ascii_case(name).then_some(value))
     }
 
     /// apt clears this option if that user cannot write the destination.

@@ -113,20 +113,19 @@ fn serve_request(
     mut output: &mut dyn Write,
     forward: &mut Forwarder<'_>,
 ) -> anyhow::Result<()> {
-    let (uri, destination) = (
-        request.get_field("URI")?,
-        request.get_field("Absolute-Filename")?,
-    );
+    let uri = request.get_field("URI")?;
+    let destination = request.get_field("Absolute-Filename")?;
     let Uri {
         home, file_name, ..
     } = Uri::parse(uri)?;
-    let (path, user) = (Path::new(destination), configuration.find_sandbox_user());
+    let path = Path::new(destination);
+    let user = configuration.find_sandbox_user();
     let sha256 = match Vec::from_iter(file_name.splitn(4, '_'))[..] {
         ["archive", name, versions] => {
-            let (archive_version, version) = (versions
+            let (archive_version, version) = versions
                 .strip_suffix(".deb")
-                .and_then(|text| text.split_once('=')))
-            .with_context(|| format!("expected VERSION=VERSION.deb, got {versions}"))?;
+                .and_then(|text| text.split_once('='))
+                .with_context(|| format!("expected VERSION=VERSION.deb, got {versions}"))?;
             fetch_archive_binary(name, archive_version, path, user, |file, sha256| {
                 write_revised_file(file, sha256, version, path)
             })?
@@ -145,7 +144,8 @@ fn serve_request(
                 &mut responses,
                 forward,
             )?;
-            let (mut responses, mut built_sha256) = (&responses[..], String::new());
+            let mut responses = &responses[..];
+            let mut built_sha256 = String::new();
             while let Some(response) = Message::read(&mut responses)? {
                 ensure!(
                     !response.has_code("400"),
@@ -175,7 +175,10 @@ struct Worker {
 
 impl Worker {
     fn start(mut command: Command, configuration: &Message) -> anyhow::Result<Self> {
-        let mut child = (command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn())
+        let mut child = command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()
             .context("cannot start the method's worker")?;
         let responses = BufReader::new(child.stdout.take().expect("stdout is piped"));
         configuration.write(child.stdin.as_mut().expect("stdin is piped"))?;

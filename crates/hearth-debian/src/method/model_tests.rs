@@ -90,7 +90,8 @@ impl Model {
         let Some(recipe) = &self.recipe else {
             return Vec::new();
         };
-        let (instances, installed) = (&installed.foreign_instances, &installed.controls);
+        let instances = &installed.foreign_instances;
+        let installed = &installed.controls;
         let archive_version = format_archive_version(recipe.fix_count);
         let (version, suffix) = match &recipe.patch_version {
             Some(version) => (version, "+patch.0123abcd"),
@@ -99,7 +100,9 @@ impl Model {
         let mut stanzas = Vec::from(self.list_demo_stanzas());
         stanzas[1] += &format!("\nRebuilds: {}", self.tool_rebuild_count);
         let withholds_library = self.checks_foreign_instances
-            && (instances.list_archive_stanzas("lib", &archive_version)).is_err();
+            && instances
+                .list_archive_stanzas("lib", &archive_version)
+                .is_err();
         if withholds_library {
             let tool = create_control(&stanzas[1], version, 0);
             let is_compatible =
@@ -107,7 +110,8 @@ impl Model {
             stanzas.retain(|stanza| is_compatible && stanza != DEMO_STANZAS[0]);
         }
         let mut offer_build = |control: Control, recipe_version: String| {
-            let (source, name) = (control.get_source_name(), control.get_value("Package"));
+            let source = control.get_source_name();
+            let name = control.get_value("Package");
             let id = BlobRef::from_nar(control.to_string().as_bytes()).id;
             let package_history = self.history.entry(source.parse().unwrap()).or_default();
             let history = package_history.entry(name.parse().unwrap()).or_default();
@@ -147,7 +151,9 @@ impl Model {
 
     /// Returns the highest version of each binary after an `apt update`.
     fn list_candidates(&mut self) -> BTreeMap<String, Control> {
-        let status = (self.installed.values())
+        let status = self
+            .installed
+            .values()
             .map(|control| format!("{control}Status: install ok installed\n\n"));
         let mut installed = InstalledBinaries::parse(&String::from_iter(status));
         let fix_count = self.archive_fix_count;
@@ -157,15 +163,17 @@ impl Model {
             &format_archive_version(fix_count),
             fix_count,
         );
-        (installed.foreign_instances)
+        installed
+            .foreign_instances
             .set_archive_stanzas([i386_file, ("lib".to_owned(), native_file)].into());
         let binaries = self.offer_builds(&installed);
         let builds = BTreeMap::from_iter(
-            (binaries.iter())
+            binaries
+                .iter()
                 .map(|each| (each.output.output.as_str(), each.build.as_ref().unwrap())),
         );
         let mut archive = [
-            (self.list_demo_stanzas())
+            self.list_demo_stanzas()
                 .map(|each| create_control(&each, &format_archive_version(fix_count), fix_count)),
             OTHER_STANZAS.map(|each| create_control(each, &format!("1.{fix_count}"), fix_count)),
         ]
@@ -178,7 +186,8 @@ impl Model {
         let offers = ArchiveOffers::new(&self.history, &installed, &builds);
         let mut names = offers.list_names(&archive);
         let stanzas = HashMap::from_iter(
-            (archive.iter())
+            archive
+                .iter()
                 .filter_map(|each| Some((names.take(each.get_value("Package"))?, each.clone()))),
         );
         let revise = |mut control: Control, version: &str| {
@@ -188,15 +197,17 @@ impl Model {
             control
         };
         let versions = offers.select_versions(&stanzas, &HashMap::new());
-        let from_channel = (builds.iter())
+        let from_channel = builds
+            .iter()
             .filter(|(name, build)| {
-                (versions.get(**name)).is_none_or(|version| {
+                versions.get(**name).is_none_or(|version| {
                     !must_omit_build(&build.apt_version, &stanzas[**name], version)
                 })
             })
             .map(|(_, each)| revise(Control::parse(&each.stanza).unwrap(), &each.apt_version));
-        let from_archive =
-            (versions.iter()).map(|(name, version)| revise(stanzas[*name].clone(), version));
+        let from_archive = versions
+            .iter()
+            .map(|(name, version)| revise(stanzas[*name].clone(), version));
         let mut files = Vec::new();
         for control in from_channel.chain(from_archive).chain(archive.clone()) {
             let name = control.get_value("Package").to_owned();
@@ -208,7 +219,11 @@ impl Model {
             }
             files.push((name, control));
         }
-        files.extend((self.installed.iter()).map(|(name, each)| (name.to_string(), each.clone())));
+        files.extend(
+            self.installed
+                .iter()
+                .map(|(name, each)| (name.to_string(), each.clone())),
+        );
         files.sort_by_key(|(_, control)| parse_version(control.get_value("Version")));
         BTreeMap::from_iter(files)
     }
@@ -232,7 +247,8 @@ fn assert_installable(candidates: &BTreeMap<String, Control>, context: &str) {
 #[test]
 fn full_upgrade_installs_every_security_update_and_removes_nothing() {
     for seed in 0..200 {
-        let (mut random, mut model) = (StdRng::seed_from_u64(seed), Model::default());
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut model = Model::default();
         for step in 0..12 {
             let fix_count = model.archive_fix_count;
             let create_recipe = |patch_version| {
@@ -253,11 +269,12 @@ fn full_upgrade_installs_every_security_update_and_removes_nothing() {
                 4 | 5 => model.archive_fix_count += 1,
                 _ => {}
             }
-            let (candidates, context) =
-                (model.list_candidates(), format!("seed {seed}, step {step}"));
+            let candidates = model.list_candidates();
+            let context = format!("seed {seed}, step {step}");
             let archive_version = format_archive_version(model.archive_fix_count);
             let has_dropped_patch = model.recipe.is_none()
-                && (["lib", "tool", "plugin"].iter())
+                && ["lib", "tool", "plugin"]
+                    .iter()
                     .any(|name| candidates[*name].get_built_version() != archive_version);
             let mut selected = candidates.clone();
             selected.retain(|name, _| !has_dropped_patch || model.installed.contains_key(&**name));
@@ -271,7 +288,9 @@ fn full_upgrade_installs_every_security_update_and_removes_nothing() {
                 native == foreign || !has_both,
                 "{context}: {native} {foreign}"
             );
-            let has_later_upstream = (model.recipe.as_ref())
+            let has_later_upstream = model
+                .recipe
+                .as_ref()
                 .is_some_and(|recipe| recipe.patch_version.as_deref() == Some("2-1"));
             for (name, control) in candidates.iter().filter(|_| !has_later_upstream) {
                 // The method offers the i386 file only while that instance is installed.
@@ -357,7 +376,9 @@ fn one_full_upgrade_installs_compatible_files_and_every_i386_rebuild() {
             let stanzas = upgrade_binaries(&mut model);
             let context = format!("seed {seed}, step {step}\n{}", stanzas.join("\n"));
             let installed = &model.installed;
-            let files = (installed.iter()).map(|(name, each)| (name.to_string(), each.clone()));
+            let files = installed
+                .iter()
+                .map(|(name, each)| (name.to_string(), each.clone()));
             assert_installable(&files.collect(), &context);
             let library = &installed["lib"];
             for name in ["tool", "app"] {
@@ -379,16 +400,23 @@ fn one_full_upgrade_installs_compatible_files_and_every_i386_rebuild() {
                 let is_current = instance.get_value("Rebuilds") == file.get_value("Rebuilds");
                 assert!(is_current || version < archive_version, "{context}");
                 // apt keeps an offered build back if its candidate for i386 is the archive's file.
-                let is_offered = (model.recipe.as_ref())
+                let is_offered = model
+                    .recipe
+                    .as_ref()
                     .is_some_and(|recipe| recipe.fix_count == model.archive_fix_count);
                 assert!(!is_offered || version >= archive_version, "{context}");
             }
             // dpkg's status does not distinguish the archive's file from a patch with its version.
-            let mut builds = (model.history.values().flatten()).flat_map(|(_, each)| &each.builds);
+            let mut builds = model
+                .history
+                .values()
+                .flatten()
+                .flat_map(|(_, each)| &each.builds);
             let archive_version = format_archive_version(model.archive_fix_count);
-            let stanzas = match builds.any(|build| build.has_version(&archive_version)) {
-                true => upgrade_binaries(&mut model),
-                false => stanzas,
+            let stanzas = if builds.any(|build| build.has_version(&archive_version)) {
+                upgrade_binaries(&mut model)
+            } else {
+                stanzas
             };
             let next_stanzas = upgrade_binaries(&mut model);
             assert!(

@@ -14,7 +14,8 @@ const INSTALLED_PRIORITY: i32 = 100;
 
 /// Returns the names among `offers`, a list of `NAME=VERSION`, that a pin keeps from that version.
 pub(super) fn list_excluded_names(offers: &str) -> anyhow::Result<BTreeSet<String>> {
-    let versions: HashMap<_, _> = (offers.split_whitespace())
+    let versions: HashMap<_, _> = offers
+        .split_whitespace()
         .filter_map(|offer| offer.split_once('='))
         .collect();
     let stanzas = versions.iter().map(|(name, version)| {
@@ -24,10 +25,13 @@ pub(super) fn list_excluded_names(offers: &str) -> anyhow::Result<BTreeSet<Strin
     let path = directory.path().join("Packages");
     fs_err::write(&path, String::from_iter(stanzas))?;
     let policies = run_without_channels(
-        (create_apt_command("apt-cache").arg("--with-source")).arg(path),
+        create_apt_command("apt-cache")
+            .arg("--with-source")
+            .arg(path),
         ["policy", "--"].into_iter().chain(versions.keys().copied()),
     )?;
-    Ok((split_policies(&policies).into_iter())
+    Ok(split_policies(&policies)
+        .into_iter()
         .filter_map(|(name, policy)| is_excluded(&policy, versions.get(&*name)?).then_some(name))
         .collect())
 }
@@ -38,14 +42,18 @@ fn is_excluded(policy: &str, offered_version: &str) -> bool {
         let is_index = line.starts_with("      ");
         (is_index, Vec::from_iter(line.split_whitespace()))
     }));
-    let (mut offered_priority, mut min_priority) = (None, Some(0));
+    let mut offered_priority = None;
+    let mut min_priority = Some(0);
     for rows in rows.chunk_by(|_, (is_index, _)| *is_index) {
         match rows[0].1[..] {
             ["***", _, priority] => {
-                let index_priority = (rows[1..].iter())
+                let index_priority = rows[1..]
+                    .iter()
                     .filter_map(|(_, words)| words.first()?.parse().ok())
                     .max();
-                min_priority = (priority.parse().ok())
+                min_priority = priority
+                    .parse()
+                    .ok()
                     .filter(|priority| Some(*priority) != index_priority)
                     .or(Some(INSTALLED_PRIORITY));
             }

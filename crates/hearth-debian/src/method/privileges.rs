@@ -25,10 +25,8 @@ pub(super) fn open_client(home: &Path) -> anyhow::Result<Client> {
     if !state_directory.try_exists()? {
         // The method starts from what this client has verified, so that no answer goes backward.
         let staging = tempfile::tempdir_in(home)?;
-        let (networks, data) = (
-            own_directories.data.join("networks"),
-            staging.path().join("apt/data"),
-        );
+        let networks = own_directories.data.join("networks");
+        let data = staging.path().join("apt/data");
         fs_err::create_dir_all(&data)?;
         if networks.try_exists()? {
             run_program(Command::new("cp").arg("-R").args([networks, data]))?;
@@ -48,7 +46,8 @@ pub(super) fn drop_privileges(client: &Client, user: &str) -> anyhow::Result<Opt
     }
     run_program(Command::new("chown").args(["-R", "--", &format!("{user}:"), "."]))?;
     let metadata = fs_err::metadata(".")?;
-    let (user_id, group_id) = (metadata.uid(), metadata.gid());
+    let user_id = metadata.uid();
+    let group_id = metadata.gid();
     let settings = client.get_settings();
     let mut warning = None;
     for source in &settings.sources {

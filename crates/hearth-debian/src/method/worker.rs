@@ -66,10 +66,10 @@ pub async fn serve_apt_worker(
     output: impl Write,
 ) -> anyhow::Result<()> {
     let configuration = Message::read(&mut input)?.context("expected apt's configuration")?;
-    let retry_count = (configuration
+    let retry_count = configuration
         .find_option("Acquire::Retries")
-        .and_then(|text| text.parse().ok()))
-    .unwrap_or(DEFAULT_RETRY_COUNT);
+        .and_then(|text| text.parse().ok())
+        .unwrap_or(DEFAULT_RETRY_COUNT);
     let mut worker = Worker {
         input,
         output,
@@ -91,10 +91,8 @@ pub async fn serve_apt_worker(
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     let mut failure_counts: HashMap<String, u32> = HashMap::new();
     while let Some(request) = Message::read(&mut worker.input)? {
-        let (uri, path) = (
-            request.get_field("URI")?,
-            Path::new(request.get_field("Absolute-Filename")?),
-        );
+        let uri = request.get_field("URI")?;
+        let path = Path::new(request.get_field("Absolute-Filename")?);
         let result = match &client {
             Ok(client) => worker.create_file(client, uri, path).await,
             Err(error) => Err(anyhow!("{error:#}")),
@@ -208,13 +206,16 @@ impl<R: BufRead, W: Write> Worker<R, W> {
         file.write()?;
         self.warnings.extend(list_warnings(&index));
         let mut packages = String::new();
-        let (mut builds, mut build_stanzas) = (BTreeMap::new(), Vec::new());
+        let mut builds = BTreeMap::new();
+        let mut build_stanzas = Vec::new();
         for Binary { output, build, .. } in &index.binaries {
             let OutputRef { package, output } = output;
             if let Some(build) = build {
                 let stem = format!("{}_{package}_{output}", build.sequence);
-                let version = (build.offer.as_ref()).map_or("", Offer::get_source_version);
-                let instances = (self.installed.foreign_instances)
+                let version = build.offer.as_ref().map_or("", Offer::get_source_version);
+                let instances = self
+                    .installed
+                    .foreign_instances
                     .list_archive_stanzas(output.as_str(), version)
                     .map_err(anyhow::Error::msg)?;
                 let text = format_stanzas(
@@ -237,7 +238,9 @@ impl<R: BufRead, W: Write> Worker<R, W> {
         for (name, version) in offers.select_versions(&archive, &index.replacements) {
             let control = &archive[name];
             let archive_version = control.get_value("Version");
-            match (self.installed.foreign_instances)
+            match self
+                .installed
+                .foreign_instances
                 .list_archive_stanzas(name, control.get_source_version())
             {
                 Ok(instances) => {
@@ -249,7 +252,7 @@ impl<R: BufRead, W: Write> Worker<R, W> {
                         &format_stanzas(channel, control.clone(), stem, &version, &instances)?;
                     self.warnings.extend(offers.format_warning(name, control));
                 }
-                Err(cause) => (self.warnings).push(format!(
+                Err(cause) => self.warnings.push(format!(
                     "not offered: the archive's {name} {archive_version} {cause}"
                 )),
             }
@@ -266,11 +269,15 @@ impl<R: BufRead, W: Write> Worker<R, W> {
     ) -> anyhow::Result<ChannelIndex> {
         let previous_history = history.clone();
         let index = self.select_builds(client, channel, history).await?;
-        let (mut offers, mut has_upgrade) = (String::new(), false);
+        let mut offers = String::new();
+        let mut has_upgrade = false;
         for Binary { output, build, .. } in &index.binaries {
             if let Some(build) = build {
                 offers += &format!("{}={} ", output.output, build.apt_version);
-                has_upgrade |= (self.installed.controls.get(output.output.as_str()))
+                has_upgrade |= self
+                    .installed
+                    .controls
+                    .get(output.output.as_str())
                     .is_some_and(|old| old.get_value("Version") != build.apt_version);
             }
         }
@@ -340,7 +347,8 @@ impl<R: BufRead, W: Write> Worker<R, W> {
         let (name, version) = stem
             .split_once('=')
             .map_or((stem, None), |(name, version)| (name, Some(version)));
-        let (sequence, (source, binary)) = (name.split_once('_'))
+        let (sequence, (source, binary)) = name
+            .split_once('_')
             .and_then(|(sequence, rest)| Some((sequence.parse().ok()?, rest.rsplit_once('_')?)))
             .with_context(|| format!("expected SEQUENCE_SOURCE_BINARY.deb, got {stem}.deb"))?;
         let output: OutputRef = format!("{source}:{binary}").parse()?;
@@ -348,11 +356,18 @@ impl<R: BufRead, W: Write> Worker<R, W> {
         let instances = &self.installed.foreign_instances;
         if !instances.list_architectures(binary).is_empty() {
             let history = HistoryFile::read(client, &channel)?.history;
-            let builds =
-                (history.get(&output.package)).and_then(|binaries| binaries.get(&output.output));
-            let build = (builds.into_iter().flat_map(|binary| &binary.builds)).rfind(|build| {
-                (build.offer.as_ref()).is_some_and(|offer| offer.sequence == sequence)
-            });
+            let builds = history
+                .get(&output.package)
+                .and_then(|binaries| binaries.get(&output.output));
+            let build = builds
+                .into_iter()
+                .flat_map(|binary| &binary.builds)
+                .rfind(|build| {
+                    build
+                        .offer
+                        .as_ref()
+                        .is_some_and(|offer| offer.sequence == sequence)
+                });
             instances.check_installable(&output, build)?;
         }
         let query = Query {
@@ -412,7 +427,9 @@ pub(super) fn create_destination(path: &Path) -> std::io::Result<fs_err::File> {
 /// Returns what weakens the guarantee for the files of `graph`.
 pub(super) fn list_release_warnings(graph: &VerifiedGraph) -> impl Iterator<Item = String> {
     let release = &graph.release;
-    let old_format_warning = (release.domain.is_none())
+    let old_format_warning = release
+        .domain
+        .is_none()
         .then(|| format_old_format_warning(&release.channel, release.sequence));
     format_recency_warning(graph)
         .into_iter()
@@ -487,8 +504,9 @@ fn format_release(channel: &ChannelName, date: &str, packages: &str) -> String {
 }
 
 pub(super) fn hash_file(path: &Path) -> anyhow::Result<String> {
-    let (mut file, mut hasher, mut buffer) =
-        (fs_err::File::open(path)?, Sha256::new(), vec![0; 1 << 16]);
+    let mut file = fs_err::File::open(path)?;
+    let mut hasher = Sha256::new();
+    let mut buffer = vec![0; 1 << 16];
     while let length @ 1.. = file.read(&mut buffer)? {
         hasher.update(&buffer[..length]);
     }

@@ -62,7 +62,8 @@ impl Network {
             request.nonce[0] ^= u8::from(behavior == Behavior::Replayed);
             let mut body = replicas.log.create_confirmation(&request);
             if behavior == Behavior::Inflated {
-                (body.log_size, body.latest_sequence) = (u64::MAX, u64::MAX);
+                body.log_size = u64::MAX;
+                body.latest_sequence = u64::MAX;
             }
             let label = match behavior {
                 Behavior::Down => return Err(StatusCode::NOT_FOUND),
@@ -164,7 +165,8 @@ async fn a_split_of_three_operators_is_pending_and_no_source_can_hide_a_repeated
     for (key, variant) in [(0, 0), (1, 0), (2, 1)] {
         log.add_record(KeyIndex(key), action, Some(variant));
     }
-    let (network, sources) = (Network::start(&log).await, [serve_source(&log).await]);
+    let network = Network::start(&log).await;
+    let sources = [serve_source(&log).await];
     assert_eq!(network.fetch_status(&sources, "lib").await, Status::Pending);
 
     log.add_record(KeyIndex(0), action, Some(1));
@@ -187,7 +189,8 @@ async fn a_refusal_needs_a_majority_of_fresh_replica_signatures() {
     use Behavior::*;
     let (mut log, _) = publish_pair(4, DrawPolicy::DEFAULT);
     log.cosigned_at = Some(get_unix_seconds());
-    let (network, sources) = (Network::start(&log).await, [serve_source(&log).await]);
+    let network = Network::start(&log).await;
+    let sources = [serve_source(&log).await];
     for behaviors in [
         [Honest, Down, Honest, Down, Honest],
         [Inflated, Inflated, Honest, Honest, Honest],
@@ -318,10 +321,8 @@ async fn a_missing_channel_release_or_package_needs_the_log() {
     log.publish_release(&[create_recipe("old", &[])]);
     let old_source = serve_source(&log).await;
     log.publish_release(&[create_recipe("new", &[])]);
-    let (network, sources) = (
-        Network::start(&log).await,
-        [empty_source, old_source, serve_source(&log).await],
-    );
+    let network = Network::start(&log).await;
+    let sources = [empty_source, old_source, serve_source(&log).await];
     let fetch = async |source_count: usize, release_sequence, package| {
         let query = Query {
             release_sequence,
@@ -362,7 +363,8 @@ async fn a_missing_channel_release_or_package_needs_the_log() {
 #[tokio::test]
 async fn the_sources_of_one_query_must_extend_each_other() {
     let (old_log, [mut lib, app]) = build_pair(4);
-    let (mut log, mut forked_log) = (old_log.clone(), old_log.clone());
+    let mut log = old_log.clone();
+    let mut forked_log = old_log.clone();
     lib.retry = 1;
     log.publish_release(&[lib, app]);
     forked_log.delegate_key(OperatorId(0));
@@ -432,7 +434,8 @@ async fn a_withheld_yank_is_noticed_and_a_withdrawn_one_is_gone() {
 async fn the_log_names_the_cause_of_an_invalid_release() {
     let mut log = TestLog::new(4, DrawPolicy::DEFAULT);
     log.publish_release(&[create_recipe("a", &["b"]), create_recipe("b", &["a"])]);
-    let (network, sources) = (Network::start(&log).await, [serve_source(&log).await]);
+    let network = Network::start(&log).await;
+    let sources = [serve_source(&log).await];
     let error = network
         .fetch_graph(&sources, create_query("a"), Recency::Current)
         .await

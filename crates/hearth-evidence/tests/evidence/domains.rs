@@ -32,7 +32,8 @@ fn assert_refused(log: &TestLog, package: &str) {
 #[test]
 fn a_release_has_the_domain_of_its_channel_at_its_index() {
     let (mut log, [lib, _]) = build_pair(4);
-    let (mut dishonest_log, moved) = (log.clone(), [move_to_domain_1(&lib)]);
+    let mut dishonest_log = log.clone();
+    let moved = [move_to_domain_1(&lib)];
     dishonest_log.publish_release(&moved);
     dishonest_log.build_recipe(&moved[0]);
     assert_refused(&dishonest_log, "lib");

@@ -116,7 +116,8 @@ fn unpublished_leaves_are_discarded_and_a_false_checkpoint_is_not_published() {
     let directory = tempfile::tempdir().unwrap();
     let (mut log, _) = build_pair(4);
     log.write_mirror(directory.path());
-    let (published_size, mut other_log) = (log.leaves.len(), log.clone());
+    let published_size = log.leaves.len();
+    let mut other_log = log.clone();
     log.delegate_key(OperatorId(0));
     other_log.delegate_key(OperatorId(1));
 
@@ -193,10 +194,8 @@ fn damage_to_an_index_entry_fails_the_lookup_and_hides_no_leaf() {
     // The first index is in the head, and the second in runs.
     for (package_count, file_name) in [(2, "head"), (2100, "index")] {
         let directory = tempfile::tempdir().unwrap();
-        let (mut log, recipes) = (
-            TestLog::new(3, DrawPolicy::DEFAULT),
-            create_tree(package_count),
-        );
+        let mut log = TestLog::new(3, DrawPolicy::DEFAULT);
+        let recipes = create_tree(package_count);
         log.publish_release(&recipes);
         let actions = Vec::from_iter(recipes.iter().map(|recipe| log.build_recipe(recipe)));
         log.write_mirror(directory.path());

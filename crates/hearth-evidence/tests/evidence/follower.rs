@@ -20,10 +20,14 @@ async fn a_mirror_leaves_a_replica_that_corrupts_a_cosignature() {
     log.cosigned_at = Some(1);
     let wrong_cosignature = log.sign_checkpoint().signatures.remove(1);
     log.publish_release(&recipes);
-    let (faulty_id, mut overrides) = (Arc::new(OnceLock::new()), UrlOverrides::default());
+    let faulty_id = Arc::new(OnceLock::new());
+    let mut overrides = UrlOverrides::default();
     for replica in &log.genesis.replicas {
-        let (id, faulty_id, leaves) = (replica.id, faulty_id.clone(), log.leaves.clone());
-        let (mut signed, wrong_cosignature) = (log.sign_checkpoint(), wrong_cosignature.clone());
+        let id = replica.id;
+        let faulty_id = faulty_id.clone();
+        let leaves = log.leaves.clone();
+        let mut signed = log.sign_checkpoint();
+        let wrong_cosignature = wrong_cosignature.clone();
         let get_checkpoint = move || async move {
             if *faulty_id.get_or_init(|| id) == id {
                 signed.signatures[1] = wrong_cosignature;
@@ -52,5 +56,7 @@ async fn a_mirror_leaves_a_replica_that_corrupts_a_cosignature() {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
-    (tokio::time::timeout(Duration::from_secs(30), wait_for_head).await).unwrap();
+    tokio::time::timeout(Duration::from_secs(30), wait_for_head)
+        .await
+        .unwrap();
 }

@@ -80,8 +80,10 @@ fn a_record_by_a_revoked_key_does_not_vouch() {
 #[test]
 fn every_role_rotates_without_a_client_edit_and_old_replicas_stop_counting() {
     let (mut log, recipes) = build_pair(4);
-    let (old_log, old_state) = (log.clone(), create_state(&log, "app"));
-    let (curator, publisher) = (derive_key("new curator"), derive_key("new publisher"));
+    let old_log = log.clone();
+    let old_state = create_state(&log, "app");
+    let curator = derive_key("new curator");
+    let publisher = derive_key("new publisher");
     let curators = Quorum {
         threshold: 1,
         keys: [curator.public_key()].into(),

@@ -237,7 +237,8 @@ fn inconclusive_and_failed_actions_cannot_be_waived() {
     for publish in [publish_pair, publish_v1_pair] {
         let (mut log, [lib, _]) = publish(3, DrawPolicy::DEFAULT);
         let action = log.schedule_recipe(&lib);
-        let (mut failing_log, mut differing_log) = (log.clone(), log.clone());
+        let mut failing_log = log.clone();
+        let mut differing_log = log.clone();
         for key in 0..3 {
             differing_log.add_record(KeyIndex(key), action, Some(key));
             // The one dissenter may be a colluder.

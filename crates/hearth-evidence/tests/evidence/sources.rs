@@ -112,7 +112,8 @@ async fn a_web_server_may_refuse_a_post_in_any_way() {
                 "<html></html>",
             )
         };
-        let router = (Router::new().route(BUNDLE_PATH, post(refuse)))
+        let router = Router::new()
+            .route(BUNDLE_PATH, post(refuse))
             .fallback_service(tower_http::services::ServeDir::new(directory.path()));
         let graph = fetch_package(&log, &[serve_router(router).await], "app").await;
         assert!(graph.unwrap().to_closure().is_ok(), "{status}");
@@ -168,7 +169,9 @@ async fn oversized_and_stalled_responses_end_in_a_refusal() {
     let [start, chunk] = [start, leaf.repeat(32)].map(|bytes| &*bytes.leak());
     let create_chunks = move |chunk_count| {
         let chunks = stream::repeat(chunk).take(chunk_count);
-        (stream::iter([start]).chain(chunks)).map(Ok::<_, std::convert::Infallible>)
+        stream::iter([start])
+            .chain(chunks)
+            .map(Ok::<_, std::convert::Infallible>)
     };
     let send_too_much = move || async move { axum::body::Body::from_stream(create_chunks(200)) };
     let stall_midstream = move || async move {
@@ -265,7 +268,8 @@ async fn a_mirror_follows_the_log_and_rebuilds_damaged_files() {
     );
 
     // That bundle is final, so it may be reused after a record, but not after a release.
-    let (cached_size, action) = (log.leaves.len() as u64, log.schedule_recipe(&recipes[0]));
+    let cached_size = log.leaves.len() as u64;
+    let action = log.schedule_recipe(&recipes[0]);
     log.add_record(hearth_core::KeyIndex(0), action, Some(6));
     wait_for_log(&log).await;
     let graph = fetch_package(&log, &sources, "app").await.unwrap();
@@ -309,7 +313,11 @@ async fn a_mirror_repairs_damage_that_no_request_meets() {
     let service = EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
     assert_eq!(service.get_served_size(), log.leaves.len() as u64);
     let (_sender, receiver) = watch::channel(log.clone());
-    tokio::spawn((service.clone()).follow_log(serve_log(receiver).await, CancellationToken::new()));
+    tokio::spawn(
+        service
+            .clone()
+            .follow_log(serve_log(receiver).await, CancellationToken::new()),
+    );
     let wait_for_repair = async || {
         while !std::fs::read(&leaf_path).is_ok_and(|bytes| bytes == expected_bytes) {
             tokio::time::sleep(Duration::from_millis(20)).await;
@@ -412,7 +420,8 @@ async fn a_source_cannot_add_alter_or_omit_a_match() {
     let (log, _) = build_pair(4);
     let directory = write_mirror(&log);
     let release = crate::verify_package(&log, &Policy::default(), "app").release;
-    let (http, platform) = (create_client(), hearth_core::Platform::get_host());
+    let http = create_client();
+    let platform = hearth_core::Platform::get_host();
     let honest_source = SourceLocation::Directory(directory.path().into());
     let search = async |sources: &[SourceLocation]| {
         search_release(&http, sources, &release, &platform, "").await
@@ -454,7 +463,9 @@ async fn a_server_is_asked_again_for_a_signature_that_the_policy_requires() {
     let mut late_bundle = early_bundle.clone();
     let key = fixture::derive_key(&format!("replica-{}", log.charter.replicas[3].id));
     let signer = hearth_tlog::NoteSigner::new(&log.charter.origin, *key.expose_seed());
-    (late_bundle.checkpoint.signatures)
+    late_bundle
+        .checkpoint
+        .signatures
         .push(signer.sign(&early_bundle.checkpoint.checkpoint.to_string()));
     let bodies = [late_bundle, early_bundle]
         .map(|bundle| hearth_core::encode(&Ok::<_, LookupError>(bundle)));

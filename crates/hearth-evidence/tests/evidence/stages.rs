@@ -59,7 +59,8 @@ fn a_disputed_sibling_blocks_nothing_else() {
         add_doc_output(create_recipe("lib", &[])),
         create_recipe("app", &["lib"]),
     ];
-    let (mut log, policy) = (publish_recipes(400, &recipes), Policy::default());
+    let mut log = publish_recipes(400, &recipes);
+    let policy = Policy::default();
     log.build_recipe_with(
         &recipes[0],
         |_, name, operator| if name.is_default() { 0 } else { operator.0 },
@@ -364,10 +365,8 @@ fn another_platforms_output_is_never_installable() {
 fn a_version_1_client_state_keeps_its_checkpoint_and_acceptances() {
     let (mut log, [lib, _]) = publish_v1_pair(4, DrawPolicy::DEFAULT);
     let action = log.build_recipe(&lib);
-    let (graph, mut expected) = (
-        verify_package(&log, &Policy::default(), "lib"),
-        ClientState::default(),
-    );
+    let graph = verify_package(&log, &Policy::default(), "lib");
+    let mut expected = ClientState::default();
     expected.record_graph(&graph);
     let policy_tag: [u8; 8] = *Policy::default().compute_hash().first_chunk().unwrap();
     let accepted = vec![(

@@ -174,7 +174,8 @@ fn a_bundle_that_would_expand_in_memory_is_refused_while_it_is_decoded() {
     };
     let get_error = |bytes: &[u8]| decode::<Bundle>(bytes).unwrap_err().to_string();
 
-    let (mut bytes, step_count) = (encode(&bundle), 2u32 << 20);
+    let mut bytes = encode(&bundle);
+    let step_count = 2u32 << 20;
     bytes.truncate(bytes.len() - 4);
     bytes.extend(step_count.to_le_bytes());
     bytes.resize(bytes.len() + step_count as usize, 1);

@@ -51,7 +51,10 @@ impl Allowances {
             return hearth_io::remove_tree(&root).map(|()| false);
         }
         let name = format!("{}-{byte_count}", blob.id);
-        let channels = (charter.channels.iter()).filter(|(_, keys)| keys.contains(&signer));
+        let channels = charter
+            .channels
+            .iter()
+            .filter(|(_, keys)| keys.contains(&signer));
         for directory in channels.map(|(channel, _)| root.join(channel.to_string())) {
             if directory.join(&name).exists() {
                 return Ok(true);
@@ -62,7 +65,9 @@ impl Allowances {
                 .flatten()
             {
                 let name = entry?.file_name();
-                let charge = (name.to_str()).and_then(|name| name.split_once('-')?.1.parse().ok());
+                let charge = name
+                    .to_str()
+                    .and_then(|name| name.split_once('-')?.1.parse().ok());
                 total_bytes = total_bytes.saturating_add(charge.unwrap_or(0));
             }
             if total_bytes <= self.shared_bytes / charter.channels.len() as u64

@@ -82,11 +82,10 @@ impl Node {
     }
 
     fn reserve_queue_bytes(&self, body: &[u8]) -> Result<OwnedSemaphorePermit, NodeError> {
-        (self
-            .queued_bytes
+        self.queued_bytes
             .clone()
-            .try_acquire_many_owned(body.len() as u32))
-        .map_err(|_| create_overload_error())
+            .try_acquire_many_owned(body.len() as u32)
+            .map_err(|_| create_overload_error())
     }
 
     /// Commits `seeds`, whose shares this replica has verified, with the next group of appends.

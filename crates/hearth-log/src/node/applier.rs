@@ -55,7 +55,9 @@ pub(crate) fn verify_commands(
             (chunk, receiver)
         }));
         apply(first_chunk, verify_chunk(network, first_chunk)?)?;
-        (later_chunks.into_iter()).try_for_each(|(chunk, receiver)| apply(chunk, receiver.recv()??))
+        later_chunks
+            .into_iter()
+            .try_for_each(|(chunk, receiver)| apply(chunk, receiver.recv()??))
     })
 }
 
@@ -65,9 +67,12 @@ pub(crate) fn apply_command(
     operations: &[Operation],
     validity: &mut impl Iterator<Item = bool>,
 ) -> Result<Vec<AppendResult>, StoreError> {
-    let apply = |(operation, is_valid)| match is_valid {
-        true => machine.apply_operation(operation),
-        false => Ok(Err(Rejection::InvalidSignature)),
+    let apply = |(operation, is_valid)| {
+        if is_valid {
+            machine.apply_operation(operation)
+        } else {
+            Ok(Err(Rejection::InvalidSignature))
+        }
     };
     operations.iter().zip(validity).map(apply).collect()
 }
@@ -81,7 +86,8 @@ impl Applier {
         commands: &[Command],
         mut validity: impl Iterator<Item = bool> + Send + 'static,
     ) -> anyhow::Result<Vec<Bytes>> {
-        let (node, commands) = (self.0.clone(), commands.to_vec());
+        let node = self.0.clone();
+        let commands = commands.to_vec();
         block_on(self.0.state_thread.run_job(move || {
             let apply = |command: &Command| {
                 let operations = decode_command(command)?;
@@ -140,7 +146,8 @@ impl Node {
         if let Some(expected) = &*expected_root
             && applied_index >= expected.get_applied_index()
         {
-            (expected.confirm_replay(machine.get_store()))
+            expected
+                .confirm_replay(machine.get_store())
                 .map_err(|error| self.report_failure(error.into()))?;
             *expected_root = None;
         }
@@ -201,7 +208,8 @@ mod tests {
 
     #[test]
     fn every_chunk_gets_the_validity_of_its_own_operations() {
-        let (network, key) = (NetworkId([1; 32]), SecretKey::from_seed([2; 32]));
+        let network = NetworkId([1; 32]);
+        let key = SecretKey::from_seed([2; 32]);
         let revocation = Revocation {
             operator: OperatorId(0),
             key: key.public_key(),
@@ -222,7 +230,8 @@ mod tests {
                 index,
                 bytes: encode(operations).into(),
             });
-        let (commands, mut chunks) = (Vec::from_iter(commands), Vec::new());
+        let commands = Vec::from_iter(commands);
+        let mut chunks = Vec::new();
         verify_commands(&network, &commands, |chunk, validity| {
             assert_eq!(validity.len(), 100 * chunk.len());
             chunks.push((chunk.to_vec(), validity));

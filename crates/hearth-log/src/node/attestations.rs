@@ -52,15 +52,17 @@ pub(super) async fn sign_attestation(
     if !is_immutable || node.wait_for_size(request.log_size).await.is_err() {
         node.wait_for_barrier().await?;
     }
-    let queue = match is_immutable {
-        true => &node.reads.attestations,
-        false => &node.reads.queries,
+    let queue = if is_immutable {
+        &node.reads.attestations
+    } else {
+        &node.reads.queries
     };
     let attest = move |node: &Node| {
         let log_size = *node.size.borrow();
-        let (is_true, is_latest) = match request.log_size <= log_size {
-            true => node.check_claim(&request.claim, request.log_size)?,
-            false => (false, false),
+        let (is_true, is_latest) = if request.log_size <= log_size {
+            node.check_claim(&request.claim, request.log_size)?
+        } else {
+            (false, false)
         };
         let attestation = Attestation {
             request_hash: request.compute_hash(),
@@ -82,7 +84,8 @@ impl Node {
             Claim::Amendments { count, hash } => {
                 let machine = self.machine.read();
                 let amendments = machine.get_registry().get_amendments();
-                (amendments.split_at_checked(*count as usize))
+                amendments
+                    .split_at_checked(*count as usize)
                     .map_or((false, false), |(claimed, later)| {
                         (hash_amendments(claimed) == *hash, later.is_empty())
                     })
@@ -114,10 +117,12 @@ impl Node {
     /// Returns the hash of the heads after `size` leaves, and whether they are still the heads.
     fn hash_heads_at(&self, size: u64) -> Result<(Hash, bool), StoreError> {
         let machine = self.machine.read();
-        let (state, registry) = (machine.to_log_state(), machine.get_registry());
+        let state = machine.to_log_state();
+        let registry = machine.get_registry();
         let later_count = registry.get_charter().sequence - registry.get_charter_at(size).sequence;
-        let roster_count =
-            (registry.get_roster_updates()).partition_point(|(index, _)| *index < size);
+        let roster_count = registry
+            .get_roster_updates()
+            .partition_point(|(index, _)| *index < size);
         drop(machine);
         let is_latest = later_count == 0
             && roster_count == state.roster_updates.len()
@@ -125,7 +130,8 @@ impl Node {
         let mut releases = BTreeMap::new();
         for (name, (_, latest)) in state.releases {
             // A binary search over the sequences, which tries the latest first.
-            let (mut low, mut high) = (0, latest.body.sequence);
+            let mut low = 0;
+            let mut high = latest.body.sequence;
             let mut sequence = high;
             while low < high {
                 let logged = self.lock_state().get_release(&name, Some(sequence))?;

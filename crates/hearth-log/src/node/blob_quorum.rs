@@ -45,7 +45,11 @@ pub(super) async fn find_missing_blobs(
         distribute_blobs(node, holder_ids, &failed_ids),
     )
     .await;
-    Ok((find_shortfall(node, &missing).await?.holder_ids.into_keys()).collect())
+    Ok(find_shortfall(node, &missing)
+        .await?
+        .holder_ids
+        .into_keys()
+        .collect())
 }
 
 async fn distribute_blobs(
@@ -60,7 +64,10 @@ async fn distribute_blobs(
     let mut calls = Vec::new();
     for replica in &node.get_charter().replicas {
         if replica.id != node.id && !failed_ids.contains(&replica.id) {
-            calls.push((node.consensus).call_peer(replica.id, request.clone(), COPY_TIMEOUT));
+            calls.push(
+                node.consensus
+                    .call_peer(replica.id, request.clone(), COPY_TIMEOUT),
+            );
         }
     }
     join_all(calls).await;
@@ -68,14 +75,14 @@ async fn distribute_blobs(
 }
 
 async fn find_shortfall(node: &Arc<Node>, blobs: &[BlobRef]) -> Result<Shortfall, NodeError> {
-    let (charter, ids) = (
-        node.get_charter(),
-        Vec::from_iter(blobs.iter().map(|blob| blob.id)),
-    );
+    let charter = node.get_charter();
+    let ids = Vec::from_iter(blobs.iter().map(|blob| blob.id));
     let describe = async |replica_id: u64| {
-        let response = match replica_id == node.id {
-            true => node.describe_blobs(ids.clone()).await,
-            false => (node.call_peer(replica_id, &PeerRequest::DescribeBlobs(ids.clone()))).await,
+        let response = if replica_id == node.id {
+            node.describe_blobs(ids.clone()).await
+        } else {
+            node.call_peer(replica_id, &PeerRequest::DescribeBlobs(ids.clone()))
+                .await
         };
         (replica_id, response)
     };
@@ -83,10 +90,11 @@ async fn find_shortfall(node: &Arc<Node>, blobs: &[BlobRef]) -> Result<Shortfall
     for replica in &charter.replicas {
         responses.push(describe(replica.id));
     }
-    let (mut holder_ids, mut failed_ids) = (vec![Vec::new(); blobs.len()], BTreeSet::new());
+    let mut holder_ids = vec![Vec::new(); blobs.len()];
+    let mut failed_ids = BTreeSet::new();
     let majority = charter.get_majority();
     // Stops once a majority holds each blob or lacks it.
-    while (holder_ids.iter()).any(|ids: &Vec<u64>| {
+    while holder_ids.iter().any(|ids: &Vec<u64>| {
         (majority.saturating_sub(responses.len() + failed_ids.len())..majority).contains(&ids.len())
     }) && let Some((replica_id, response)) = responses.next().await
     {
@@ -103,7 +111,10 @@ async fn find_shortfall(node: &Arc<Node>, blobs: &[BlobRef]) -> Result<Shortfall
             "fewer than a majority of replicas answered",
         ));
     }
-    let holder_ids = (blobs.iter().copied().zip(holder_ids))
+    let holder_ids = blobs
+        .iter()
+        .copied()
+        .zip(holder_ids)
         .filter(|(_, ids)| ids.len() < majority)
         .collect();
     Ok(Shortfall {
@@ -123,7 +134,8 @@ impl Node {
     }
 
     pub(super) fn list_sources(&self, replica_ids: BTreeSet<u64>) -> Vec<Source> {
-        (replica_ids.into_iter())
+        replica_ids
+            .into_iter()
             .filter_map(|id| Some(Source::parse(&self.consensus.get_peer_url(id)?)))
             .collect()
     }

@@ -75,10 +75,8 @@ struct UploadState {
 
 pub(super) fn create_router(node: Arc<Node>) -> Router {
     let server = BlobServer::new(node.blobs.clone(), BLOB_CACHE_BYTES, Arc::new(()));
-    let (reads, receiver) = (
-        server.create_router(),
-        BlobReceiver::new(node.blobs.clone()),
-    );
+    let reads = server.create_router();
+    let receiver = BlobReceiver::new(node.blobs.clone());
     let writes = Router::new().route(BLOB_ROUTE, put(put_blob).patch(patch_blob));
     reads.merge(writes.with_state(UploadState {
         charged_receiver: BlobReceiver::new(node.allowances.get_charged_directory()),
@@ -96,9 +94,10 @@ async fn put_blob(
     body: Body,
 ) -> Result<(), NodeError> {
     let (signer, blob) = authorize_upload(&state.node, id, &headers).await?;
-    let directory = match charge_upload(&state.node, signer, blob).await? {
-        true => state.node.allowances.get_charged_directory(),
-        false => state.node.blobs.clone(),
+    let directory = if charge_upload(&state.node, signer, blob).await? {
+        state.node.allowances.get_charged_directory()
+    } else {
+        state.node.blobs.clone()
     };
     Ok(receive_blob(&directory, blob, body).await?)
 }
@@ -116,9 +115,10 @@ async fn patch_blob(
         discard_body(body).await;
         return Ok(Borsh(ChunkResponse::Stored));
     }
-    let receiver = match charge_upload(&state.node, signer, blob).await? {
-        true => &state.charged_receiver,
-        false => &state.receiver,
+    let receiver = if charge_upload(&state.node, signer, blob).await? {
+        &state.charged_receiver
+    } else {
+        &state.receiver
     };
     if let Some(mut upload) = receiver.begin_upload(blob, request.encoding)? {
         state
@@ -157,7 +157,8 @@ async fn authorize_upload(
 ) -> Result<(PublicKey, BlobRef), NodeError> {
     node.check_recovered()?;
     let authorization = UploadAuthorization::from_headers(headers, &node.network, id)?;
-    let (signer, blob) = (authorization.get_signer(), authorization.get_blob());
+    let signer = authorization.get_signer();
+    let blob = authorization.get_blob();
     let is_authorized = || {
         let charter = node.get_charter();
         charter.is_scheduler(&signer)
@@ -185,7 +186,10 @@ async fn authorize_upload(
 
 pub(crate) fn list_required_blobs(operation: &Operation) -> Vec<BlobRef> {
     match operation {
-        Operation::Submit(Submission::Objects(batch)) => (batch.body.objects.iter())
+        Operation::Submit(Submission::Objects(batch)) => batch
+            .body
+            .objects
+            .iter()
             .flat_map(|object| match object {
                 Object::Package(package) => package.recipe.list_sources(),
                 Object::Node(_) => Vec::new(),
@@ -280,11 +284,14 @@ impl Node {
         blobs: &[BlobRef],
         sources: Vec<Source>,
     ) -> Result<(), NodeError> {
-        let jobs = (blobs.iter().filter(|blob| !self.blobs.contains(blob.id)))
+        let jobs = blobs
+            .iter()
+            .filter(|blob| !self.blobs.contains(blob.id))
             .map(|blob| (*blob, Destination::Directory(directory.clone())))
             .collect();
         let count_blob = |_| _ = self.metrics.repaired_blobs.inc();
-        (Fetcher::new(self.http.clone(), sources).fetch_many(jobs, count_blob))
+        Fetcher::new(self.http.clone(), sources)
+            .fetch_many(jobs, count_blob)
             .await
             .map_err(NodeError::unavailable)
     }
@@ -296,7 +303,8 @@ impl Node {
         if self.blobs.check_free_space(sizes.sum()).is_ok() {
             return Ok(self.blobs.clone());
         }
-        let (mut unused_blobs, mut start) = (BTreeSet::from_iter(blobs.clone()), 1);
+        let mut unused_blobs = BTreeSet::from_iter(blobs.clone());
+        let mut start = 1;
         while !unused_blobs.is_empty()
             && let Some((commands, next_index)) = self.consensus.read_commands(start).await?
         {
@@ -325,7 +333,8 @@ impl Node {
             .consensus
             .get_peer_url(peer_id)
             .ok_or_else(|| NodeError::unavailable("unknown replica"))?;
-        let ((own_ids, known_digest), mut after) = (self.list_own_blobs().await?, None);
+        let (own_ids, known_digest) = self.list_own_blobs().await?;
+        let mut after = None;
         loop {
             let mut ids: Vec<BlobId> = self
                 .call_peer(
@@ -350,10 +359,12 @@ impl Node {
                     .flatten()
                     .filter(|blob| blob.size <= MAX_BLOB_BYTES);
                 let mut blobs = Vec::from_iter(blobs);
-                let directory = match is_recovery {
-                    true => (self.plan_recovery_copy(&mut blobs).await)
-                        .map_err(NodeError::unavailable)?,
-                    false => self.blobs.clone(),
+                let directory = if is_recovery {
+                    self.plan_recovery_copy(&mut blobs)
+                        .await
+                        .map_err(NodeError::unavailable)?
+                } else {
+                    self.blobs.clone()
                 };
                 if self
                     .fetch_blobs(&directory, &blobs, vec![Source::parse(&url)])

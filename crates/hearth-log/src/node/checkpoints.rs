@@ -104,7 +104,9 @@ fn is_signed_by(charter: &Charter, replica: &Replica, signed: &SignedCheckpoint)
 
 fn add_missing_signers(signed: &mut SignedCheckpoint, earlier: &SignedCheckpoint) {
     for line in &earlier.signatures {
-        let has_signer = (signed.signatures.iter())
+        let has_signer = signed
+            .signatures
+            .iter()
             .any(|other| (&other.name, other.key_id) == (&line.name, line.key_id));
         if !has_signer && signed.signatures.len() < MAX_NOTE_SIGNATURES {
             signed.signatures.push(line.clone());
@@ -175,15 +177,21 @@ async fn publish_proposals(
     late_signers: &Mutex<LateSigners>,
 ) -> Result<(), NodeError> {
     let mut published_size = None;
-    let (mut updates, mut size) = (proposal.subscribe(), node.size.subscribe());
+    let mut updates = proposal.subscribe();
+    let mut size = node.size.subscribe();
     loop {
         let start_time = Instant::now();
         let has_any_majority = |proposal: &Proposal| {
-            (proposal.responses.values())
+            proposal
+                .responses
+                .values()
                 .any(|signed| proposal.count_signers(&signed.checkpoint) >= charter.get_majority())
         };
         let mut majority_timeout = FIRST_MAJORITY_TIMEOUT;
-        while (timeout(majority_timeout, updates.wait_for(has_any_majority)).await).is_err() {
+        while timeout(majority_timeout, updates.wait_for(has_any_majority))
+            .await
+            .is_err()
+        {
             if *size.borrow() > proposal.borrow().checkpoint.size {
                 proposal.send_replace(create_proposal(node, charter).await?);
                 majority_timeout = MAX_MAJORITY_TIMEOUT.min(majority_timeout * 2);
@@ -204,13 +212,12 @@ async fn publish_proposals(
         )
         .await;
         let has_grown = published_size.replace(proposed_size) != Some(proposed_size);
-        let retention = match has_grown {
-            true => wait_for_late_signers(charter, proposal, late_signers, start_time).await,
+        let retention = if has_grown {
+            wait_for_late_signers(charter, proposal, late_signers, start_time).await
+        } else {
             // Mirrors read an idle log's checkpoint again, with all of its signatures.
-            false => {
-                *late_signers.lock() = LateSigners::default();
-                Duration::ZERO
-            }
+            *late_signers.lock() = LateSigners::default();
+            Duration::ZERO
         };
         let min_next_time = (start_time + MIN_CHECKPOINT_INTERVAL).max(Instant::now() + retention);
         let mut next_is_due = std::pin::pin!(async {
@@ -220,10 +227,11 @@ async fn publish_proposals(
             let _ = timeout_at(paced_time, size.wait_for(is_full)).await;
             let has_grown = size.wait_for(|size| *size > proposed_size);
             let has_grown = timeout(COSIGN_INTERVAL, has_grown).await.is_ok();
-            match has_grown {
-                true => Ok(()),
+            if has_grown {
+                Ok(())
+            } else {
                 // A deposed leader must not have an old size cosigned with a new time.
-                false => node.wait_for_barrier().await,
+                node.wait_for_barrier().await
             }
         });
         loop {
@@ -263,9 +271,10 @@ async fn wait_for_late_signers(
     late_signers
         .lock()
         .record_publication(&missing_ids, Instant::now());
-    match overdue_ids.iter().all(|id| missing_ids.contains(id)) {
-        true => Duration::ZERO,
-        false => LATE_SIGNER_RETENTION,
+    if overdue_ids.iter().all(|id| missing_ids.contains(id)) {
+        Duration::ZERO
+    } else {
+        LATE_SIGNER_RETENTION
     }
 }
 
@@ -303,7 +312,9 @@ async fn request_signatures(
 ) {
     let mut updates = proposal.subscribe();
     let is_unsigned = |proposal: &Proposal| !proposal.responses.contains_key(&replica.id);
-    while let Ok((size, root)) = (updates.wait_for(is_unsigned).await)
+    while let Ok((size, root)) = updates
+        .wait_for(is_unsigned)
+        .await
         .map(|proposal| (proposal.checkpoint.size, proposal.checkpoint.root))
     {
         let request = PeerRequest::SyncCheckpoint {
@@ -427,9 +438,10 @@ impl Node {
             )));
         }
         let signed = self.sign_checkpoint(size).await?;
-        Ok(match signed.checkpoint.root == root {
-            true => Ok(signed),
-            false => Err(signed.checkpoint.root),
+        Ok(if signed.checkpoint.root == root {
+            Ok(signed)
+        } else {
+            Err(signed.checkpoint.root)
         })
     }
 
@@ -450,7 +462,8 @@ impl Node {
         if let Err(error) = self.wait_for_size(signed.checkpoint.size).await {
             // A replica that stays behind would otherwise never get a checkpoint that it can serve.
             if let Ok(permit) = self.deferred_checkpoint.clone().try_acquire_owned() {
-                let (node, mut sizes) = (self.clone(), self.size.subscribe());
+                let node = self.clone();
+                let mut sizes = self.size.subscribe();
                 self.spawn(async move {
                     let _ = sizes.wait_for(|size| *size >= signed.checkpoint.size).await;
                     (node.confirm_checkpoint(signed).await, permit).0

@@ -87,8 +87,9 @@ impl Node {
         {
             return Ok(());
         }
-        let received: Vec<Signed<CommitStatement>> =
-            (self.call_peer(peer_id, &PeerRequest::ListCommitStatements)).await?;
+        let received: Vec<Signed<CommitStatement>> = self
+            .call_peer(peer_id, &PeerRequest::ListCommitStatements)
+            .await?;
         let save = move |node: &Node| {
             let hashes = Vec::from_iter(chain.amendments.iter().map(hash_amendment));
             let compute_rank = |signed: &Signed<CommitStatement>| {
@@ -98,7 +99,8 @@ impl Node {
                 )
             };
             let mut saved = node.commit_statements.0.lock();
-            let (mut merged, mut has_changed) = (saved.clone(), false);
+            let mut merged = saved.clone();
+            let mut has_changed = false;
             for signed in received {
                 if merged.get(&signed.signer).map(compute_rank) < Some(compute_rank(&signed))
                     && signed.verify(&node.network).is_ok()
@@ -114,7 +116,9 @@ impl Node {
             let bytes = encode(&Vec::from_iter(merged.values()));
             Ok(write_durable(&path, &bytes).map(|()| *saved = merged))
         };
-        (self.run_blocking(save).await?).map_err(NodeError::unavailable)
+        self.run_blocking(save)
+            .await?
+            .map_err(NodeError::unavailable)
     }
 
     /// A failure stops nothing, because [`run_statement_fetcher`] repeats the request.
@@ -136,7 +140,8 @@ impl Node {
 /// starts the requests at once, because a replica that it removes soon stops being a peer.
 pub(super) async fn run_statement_fetcher(node: Arc<Node>, discovery: Arc<Discovery>) {
     let list_outdated_ids = |node: &Node| {
-        let (epoch, mut peer_ids) = (node.get_applied_epoch(), node.consensus.list_peer_ids());
+        let epoch = node.get_applied_epoch();
+        let mut peer_ids = node.consensus.list_peer_ids();
         let (charter, saved) = (node.get_charter(), node.commit_statements.0.lock());
         for replica in &charter.replicas {
             if let Some(Signed { body, .. }) = saved.get(&replica.key)
@@ -148,7 +153,8 @@ pub(super) async fn run_statement_fetcher(node: Arc<Node>, discovery: Arc<Discov
         }
         Ok(Vec::from_iter(peer_ids))
     };
-    let (mut statuses, mut charters) = (node.consensus.watch_status(), node.charter.subscribe());
+    let mut statuses = node.consensus.watch_status();
+    let mut charters = node.charter.subscribe();
     while let Ok(peer_ids) = node.run_blocking(list_outdated_ids).await {
         if node.consensus.get_status().waiting_for.is_none() {
             node.fetch_commit_statements(&discovery, &peer_ids).await;

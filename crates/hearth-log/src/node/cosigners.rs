@@ -68,8 +68,10 @@ async fn run_cosigner(
     index: usize,
     proposal: &watch::Sender<Proposal>,
 ) {
-    let (cosigner, mut updates) = (&node.cosigners[index], proposal.subscribe());
-    let (mut old_size, mut is_failing) = (0, false);
+    let cosigner = &node.cosigners[index];
+    let mut updates = proposal.subscribe();
+    let mut old_size = 0;
+    let mut is_failing = false;
     loop {
         let needs_signature = |proposal: &Proposal| {
             proposal.has_majority(charter)
@@ -139,9 +141,11 @@ async fn add_checkpoint(
             .context("the cosigner holds a conflicting checkpoint")?;
         result = send_checkpoint(node, cosigner, *old_size, signed).await?;
     }
-    let (body, text) = (result?, signed.checkpoint.to_string());
+    let body = result?;
+    let text = signed.checkpoint.to_string();
     *old_size = signed.checkpoint.size;
-    (String::from_utf8_lossy(&body).lines())
+    String::from_utf8_lossy(&body)
+        .lines()
         .filter_map(|line| line.parse().ok())
         .find(|signature| cosigner.key.verify(&text, signature).is_ok())
         .with_context(|| {

@@ -149,8 +149,9 @@ impl Discovery {
 
     /// Records the summary that `peer_id` has received, whose signer may not reach this replica.
     pub(super) async fn copy_summary(&self, node: &Node, peer_id: u64) -> Result<(), NodeError> {
-        let (epoch, amendments): (u64, Vec<_>) =
-            (node.call_peer(peer_id, &PeerRequest::GetSummarizedAmendments)).await?;
+        let (epoch, amendments): (u64, Vec<_>) = node
+            .call_peer(peer_id, &PeerRequest::GetSummarizedAmendments)
+            .await?;
         self.record_summary(None, epoch, &amendments).await;
         Ok(())
     }
@@ -167,9 +168,10 @@ impl Discovery {
             .await
             .amendments;
         let (summary_epoch, summarized) = &*self.summarized_amendments.lock();
-        let amendments = match *summary_epoch >= epoch && summarized.starts_with(&logged) {
-            true => summarized,
-            false => &logged,
+        let amendments = if *summary_epoch >= epoch && summarized.starts_with(&logged) {
+            summarized
+        } else {
+            &logged
         };
         let member_sets = amendments
             .iter()
@@ -197,7 +199,8 @@ impl Discovery {
         let verify = move || {
             let network = charter.compute_network_id();
             candidates.retain(|amendment| {
-                (charter.apply_amendment(&network, amendment))
+                charter
+                    .apply_amendment(&network, amendment)
                     .map(|amended| charter = amended)
                     .is_ok()
             });
@@ -210,7 +213,8 @@ impl Discovery {
     /// any other, whose end may be uncommitted or abandoned.
     async fn merge_amendments(&self, candidates: Vec<MultiSigned<Amendment>>) {
         let compute_rank = |amendments: &[MultiSigned<Amendment>]| {
-            let is_listed = (self.list_all_replicas(amendments))
+            let is_listed = self
+                .list_all_replicas(amendments)
                 .any(|each| Some(&each.key) == self.joining_key.get());
             (is_listed, amendments.len())
         };
@@ -231,12 +235,19 @@ impl Discovery {
     /// Returns the id of `key` in the newest known charter.
     pub(super) fn find_id(&self, key: PublicKey) -> Option<u64> {
         let chain = self.get_chain();
-        let replica = (chain.charter.replicas.iter()).find(|replica| replica.key == key);
+        let replica = chain
+            .charter
+            .replicas
+            .iter()
+            .find(|replica| replica.key == key);
         replica.map(|replica| replica.id)
     }
 
     fn list_urls(&self) -> Vec<String> {
-        (self.get_chain().charter.replicas.iter())
+        self.get_chain()
+            .charter
+            .replicas
+            .iter()
             .map(|replica| self.url_overrides.resolve_url(&replica.url))
             .collect()
     }
@@ -255,14 +266,16 @@ impl Discovery {
 
     /// Returns the last id that an amendment gave to `key`. A removed replica may still be a voter.
     fn find_amended_id(&self, key: PublicKey) -> Option<u64> {
-        (self.get_chain().amendments.iter().rev()).find_map(|amendment| {
-            match &amendment.body.change {
+        self.get_chain()
+            .amendments
+            .iter()
+            .rev()
+            .find_map(|amendment| match &amendment.body.change {
                 CharterChange::Replicas(replicas) => {
                     Some(replicas.iter().find(|replica| replica.key == key)?.id)
                 }
                 _ => None,
-            }
-        })
+            })
     }
 
     /// Returns the replicas of the genesis and of each of `amendments`, with repetitions.
@@ -280,7 +293,7 @@ impl Discovery {
     /// Returns the replicas' URLs that only earlier charters list.
     pub(super) fn list_former_urls(&self) -> BTreeSet<String> {
         let current_urls = self.list_urls();
-        (self.list_all_replicas(&self.get_chain().amendments))
+        self.list_all_replicas(&self.get_chain().amendments)
             .map(|replica| self.url_overrides.resolve_url(&replica.url))
             .filter(|url| !current_urls.contains(url))
             .collect()
@@ -380,7 +393,9 @@ async fn truncate_chain(node: &Arc<Node>, discovery: Arc<Discovery>) -> Result<(
 }
 
 async fn send_offer(node: Arc<Node>, discovery: Arc<Discovery>, url: String) {
-    let request = (discovery.http.post([&url, KNOWN_AMENDMENTS_PATH].concat()))
+    let request = discovery
+        .http
+        .post([&url, KNOWN_AMENDMENTS_PATH].concat())
         .body(discovery.get_chain().encoded.clone())
         .timeout(EXCHANGE_TIMEOUT);
     // A replica that follows a leader may close the connection without reading the offer.
@@ -439,7 +454,7 @@ pub(super) async fn run_discovery(node: Arc<Node>, discovery: Arc<Discovery>, ke
                     && node.consensus.has_peer_failed(id)
                     && let Some(url) = node.consensus.get_peer_url(id)
                 {
-                    (tasks.entry(id)).or_insert_with(|| {
+                    tasks.entry(id).or_insert_with(|| {
                         node.spawn(send_offer(node.clone(), discovery.clone(), url))
                     });
                 }
@@ -448,7 +463,8 @@ pub(super) async fn run_discovery(node: Arc<Node>, discovery: Arc<Discovery>, ke
     };
     let update_members = async {
         loop {
-            let (chain, mut members) = (discovery.get_chain(), Vec::new());
+            let chain = discovery.get_chain();
+            let mut members = Vec::new();
             discovery.is_waiting.store(is_waiting(), Relaxed);
             if is_waiting() && !chain.amendments.is_empty() {
                 members.extend(chain.charter.replicas.iter().map(Member::from));

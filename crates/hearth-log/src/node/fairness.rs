@@ -43,8 +43,9 @@ impl AddressLimits {
         address: IpAddr,
         body: Body,
     ) -> Result<(Vec<u8>, Option<OwnedSemaphorePermit>), HttpError> {
-        let (mut stream, mut buffer, mut memory_permits) =
-            (body.into_data_stream(), Vec::new(), Vec::new());
+        let mut stream = body.into_data_stream();
+        let mut buffer = Vec::new();
+        let mut memory_permits = Vec::new();
         while let Some(chunk) = stream.try_next().await.map_err(HttpError::bad_request)? {
             let size = buffer.len() + chunk.len();
             if size > MAX_BODY_BYTES {
@@ -117,7 +118,8 @@ mod tests {
 
     #[tokio::test]
     async fn unfinished_bodies_hold_only_the_memory_that_they_fill() {
-        let (limits, address) = (AddressLimits::default(), [192, 0, 2, 1].into());
+        let limits = AddressLimits::default();
+        let address = [192, 0, 2, 1].into();
         let start_request = |sent_size: usize| {
             let prefix = futures::stream::iter([std::io::Result::Ok(vec![0; sent_size])]);
             let body = Body::from_stream(prefix.chain(futures::stream::pending()));

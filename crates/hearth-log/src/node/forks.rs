@@ -66,7 +66,9 @@ pub(super) async fn compare_histories(
     discovery: &Discovery,
     url: &str,
 ) -> Result<(), NodeError> {
-    let request = (discovery.http.post([url, HISTORY_PATH].concat()))
+    let request = discovery
+        .http
+        .post([url, HISTORY_PATH].concat())
         .body(node.sign_summary(discovery).await?)
         .timeout(EXCHANGE_TIMEOUT);
     let response = fetch_borsh(request, MAX_BODY_BYTES).await;
@@ -128,7 +130,9 @@ fn has_statement(
     predicate: impl Fn(&CommitStatement) -> bool,
 ) -> bool {
     own.charter.replicas.iter().any(|replica| {
-        let statement = (summary.statements.iter())
+        let statement = summary
+            .statements
+            .iter()
             .find(|each| each.signer == replica.key && predicate(&each.body));
         statement.is_some_and(|each| each.verify(&node.network).is_ok())
     })
@@ -140,19 +144,24 @@ async fn check_summary(
     summary: Signed<HistorySummary>,
 ) -> Result<(), NodeError> {
     let verify = move |node: &Node| Ok(summary.verify(&node.network).map(|()| summary));
-    let Signed { body, signer, .. } =
-        (node.run_blocking(verify).await?).map_err(hearth_io::HttpError::bad_request)?;
+    let Signed { body, signer, .. } = node
+        .run_blocking(verify)
+        .await?
+        .map_err(hearth_io::HttpError::bad_request)?;
     discovery
         .record_summary(Some(signer), body.epoch, &body.amendments)
         .await;
     let has_ever_listed = |amendments: &[MultiSigned<Amendment>], key| {
-        (discovery.list_all_replicas(amendments)).any(|replica| replica.key == key)
+        discovery
+            .list_all_replicas(amendments)
+            .any(|replica| replica.key == key)
     };
     let is_ahead_of = |own: &OwnHistory| {
-        let outranks = match body.amendments.starts_with(&own.amendments) {
-            true => body.epoch >= own.epoch,
+        let outranks = if body.amendments.starts_with(&own.amendments) {
+            body.epoch >= own.epoch
+        } else {
             // Of two conflicting chains, the fork is the one that never added the signer.
-            false => body.epoch == own.epoch && !has_ever_listed(&own.amendments, signer),
+            body.epoch == own.epoch && !has_ever_listed(&own.amendments, signer)
         };
         outranks && proves_missing_commit(node, &body, own)
     };
@@ -168,8 +177,11 @@ async fn check_summary(
         return Ok(());
     }
     let own_key = node.keys.get_public_key();
-    let is_member =
-        (chain.charter.replicas.iter()).any(|each| (each.id, each.key) == (node.id, own_key));
+    let is_member = chain
+        .charter
+        .replicas
+        .iter()
+        .any(|each| (each.id, each.key) == (node.id, own_key));
     if has_later_epoch && is_member {
         // The next request to or from those replicas makes this one recover from them.
         discovery.record_resumed_charter(chain.charter);
@@ -209,7 +221,10 @@ async fn check_summary(
 
 impl Node {
     pub(super) fn get_applied_epoch(&self) -> u64 {
-        let index = (self.applied_index.load(Relaxed)).max(self.consensus.get_applied_index());
+        let index = self
+            .applied_index
+            .load(Relaxed)
+            .max(self.consensus.get_applied_index());
         self.consensus.get_entry_epoch(index)
     }
 
@@ -236,7 +251,8 @@ impl Node {
             if chain.amendments.len() > amendments.len() {
                 let hashes = Vec::from_iter(chain.amendments.iter().map(hash_amendment));
                 let last_epoch = node.consensus.get_entry_epoch(u64::MAX);
-                let committed_count = (statements.iter())
+                let committed_count = statements
+                    .iter()
                     .filter(|each| last_epoch > epoch && each.body.epoch == last_epoch)
                     .map(|each| each.body.count_common_amendments(&hashes))
                     .max();
@@ -265,7 +281,7 @@ impl Node {
                 epoch: node.consensus.get_entry_epoch(u64::MAX),
             }))
         };
-        (self.run_blocking(read).await?).ok_or_else(|| {
+        self.run_blocking(read).await?.ok_or_else(|| {
             NodeError::unavailable("the Raft log ends before the index, so its epoch is unknown")
         })
     }

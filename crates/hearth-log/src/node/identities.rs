@@ -16,7 +16,8 @@ const MAX_STATUS_BYTES: usize = 64 << 10;
 impl Node {
     /// Describes the amendment that this replica needs if the charter does not match its key file.
     pub(super) fn find_key_mismatch(&self) -> Option<String> {
-        let (charter, (cosigner_key, vrf_key)) = (self.get_charter(), self.keys.get_derived_keys());
+        let charter = self.get_charter();
+        let (cosigner_key, vrf_key) = self.keys.get_derived_keys();
         let listed = charter.replicas.iter().find(|each| each.id == self.id)?;
         ((listed.cosigner_key, listed.vrf_key) != (cosigner_key, vrf_key)).then(|| {
             format!(
@@ -29,7 +30,8 @@ impl Node {
     /// Refuses to change the charter to `replicas` unless a majority of them answer at their URLs with
     /// their keys, among them each whose derived keys change. A single replica's successors may start later.
     pub(super) async fn check_identities(&self, replicas: &[Replica]) -> Result<(), Rejection> {
-        let (charter, mut failures) = (self.get_charter(), Vec::new());
+        let charter = self.get_charter();
+        let mut failures = Vec::new();
         let results = join_all(
             replicas
                 .iter()
@@ -65,16 +67,18 @@ impl Node {
     async fn probe_identity(&self, charter: &Charter, replica: &Replica) -> anyhow::Result<()> {
         // A node need not be able to dial its own URL.
         let is_own_url = replica.id == self.id
-            && (charter.replicas.iter())
+            && charter
+                .replicas
+                .iter()
                 .any(|each| (each.id, &each.url) == (replica.id, &replica.url));
         let derived_keys = if is_own_url {
             Some(self.keys.get_derived_keys())
         } else {
-            let request = (self
+            let request = self
                 .http
-                .get(self.url_overrides.resolve_url(&replica.url) + STATUS_PATH))
-            .header(NETWORK_HEADER, self.network.to_string())
-            .timeout(PROBE_TIMEOUT);
+                .get(self.url_overrides.resolve_url(&replica.url) + STATUS_PATH)
+                .header(NETWORK_HEADER, self.network.to_string())
+                .timeout(PROBE_TIMEOUT);
             let status: ReplicaStatus =
                 serde_json::from_slice(&fetch_bytes(request, MAX_STATUS_BYTES).await?)?;
             anyhow::ensure!(

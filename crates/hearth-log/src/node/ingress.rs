@@ -68,15 +68,17 @@ pub(super) async fn run_ingress(node: Arc<Node>, mut queues: RequestQueues) {
         };
         let is_congested =
             MAX_CONCURRENT_GROUP_COUNT - group_permits.available_permits() > UNPACED_GROUP_COUNT;
-        let (delay, sufficient_length) = match is_congested {
-            true => (CONGESTED_INTERVAL, MAX_GROUP_LENGTH),
-            false => (
+        let (delay, sufficient_length) = if is_congested {
+            (CONGESTED_INTERVAL, MAX_GROUP_LENGTH)
+        } else {
+            (
                 pacer.get_delay(tokio::time::Instant::now()),
                 UNPACED_GROUP_LENGTH,
-            ),
+            )
         };
         let mut deadline = std::pin::pin!(tokio::time::sleep(delay));
-        let (mut length, mut bytes) = (first.get_length(), first.get_bytes());
+        let mut length = first.get_length();
+        let mut bytes = first.get_bytes();
         let mut requests = vec![first];
         while length < MAX_GROUP_LENGTH && bytes < MAX_GROUP_BYTES {
             let request = match unconstrained(queues.receive_request())

@@ -49,10 +49,8 @@ struct Process {
 
 /// Runs a replica until `shutdown` or a disk failure.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
-    let (genesis, key) = (
-        read_trust_file(&config.trust_file)?,
-        read_key_file(&config.key_file)?,
-    );
+    let genesis = read_trust_file(&config.trust_file)?;
+    let key = read_key_file(&config.key_file)?;
     let data_directory = &config.data_directory.clone();
     let _lock = DirectoryLock::acquire(data_directory)?;
     layout::check_fork_marker(data_directory)?;
@@ -67,9 +65,10 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         key,
         recovering: None,
         continuation: None,
-        listen_duration: match is_new_network {
-            true => Duration::ZERO,
-            false => MIN_LISTEN_DURATION,
+        listen_duration: if is_new_network {
+            Duration::ZERO
+        } else {
+            MIN_LISTEN_DURATION
         },
     };
     let mut rebuild_count = 0;
@@ -175,8 +174,8 @@ async fn run_once(process: &mut Process, stop: CancellationToken) -> anyhow::Res
     let has_diverged = node.has_diverged.load(Relaxed);
     let is_clean = failure.is_none() && result.is_ok();
     let close = move || {
-        let (applied_index, mut machine) =
-            (node.applied_index.into_inner(), node.machine.into_inner());
+        let applied_index = node.applied_index.into_inner();
+        let mut machine = node.machine.into_inner();
         // The snapshot spares the next start a replay.
         is_clean
             .then(|| machine.save().sync(applied_index))
@@ -205,12 +204,11 @@ async fn open_node(
         continuation,
         ..
     } = process;
-    let (layout, http) = (
-        Layout::new(&config.data_directory),
-        build_client(&ClientOptions::default())?,
-    );
+    let layout = Layout::new(&config.data_directory);
+    let http = build_client(&ClientOptions::default())?;
     let cosigners = cosigners::parse_cosigners(&config.options.cosigners)?;
-    let (index_directory, owned_genesis) = (layout.index_directory, genesis.clone());
+    let index_directory = layout.index_directory;
+    let owned_genesis = genesis.clone();
     let open_machine = move || {
         let mut machine = LogMachine::open(&owned_genesis, DiskLogStore::open(&index_directory)?)?;
         let applied_index = machine.get_store().read_applied_index()?;
@@ -243,7 +241,8 @@ async fn open_node(
         None => hearth_transfer::run_blocking(open_consensus).await?,
     };
     *recovering = Some((id, consensus.clone()));
-    let (size, metrics) = (machine.get_store().count_leaves(), metrics::Metrics::new());
+    let size = machine.get_store().count_leaves();
+    let metrics = metrics::Metrics::new();
     metrics.log_size.set(size as i64);
     let blobs = blobs::open_blob_directory(&config.data_directory)
         .context("cannot open the blob directory")?;
@@ -313,8 +312,9 @@ async fn find_own_id(
     let message =
         "the charter lists no replica with this key; waiting for an amendment that adds it";
     tracing::warn!(%key, "{message}");
-    let router =
-        (discovery.create_router()).fallback(async move || HttpError::unavailable(message));
+    let router = discovery
+        .create_router()
+        .fallback(async move || HttpError::unavailable(message));
     let stop = CancellationToken::new();
     let serve = Listener::bind(config.listen, config.tls.as_ref())?.serve(router, stop.clone());
     let wait = async {
@@ -329,7 +329,8 @@ fn create_router(
     discovery: Arc<Discovery>,
     listen_deadline: Instant,
 ) -> axum::Router {
-    let (peer_node, health_node) = (node.clone(), node.clone());
+    let peer_node = node.clone();
+    let health_node = node.clone();
     let check_health = move || {
         health_node
             .check_recovered()
@@ -337,7 +338,10 @@ fn create_router(
         if let Some(cause) = health_node.consensus.find_service_failure() {
             return Err(cause.to_owned());
         }
-        match (health_node.consensus.get_status().waiting_for)
+        match health_node
+            .consensus
+            .get_status()
+            .waiting_for
             .or_else(|| health_node.find_key_mismatch())
         {
             Some(cause) => Err(format!("waiting for {cause}")),
@@ -372,10 +376,16 @@ async fn recover(
     listen_deadline: Instant,
 ) -> anyhow::Result<Recovered> {
     'recovery: loop {
-        let expected_index =
-            (node.expected_root.lock().as_ref()).map_or(0, ExpectedRoot::get_applied_index);
+        let expected_index = node
+            .expected_root
+            .lock()
+            .as_ref()
+            .map_or(0, ExpectedRoot::get_applied_index);
         let derived_index = expected_index.max(node.applied_index.load(Relaxed));
-        let recovered = (node.consensus.recover(derived_index, listen_deadline)).await?;
+        let recovered = node
+            .consensus
+            .recover(derived_index, listen_deadline)
+            .await?;
         for peer_id in recovered.peer_ids.iter().filter(|id| **id != node.id) {
             if let Err(error) = node.copy_blobs(*peer_id, true).await {
                 tracing::warn!(peer_id, %error, "cannot copy blobs during recovery");
@@ -409,7 +419,8 @@ async fn recover(
 
 /// Runs the seeder and the checkpointer while this replica leads.
 async fn run_leader_tasks(node: Arc<Node>) {
-    let (mut statuses, mut charters) = (node.consensus.watch_status(), node.charter.subscribe());
+    let mut statuses = node.consensus.watch_status();
+    let mut charters = node.charter.subscribe();
     loop {
         let is_leader = statuses.borrow_and_update().role == Role::Leader;
         let charter = charters.borrow_and_update().clone();

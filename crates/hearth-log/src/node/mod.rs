@@ -150,9 +150,10 @@ impl Node {
     }
 
     fn check_running(&self) -> Result<(), NodeError> {
-        match self.stop.is_cancelled() {
-            true => Err(NodeError::unavailable("the replica is stopping")),
-            false => Ok(()),
+        if self.stop.is_cancelled() {
+            Err(NodeError::unavailable("the replica is stopping"))
+        } else {
+            Ok(())
         }
     }
 

@@ -53,7 +53,8 @@ mod tests {
     #[test]
     fn a_burst_is_free_and_a_delay_never_exceeds_one_interval() {
         for (open_action_count, interval_ms, burst_count) in [(1, 2, 512), (40_000, 16, 64)] {
-            let (now, interval) = (Instant::now(), compute_command_interval(open_action_count));
+            let now = Instant::now();
+            let interval = compute_command_interval(open_action_count);
             let mut pacer = Pacer::new(now);
             for index in 0..1_000 {
                 let expected_ms = if index <= burst_count { 0 } else { interval_ms };

@@ -132,7 +132,8 @@ impl Buckets {
             return true;
         }
         let refill = now.saturating_duration_since(*update_time).as_secs_f64() * per_second as f64;
-        (*tokens, *update_time) = ((*tokens + refill).min(burst as f64), now.max(*update_time));
+        *tokens = (*tokens + refill).min(burst as f64);
+        *update_time = now.max(*update_time);
         let is_affordable = *tokens >= cost as f64;
         if is_affordable {
             *tokens -= cost as f64;
@@ -157,7 +158,8 @@ mod tests {
             },
             ..Options::default()
         };
-        let (mut buckets, start) = (Buckets::default(), Instant::now());
+        let mut buckets = Buckets::default();
+        let start = Instant::now();
         let mut charge = |operator, cost, seconds| {
             buckets.try_charge(
                 &options,

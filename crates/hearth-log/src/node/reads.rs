@@ -86,7 +86,7 @@ impl EntryQueue {
     ) -> Result<OwnedSemaphorePermit, HttpError> {
         let permit = self.addresses.get_semaphore(address).acquire_owned();
         let permit = tokio::time::timeout(MAX_QUEUE_DELAY, permit).await;
-        (permit.ok().and_then(Result::ok)).ok_or_else(|| {
+        permit.ok().and_then(Result::ok).ok_or_else(|| {
             HttpError::overloaded(format!(
                 "{address} has {MAX_ADDRESS_READ_COUNT} reads of entries in progress"
             ))

@@ -23,15 +23,20 @@ pub(super) async fn relay_query(
     State(node): State<Arc<Node>>,
     Borsh(request): Borsh<RelayRequest>,
 ) -> Result<Borsh<Signed<RelayResponse>>, NodeError> {
-    let (id, leader_id) = (request.leader_id, node.consensus.get_status().leader_id);
+    let id = request.leader_id;
+    let leader_id = node.consensus.get_status().leader_id;
     if leader_id != Some(id) || id == node.id {
         return Err(NodeError::NotLeader { leader_id });
     }
-    (node.call_peer(id, &PeerRequest::Relay(request)).await).map(Borsh)
+    node.call_peer(id, &PeerRequest::Relay(request))
+        .await
+        .map(Borsh)
 }
 
 fn decode_query<T: BorshDeserialize>(request: &RelayRequest) -> Result<Borsh<T>, HttpError> {
-    (borsh::from_slice(&request.body).map(Borsh)).map_err(HttpError::bad_request)
+    borsh::from_slice(&request.body)
+        .map(Borsh)
+        .map_err(HttpError::bad_request)
 }
 
 pub(super) async fn sign_relayed_response(
@@ -44,9 +49,9 @@ pub(super) async fn sign_relayed_response(
         RECORDS_PATH => list_records(state, decode_query(&request)?).await?,
         REVOKED_KEYS_PATH => list_revoked_keys(state, decode_query(&request)?).await?,
         BUILD_COUNTS_PATH => list_build_counts(state, decode_query(&request)?).await?,
-        RELEASE_STATUS_PATH => {
-            (sign_release_status(state, decode_query(&request)?).await?).into_response()
-        }
+        RELEASE_STATUS_PATH => sign_release_status(state, decode_query(&request)?)
+            .await?
+            .into_response(),
         _ => return Err(HttpError::bad_request("path names no query that is relayed").into()),
     };
     if !response.status().is_success() {

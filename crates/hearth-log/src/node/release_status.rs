@@ -79,7 +79,9 @@ async fn get_release_progress(
     State(node): State<Arc<Node>>,
     Borsh((channel, query)): Borsh<(ChannelName, ReleaseQuery)>,
 ) -> Result<Borsh<ProgressResponse>, NodeError> {
-    let json = (node.get_release_json((channel.clone(), query, None), Report::is_recent)).await?;
+    let json = node
+        .get_release_json((channel.clone(), query, None), Report::is_recent)
+        .await?;
     let poll_delay =
         node.with_channel_reports(&channel, |reports| reports.reserve_poll(Instant::now()));
     Ok(Borsh(ProgressResponse {

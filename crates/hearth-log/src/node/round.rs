@@ -139,7 +139,8 @@ impl Round {
             && let Slot::Waiting(operation) = slot
         {
             let slot_index = request.next_index;
-            let screened = (machine.screen_operation(operation)?)
+            let screened = machine
+                .screen_operation(operation)?
                 .or_else(|| check_voters(node, operation).err().map(Err));
             let (duplicate, dependency) = match screened {
                 // Waiting for the earlier batch would cost one commit for each batch of a trie.
@@ -220,9 +221,9 @@ fn check_voters(node: &Node, operation: &Operation) -> Result<(), Rejection> {
         let live_ids = node.consensus.list_live_voter_ids();
         let target_ids = BTreeSet::from_iter(replicas.iter().map(|replica| replica.id));
         let required_ids = match check_remaining_majority(replicas, &live_ids) {
-            Ok(()) => {
-                (node.consensus).list_growth_blockers(&target_ids, |id, _| live_ids.contains(&id))
-            }
+            Ok(()) => node
+                .consensus
+                .list_growth_blockers(&target_ids, |id, _| live_ids.contains(&id)),
             Err(_) => &(&voter_ids - &live_ids) & &target_ids,
         };
         if !required_ids.is_empty() {
@@ -247,7 +248,8 @@ fn screen_round(
     requests: &mut [Request],
     is_current: bool,
 ) -> Result<ScreenedRound, StoreError> {
-    let (mut round, mut duplicates) = (Round::default(), Vec::new());
+    let mut round = Round::default();
+    let mut duplicates = Vec::new();
     for (request_index, request) in requests.iter_mut().enumerate() {
         round.screen_request(
             node,
@@ -298,7 +300,9 @@ pub(super) async fn prepare_round(
     mut requests: Vec<Request>,
     is_current: bool,
 ) -> Result<(Vec<Request>, Round), NodeError> {
-    let has_only_records = (requests.iter().flat_map(Request::list_waiting_operations))
+    let has_only_records = requests
+        .iter()
+        .flat_map(Request::list_waiting_operations)
         .all(|operation| operation.get_record().is_some());
     let mut screened = None;
     // Other submissions can take long to screen, which must not occupy the state thread.

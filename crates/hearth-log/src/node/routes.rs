@@ -93,7 +93,8 @@ async fn exchange_heartbeats(
     State(node): NodeState,
     Borsh(heartbeat): Borsh<Signed<Heartbeat>>,
 ) -> Borsh<Vec<Signed<Heartbeat>>> {
-    let (charter, table) = (node.get_charter(), &node.scheduler_heartbeats);
+    let charter = node.get_charter();
+    let table = &node.scheduler_heartbeats;
     table.insert_heartbeat(&node.network, &charter.services.schedulers, &heartbeat);
     Borsh(table.list_heartbeats(&charter.services.schedulers))
 }
@@ -354,7 +355,8 @@ pub(super) async fn list_records(
         .checkpoint
         .size;
     let read_page = move |node: &Node| {
-        let (mut page, mut bytes) = (Vec::new(), 0);
+        let mut page = Vec::new();
+        let mut bytes = 0;
         for action in actions {
             let records = node.machine.read().read_records(action, size)?;
             bytes += borsh::object_length(&records)? as u64;

@@ -24,9 +24,12 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Runs while this replica leads.
 pub(super) async fn run_seeder(node: &Arc<Node>) {
     let mut pending_seeds = node.pending_seeds.subscribe();
-    let (mut started_indexes, mut batches) = (BTreeSet::new(), FuturesUnordered::new());
+    let mut started_indexes = BTreeSet::new();
+    let mut batches = FuturesUnordered::new();
     loop {
-        let batch: Vec<(u64, SeedInput)> = (pending_seeds.borrow_and_update().iter())
+        let batch: Vec<(u64, SeedInput)> = pending_seeds
+            .borrow_and_update()
+            .iter()
             .filter(|(index, _)| {
                 batches.len() < MAX_CONCURRENT_BATCH_COUNT && !started_indexes.contains(*index)
             })
@@ -53,27 +56,30 @@ pub(super) async fn run_seeder(node: &Arc<Node>) {
 
 async fn append_seeds(node: &Arc<Node>, batch: &[(u64, SeedInput)]) -> Result<(), NodeError> {
     if !node.has_latest_rules() {
-        (node.queue_seeds([Operation::Rules(LATEST_RULES_VERSION)])).await?;
+        node.queue_seeds([Operation::Rules(LATEST_RULES_VERSION)])
+            .await?;
     }
     let charter = node.get_charter();
     let indexes: Vec<u64> = batch.iter().map(|(index, _)| *index).collect();
     // Spawned, so that the slower replicas' requests finish and their connections are reused.
     let request_shares = |replica: &Replica| {
-        let (task_node, replica, indexes) = (node.clone(), replica.clone(), indexes.clone());
+        let task_node = node.clone();
+        let replica = replica.clone();
+        let indexes = indexes.clone();
         node.spawn(async move {
-            let proofs = match replica.id == task_node.id {
-                true => task_node.prove_shares(indexes).await,
-                false => {
-                    task_node
-                        .call_peer(replica.id, &PeerRequest::ProveShares(indexes))
-                        .await
-                }
+            let proofs = if replica.id == task_node.id {
+                task_node.prove_shares(indexes).await
+            } else {
+                task_node
+                    .call_peer(replica.id, &PeerRequest::ProveShares(indexes))
+                    .await
             };
             (replica, proofs)
         })
     };
     let mut responses: FuturesUnordered<_> = charter.replicas.iter().map(request_shares).collect();
-    let (mut checks, mut shares_by_replica) = (FuturesUnordered::new(), Vec::new());
+    let mut checks = FuturesUnordered::new();
+    let mut shares_by_replica = Vec::new();
     while shares_by_replica.len() < charter.get_majority() {
         let needs_response = shares_by_replica.len() + checks.len() < charter.get_majority();
         tokio::select! {

@@ -114,7 +114,7 @@ impl<S: LogStore> LogMachine<S> {
             Entry::Objects(batch) => batch.body.objects.iter().any(
                 |object| matches!(object, Object::Package(package) if is_old(package.recipe.get_format())),
             ),
-            Entry::Schedule { schedule, .. } => (schedule.body.actions.iter())
+            Entry::Schedule { schedule, .. } => schedule.body.actions.iter()
                 .filter_map(|(id, _)| self.state.get_unfinished_derivation(id))
                 .any(|derivation| is_old(derivation.format)),
             _ => false,
@@ -249,7 +249,9 @@ impl<S: LogStore> LogMachine<S> {
     fn admit_revocation(&self, signed: &Signed<Revocation>) -> Result<Entry, NoAppend> {
         let Revocation { operator, key } = signed.body;
         self.check_root_key(operator, &signed.signer)?;
-        let existing = (self.get_registry().find_key(&key))
+        let existing = self
+            .get_registry()
+            .find_key(&key)
             .filter(|existing| existing.operator == operator)
             .ok_or_else(|| {
                 Rejection::Invalid(format!(
@@ -303,7 +305,9 @@ impl<S: LogStore> LogMachine<S> {
         };
         let is_package = match batch.get(&id) {
             Some(is_package) => Some(*is_package),
-            None => (self.state.get_object(&id)?)
+            None => self
+                .state
+                .get_object(&id)?
                 .map(|(_, object)| matches!(object, Object::Package(_))),
         };
         Ok(require(
@@ -383,7 +387,8 @@ impl<S: LogStore> LogMachine<S> {
     }
 
     fn admit_seed(&self, proposal: &SeedProposal) -> Result<Entry, NoAppend> {
-        let (entry, charter) = (&proposal.entry, self.get_registry().get_charter());
+        let entry = &proposal.entry;
+        let charter = self.get_registry().get_charter();
         if let Some(index) = SeedKey(entry.schedule_index).read_row(self.get_store())? {
             return Err(NoAppend::Duplicate(index));
         }

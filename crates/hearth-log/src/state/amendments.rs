@@ -52,11 +52,15 @@ fn check_services(services: &Services) -> Result<(), Rejection> {
     })?;
     let mut seen_urls = BTreeSet::new();
     let scheduler_urls = services.schedulers.iter().map(|each| &each.url);
-    (services.mirror_urls.iter().chain(scheduler_urls)).try_for_each(|url| {
-        require(seen_urls.insert(url), || {
-            Rejection::Invalid(format!("the services list {url} twice"))
+    services
+        .mirror_urls
+        .iter()
+        .chain(scheduler_urls)
+        .try_for_each(|url| {
+            require(seen_urls.insert(url), || {
+                Rejection::Invalid(format!("the services list {url} twice"))
+            })
         })
-    })
 }
 
 impl<S: LogStore> LogMachine<S> {
@@ -89,7 +93,11 @@ impl<S: LogStore> LogMachine<S> {
             .max()
             .unwrap_or(0);
         let is_new = |replica: &&Replica| {
-            !(self.get_registry().get_charter().replicas.iter())
+            !self
+                .get_registry()
+                .get_charter()
+                .replicas
+                .iter()
                 .any(|current| (current.id, current.key) == (replica.id, replica.key))
         };
         replicas.iter().filter(is_new).try_for_each(|replica| {
@@ -173,7 +181,8 @@ impl<S: LogStore> LogMachine<S> {
         let Some((domain, next_keys)) = next_domains.get_domain(channel).zip(next_keys) else {
             return Ok(());
         };
-        let (registry, charter) = (self.get_registry(), self.get_registry().get_charter());
+        let registry = self.get_registry();
+        let charter = self.get_registry().get_charter();
         let keeps_domain = registry.get_domains().get_domain(channel) == Some(domain);
         for other in charter.channels.keys() {
             let is_foreign = |key: &&PublicKey| {
@@ -201,10 +210,8 @@ impl<S: LogStore> LogMachine<S> {
         channel: &ChannelName,
         amendment: &MultiSigned<Amendment>,
     ) -> Result<(), NoAppend> {
-        let (charter, domains) = (
-            self.get_registry().get_charter(),
-            self.get_registry().get_domains(),
-        );
+        let charter = self.get_registry().get_charter();
+        let domains = self.get_registry().get_domains();
         let next_keys = match &amendment.body.change {
             CharterChange::Publishers { keys, .. } => Some(keys),
             _ => charter.channels.get(channel),
@@ -229,7 +236,7 @@ impl<S: LogStore> LogMachine<S> {
         // Equal keys resume a suspended domain, also for a channel whose publishers did not sign.
         charter.channels.iter().try_for_each(|(other, keys)| {
             let domain = domains.get_domain(other);
-            let has_published = (self.state.get_channels().get(other))
+            let has_published = self.state.get_channels().get(other)
                 .is_some_and(|latest| latest.release.body.domain == domain);
             let signer_count = amendment.signatures.keys().filter(|key| keys.contains(key)).count();
             let is_allowed =

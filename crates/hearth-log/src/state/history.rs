@@ -14,7 +14,9 @@ impl<S: LogStore> LogMachine<S> {
         log_size: u64,
     ) -> Result<Vec<LoggedRecord>, StoreError> {
         let action = self.state.get_action(&action)?;
-        (action.iter().flat_map(|action| &action.records))
+        action
+            .iter()
+            .flat_map(|action| &action.records)
             .take_while(|summary| summary.leaf_index < log_size)
             .map(|summary| self.read_record(summary))
             .collect()
@@ -38,14 +40,20 @@ impl<S: LogStore> LogMachine<S> {
             return Ok(Vec::new());
         };
         let entry = self.read_entry(index)?;
-        let binding = (entry.to_binding())
+        let binding = entry
+            .to_binding()
             .ok_or_else(|| StoreError::Corrupt(format!("leaf {index} is not a binding")))?;
-        Ok((action.records.iter())
+        Ok(action
+            .records
+            .iter()
             .filter(|record| record.leaf_index.max(index) == leaf_index)
             .filter(|record| record.level == level && record.vote_status != VoteStatus::RevokedKey)
             .map(|record| action.to_vote(record))
             .filter(|vote| {
-                !(vote.outcome.get_outputs()).is_some_and(|run| run.matches(&binding.outputs))
+                !vote
+                    .outcome
+                    .get_outputs()
+                    .is_some_and(|run| run.matches(&binding.outputs))
             })
             .collect())
     }
@@ -63,8 +71,10 @@ impl<S: LogStore> LogMachine<S> {
             spec: None,
             entries: Vec::new(),
         };
-        let Some(mut action) =
-            (self.state.get_action(&id)?).filter(|action| action.schedule_index < log_size)
+        let Some(mut action) = self
+            .state
+            .get_action(&id)?
+            .filter(|action| action.schedule_index < log_size)
         else {
             return Ok((history, None));
         };
@@ -92,14 +102,14 @@ impl<S: LogStore> LogMachine<S> {
             .state
             .get_draw_at(&id, &action, judged_size)
             .and_then(|draw| {
-                let (votes, repeats) = (action.list_votes(), action.list_repeats());
+                let votes = action.list_votes();
+                let repeats = action.list_repeats();
                 let judge = draw.create_judge().with_repeats(&repeats);
                 match binding {
                     Some((_, Content::Local(_), _)) => Some(Verdict::Disputed),
-                    Some((_, content, binding)) => {
-                        (judge.check_outputs(&votes, binding.level, &binding.outputs))
-                            .map(|passage| Verdict::Accepted { content, passage })
-                    }
+                    Some((_, content, binding)) => judge
+                        .check_outputs(&votes, binding.level, &binding.outputs)
+                        .map(|passage| Verdict::Accepted { content, passage }),
                     None => Some(judge.judge_output(&votes, Level::Base, out))
                         .filter(|verdict| !matches!(verdict, Verdict::Accepted { .. })),
                 }

@@ -111,7 +111,10 @@ impl<S: LogStore> LogMachine<S> {
             log_size: self.state.get_size(),
             amendments: registry.get_amendments().to_vec(),
             roster_updates: roster_updates.map(|(_, update)| update.clone()).collect(),
-            releases: (self.state.get_channels().iter())
+            releases: self
+                .state
+                .get_channels()
+                .iter()
                 .map(|(name, channel)| {
                     (name.clone(), (channel.leaf_index, channel.release.clone()))
                 })
@@ -154,7 +157,8 @@ impl<S: LogStore> LogMachine<S> {
         &mut self,
         operations: impl Iterator<Item = &'a Operation>,
     ) -> Result<(), StoreError> {
-        (operations.filter_map(Operation::get_record))
+        operations
+            .filter_map(Operation::get_record)
             .try_for_each(|record| self.state.prefetch_action(record.action))
     }
 

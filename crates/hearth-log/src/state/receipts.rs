@@ -20,7 +20,10 @@ impl<S: LogStore> LogMachine<S> {
             }
             SubmissionRef::Objects(ids) => {
                 for id in ids {
-                    if (self.state.get_object(id)?).is_none_or(|(leaf_index, _)| leaf_index > index)
+                    if self
+                        .state
+                        .get_object(id)?
+                        .is_none_or(|(leaf_index, _)| leaf_index > index)
                     {
                         return Ok(false);
                     }

@@ -26,10 +26,13 @@ impl<S: LogStore> LogMachine<S> {
             signer,
             signature,
         } = signed;
-        let key = (self.get_registry().find_key(signer)).ok_or_else(|| {
+        let key = self.get_registry().find_key(signer).ok_or_else(|| {
             Rejection::Unauthorized(format!("{signer} is not a delegated builder key"))
         })?;
-        let action = (self.state.borrow_action(&record.action)?).ok_or(Rejection::NotScheduled)?;
+        let action = self
+            .state
+            .borrow_action(&record.action)?
+            .ok_or(Rejection::NotScheduled)?;
         let expected_format = action.get_format().to_result_format();
         require(record.format == expected_format, || {
             let [found, expected] = [record.format, expected_format].map(|format| format as u8);
@@ -48,7 +51,10 @@ impl<S: LogStore> LogMachine<S> {
                 || Rejection::Invalid(format!("the action's recipe has no output named {name}")),
             )?;
         }
-        let earlier = (action.records.iter()).filter(|summary| summary.operator == key.operator);
+        let earlier = action
+            .records
+            .iter()
+            .filter(|summary| summary.operator == key.operator);
         if let Some(same) = earlier.clone().find(|summary| {
             (summary.key_index, summary.level) == (key.index, record.level)
                 && *action.get_outcome(summary) == record.outcome
@@ -80,7 +86,9 @@ impl<S: LogStore> LogMachine<S> {
     ) -> Result<Vec<Witness>, StoreError> {
         let first_index = self.state.get_size() - self.recent_signatures.len() as u64;
         let read_witness = |vote: &RecordSummary| {
-            let recent_signature = (vote.leaf_index.checked_sub(first_index))
+            let recent_signature = vote
+                .leaf_index
+                .checked_sub(first_index)
                 .and_then(|index| *self.recent_signatures.get(index as usize)?);
             let signature = match recent_signature {
                 Some(signature) => signature,

@@ -87,7 +87,7 @@ impl<S: LogStore> LogMachine<S> {
         self.state
             .get_draw(id, action)
             .map_or(Verdict::Pending, |draw| {
-                (draw.create_judge()).judge_output(
+                draw.create_judge().judge_output(
                     &action.list_votes(),
                     Level::Base,
                     OutputName::get_default(),
@@ -103,8 +103,11 @@ impl<S: LogStore> LogMachine<S> {
     ) -> Result<(), StoreError> {
         if let Entry::Record(logged) = entry
             && logged.record.format == Format::V1
-            && let Some(output) =
-                (logged.record.outcome.get_outputs()).and_then(|outputs| outputs.get_default())
+            && let Some(output) = logged
+                .record
+                .outcome
+                .get_outputs()
+                .and_then(|outputs| outputs.get_default())
         {
             return self.try_append_evidence(&logged.record.action, output);
         }
@@ -127,7 +130,9 @@ impl<S: LogStore> LogMachine<S> {
             }
         }
         accepted.sort_unstable();
-        (accepted.into_iter()).try_for_each(|(_, id, output)| self.try_append_evidence(id, output))
+        accepted
+            .into_iter()
+            .try_for_each(|(_, id, output)| self.try_append_evidence(id, output))
     }
 
     /// Appends the action's `Evidence` entry if it has none, the vouchers of `output` pass the target
@@ -140,7 +145,8 @@ impl<S: LogStore> LogMachine<S> {
             .filter(|action| action.bindings.is_empty())
             && let Some(draw) = self.state.get_draw(id, &action)
             && let Some(passage) =
-                (draw.create_judge()).check_outputs(&action.list_votes(), Level::Base, &outputs)
+                draw.create_judge()
+                    .check_outputs(&action.list_votes(), Level::Base, &outputs)
         {
             let (_, votes) = draw.create_binding(&action, Level::Base, outputs, Some(passage));
             let entry = Entry::EvidenceV1(Evidence {

@@ -21,7 +21,9 @@ impl ExpectedRoot {
     /// A damaged file counts as a missing one, as a damaged index does.
     pub(crate) fn read(data_directory: &Path) -> io::Result<Option<Self>> {
         let bytes = ignore_not_found(fs_err::read(data_directory.join(FILE_NAME)))?;
-        let header = (bytes.as_deref().and_then(<[u8]>::split_last_chunk))
+        let header = bytes
+            .as_deref()
+            .and_then(<[u8]>::split_last_chunk)
             .filter(|(content, checksum)| crc32fast::hash(content).to_le_bytes() == **checksum)
             .and_then(|(content, _)| borsh::from_slice(content).ok());
         Ok(header.map(|header| Self {

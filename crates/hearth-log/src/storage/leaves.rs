@@ -76,7 +76,8 @@ impl LeafFiles {
         let refuse =
             || StoreError::Corrupt(format!("a leaf in {range:?} does not match its checksum"));
         let (start, offsets) = self.read_offsets(range.clone())?;
-        let (mut end, mut parts) = (start, Vec::with_capacity(offsets.len()));
+        let mut end = start;
+        let mut parts = Vec::with_capacity(offsets.len());
         for (next_end, checksum) in offsets {
             if !next_end
                 .checked_sub(end)
@@ -114,7 +115,10 @@ impl LeafFiles {
             return self.read_bundle(tile.get_range(), u64::MAX);
         };
         let range = tile.get_range();
-        let partial_tile = (self.partial_tiles.lock().get(usize::from(level)))
+        let partial_tile = self
+            .partial_tiles
+            .lock()
+            .get(usize::from(level))
             .filter(|partial| partial.offset == range.start * HASH_BYTES)
             .map(|partial| partial.bytes.clone());
         let mut bytes;
@@ -124,11 +128,16 @@ impl LeafFiles {
         } else {
             bytes = self.read_hashes(level, range.start..range.start + TILE_WIDTH)?;
             let mut frontier = Frontier::default();
-            (bytes.as_chunks().0.iter()).for_each(|hash| frontier.push(*hash));
+            bytes
+                .as_chunks()
+                .0
+                .iter()
+                .for_each(|hash| frontier.push(*hash));
             bytes.truncate(((range.end - range.start) * HASH_BYTES) as usize);
             self.read_hashes(level + 1, tile.index..tile.index + 1)? == frontier.compute_root()
         };
-        (is_intact.then_some(bytes))
+        is_intact
+            .then_some(bytes)
             .ok_or_else(|| StoreError::Corrupt(format!("{tile} does not match the tree")))
     }
 

@@ -54,7 +54,9 @@ impl DiskLogStore {
     }
 
     fn read_version(&self) -> Result<u32, StoreError> {
-        Ok((HeaderKey.read_row(self)?).map_or(INDEX_VERSION, |header| header.version))
+        Ok(HeaderKey
+            .read_row(self)?
+            .map_or(INDEX_VERSION, |header| header.version))
     }
 
     /// Whether another version of the program wrote the rows. The leaves are the same in all.
@@ -116,9 +118,10 @@ impl DiskLogStore {
                 }
             }
         }
-        match includes_rows {
-            true => self.rows.hash_rows(),
-            false => Ok(self.compute_root()),
+        if includes_rows {
+            self.rows.hash_rows()
+        } else {
+            Ok(self.compute_root())
         }
     }
 

@@ -160,7 +160,8 @@ async fn no_mirror_is_listed_twice() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_amendments_of_a_channel_are_bounded_in_size_and_rate() {
-    let (mut network, channel) = (Governance::start().await, get_channel());
+    let mut network = Governance::start().await;
+    let channel = get_channel();
     let signer = ("publisher", 0);
     assert_refused(
         network.set_publishers(signer, &channel, 0..33).await,
@@ -191,7 +192,8 @@ async fn the_amendments_of_a_channel_are_bounded_in_size_and_rate() {
 #[tokio::test(flavor = "multi_thread")]
 async fn another_publisher_cannot_move_a_channel_that_has_published() {
     let mut network = Governance::start().await;
-    let (channel, side) = (get_channel(), "side".parse().unwrap());
+    let channel = get_channel();
+    let side = "side".parse().unwrap();
     network
         .set_publishers(("curator", 0), &side, [0])
         .await
@@ -265,10 +267,8 @@ async fn wrong_urls_and_keys_of_running_replicas_are_refused() {
 async fn a_replica_with_a_mistyped_key_is_unhealthy_until_that_is_corrected() {
     let mut network = Governance::start().await;
     let url = network.cluster.urls[3].clone();
-    let (mut replicas, http) = (
-        network.charter.replicas.clone(),
-        network.cluster.http.clone(),
-    );
+    let mut replicas = network.charter.replicas.clone();
+    let http = network.cluster.http.clone();
     replicas[2] = describe_replica(3, &url, &create_key("replica", 3));
     let correct_key = replicas[2].cosigner_key;
     network.cluster.start_replica(3);
@@ -281,16 +281,15 @@ async fn a_replica_with_a_mistyped_key_is_unhealthy_until_that_is_corrected() {
             .unwrap();
         cluster::wait_until("the expected health", async || {
             let response = http.get(format!("{url}/health")).send().await.ok()?;
-            let is_expected = match response.status().is_success() {
-                true => key == correct_key,
-                false => {
-                    key != correct_key
-                        && response
-                            .text()
-                            .await
-                            .ok()?
-                            .contains(&correct_key.to_string())
-                }
+            let is_expected = if response.status().is_success() {
+                key == correct_key
+            } else {
+                key != correct_key
+                    && response
+                        .text()
+                        .await
+                        .ok()?
+                        .contains(&correct_key.to_string())
             };
             is_expected.then_some(())
         })

@@ -140,14 +140,17 @@ async fn a_forwarded_rejection_counts_only_if_a_majority_relays_it() {
         .nth(1)
         .unwrap();
     // Like a follower, it names the leader until it is asked to forward. Then it forges a rejection.
-    let answer = async move |headers: HeaderMap| match headers.contains_key(UNREACHABLE_HEADER) {
-        true => Ok(encode(&vec![AppendResult::Err(
-            Rejection::InvalidSignature,
-        )])),
-        false => Err((
-            StatusCode::MISDIRECTED_REQUEST,
-            [(LEADER_HEADER, leader_index)],
-        )),
+    let answer = async move |headers: HeaderMap| {
+        if headers.contains_key(UNREACHABLE_HEADER) {
+            Ok(encode(&vec![AppendResult::Err(
+                Rejection::InvalidSignature,
+            )]))
+        } else {
+            Err((
+                StatusCode::MISDIRECTED_REQUEST,
+                [(LEADER_HEADER, leader_index)],
+            ))
+        }
     };
     let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), None).unwrap();
     let overrides = UrlOverrides(
@@ -261,7 +264,8 @@ async fn heads_are_attested_while_releases_are_appended() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_amendment_that_the_log_lacks_is_not_adopted() {
     let mut cluster = start_cluster().await;
-    let (genesis, amendment) = (&cluster.network.genesis, create_replacement(&cluster, 3));
+    let genesis = &cluster.network.genesis;
+    let amendment = create_replacement(&cluster, 3);
     let leaves = vec![hearth_core::encode(&Entry::Amendment(amendment.clone()))];
     check_readers(
         &cluster,
@@ -311,7 +315,8 @@ async fn a_replica_of_another_network_serves_no_leaves() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_client_follows_replacements_and_stores_them() {
-    let (mut cluster, directory) = (start_cluster().await, tempfile::tempdir().unwrap());
+    let mut cluster = start_cluster().await;
+    let directory = tempfile::tempdir().unwrap();
     let running_log = create_client(&cluster, &Default::default());
     for index in 3..6 {
         cluster.start_replica(index);

@@ -210,12 +210,10 @@ async fn a_call_ends_when_no_replica_can_answer() {
 
 #[tokio::test]
 async fn a_minority_that_names_its_old_leader_does_not_hold_the_call() {
-    let (follower, leader) = (
-        Script::Follow { leader_id: 0 },
-        Script::Lead {
-            delay: Duration::ZERO,
-        },
-    );
+    let follower = Script::Follow { leader_id: 0 };
+    let leader = Script::Lead {
+        delay: Duration::ZERO,
+    };
     for old_leader in [
         Script::Silent,
         Script::Unavailable,
@@ -301,7 +299,8 @@ async fn a_follower_leaves_a_replica_that_answers_but_is_late() {
         };
         follower.set_attestation(requires_attestation);
         loop {
-            let (started_at, page) = (Instant::now(), follower.fetch_page().await);
+            let started_at = Instant::now();
+            let page = follower.fetch_page().await;
             let age = origin.elapsed() - Duration::from_millis(20 * page.log_size);
             if age + started_at.elapsed() < lag + delay {
                 return;

@@ -198,16 +198,14 @@ async fn dependent_object_batches_share_one_command() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn quotas_are_per_operator_and_replays_are_free() {
-    let (record_quota, schedule_quota) = (
-        Quota {
-            per_second: 0,
-            burst: 3,
-        },
-        Quota {
-            per_second: 0,
-            burst: 5,
-        },
-    );
+    let record_quota = Quota {
+        per_second: 0,
+        burst: 3,
+    };
+    let schedule_quota = Quota {
+        per_second: 0,
+        burst: 5,
+    };
     let mut cluster = Cluster::start(
         1,
         Options {
@@ -248,7 +246,8 @@ async fn a_new_leader_continues_and_a_minority_never_answers_pending() {
     let mut cluster = start_cluster(3).await;
     cluster.accept_actions(0..1).await;
     let leader = cluster.find_leader().await;
-    let (survivor, third) = ((leader + 1) % 3, (leader + 2) % 3);
+    let survivor = (leader + 1) % 3;
+    let third = (leader + 2) % 3;
     cluster.stop_replica(leader).await;
     cluster.accept_actions(1..2).await;
     cluster.wait_for_verdict(survivor, 1, "accepted").await;

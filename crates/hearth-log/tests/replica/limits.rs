@@ -27,7 +27,9 @@ impl Leader {
 
     fn submit(&mut self, submission: Submission) -> AppendResult {
         let operation = Operation::Submit(submission);
-        (self.machine.screen_operation(&operation).unwrap())
+        self.machine
+            .screen_operation(&operation)
+            .unwrap()
             .unwrap_or_else(|| self.machine.apply_operation(&operation).unwrap())
     }
 
@@ -60,7 +62,8 @@ impl Leader {
 #[test]
 fn no_new_key_enters_a_domain_with_an_unfinished_release_of_a_former_channel() {
     for is_superseded in [false, true] {
-        let (mut leader, side) = (Leader::new(), "side".parse::<ChannelName>().unwrap());
+        let mut leader = Leader::new();
+        let side = "side".parse::<ChannelName>().unwrap();
         if is_superseded {
             leader
                 .submit(leader.network.create_release(2, TrieLink::Empty))
@@ -85,7 +88,8 @@ fn no_new_key_enters_a_domain_with_an_unfinished_release_of_a_former_channel() {
 
 #[test]
 fn only_the_curators_renew_the_amendments_of_a_channel() {
-    let (mut leader, channel) = (Leader::new(), get_channel());
+    let mut leader = Leader::new();
+    let channel = get_channel();
     for index in 1..=128 {
         leader
             .set_publishers("publisher", &channel, &[0, index])
@@ -126,10 +130,12 @@ fn no_subscription_exhausts_the_sequences() {
 
 #[test]
 fn many_yanks_are_applied_promptly_and_listed_in_log_order() {
-    let (mut leader, mut expected) = (Leader::new(), std::collections::BTreeMap::new());
+    let mut leader = Leader::new();
+    let mut expected = std::collections::BTreeMap::new();
     let started_at = Instant::now();
     for step in 0..12_000u32 {
-        let (version, is_yanked) = (step * 7 % 9_001, step % 5 != 1);
+        let version = step * 7 % 9_001;
+        let is_yanked = step % 5 != 1;
         let body = Advisory {
             channel: get_channel(),
             package: "tool".parse().unwrap(),

@@ -111,7 +111,8 @@ async fn a_late_honest_report_outvotes_forged_counts() {
     cluster
         .append_all(&cluster.network.create_setup_with_packages(4, 5))
         .await;
-    let (genesis, network) = (cluster.network.genesis.clone(), cluster.network.id);
+    let genesis = cluster.network.genesis.clone();
+    let network = cluster.network.id;
     let fetch_status = async |charter: &hearth_core::Charter| {
         let client = StatusClient::new(cluster.http.clone(), &genesis, charter);
         let result = client
@@ -143,7 +144,8 @@ async fn a_bare_majority_agrees_although_its_building_counts_never_overlap() {
     cluster
         .append_all(&cluster.network.create_setup_with_packages(4, 5))
         .await;
-    let (genesis, network) = (cluster.network.genesis.clone(), cluster.network.id);
+    let genesis = cluster.network.genesis.clone();
+    let network = cluster.network.id;
     let fetch_status = async |charter: &hearth_core::Charter| {
         let client = StatusClient::new(cluster.http.clone(), &genesis, charter);
         let result = client
@@ -172,11 +174,9 @@ async fn one_replica_cannot_falsify_the_progress_bar() {
     cluster
         .append_all(&cluster.network.create_setup_with_packages(4, 5))
         .await;
-    let (genesis, channel, query) = (
-        &cluster.network.genesis,
-        get_channel(),
-        ReleaseQuery::default(),
-    );
+    let genesis = &cluster.network.genesis;
+    let channel = get_channel();
+    let query = ReleaseQuery::default();
     let client = StatusClient::new(cluster.http.clone(), genesis, genesis);
     let mut forged = client
         .fetch_logged_status(&channel, &query)
@@ -216,7 +216,8 @@ async fn one_replica_cannot_falsify_a_release_status() {
     cluster
         .append_all(&cluster.network.create_setup_with_packages(4, 5))
         .await;
-    let (genesis, network) = (cluster.network.genesis.clone(), cluster.network.id);
+    let genesis = cluster.network.genesis.clone();
+    let network = cluster.network.id;
     let fetch_status = async |charter: &hearth_core::Charter| {
         let client = StatusClient::new(cluster.http.clone(), &genesis, charter);
         let result = client

@@ -38,10 +38,8 @@ fn flip_bits(path: &Path, stride: usize) {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_index_is_found_by_fsck_and_rebuilt_by_the_replica() {
     let mut cluster = start_cluster(Options::default()).await;
-    let (expected, directory) = (
-        cluster.fetch_checkpoint(0).await.checkpoint,
-        cluster.get_data_directory(2),
-    );
+    let expected = cluster.fetch_checkpoint(0).await.checkpoint;
+    let directory = cluster.get_data_directory(2);
     let paths = ["/v1/entries?start=0", "/tile/0/000"];
     let expected_bodies = [
         cluster.get(0, paths[0]).await.unwrap(),
@@ -119,7 +117,8 @@ async fn fsck_removes_its_scratch_index_after_a_failure() {
 async fn a_follower_refuses_a_log_that_lacks_its_leaves() {
     let mut cluster = Cluster::start(3, Options::default()).await;
     cluster.append_all(&cluster.network.create_setup(4)).await;
-    let (log, genesis) = (&cluster.log, &cluster.network.genesis);
+    let log = &cluster.log;
+    let genesis = &cluster.network.genesis;
     let entry = Entry::Genesis(genesis.clone().into());
     for (leaf, count, is_prefix) in [
         (vec![7], 1, false),
@@ -216,7 +215,9 @@ async fn wait_for_missing_replica(cluster: &Cluster, missing_id: u64) {
     wait_until(&reason, async || {
         assert!(cluster.get(0, "/health").await.is_err());
         let status = cluster.get(0, "/v1/status").await.ok()?;
-        (String::from_utf8_lossy(&status).contains(&reason)).then_some(())
+        String::from_utf8_lossy(&status)
+            .contains(&reason)
+            .then_some(())
     })
     .await;
 }
@@ -301,7 +302,8 @@ async fn check_recovery_after_summary(receiver_indexes: &[usize], other_indexes:
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restored_founder_recovers_from_a_later_member_or_stops() {
     let mut cluster = Cluster::start(1, Options::default()).await;
-    let (directory, backup) = (cluster.get_data_directory(0), cluster.get_data_directory(9));
+    let directory = cluster.get_data_directory(0);
+    let backup = cluster.get_data_directory(9);
     cluster.fetch_checkpoint(0).await;
     cluster.stop_replica(0).await;
     copy_directory(&directory, &backup);
@@ -375,7 +377,8 @@ async fn a_replacement_replica_gives_shares_and_signatures() {
     .await
     .unwrap();
     assert_eq!((audit.seed_count, audit.evidence_count), (2, 81));
-    let (mut forked, mut larger) = (old_checkpoint, signed);
+    let mut forked = old_checkpoint;
+    let mut larger = signed;
     forked.checkpoint.root[0] ^= 1;
     larger.checkpoint.size += 1;
     let audit_against = async |known| {
@@ -421,7 +424,8 @@ async fn checkpoints_carry_outside_cosignatures_and_outlive_a_failing_cosigner()
         )
     };
     let listener = hearth_io::Listener::bind("127.0.0.1:0".parse().unwrap(), None).unwrap();
-    let (url, shutdown) = (listener.get_url(), hearth_io::CancellationToken::new());
+    let url = listener.get_url();
+    let shutdown = hearth_io::CancellationToken::new();
     let router = axum::Router::new().route("/add-checkpoint", axum::routing::post(add_checkpoint));
     let server = tokio::spawn(listener.serve(router, shutdown.clone()));
     let cosigners = vec![CosignerConfig {
@@ -463,8 +467,11 @@ async fn submit_replacement(
     index: usize,
 ) -> Charter {
     let mut replicas = charter.replicas.clone();
-    let keys =
-        Vec::from_iter((replicas.iter()).map(|replica| create_key("replica", replica.id as u32)));
+    let keys = Vec::from_iter(
+        replicas
+            .iter()
+            .map(|replica| create_key("replica", replica.id as u32)),
+    );
     replicas.retain(|replica| replica.id != old_id);
     let key = create_key("replica", index as u32);
     replicas.push(describe_replica(index as u64, &cluster.urls[index], &key));

@@ -58,7 +58,8 @@ async fn responses_have_the_headers_of_tlog_tiles() {
         );
         if is_compressed {
             assert_eq!(headers["vary"], "accept-encoding");
-            let (body, mut bundle) = (response.bytes().await.unwrap(), Vec::new());
+            let body = response.bytes().await.unwrap();
+            let mut bundle = Vec::new();
             flate2::read::GzDecoder::new(&body[..])
                 .read_to_end(&mut bundle)
                 .unwrap();
@@ -149,7 +150,8 @@ fn the_leader_refuses_to_reuse_a_replica_id() {
 fn the_vrf_reproduces_the_published_vector() {
     let scalar = hex::decode("3431c2b03533e280b23232e280b34e2c3132c2b03238e280b23131e280b34500");
     let secret_key = vrf_r255::SecretKey::from_bytes(scalar.unwrap().try_into().unwrap()).unwrap();
-    let (key, input) = (vrf_r255::PublicKey::from(secret_key), b"c2sp.org/vrf-r255");
+    let key = vrf_r255::PublicKey::from(secret_key);
+    let input = b"c2sp.org/vrf-r255";
     let proof = secret_key.prove(input);
     assert_eq!(
         hex::encode(key.to_bytes()),
@@ -171,21 +173,24 @@ fn the_vrf_reproduces_the_published_vector() {
 /// RFC 9381, sections 5.3 and 5.4.4: only the canonical encodings of a key and a proof verify.
 #[test]
 fn altered_and_noncanonical_shares_are_refused() {
-    let (secret_key, input) = (create_key("replica", 0), [7; 32]);
+    let secret_key = create_key("replica", 0);
+    let input = [7; 32];
     let key = describe_replica(0, "http://a", &secret_key).vrf_key.0;
     let proof = ReplicaKeys::derive(&secret_key).prove_share(&input).0;
     let is_valid =
         |key, proof| VerifiedShare::verify(&input, 0, VrfKey(key), VrfProof(proof)).is_some();
     assert!(is_valid(key, proof));
     for bit in 0..(key.len() + proof.len()) * 8 {
-        let (mut key, mut proof) = (key, proof);
+        let mut key = key;
+        let mut proof = proof;
         *key.iter_mut().chain(&mut proof).nth(bit / 8).unwrap() ^= 1 << (bit % 8);
         assert!(!is_valid(key, proof), "bit {bit}");
     }
     // `s + q` satisfies the verification equations, so only decoding can refuse it.
     let group_order =
         hex::decode("edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010");
-    let (mut unreduced, mut carry) = (proof, 0);
+    let mut unreduced = proof;
+    let mut carry = 0;
     for (byte, addend) in unreduced[48..].iter_mut().zip(group_order.unwrap()) {
         [*byte, carry] = (u16::from(*byte) + u16::from(addend) + u16::from(carry)).to_le_bytes();
     }
@@ -226,7 +231,8 @@ fn the_documented_seed_example_is_what_the_log_derives() {
     machine.apply_operation(&operation).unwrap().unwrap();
     let seed_index = schedule_index + 1;
     let read_leaf = |index| machine.get_store().read_leaf(index).unwrap();
-    let (schedule_leaf, seed_leaf) = (read_leaf(schedule_index), read_leaf(seed_index));
+    let schedule_leaf = read_leaf(schedule_index);
+    let seed_leaf = read_leaf(seed_index);
 
     let network_id = hash_parts("charter", &[&read_leaf(0)[2..]]);
     let leaf_hash = Sha256::new_with_prefix([0])
@@ -242,10 +248,8 @@ fn the_documented_seed_example_is_what_the_log_derives() {
     ];
     let mut outputs = 2u32.to_le_bytes().to_vec();
     for share in shares {
-        let (key, proof) = (
-            network.genesis.replicas[usize::from(share[0])].vrf_key.0,
-            &share[8..],
-        );
+        let key = network.genesis.replicas[usize::from(share[0])].vrf_key.0;
+        let proof = &share[8..];
         values.extend([key.to_vec(), proof.to_vec()]);
         let proof = vrf_r255::Proof::from_bytes(proof.try_into().unwrap()).unwrap();
         outputs.extend(

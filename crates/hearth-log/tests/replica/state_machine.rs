@@ -52,9 +52,10 @@ impl<S: LogStore> Log<S> {
     }
 
     fn apply(&mut self, operation: Operation) -> AppendResult {
-        match verify_operations(&self.network.id, std::slice::from_ref(&operation))[0] {
-            true => self.machine.apply_operation(&operation).unwrap(),
-            false => Err(Rejection::InvalidSignature),
+        if verify_operations(&self.network.id, std::slice::from_ref(&operation))[0] {
+            self.machine.apply_operation(&operation).unwrap()
+        } else {
+            Err(Rejection::InvalidSignature)
         }
     }
 
@@ -334,10 +335,8 @@ fn releases_are_sequential_and_complete() {
             children: [link, TrieLink::Empty],
         })
     };
-    let (id, node) = (
-        recipe.compute_id(),
-        create_node(TrieLink::Package(recipe.compute_id())),
-    );
+    let id = recipe.compute_id();
+    let node = create_node(TrieLink::Package(recipe.compute_id()));
     let root = TrieLink::Node(node.compute_id());
     for objects in [
         vec![node.clone(), recipe.clone()],
@@ -557,7 +556,8 @@ fn a_reopened_disk_store_continues_from_its_snapshot() {
     log.machine.save().sync(7).unwrap();
     log.append_history();
     log.machine.flush(8).unwrap();
-    let (expected_leaves, network) = (log.list_leaves(), log.network);
+    let expected_leaves = log.list_leaves();
+    let network = log.network;
     drop(log.machine);
     let store = DiskLogStore::open(directory.path()).unwrap();
     let applied_index = store.read_applied_index().unwrap();
@@ -583,7 +583,8 @@ fn restarts_and_prefetching_change_no_leaf() {
         log.append_seed();
         // Action 10 is not scheduled, and each record is repeated.
         let operations = Vec::from_iter((0..176).map(|index| {
-            let (builder, action) = (index / 11 % 4, index % 11);
+            let builder = index / 11 % 4;
+            let action = index % 11;
             Operation::Submit(
                 log.network
                     .create_record(builder, action, create_success(action)),
@@ -620,7 +621,8 @@ fn audit_leaves(genesis: &Charter, leaves: &[Vec<u8>]) -> Result<LogAudit, Audit
 fn the_monitor_lists_dissenters_and_refuses_any_altered_leaf() {
     let mut log = Log::new(4);
     log.append_history();
-    let (leaves, genesis) = (log.list_leaves(), &log.network.genesis);
+    let leaves = log.list_leaves();
+    let genesis = &log.network.genesis;
     let audit = audit_leaves(genesis, &leaves).unwrap();
     assert_eq!(
         (audit.record_count, audit.seed_count, audit.evidence_count),

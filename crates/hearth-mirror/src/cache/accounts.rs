@@ -56,8 +56,10 @@ impl Usage {
         }
         // The clock may be wrong, so no day is deleted for its age alone.
         if self.daily_bytes.len() > MAX_STORED_DAY_COUNT
-            && let Some(&oldest) =
-                (self.daily_bytes.keys()).find(|other| other.abs_diff(day) >= LIMITED_DAY_COUNT)
+            && let Some(&oldest) = self
+                .daily_bytes
+                .keys()
+                .find(|other| other.abs_diff(day) >= LIMITED_DAY_COUNT)
         {
             self.daily_bytes.remove(&oldest);
         }
@@ -162,7 +164,8 @@ impl Accounts {
     /// Adds `byte_count` to the usage, and fails if that exceeds the monthly limit.
     pub(super) fn charge_bytes(&self, byte_count: usize) -> Result<(), HttpError> {
         let mut usage = self.usage.lock();
-        let (day, limit) = (get_current_day(), self.limits.max_monthly_bytes);
+        let day = get_current_day();
+        let limit = self.limits.max_monthly_bytes;
         if usage.add_bytes(day, 0) < limit && usage.add_bytes(day, byte_count as u64) <= limit {
             return Ok(());
         }

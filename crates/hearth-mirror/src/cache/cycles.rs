@@ -30,9 +30,10 @@ pub(super) async fn refuse_cycles(
     let mut names = Vec::from_iter(values.iter().filter_map(|value| value.to_str().ok()));
     if names.iter().any(|text| text.contains(&name)) {
         // A fetcher retries after any status but 404, which for evidence would hide an outage.
-        let status = match request.uri().path().starts_with("/blobs/") {
-            true => StatusCode::NOT_FOUND,
-            false => StatusCode::LOOP_DETECTED,
+        let status = if request.uri().path().starts_with("/blobs/") {
+            StatusCode::NOT_FOUND
+        } else {
+            StatusCode::LOOP_DETECTED
         };
         return Err(HttpError::new(
             status,

@@ -54,7 +54,8 @@ impl Upstream {
     }
 
     pub(super) fn set_sources(&self, sources: &[Source]) {
-        *self.urls.write() = (sources.iter())
+        *self.urls.write() = sources
+            .iter()
             .filter(|source| matches!(source.location, SourceLocation::Http(_)))
             .map(|source| source.location.to_string())
             .collect();
@@ -92,7 +93,8 @@ async fn forward_request(
     let preferred_index = &upstream.preferred_indexes[usize::from(method == Method::POST)];
     let mut refusal_status = None;
     let urls = upstream.get_urls();
-    let (first_index, url_count) = (preferred_index.load(Relaxed).min(urls.len()), urls.len());
+    let first_index = preferred_index.load(Relaxed).min(urls.len());
+    let url_count = urls.len();
     let send_request = |index: usize| {
         let url = [&urls[index], path].concat();
         let mut request = upstream
@@ -114,7 +116,9 @@ async fn forward_request(
             Ok(None) => break,
             _ => continue,
         };
-        let is_page = (response.headers().get(header::CONTENT_TYPE))
+        let is_page = response
+            .headers()
+            .get(header::CONTENT_TYPE)
             .is_some_and(|value| value.as_bytes().starts_with(b"text/html"));
         if response.status().is_success() && !is_page {
             preferred_index.store(index, Relaxed);
@@ -145,6 +149,7 @@ fn convert_response(upstream_response: reqwest::Response) -> Result<Response, Ht
             response = response.header(name, value);
         }
     }
-    (response.body(Body::from_stream(upstream_response.bytes_stream())))
+    response
+        .body(Body::from_stream(upstream_response.bytes_stream()))
         .map_err(HttpError::internal)
 }

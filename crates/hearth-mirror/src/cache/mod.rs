@@ -127,7 +127,8 @@ pub async fn serve(
     let mut registry = Registry::with_prefix("hearth_cache");
     server.register_metrics(&mut registry);
     store.register_metrics(&mut registry);
-    let router = (server.create_router())
+    let router = server
+        .create_router()
         .merge(evidence_router)
         .layer(from_fn_with_state(
             rand::random::<u64>(),

@@ -124,7 +124,9 @@ impl CacheStore {
         let Ok(metadata) = self.directory.get_path(id).metadata() else {
             return 0;
         };
-        (self.usage.lock()).insert(id, (), metadata.len().next_multiple_of(BLOCK_BYTES));
+        self.usage
+            .lock()
+            .insert(id, (), metadata.len().next_multiple_of(BLOCK_BYTES));
         self.evict_blobs(self.max_stored_bytes);
         metadata.len()
     }
@@ -182,14 +184,19 @@ impl CacheStore {
             return Err(Fill::Pending);
         }
         let max_bytes = get_max_stored_size(blob.size);
-        let block_count = (u32::try_from(max_bytes.div_ceil(BLOCK_BYTES)).ok())
+        let block_count = u32::try_from(max_bytes.div_ceil(BLOCK_BYTES))
+            .ok()
             .filter(|count| *count <= self.max_download_block_count)
             .ok_or(Fill::Missing)?;
-        let reservation = (self.accounts.as_ref())
+        let reservation = self
+            .accounts
+            .as_ref()
             .map(|accounts| accounts.reserve_fill(max_bytes).ok_or(Fill::Refused))
             .transpose()
             .inspect_err(|_| _ = self.refused_count.inc())?;
-        (self.fetcher.fallback).set_blob_headers(blob, Some(get_upstream_headers()));
+        self.fetcher
+            .fallback
+            .set_blob_headers(blob, Some(get_upstream_headers()));
         let store = self.clone();
         let task = tokio::spawn(async move {
             let result = store.download_blob(blob, placement, block_count).await;
@@ -201,7 +208,10 @@ impl CacheStore {
             result.err().unwrap_or(Fill::Done)
         });
         let download = task.map(|result| result.unwrap_or(Fill::Missing));
-        Ok((downloads.entry(blob).or_insert(download.boxed().shared())).clone())
+        Ok(downloads
+            .entry(blob)
+            .or_insert(download.boxed().shared())
+            .clone())
     }
 
     async fn wait_for_download(self: &Arc<Self>, blob: BlobRef, placement: PlacementKey) -> Fill {
@@ -239,7 +249,8 @@ impl CacheStore {
                 ..
             } = error
             {
-                let (store, byte_count) = (self.clone(), u64::from(block_count) * BLOCK_BYTES);
+                let store = self.clone();
+                let byte_count = u64::from(block_count) * BLOCK_BYTES;
                 return Err(
                     run_blocking(move || store.handle_write_error(&error, byte_count)).await,
                 );
@@ -261,7 +272,8 @@ impl CacheStore {
     async fn find_blob_ref(&self, id: BlobId) -> Option<BlobRef> {
         let upstream = self.upstream.as_ref()?;
         let urls = Some(upstream.get_urls()).filter(|urls| !urls.is_empty())?;
-        let requests = (urls.iter())
+        let requests = urls
+            .iter()
             .map(|url| fetch_blob_ref(&upstream.http, url, id, get_upstream_headers()).boxed());
         select_ok(requests).await.ok().map(|(blob, _)| blob)
     }

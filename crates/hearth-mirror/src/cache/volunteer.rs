@@ -102,7 +102,8 @@ impl VolunteerCache {
             let body = create_probe_body(&cache.key);
             cache.accounts.charge_bytes(body.len()).map(|()| body)
         };
-        (self.server.create_router())
+        self.server
+            .create_router()
             .layer(from_fn_with_state(self.clone(), limit_response))
             .route(CACHE_PROBE_PATH, get(get_probe))
     }
@@ -129,7 +130,7 @@ impl VolunteerCache {
     /// Returns the operator whose key is in `headers`, unless the monthly limit is reached.
     fn admit_reader(&self, headers: &HeaderMap) -> Result<OperatorId, HttpError> {
         self.accounts.charge_bytes(0)?;
-        (headers.get(AUTHORIZATION))
+        headers.get(AUTHORIZATION)
             .and_then(|value| self.secret.authenticate_header(value.to_str().ok()?))
             .filter(|operator| !self.suspended_operators.lock().contains(operator))
             .ok_or_else(|| HttpError::forbidden("the Authorization header has no key of this cache, which serves only the network's builders"))
@@ -160,7 +161,10 @@ async fn limit_response(
     if !response.status().is_success() || response.status() == StatusCode::ACCEPTED {
         return Ok(response);
     }
-    let operator_slots = (cache.operator_slots.lock().entry(operator))
+    let operator_slots = cache
+        .operator_slots
+        .lock()
+        .entry(operator)
         .or_insert_with(|| Arc::new(Semaphore::new(MAX_OPERATOR_RESPONSE_COUNT)))
         .clone();
     let acquire_slot = |slots: Arc<Semaphore>| {
@@ -175,8 +179,12 @@ async fn limit_response(
         acquire_slot(cache.response_slots.clone())?,
     ]);
     let charge_chunk = move |bytes: Result<Bytes, axum::Error>| {
-        let (bytes, _slot) = (bytes?, slot.clone());
-        (cache.accounts.charge_blob_bytes(operator, bytes.len())).map_err(axum::Error::new)?;
+        let bytes = bytes?;
+        let _slot = slot.clone();
+        cache
+            .accounts
+            .charge_blob_bytes(operator, bytes.len())
+            .map_err(axum::Error::new)?;
         Ok::<_, axum::Error>(Bytes::from_owner(Chunk { bytes, _slot }))
     };
     Ok(response.map(|body| Body::from_stream(body.into_data_stream().map(charge_chunk))))
@@ -189,7 +197,8 @@ mod tests {
     #[tokio::test]
     async fn connections_beyond_the_limit_are_served_and_closed() {
         let listener = VolunteerCache::bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
-        let (address, url) = (listener.get_address(), listener.get_url());
+        let address = listener.get_address();
+        let url = listener.get_url();
         hearth_io::fs::raise_open_file_limit();
         tokio::spawn(listener.serve(Router::new().fallback(async || ()), Default::default()));
         let mut streams = Vec::new();

@@ -132,10 +132,8 @@ pub(crate) fn replay_evidence(
     let log_size =
         hearth_evidence::check_directory(data_directory, genesis).map_err(io::Error::other)?;
     let mut snapshot = Snapshot::open(data_directory).map_err(io::Error::other)?;
-    let (file, mut offset) = (
-        StateFile::new(store.directory.get_root(), genesis.clone()),
-        0,
-    );
+    let file = StateFile::new(store.directory.get_root(), genesis.clone());
+    let mut offset = 0;
     file.ensure_open()?;
     while file.read(|state| Ok(state.get_size()))? < log_size {
         let leaves;
@@ -143,15 +141,20 @@ pub(crate) fn replay_evidence(
         let mut changes = Vec::new();
         file.write(|state| {
             for leaf in &leaves {
-                let (index, entry) = (state.get_size(), decode(leaf).map_err(io::Error::other)?);
+                let index = state.get_size();
+                let entry = decode(leaf).map_err(io::Error::other)?;
                 let events = state.apply_entry(&entry)?;
                 retention::derive_changes(state, (index, &entry), &mut changes)?;
-                (events.into_iter()).try_for_each(|event| releases::apply_event(state, event))?;
+                events
+                    .into_iter()
+                    .try_for_each(|event| releases::apply_event(state, event))?;
             }
             state.save().flush().map(drop)
         })?;
         store.update(|update| {
-            (changes.into_iter()).try_for_each(|change| change.apply(update, |_| 0).map(drop))
+            changes
+                .into_iter()
+                .try_for_each(|change| change.apply(update, |_| 0).map(drop))
         })?;
     }
     store.mark_complete()
@@ -183,7 +186,8 @@ impl Mirror {
                 index: start.index + page.leaves.len() as u64,
                 offset: page.next_offset,
             };
-            let changes = (mirror.state)
+            let changes = mirror
+                .state
                 .write(|state| mirror.apply_page(state, &page, end, table_position))?;
             let is_applied = mirror.apply_changes(changes, table_position, end)?;
             if is_applied && page.is_current && !mirror.has_caught_up.load(Relaxed) {
@@ -198,7 +202,10 @@ impl Mirror {
     /// Retains the failure logs of the applied entries, once for each table.
     pub(crate) async fn retain_earlier_failure_logs(self: &Arc<Self>) -> io::Result<()> {
         let read_marker = |mirror: &Self| {
-            (mirror.store.database).read(|reader| reader.get(HAS_FAILURE_LOGS, &()))
+            mirror
+                .store
+                .database
+                .read(|reader| reader.get(HAS_FAILURE_LOGS, &()))
         };
         if self.run_blocking(read_marker).await?.is_some() {
             return Ok(());
@@ -217,14 +224,18 @@ impl Mirror {
                     retention::retain_failure_logs(&entry, &mut changes);
                 }
                 mirror.store.update(|update| {
-                    (changes.into_iter())
+                    changes
+                        .into_iter()
                         .try_for_each(|change| change.apply(update, |blob| blob.size).map(drop))
                 })
             };
             self.run_blocking(retain_logs).await?;
         }
         let write_marker = |mirror: &Self| {
-            (mirror.store.database).write(|writer| writer.insert(HAS_FAILURE_LOGS, &(), &()))
+            mirror
+                .store
+                .database
+                .write(|writer| writer.insert(HAS_FAILURE_LOGS, &(), &()))
         };
         self.run_blocking(write_marker).await
     }
@@ -311,7 +322,9 @@ impl Mirror {
             row.map_or(Position::default(), |row| row.1) == start
         };
         if end <= start {
-            return (self.store.database)
+            return self
+                .store
+                .database
                 .read(|reader| Ok(is_at_start(reader.get(TABLE_POSITION, &())?)));
         }
         let (_lock, mut missing_rows) = (self.follower_lock.lock(), Vec::new());
@@ -343,7 +356,9 @@ impl Mirror {
 
     /// Returns `None` if `key` is unknown or revoked. It blocks.
     pub(crate) fn find_operator(&self, key: &PublicKey) -> Option<OperatorId> {
-        let found = (self.state).read(|state| Ok(state.get_registry().find_key(key).copied()));
+        let found = self
+            .state
+            .read(|state| Ok(state.get_registry().find_key(key).copied()));
         let found = found.ok()?.filter(|found| !found.is_revoked())?;
         Some(found.operator)
     }
@@ -352,8 +367,8 @@ impl Mirror {
         self: &Arc<Self>,
         key: PublicKey,
     ) -> Result<OperatorId, HttpError> {
-        let (mut log_size, deadline) =
-            (self.log_size.subscribe(), Instant::now() + DELEGATION_WAIT);
+        let mut log_size = self.log_size.subscribe();
+        let deadline = Instant::now() + DELEGATION_WAIT;
         let find_key = move |mirror: &Self| {
             mirror
                 .state

@@ -70,7 +70,8 @@ pub(crate) fn list_members(
     channel: &ChannelName,
     sequence: u64,
 ) -> Result<HashSet<DerivationId>, StoreError> {
-    let (store, mut ids) = (state.get_store(), HashSet::new());
+    let store = state.get_store();
+    let mut ids = HashSet::new();
     for byte in 0..=u8::MAX {
         ids.extend(
             BucketKey(hash_key(channel, byte.into()))
@@ -78,8 +79,10 @@ pub(crate) fn list_members(
                 .unwrap_or_default(),
         );
     }
-    let latest_sequence =
-        (state.get_channels().get(channel)).map_or(0, |channel| channel.release.body.sequence);
+    let latest_sequence = state
+        .get_channels()
+        .get(channel)
+        .map_or(0, |channel| channel.release.body.sequence);
     for parent_sequence in (sequence..latest_sequence).rev() {
         let (added, removed) =
             DifferenceKey(hash_key(channel, parent_sequence + 1)).require_row(store)?;

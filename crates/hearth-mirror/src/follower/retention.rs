@@ -72,7 +72,9 @@ fn list_variants<'a>(
     output: &'a OutputName,
     leaf_index: u64,
 ) -> impl Iterator<Item = (OperatorId, Content)> + 'a {
-    (action.records.iter())
+    action
+        .records
+        .iter()
         .filter(move |record| {
             record.vote_status == VoteStatus::Vouches && record.leaf_index <= leaf_index
         })
@@ -136,7 +138,7 @@ pub(super) fn derive_changes(
         }
         _ => retain_failure_logs(entry, changes),
     }
-    (entry.to_binding()).map_or(Ok(()), |binding| {
+    entry.to_binding().map_or(Ok(()), |binding| {
         derive_binding_changes(state, (leaf_index, &binding), changes)
     })
 }
@@ -201,7 +203,9 @@ fn derive_vote_changes(
             let retention = Retention::Variant(group, operator);
             // The bound output may have been evicted, and dissent does not restore it.
             changes.extend(
-                (content.get_blob().filter(|&blob| Some(blob) != bound_blob))
+                content
+                    .get_blob()
+                    .filter(|&blob| Some(blob) != bound_blob)
                     .map(|blob| Change::Retain(blob, retention)),
             );
         }
@@ -213,12 +217,11 @@ fn derive_binding_changes(
     (leaf_index, binding): (u64, &Binding),
     changes: &mut Vec<Change>,
 ) -> Result<(), StoreError> {
-    let (id, action) = (binding.action, require_action(state, &binding.action)?);
+    let id = binding.action;
+    let action = require_action(state, &binding.action)?;
     for (name, &content) in &binding.outputs {
-        let (group, variants) = (
-            create_group(id, name, None),
-            Vec::from_iter(list_variants(&action, name, leaf_index)),
-        );
+        let group = create_group(id, name, None);
+        let variants = Vec::from_iter(list_variants(&action, name, leaf_index));
         if content.is_local() {
             changes.extend(
                 variants
@@ -227,8 +230,10 @@ fn derive_binding_changes(
             );
             continue;
         }
-        let speculative_blob =
-            (action.speculative_outputs.as_ref()).and_then(|outputs| outputs.get(name));
+        let speculative_blob = action
+            .speculative_outputs
+            .as_ref()
+            .and_then(|outputs| outputs.get(name));
         if let Some(blob) = speculative_blob.filter(|&&blob| Content::Blob(blob) != content) {
             changes.push(Change::Refute(blob.id));
         }
@@ -261,7 +266,9 @@ fn retain_waivable_variant(
 ) -> Vec<Change> {
     let subscription = state.get_registry().get_subscriptions().get(&operator);
     let is_waivable = subscription.is_some_and(|subscription| !subscription.channels.is_empty())
-        || (state.get_channels().values())
+        || state
+            .get_channels()
+            .values()
             .any(|channel| channel.release.body.reference_operator == Some(operator));
     let group = create_group(action, output, Some(operator));
     match content.get_blob().filter(|_| is_waivable) {
@@ -320,7 +327,8 @@ pub(crate) fn list_signers(
     action: &ActionId,
     blob: BlobRef,
 ) -> Result<Vec<(KeyIndex, OperatorId)>, StoreError> {
-    let (mut signers, producers) = (BTreeMap::new(), state.list_producers(&blob.id)?);
+    let mut signers = BTreeMap::new();
+    let producers = state.list_producers(&blob.id)?;
     let other_ids = producers
         .iter()
         .map(|(id, _)| id)
@@ -329,7 +337,9 @@ pub(crate) fn list_signers(
         let Some(action) = state.get_action(id)? else {
             continue;
         };
-        let indexes: BTreeMap<_, _> = (action.records.iter())
+        let indexes: BTreeMap<_, _> = action
+            .records
+            .iter()
             .filter(|record| action.get_outcome(record).list_blobs().contains(&blob))
             .map(|record| (record.operator, record.key_index))
             .collect();

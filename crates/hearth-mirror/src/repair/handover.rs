@@ -87,7 +87,8 @@ impl Locations {
 impl Mirror {
     pub(super) async fn run_handovers(self: &Arc<Self>) {
         let requests = &self.scan_requests;
-        let (mut silent_urls, mut pause) = (Vec::new(), RETRY_DELAY);
+        let mut silent_urls = Vec::new();
+        let mut pause = RETRY_DELAY;
         loop {
             tokio::select! {
                 _ = timeout(HANDOVER_INTERVAL, requests.scanned.notified()) => {}
@@ -110,7 +111,8 @@ impl Mirror {
     /// Returns once `pause` has passed and one of the mirrors at `urls` answers a query.
     async fn wait_for_answer(&self, urls: &[String], pause: Duration) {
         sleep(pause).await;
-        while !(self.fetch_states(urls, &[BlobId([0; 32])]))
+        while !self
+            .fetch_states(urls, &[BlobId([0; 32])])
             .any(|(_, answer)| std::future::ready(answer.is_ok()))
             .await
         {
@@ -121,7 +123,10 @@ impl Mirror {
     /// Records, once, that an earlier version has applied `log_size` entries to the table. It blocks.
     pub(crate) fn record_upgrade(&self, log_size: u64) -> io::Result<()> {
         let database = &self.store.database;
-        if (database.read(|reader| reader.get(UPGRADE_LOG_SIZE, &()))?).is_some() {
+        if database
+            .read(|reader| reader.get(UPGRADE_LOG_SIZE, &()))?
+            .is_some()
+        {
             return Ok(());
         }
         database.write(|writer| {
@@ -134,7 +139,9 @@ impl Mirror {
 
     /// It blocks.
     pub(crate) fn read_handover_progress(&self) -> io::Result<HandoverProgress> {
-        (self.store.database).read(|reader| self.read_progress_row(reader))
+        self.store
+            .database
+            .read(|reader| self.read_progress_row(reader))
     }
 
     fn read_progress_row(&self, reader: &Reader) -> io::Result<HandoverProgress> {
@@ -160,9 +167,10 @@ impl Mirror {
             writer.insert(PROGRESS_URL, &(), &self.config.url)?;
             writer.insert(PROGRESS, &(), &progress).map(|()| true)
         })?;
-        match has_changed {
-            true => self.flush_table(),
-            false => Ok(()),
+        if has_changed {
+            self.flush_table()
+        } else {
+            Ok(())
         }
     }
 
@@ -177,10 +185,14 @@ impl Mirror {
         let mut urls: HashMap<_, _> = self.state.read(|state| {
             let registry = state.get_registry();
             let sequence = sequence.max(registry.get_charter_at(log_size.unwrap_or(0)).sequence);
-            Ok((registry.list_charters())
+            Ok(registry
+                .list_charters()
                 .filter(|charter| charter.sequence >= sequence)
                 .flat_map(|charter| {
-                    (charter.services.mirror_urls.iter())
+                    charter
+                        .services
+                        .mirror_urls
+                        .iter()
                         .map(|url| (self.config.url_overrides.resolve_url(url), charter.sequence))
                 })
                 .collect())
@@ -203,7 +215,8 @@ impl Mirror {
             )
         };
         let queries = Vec::from_iter(urls.iter().map(|url| self.fetch_handover_progress(url)));
-        let (mut completed_urls, mut common_sequence) = (HashSet::new(), 0);
+        let mut completed_urls = HashSet::new();
+        let mut common_sequence = 0;
         for (progress, url) in join_all(queries).await.into_iter().zip(&urls) {
             common_sequence = common_sequence.max(progress.common_sequence.min(list_sequence));
             if progress.own_sequence == Some(list_sequence) {
@@ -211,9 +224,10 @@ impl Mirror {
             }
         }
         let own_progress = self.run_blocking(Self::read_handover_progress).await?;
-        let is_complete = match is_listed {
-            true => own_progress.own_sequence == Some(list_sequence),
-            false => !urls.is_empty(),
+        let is_complete = if is_listed {
+            own_progress.own_sequence == Some(list_sequence)
+        } else {
+            !urls.is_empty()
         };
         if is_complete && urls.iter().all(|url| completed_urls.contains(url)) {
             common_sequence = list_sequence;
@@ -222,7 +236,8 @@ impl Mirror {
             own_sequence: None,
             common_sequence,
         };
-        (self.run_blocking(move |mirror| mirror.record_handover_progress(progress))).await?;
+        self.run_blocking(move |mirror| mirror.record_handover_progress(progress))
+            .await?;
         Ok(completed_urls)
     }
 
@@ -242,11 +257,15 @@ impl Mirror {
         let queries = Vec::from_iter(urls.keys().map(|url| self.fetch_handover_progress(url)));
         let progress = HandoverProgress {
             own_sequence: None,
-            common_sequence: (join_all(queries).await.iter().zip(urls.values()))
+            common_sequence: join_all(queries)
+                .await
+                .iter()
+                .zip(urls.values())
                 .map(|(progress, &last_sequence)| progress.common_sequence.min(last_sequence))
                 .fold(0, u32::max),
         };
-        (self.run_blocking(move |mirror| mirror.record_handover_progress(progress))).await
+        self.run_blocking(move |mirror| mirror.record_handover_progress(progress))
+            .await
     }
 
     /// Learns when the other mirrors complete their handovers, forever.
@@ -271,9 +290,11 @@ impl Mirror {
         let progress = self.run_blocking(Self::read_handover_progress).await?;
         let is_repeat = progress.own_sequence == Some(list_sequence);
         let needs_progress = !is_repeat && progress.common_sequence < list_sequence;
-        let (mut has_found_copies, mut escalation) = (false, Escalation::new(Instant::now()));
+        let mut has_found_copies = false;
+        let mut escalation = Escalation::new(Instant::now());
         loop {
-            let (started_at, mut attempt) = (Instant::now(), Attempt::default());
+            let started_at = Instant::now();
+            let mut attempt = Attempt::default();
             if needs_progress {
                 attempt.completed_urls = self.sync_handover_progress().await?;
                 attempt.unretired_urls = self.run_blocking(Self::list_unretired_urls).await?;
@@ -281,8 +302,9 @@ impl Mirror {
             attempt.stage = escalation.get_stage();
             self.query_missing_blobs(&mut attempt).await?;
             let deferred_count = attempt.deferrals.output_count;
-            (self.deferred_bytes).store(attempt.deferrals.assigned_bytes, SeqCst);
-            (requests.deferred_count).store(deferred_count as u64, SeqCst);
+            self.deferred_bytes
+                .store(attempt.deferrals.assigned_bytes, SeqCst);
+            requests.deferred_count.store(deferred_count as u64, SeqCst);
             escalation.record_attempt(Instant::now(), deferred_count);
             // The next scan may queue further blobs, and another handover follows it.
             if requests.requested_count.load(SeqCst) > scanned_count
@@ -298,8 +320,12 @@ impl Mirror {
                 ));
             }
             attempt.awaited_urls.retain(|_| !is_repeat);
-            let (awaited_urls, unretired_urls) = (&attempt.awaited_urls, &attempt.unretired_urls);
-            if (awaited_urls.iter()).any(|url| unretired_urls.contains_key(url)) {
+            let awaited_urls = &attempt.awaited_urls;
+            let unretired_urls = &attempt.unretired_urls;
+            if awaited_urls
+                .iter()
+                .any(|url| unretired_urls.contains_key(url))
+            {
                 self.sync_former_progress(unretired_urls).await?;
             }
             let is_complete = awaited_urls.is_empty() && !attempt.is_copying && deferred_count == 0;
@@ -319,7 +345,8 @@ impl Mirror {
             own_sequence: Some(list_sequence),
             ..progress
         };
-        (self.run_blocking(move |mirror| mirror.record_handover_progress(progress))).await?;
+        self.run_blocking(move |mirror| mirror.record_handover_progress(progress))
+            .await?;
         if needs_progress {
             self.sync_handover_progress().await?;
         }
@@ -342,8 +369,9 @@ impl Mirror {
             };
             start = Some(last_id);
             let [mut required_ids, mut optional_ids, mut lost_ids] = [const { Vec::new() }; 3];
-            let (mut shared_ids, stage, mut deferrals) =
-                (Vec::new(), attempt.stage, attempt.deferrals);
+            let mut shared_ids = Vec::new();
+            let stage = attempt.stage;
+            let mut deferrals = attempt.deferrals;
             for (&id, locations) in ids.iter().zip(self.locate_blobs(&ids, attempt).await) {
                 match (
                     locations.source_urls.is_empty(),
@@ -401,7 +429,9 @@ impl Mirror {
                 }
                 if missing.retention.is_required() {
                     attempt.is_copying = true;
-                    (locations.source_urls).retain(|url| attempt.unretired_urls.contains_key(url));
+                    locations
+                        .source_urls
+                        .retain(|url| attempt.unretired_urls.contains_key(url));
                 }
                 attempt.has_found_copies |= !locations.source_urls.is_empty();
                 attempt.awaited_urls.extend(locations.source_urls);
@@ -423,7 +453,9 @@ impl Mirror {
             }
             for (&id, locations) in ids.iter().zip(self.locate_blobs(&ids, attempt).await) {
                 let restore_row = move |mirror: &Self| {
-                    (mirror.store).update(|update| update.restore_abandoned_row(id))
+                    mirror
+                        .store
+                        .update(|update| update.restore_abandoned_row(id))
                 };
                 if !locations.source_urls.is_empty()
                     && let Some(row) = self.run_blocking(restore_row).await?
@@ -460,23 +492,34 @@ impl Mirror {
             let holder_urls = placement.list_holder_urls(id);
             // A holder that has completed its handover has asked the mirrors that held the blob earlier.
             let may_be_elsewhere = source_urls.is_empty()
-                && !(holder_urls.iter()).any(|url| attempt.completed_urls.contains(url));
-            let (silent_holder_urls, mut silent_former_urls): (Vec<_>, Vec<_>) =
-                (attempt.failed_urls.iter().cloned()).partition(|url| holder_urls.contains(url));
+                && !holder_urls
+                    .iter()
+                    .any(|url| attempt.completed_urls.contains(url));
+            let (silent_holder_urls, mut silent_former_urls): (Vec<_>, Vec<_>) = attempt
+                .failed_urls
+                .iter()
+                .cloned()
+                .partition(|url| holder_urls.contains(url));
             silent_former_urls.retain(|url| {
                 may_be_elsewhere
                     && (attempt.unretired_urls.contains_key(url)
                         || placement.peer_urls.contains(url))
             });
-            let copy_count = (source_urls.iter().filter(|url| holder_urls.contains(url))).count();
+            let copy_count = source_urls
+                .iter()
+                .filter(|url| holder_urls.contains(url))
+                .count();
             // `url_overrides` may map two mirrors to one.
             let has_alternative = silent_holder_urls.is_empty()
                 && BTreeSet::from_iter(&holder_urls).len() >= MIN_COPY_COUNT;
-            let is_assigned = (placement.find_rank(id).filter(|_| has_alternative)).map(|rank| {
-                let preceding_urls = holder_urls.iter().take(rank);
-                let lacks_copy = |url: &&String| !source_urls.contains(url);
-                copy_count + preceding_urls.filter(lacks_copy).count() < MIN_COPY_COUNT
-            });
+            let is_assigned = placement
+                .find_rank(id)
+                .filter(|_| has_alternative)
+                .map(|rank| {
+                    let preceding_urls = holder_urls.iter().take(rank);
+                    let lacks_copy = |url: &&String| !source_urls.contains(url);
+                    copy_count + preceding_urls.filter(lacks_copy).count() < MIN_COPY_COUNT
+                });
             // Such a mirror has probably been removed, so the listed holders copy first.
             let is_unlisted = placement.own_index.is_none() && self.config.url.is_some();
             Locations {

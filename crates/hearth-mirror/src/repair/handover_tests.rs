@@ -9,7 +9,8 @@ use crate::store::Retention;
 
 /// Opens the only listed mirror. It lacks an output, and a removed mirror fails each query.
 async fn open_mirror() -> (Arc<Mirror>, tempfile::TempDir) {
-    let (root, address) = (tempfile::tempdir().unwrap(), ([127, 0, 0, 1], 0).into());
+    let root = tempfile::tempdir().unwrap();
+    let address = ([127, 0, 0, 1], 0).into();
     let listener = Listener::bind(address, None).unwrap();
     let urls = ["/own", "/removed"].map(|path| listener.get_url() + path);
     tokio::spawn(listener.serve(axum::Router::new(), CancellationToken::new()));
@@ -44,7 +45,10 @@ async fn open_mirror() -> (Arc<Mirror>, tempfile::TempDir) {
         blob: BlobRef::from_nar(b"output"),
         retention: Retention::Irreplaceable(ActionId([0; 32])),
     };
-    (mirror.repairs.lock()).add_blob(Instant::now().into(), missing, Cause::Damage);
+    mirror
+        .repairs
+        .lock()
+        .add_blob(Instant::now().into(), missing, Cause::Damage);
     (mirror, root)
 }
 
@@ -71,7 +75,9 @@ async fn a_handover_has_no_timeout() {
 async fn a_mirror_that_was_removed_before_the_upgrade_is_not_awaited() {
     let (mirror, _root) = open_mirror().await;
     let database = &mirror.store.database;
-    (database.write(|writer| writer.remove(UPGRADE_LOG_SIZE, &()))).unwrap();
+    database
+        .write(|writer| writer.remove(UPGRADE_LOG_SIZE, &()))
+        .unwrap();
     mirror.record_upgrade(*mirror.log_size.borrow()).unwrap();
     let handover = timeout(Duration::from_secs(30), mirror.run_handover());
     handover.await.unwrap().unwrap();
@@ -86,7 +92,10 @@ async fn a_failure_log_that_an_earlier_version_skipped_is_retained_once() {
     let (mirror, _root) = open_mirror().await;
     let id = BlobRef::from_nar(b"log").id;
     for expected in [true, false] {
-        (mirror.store.update(|update| update.evict_output(id, false))).unwrap();
+        mirror
+            .store
+            .update(|update| update.evict_output(id, false))
+            .unwrap();
         mirror.retain_earlier_failure_logs().await.unwrap();
         assert_eq!(mirror.store.find_row(id).unwrap().is_some(), expected);
     }
@@ -102,7 +111,8 @@ async fn a_table_from_another_mirror_needs_its_own_handover() {
     mirror.record_handover_progress(progress).unwrap();
     let other_url = Some("http://127.0.0.1:1".to_owned());
     for (url, expected) in [(mirror.config.url.clone(), Some(1)), (other_url, None)] {
-        let (copy, name) = (tempfile::tempdir().unwrap(), crate::store::DATABASE_FILE);
+        let copy = tempfile::tempdir().unwrap();
+        let name = crate::store::DATABASE_FILE;
         std::fs::copy(
             mirror.config.data_directory.join(name),
             copy.path().join(name),

@@ -55,7 +55,8 @@ impl Mirror {
         if row.retention == Retention::Unbound {
             self.repairs.lock().remove_blob(id);
         } else if self.placement.read().is_holder(id) {
-            let (size, retention) = (row.nar_size, row.retention);
+            let size = row.nar_size;
+            let retention = row.retention;
             let missing = MissingBlob {
                 blob: BlobRef { id, size },
                 retention,
@@ -121,7 +122,8 @@ impl Mirror {
 
     /// Works through the repair queue forever.
     pub(crate) async fn run_repairs(self: &Arc<Self>) {
-        let (mut copies, mut queries) = (JoinSet::new(), JoinSet::new());
+        let mut copies = JoinSet::new();
+        let mut queries = JoinSet::new();
         let mut earliest_query_time = Instant::now();
         loop {
             let next_query_time = {
@@ -189,10 +191,14 @@ impl Mirror {
         let mut copied_blobs = Vec::new();
         let record_copy = |index: usize| copied_blobs.push(batch[index].blob);
         // The single copy repeats any failure, and records it.
-        let _ = (self.output_fetcher.fetch_many(jobs.collect(), record_copy)).await;
+        let _ = self
+            .output_fetcher
+            .fetch_many(jobs.collect(), record_copy)
+            .await;
         let record_copies = move |mirror: &Self| {
             copied_blobs.retain(|&blob| {
-                (mirror.record_insertion(blob, None))
+                mirror
+                    .record_insertion(blob, None)
                     .is_ok_and(|insertion| insertion != Insertion::Deleted)
             });
             copied_blobs
@@ -217,7 +223,8 @@ impl Mirror {
             _ if self.repairs.lock().is_at_former_mirror(blob.id) => &self.handover_fetcher,
             _ => &self.output_fetcher,
         };
-        let (mut blob, directory) = (blob, &self.store.directory);
+        let mut blob = blob;
+        let directory = &self.store.directory;
         let mut result = fetcher.fetch_to_directory(blob, directory).await;
         // The size of a variant or a failure log is only the claim of one record.
         if result.as_ref().is_err_and(|error| !error.is_missing())
@@ -229,7 +236,8 @@ impl Mirror {
                     .await
                     .is_ok()
                 {
-                    (blob, result) = (candidate, Ok(()));
+                    blob = candidate;
+                    result = Ok(());
                     break;
                 }
             }
@@ -245,18 +253,23 @@ impl Mirror {
             }) => Err(error),
             Err(error) => {
                 tracing::debug!(%error, "cannot copy a blob");
-                let failure = match error.is_busy() {
-                    true => Failure::Busy,
-                    false => Failure::Unavailable,
+                let failure = if error.is_busy() {
+                    Failure::Busy
+                } else {
+                    Failure::Unavailable
                 };
-                (self.repairs.lock()).record_failure(Instant::now(), blob.id, failure);
+                self.repairs
+                    .lock()
+                    .record_failure(Instant::now(), blob.id, failure);
                 return;
             }
         };
         match result {
             // The next query ends the repair, unless the blob is expected again.
             Ok(Insertion::Deleted) => {
-                (self.repairs.lock()).record_failure(Instant::now(), blob.id, Failure::Unavailable);
+                self.repairs
+                    .lock()
+                    .record_failure(Instant::now(), blob.id, Failure::Unavailable);
             }
             Ok(_) => drop(self.metrics.copied_count.inc()),
             Err(error) => {
@@ -264,7 +277,9 @@ impl Mirror {
                 let report =
                     move |mirror: &Self| mirror.report_refused_blob(blob, blob.size, &error);
                 self.run_blocking(report).await;
-                (self.repairs.lock()).record_failure(Instant::now(), blob.id, Failure::Write);
+                self.repairs
+                    .lock()
+                    .record_failure(Instant::now(), blob.id, Failure::Write);
             }
         }
     }
@@ -275,8 +290,9 @@ impl Mirror {
         if self.repairs.lock().is_at_former_mirror(blob.id) {
             urls.extend_from_slice(&self.placement.read().former_urls);
         }
-        let requests =
-            (urls.iter()).map(|url| fetch_blob_ref(&self.http, url, blob.id, Default::default()));
+        let requests = urls
+            .iter()
+            .map(|url| fetch_blob_ref(&self.http, url, blob.id, Default::default()));
         let mut blobs = HashSet::from_iter(join_all(requests).await.into_iter().flatten());
         blobs.remove(&blob);
         blobs
@@ -288,7 +304,8 @@ impl Mirror {
             .run_blocking(|mirror| mirror.select_queried_ids(blobs))
             .await;
         let mut answers = self.fetch_peer_states(&ids);
-        let (mut receiving_ids, mut default_failure) = (HashSet::new(), Failure::Absent);
+        let mut receiving_ids = HashSet::new();
+        let mut default_failure = Failure::Absent;
         let mut silent_urls = HashSet::new();
         while let Some((url, answer)) = answers.next().await {
             silent_urls.extend(answer.is_err().then_some(url));
@@ -315,7 +332,8 @@ impl Mirror {
         if default_failure == Failure::Absent && is_awaiting {
             default_failure = Failure::Unavailable;
         }
-        let (mut abandoned_ids, now) = (ids.clone(), Instant::now());
+        let mut abandoned_ids = ids.clone();
+        let now = Instant::now();
         abandoned_ids.retain(|&id| {
             let failure = if self.is_receiving(id) {
                 Failure::Receiving
@@ -378,7 +396,9 @@ impl Mirror {
         self.repairs.lock().add_keys(new_keys);
         for MissingBlob { blob, retention } in blobs {
             let find_signers = || match self.store.find_action(retention)? {
-                Some(action) => (self.state.read(|state| list_signers(state, &action, blob)))
+                Some(action) => self
+                    .state
+                    .read(|state| list_signers(state, &action, blob))
                     .map(|keys| Some(keys).filter(|keys| !keys.is_empty())),
                 None => Ok(Some(Vec::new())),
             };

@@ -181,7 +181,7 @@ impl Entry {
     }
 
     fn list_positions(&self) -> impl Iterator<Item = (Recipient, u64)> {
-        (self.listing.iter()).flat_map(|listing| {
+        self.listing.iter().flat_map(|listing| {
             listing
                 .recipients
                 .iter()
@@ -256,19 +256,22 @@ impl RepairQueue {
 
     /// Whether `id` is missing, and the log requires it or a scheduler has requested it.
     pub(crate) fn is_needed(&self, id: BlobId) -> bool {
-        (self.entries.get(&id))
+        self.entries
+            .get(&id)
             .is_some_and(|entry| entry.missing.retention.get_operator().is_none())
     }
 
     /// Whether a scan found a variant or a failure log missing, and no attempt to copy it has ended.
     pub(super) fn has_untried_optional_blobs(&self) -> bool {
-        (self.entries.values())
+        self.entries
+            .values()
             .any(|entry| entry.is_damage && !entry.is_damaged() && !entry.has_failed)
     }
 
     /// Returns the blobs that the log refers to and that this mirror should already hold.
     pub(super) fn list_damaged_blobs(&self) -> Vec<MissingBlob> {
-        (self.entries.iter())
+        self.entries
+            .iter()
             .filter(|(_, entry)| entry.is_damage && entry.missing.retention != Retention::Unbound)
             .map(|(_, entry)| entry.missing)
             .collect()
@@ -290,7 +293,7 @@ impl RepairQueue {
 
     /// Whether `id`, which the log requires, was lost or evicted, or waits for a builder.
     pub(crate) fn is_restoring(&self, id: BlobId) -> bool {
-        (self.entries.get(&id)).is_some_and(|entry| {
+        self.entries.get(&id).is_some_and(|entry| {
             (entry.is_damage || entry.listing.is_some() || entry.cause == Cause::Restoration)
                 && entry.missing.retention.is_required()
         })
@@ -336,7 +339,9 @@ impl RepairQueue {
         });
         if entry.missing.retention != missing.retention {
             // Other builders may hold it now, and its delays start again.
-            (entry.listing, entry.added_at, entry.claimed_at) = (None, now, None);
+            entry.listing = None;
+            entry.added_at = now;
+            entry.claimed_at = None;
             if let Phase::Waiting(due_at) = &mut entry.phase {
                 *due_at = now.min(*due_at);
             }
@@ -348,7 +353,8 @@ impl RepairQueue {
             && now >= entry.requested_at + REQUEST_INTERVAL;
         // Damage tends to come in bulk, so it is queried in batches. A new blob is probably at a peer.
         if (cause > entry.cause || repeats_request) && matches!(entry.phase, Phase::Waiting(_)) {
-            (entry.phase, entry.requested_at) = (Phase::ReadyToCopy, now);
+            entry.phase = Phase::ReadyToCopy;
+            entry.requested_at = now;
         }
         (entry.missing, entry.cause) = (missing, entry.cause.max(cause));
         self.insert_entry(entry);
@@ -361,12 +367,16 @@ impl RepairQueue {
         now: Instant,
         is_primary: impl Fn(BlobId) -> bool,
     ) {
-        let ids = (self.entries.iter())
+        let ids = self
+            .entries
+            .iter()
             .filter(|&(&id, entry)| entry.cause != Cause::Restoration || is_primary(id))
             .map(|(&id, _)| id);
         for id in Vec::from_iter(ids) {
             if let Some(mut entry) = self.remove_entry(id) {
-                (entry.is_damage, entry.has_failed, entry.former_query_at) = (true, false, None);
+                entry.is_damage = true;
+                entry.has_failed = false;
+                entry.former_query_at = None;
                 if let Phase::Waiting(due_at) = &mut entry.phase {
                     *due_at = now.min(*due_at);
                 }
@@ -400,7 +410,8 @@ impl RepairQueue {
 
     /// Records that this mirror runs its blocking steps. Call it each second.
     pub(crate) fn record_heartbeat(&mut self, now: Instant) {
-        (self.stall, self.heartbeat_at) = (self.find_latest_stall(now), Some(now));
+        self.stall = self.find_latest_stall(now);
+        self.heartbeat_at = Some(now);
     }
 
     fn find_latest_stall(&self, now: Instant) -> Option<Range<Instant>> {
@@ -429,7 +440,10 @@ impl RepairQueue {
     }
 
     pub(super) fn set_silent_holder(&mut self, id: BlobId, has_silent_holder: bool) {
-        if (self.entries.get(&id)).is_some_and(|entry| entry.has_silent_holder != has_silent_holder)
+        if self
+            .entries
+            .get(&id)
+            .is_some_and(|entry| entry.has_silent_holder != has_silent_holder)
             && let Some(entry) = self.remove_entry(id)
         {
             self.insert_entry(Entry {
@@ -451,7 +465,11 @@ impl RepairQueue {
 
     /// Has `id` copied, because a source probably holds it.
     pub(super) fn schedule_copy(&mut self, id: BlobId) {
-        if (self.entries.get(&id)).is_some_and(|entry| entry.phase != Phase::Copying) {
+        if self
+            .entries
+            .get(&id)
+            .is_some_and(|entry| entry.phase != Phase::Copying)
+        {
             self.set_phase(id, Phase::ReadyToCopy);
         }
     }
@@ -462,7 +480,9 @@ impl RepairQueue {
         let entry = self.entries.get_mut(&id).filter(|entry| {
             entry.phase == Phase::Querying
                 && (entry.is_damage || entry.listing.is_some())
-                && (entry.former_query_at).is_none_or(|time| now >= time + FORMER_QUERY_INTERVAL)
+                && entry
+                    .former_query_at
+                    .is_none_or(|time| now >= time + FORMER_QUERY_INTERVAL)
         });
         entry
             .map(|entry| entry.former_query_at = Some(now))
@@ -478,7 +498,9 @@ impl RepairQueue {
     }
 
     pub(super) fn is_at_former_mirror(&self, id: BlobId) -> bool {
-        (self.entries.get(&id)).is_some_and(|entry| entry.is_at_former_mirror)
+        self.entries
+            .get(&id)
+            .is_some_and(|entry| entry.is_at_former_mirror)
     }
 
     /// Returns the most urgent blob whose cause is at least `min_cause`.
@@ -497,7 +519,9 @@ impl RepairQueue {
         id: BlobId,
         failure: Failure,
     ) -> bool {
-        (self.entries.get(&id)).is_some_and(|entry| entry.phase == Phase::Querying)
+        self.entries
+            .get(&id)
+            .is_some_and(|entry| entry.phase == Phase::Querying)
             && self.record_failure(now, id, failure)
     }
 
@@ -506,18 +530,22 @@ impl RepairQueue {
         let Some(mut entry) = self.remove_entry(id) else {
             return false;
         };
-        let (age, MissingBlob { blob, retention }) = (now - entry.added_at, entry.missing);
+        let age = now - entry.added_at;
+        let MissingBlob { blob, retention } = entry.missing;
         let was_lost_everywhere = entry.is_lost_everywhere();
-        (entry.is_absent, entry.has_failed) = (failure == Failure::Absent, true);
+        entry.is_absent = failure == Failure::Absent;
+        entry.has_failed = true;
         let receiving_timeout =
             RECEIVING_TIMEOUT + Duration::from_secs(blob.size / MIN_UPLOAD_BYTES_PER_SECOND);
         entry.busy_at = (failure == Failure::Busy).then_some(now).or(entry.busy_at);
-        entry.claimed_at =
-            (entry.claimed_at).or((failure == Failure::PeerReceiving).then_some(now));
+        entry.claimed_at = entry
+            .claimed_at
+            .or((failure == Failure::PeerReceiving).then_some(now));
         let claim_deadline = entry.claimed_at.unwrap_or(now)
             + CLAIM_TIMEOUT
             + Duration::from_secs(blob.size / CLAIM_BYTES_PER_SECOND);
-        entry.noticed_at = (entry.list_positions())
+        entry.noticed_at = entry
+            .list_positions()
             .filter_map(|(recipient, _)| self.notice_times.get(&recipient).copied())
             .chain(entry.noticed_at)
             .max();
@@ -537,7 +565,8 @@ impl RepairQueue {
             if entry.awaits_refill {
                 self.refilled_at = Some(now);
             }
-            (entry.unavailable_since, entry.is_lost) = (now, false);
+            entry.unavailable_since = now;
+            entry.is_lost = false;
             let mut listing = entry.listing.take();
             if failure == Failure::PeerReceiving && retention.is_required() && now >= claim_deadline
             {
@@ -559,21 +588,30 @@ impl RepairQueue {
                     .refilled_at
                     .is_some_and(|time| now < time + REFILL_TIMEOUT);
             let is_uncertain = now < listed_at + BUSY_TIMEOUT
-                && (entry.busy_at.max(self.overloaded_at))
+                && entry
+                    .busy_at
+                    .max(self.overloaded_at)
                     .is_some_and(|time| now < time + REFILL_TIMEOUT);
-            let is_offered = (entry.refused_at).is_some_and(|time| now < time + BUSY_TIMEOUT);
-            let timeout = match entry.has_silent_holder && entry.cause != Cause::Restoration {
-                true => SILENT_HOLDER_REFILL_TIMEOUT,
-                false => REFILL_TIMEOUT,
+            let is_offered = entry
+                .refused_at
+                .is_some_and(|time| now < time + BUSY_TIMEOUT);
+            let timeout = if entry.has_silent_holder && entry.cause != Cause::Restoration {
+                SILENT_HOLDER_REFILL_TIMEOUT
+            } else {
+                REFILL_TIMEOUT
             };
-            let timeout_start = (self.find_latest_stall(now))
+            let timeout_start = self
+                .find_latest_stall(now)
                 .filter(|stall| stall.start < listed_at + BUSY_TIMEOUT)
                 .map_or(listed_at, |stall| stall.end.max(listed_at));
             // An upload during the stall may have gone to another mirror.
-            if let Some(listing) =
-                (entry.listing.as_mut()).filter(|each| each.renewed_at < timeout_start)
+            if let Some(listing) = entry
+                .listing
+                .as_mut()
+                .filter(|each| each.renewed_at < timeout_start)
             {
-                (listing.recipients, listing.renewed_at) = (None, now);
+                listing.recipients = None;
+                listing.renewed_at = now;
             }
             if !entry.is_lost
                 && !is_offered
@@ -582,7 +620,7 @@ impl RepairQueue {
                 && !is_uncertain
             {
                 entry.is_lost = true;
-                entry.listing = (entry.listing).map(|listing| Listing {
+                entry.listing = entry.listing.map(|listing| Listing {
                     recipients: None,
                     ..listing
                 });
@@ -597,7 +635,8 @@ impl RepairQueue {
             // A peer has yet to answer. The query rate stays below that of a full queue.
             Some(_) if failure == Failure::Unavailable => {
                 let fill = (self.record_entry_count + 1) as f64 / MAX_RECORD_ENTRY_COUNT as f64;
-                (MAX_RECORD_QUERY_DELAY.mul_f64(fill))
+                MAX_RECORD_QUERY_DELAY
+                    .mul_f64(fill)
                     .clamp(MAX_QUERY_DELAY, MAX_RECORD_QUERY_DELAY)
             }
             Some(_) => MAX_RECORD_QUERY_DELAY,
@@ -610,11 +649,10 @@ impl RepairQueue {
         let should_copy = (failure, entry.phase) == (Failure::Busy, Phase::Querying)
             && retention.is_required()
             && entry.cause > Cause::Damage;
-        entry.phase = match should_copy {
-            true => Phase::ReadyToCopy,
-            false => {
-                Phase::Waiting(now + (age / QUERY_DELAY_DIVISOR).clamp(MIN_QUERY_DELAY, max_delay))
-            }
+        entry.phase = if should_copy {
+            Phase::ReadyToCopy
+        } else {
+            Phase::Waiting(now + (age / QUERY_DELAY_DIVISOR).clamp(MIN_QUERY_DELAY, max_delay))
         };
         self.insert_entry(entry);
         false
@@ -623,7 +661,10 @@ impl RepairQueue {
     /// Returns the time of the first listing.
     fn renew_listing(now: Instant, listing: &mut Option<Listing>) -> Instant {
         let first_at = listing.as_ref().map_or(now, |listing| listing.first_at);
-        if (listing.as_ref()).is_none_or(|listing| now >= listing.renewed_at + RELISTING_INTERVAL) {
+        if listing
+            .as_ref()
+            .is_none_or(|listing| now >= listing.renewed_at + RELISTING_INTERVAL)
+        {
             *listing = Some(Listing {
                 cursor: 0,
                 recipients: None,
@@ -637,7 +678,12 @@ impl RepairQueue {
     /// Returns the blob `id` if its listing waits for [`Self::set_signers`].
     pub(super) fn find_unaddressed_blob(&self, id: BlobId) -> Option<MissingBlob> {
         let entry = self.entries.get(&id)?;
-        (entry.listing.as_ref()?.recipients.is_none()).then_some(entry.missing)
+        entry
+            .listing
+            .as_ref()?
+            .recipients
+            .is_none()
+            .then_some(entry.missing)
     }
 
     pub(super) fn count_keys(&self) -> usize {
@@ -656,9 +702,12 @@ impl RepairQueue {
         if let Some(listing) = &mut entry.listing {
             self.last_cursor += 1;
             listing.cursor = self.last_cursor;
-            let get_recipient = |(index, operator)| match entry.is_lost {
-                true => Recipient::Operator(operator),
-                false => Recipient::Builder(index),
+            let get_recipient = |(index, operator)| {
+                if entry.is_lost {
+                    Recipient::Operator(operator)
+                } else {
+                    Recipient::Builder(index)
+                }
             };
             listing.recipients = Some(signers.into_iter().map(get_recipient).collect());
         }
@@ -677,11 +726,10 @@ impl RepairQueue {
         };
         if let Some(&(index, operator)) = key.and_then(|key| self.keys.get(&key)) {
             let list_blobs = |recipient| {
-                (self
-                    .listed
-                    .range((recipient, cursor + 1)..=(recipient, u64::MAX)))
-                .take(MAX_MISSING_BLOB_COUNT)
-                .map(|(&(_, cursor), &blob)| (cursor, blob))
+                self.listed
+                    .range((recipient, cursor + 1)..=(recipient, u64::MAX))
+                    .take(MAX_MISSING_BLOB_COUNT)
+                    .map(|(&(_, cursor), &blob)| (cursor, blob))
             };
             let recipients = [Recipient::Builder(index), Recipient::Operator(operator)];
             let blobs = BTreeMap::from_iter(recipients.into_iter().flat_map(list_blobs));
@@ -695,7 +743,9 @@ impl RepairQueue {
 
     /// A random `start` keeps outputs that cannot be rebuilt from hiding the rest.
     pub(crate) fn list_lost_outputs(&self, start: BlobId) -> Vec<LostOutput> {
-        (self.lost[1..].iter().rev())
+        self.lost[1..]
+            .iter()
+            .rev()
             .flat_map(|outputs| outputs.range(start..).chain(outputs.range(..start)))
             .take(MAX_LOST_OUTPUT_COUNT)
             .map(|(_, output)| *output)
@@ -718,7 +768,8 @@ impl RepairQueue {
             }
             Phase::Querying | Phase::Copying => false,
         };
-        (self.listed).extend(entry.list_positions().map(|position| (position, blob)));
+        self.listed
+            .extend(entry.list_positions().map(|position| (position, blob)));
         if let Some(operator) = retention.get_operator() {
             *self.operator_entry_counts.entry(operator).or_default() += 1;
             self.record_entry_count += 1;

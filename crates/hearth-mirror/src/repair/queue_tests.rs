@@ -25,7 +25,8 @@ fn fail_queries(
     duration: Duration,
     failure: Failure,
 ) -> Vec<BlobRef> {
-    let (end, mut abandoned) = (*now + duration, Vec::new());
+    let end = *now + duration;
+    let mut abandoned = Vec::new();
     while let Some(due_at) = queue.get_next_query_time().filter(|time| *time <= end) {
         let blob = queue.begin_query(due_at).unwrap().blob;
         abandoned.extend(
@@ -54,7 +55,9 @@ fn list_lost_blobs(queue: &RepairQueue) -> Vec<BlobRef> {
 
 #[test]
 fn builders_are_asked_before_the_scheduler_and_not_during_an_upload() {
-    let (mut queue, mut now, output) = (RepairQueue::new(100), Instant::now(), create_output(0));
+    let mut queue = RepairQueue::new(100);
+    let mut now = Instant::now();
+    let output = create_output(0);
     queue.add_blob(now, output, Cause::Damage);
     fail_queries(&mut queue, &mut now, 600 * SECOND, Failure::Receiving);
     assert_eq!(queue.list_missing_blobs(Some(get_key(0)), 0).blobs, []);
@@ -87,7 +90,9 @@ fn builders_are_asked_before_the_scheduler_and_not_during_an_upload() {
 
 #[test]
 fn a_peer_that_always_claims_an_upload_only_delays_the_rebuild() {
-    let (mut queue, mut now, output) = (RepairQueue::new(0), Instant::now(), create_output(0));
+    let mut queue = RepairQueue::new(0);
+    let mut now = Instant::now();
+    let output = create_output(0);
     queue.add_blob(now, output, Cause::Damage);
     fail_queries(
         &mut queue,
@@ -100,7 +105,8 @@ fn a_peer_that_always_claims_an_upload_only_delays_the_rebuild() {
 
 #[test]
 fn no_rebuild_is_requested_while_builders_restore_other_blobs() {
-    let (mut queue, mut now) = (RepairQueue::new(0), Instant::now());
+    let mut queue = RepairQueue::new(0);
+    let mut now = Instant::now();
     (0..20).for_each(|number| queue.add_blob(now, create_output(number), Cause::Damage));
     for number in 1..20 {
         fail_queries(&mut queue, &mut now, 2 * SECOND, Failure::Absent);
@@ -114,7 +120,8 @@ fn no_rebuild_is_requested_while_builders_restore_other_blobs() {
 
 #[test]
 fn no_rebuild_is_requested_during_a_slow_upload_of_another_damaged_blob() {
-    let (mut queue, mut now) = (RepairQueue::new(0), Instant::now());
+    let mut queue = RepairQueue::new(0);
+    let mut now = Instant::now();
     (0..2).for_each(|number| queue.add_blob(now, create_output(number), Cause::Damage));
     fail_queries(&mut queue, &mut now, 2 * SECOND, Failure::Absent);
     for _ in 0..60 {
@@ -127,7 +134,8 @@ fn no_rebuild_is_requested_during_a_slow_upload_of_another_damaged_blob() {
 
 #[test]
 fn a_withheld_variant_is_no_damage_and_is_given_up_once_every_peer_has_answered() {
-    let (mut queue, mut now) = (RepairQueue::new(0), Instant::now());
+    let mut queue = RepairQueue::new(0);
+    let mut now = Instant::now();
     let retention = Retention::Variant([0; 32], OperatorId(0));
     let variant = MissingBlob {
         retention,
@@ -155,7 +163,8 @@ fn a_withheld_variant_is_no_damage_and_is_given_up_once_every_peer_has_answered(
 
 #[test]
 fn new_blobs_are_copied_before_damaged_ones() {
-    let (mut queue, now) = (RepairQueue::new(0), Instant::now());
+    let mut queue = RepairQueue::new(0);
+    let now = Instant::now();
     queue.add_blob(now, create_output(0), Cause::Damage);
     queue.schedule_copy(create_output(0).blob.id);
     queue.add_blob(now + SECOND, create_output(1), Cause::Replication);
@@ -166,7 +175,8 @@ fn new_blobs_are_copied_before_damaged_ones() {
 
 #[test]
 fn a_full_queue_admits_a_blob_only_in_exchange_for_a_lost_output() {
-    let (mut queue, mut now) = (RepairQueue::new(0), Instant::now());
+    let mut queue = RepairQueue::new(0);
+    let mut now = Instant::now();
     queue.add_blob(now, create_output(0), Cause::Damage);
     fail_queries(&mut queue, &mut now, 10 * SECOND, Failure::Absent);
     for number in 1..MAX_ENTRY_COUNT + 2 {
@@ -181,7 +191,8 @@ fn a_full_queue_admits_a_blob_only_in_exchange_for_a_lost_output() {
 
 #[test]
 fn withheld_variants_take_a_bounded_share_of_the_queue() {
-    let (mut queue, now) = (RepairQueue::new(0), Instant::now());
+    let mut queue = RepairQueue::new(0);
+    let now = Instant::now();
     let mut add_variants = |operator: u32| {
         for number in 0..2 * MAX_OPERATOR_ENTRY_COUNT {
             let variant = MissingBlob {
@@ -204,7 +215,8 @@ fn withheld_variants_take_a_bounded_share_of_the_queue() {
 
 #[test]
 fn an_output_that_no_rebuild_reproduces_stays_listed_but_is_no_lasting_damage() {
-    let (mut queue, mut now) = (RepairQueue::new(0), Instant::now());
+    let mut queue = RepairQueue::new(0);
+    let mut now = Instant::now();
     (0..2).for_each(|number| queue.add_blob(now, create_output(number), Cause::Damage));
     fail_queries(
         &mut queue,
@@ -233,7 +245,9 @@ fn an_output_that_no_rebuild_reproduces_stays_listed_but_is_no_lasting_damage() 
 
 #[test]
 fn a_later_request_for_an_evicted_output_starts_another_copy() {
-    let (mut queue, now, output) = (RepairQueue::new(0), Instant::now(), create_output(0));
+    let mut queue = RepairQueue::new(0);
+    let now = Instant::now();
+    let output = create_output(0);
     queue.add_blob(now, output, Cause::Restoration);
     assert_eq!(queue.begin_copy(Cause::Request), Some(output));
     queue.record_failure(now, output.blob.id, Failure::Unavailable);
@@ -245,7 +259,9 @@ fn a_later_request_for_an_evicted_output_starts_another_copy() {
 
 #[test]
 fn refused_uploads_delay_the_report_of_a_loss() {
-    let (mut queue, mut now, output) = (RepairQueue::new(0), Instant::now(), create_output(0));
+    let mut queue = RepairQueue::new(0);
+    let mut now = Instant::now();
+    let output = create_output(0);
     queue.add_blob(now, output, Cause::Damage);
     for _ in 0..30 {
         queue.record_overload(now, create_output(1).blob.id);
@@ -258,7 +274,9 @@ fn refused_uploads_delay_the_report_of_a_loss() {
 
 #[test]
 fn an_output_is_not_lost_for_as_long_as_its_upload_is_refused() {
-    let (mut queue, mut now, output) = (RepairQueue::new(0), Instant::now(), create_output(0));
+    let mut queue = RepairQueue::new(0);
+    let mut now = Instant::now();
+    let output = create_output(0);
     queue.add_blob(now, output, Cause::Damage);
     for _ in 0..30 {
         queue.record_overload(now, output.blob.id);
@@ -271,7 +289,9 @@ fn an_output_is_not_lost_for_as_long_as_its_upload_is_refused() {
 
 #[test]
 fn builders_are_asked_although_a_peer_claims_an_upload() {
-    let (mut queue, mut now, output) = (RepairQueue::new(0), Instant::now(), create_output(0));
+    let mut queue = RepairQueue::new(0);
+    let mut now = Instant::now();
+    let output = create_output(0);
     queue.add_blob(now, output, Cause::Damage);
     for (seconds, expected_count) in [(5, 0), (10, 1), (600, 1)] {
         for _ in 0..seconds {
@@ -293,7 +313,9 @@ fn builders_are_asked_although_a_peer_claims_an_upload() {
 
 #[test]
 fn a_claim_that_no_signer_corroborates_expires_within_a_minute() {
-    let (mut queue, mut now, output) = (RepairQueue::new(0), Instant::now(), create_output(0));
+    let mut queue = RepairQueue::new(0);
+    let mut now = Instant::now();
+    let output = create_output(0);
     let variant = MissingBlob {
         retention: Retention::Variant([0; 32], OperatorId(0)),
         ..create_output(1)
@@ -316,7 +338,9 @@ fn a_claim_that_no_signer_corroborates_expires_within_a_minute() {
 
 #[test]
 fn builders_get_time_to_poll_this_mirror_while_another_holder_is_silent() {
-    let (mut queue, mut now, output) = (RepairQueue::new(0), Instant::now(), create_output(0));
+    let mut queue = RepairQueue::new(0);
+    let mut now = Instant::now();
+    let output = create_output(0);
     queue.add_blob(now, output, Cause::Replication);
     queue.set_silent_holder(output.blob.id, true);
     queue.record_failure(now, output.blob.id, Failure::Unavailable);
@@ -329,7 +353,9 @@ fn builders_get_time_to_poll_this_mirror_while_another_holder_is_silent() {
 #[test]
 fn a_stall_of_this_mirror_restarts_the_wait_for_builders_for_a_limited_time() {
     for (stall_seconds, stall_count) in [(4, 15), (600, 1)] {
-        let (mut queue, mut now, output) = (RepairQueue::new(0), Instant::now(), create_output(0));
+        let mut queue = RepairQueue::new(0);
+        let mut now = Instant::now();
+        let output = create_output(0);
         queue.add_blob(now, output, Cause::Damage);
         fail_queries(&mut queue, &mut now, 2 * SECOND, Failure::Absent);
         queue.record_heartbeat(now);

@@ -79,11 +79,14 @@ impl Mirror {
     /// Looks for missing and changed files forever. After the start, any damage or a request, the
     /// whole table is scanned without pauses.
     async fn run_file_scans(self: &Arc<Self>) {
-        let (mut start, mut is_urgent) = (None, true);
+        let mut start = None;
+        let mut is_urgent = true;
         loop {
             let started_at = Instant::now();
             let result = if self.scan_requests.needs_scan() && self.has_caught_up.load(Relaxed) {
-                (self.run_requested_scan().await).map(|()| ScanStep::default())
+                self.run_requested_scan()
+                    .await
+                    .map(|()| ScanStep::default())
             } else if is_urgent {
                 self.scan_table().await.map(|()| ScanStep::default())
             } else {
@@ -92,7 +95,8 @@ impl Mirror {
             let step = result
                 .inspect_err(|error| self.report_disk_error(error))
                 .unwrap_or_default();
-            (start, is_urgent) = (step.next_start, step.has_found_damage);
+            start = step.next_start;
+            is_urgent = step.has_found_damage;
             let pause = match start {
                 _ if is_urgent => continue,
                 None => MAX_SCAN_PAUSE,
@@ -125,7 +129,9 @@ impl Mirror {
             sleep(RESCAN_PAUSE).await;
             self.scan_table().await?;
         }
-        (self.scan_requests.scanned_count).store(requested_count, SeqCst);
+        self.scan_requests
+            .scanned_count
+            .store(requested_count, SeqCst);
         self.scan_requests.scanned.notify_one();
         Ok(())
     }
@@ -142,7 +148,9 @@ impl Mirror {
         while self.repairs.lock().is_congested() {
             sleep(MAX_SCAN_PAUSE).await;
         }
-        let result = (self.run_blocking(move |mirror| mirror.scan_rows(start))).await;
+        let result = self
+            .run_blocking(move |mirror| mirror.scan_rows(start))
+            .await;
         self.has_scanned.store(true, Relaxed);
         result
     }

@@ -59,7 +59,8 @@ impl Escalation {
         if deferred_count == 0 {
             *self = Self::new(now);
         } else if deferred_count < self.min_deferred_count {
-            (self.min_deferred_count, self.progressed_at) = (deferred_count, now);
+            self.min_deferred_count = deferred_count;
+            self.progressed_at = now;
         } else if now >= self.progressed_at + RESERVE_TIMEOUT && self.stage != Stage::Assigned {
             self.stage = Stage::Unconditional;
         } else if now >= self.progressed_at + TAKEOVER_DELAY {

@@ -50,7 +50,8 @@ pub(crate) fn list_candidates(
     sequence: u64,
     max_count: usize,
 ) -> io::Result<Vec<(u64, Candidate)>> {
-    (reader.iter_after(EVICTION_ORDER, Some(sequence.to_be_bytes()))?)
+    reader
+        .iter_after(EVICTION_ORDER, Some(sequence.to_be_bytes()))?
         .take(max_count)
         .map(|row| row.map(|(sequence, candidate)| (u64::from_be_bytes(sequence), candidate)))
         .collect()
@@ -69,7 +70,8 @@ pub(super) fn charge_blob(
     is_evictable: bool,
 ) -> io::Result<()> {
     release_blob(writer, id)?;
-    let (mut usage, size) = (read_usage(writer)?, round_size(size));
+    let mut usage = read_usage(writer)?;
+    let size = round_size(size);
     usage.size += size;
     usage.last_sequence += 1;
     let sequence = is_evictable.then_some(usage.last_sequence.to_be_bytes());

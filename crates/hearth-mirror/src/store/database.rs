@@ -93,7 +93,11 @@ impl<'a> Reader<'a> {
     fn read_row<V: BorshDeserialize>(&self, key: &[u8]) -> io::Result<Option<V>> {
         match self.list_layers().iter().find_map(|layer| layer.get(key)) {
             Some(value) => value.as_deref().map(V::try_from_slice),
-            None => (self.rows.flushed_rows.get(key).map_err(convert_error)?)
+            None => self
+                .rows
+                .flushed_rows
+                .get(key)
+                .map_err(convert_error)?
                 .map(|value| V::try_from_slice(verify_row(key, value.value())?)),
         }
         .transpose()
@@ -112,7 +116,9 @@ impl<'a> Reader<'a> {
         let mut flushed_row = flushed_rows.next().transpose().map_err(convert_error)?;
         let mut read_next_row = move || loop {
             let range = (Bound::Excluded(&last_key[..]), Bound::Excluded(&end[..]));
-            let changed_rows = (self.list_layers().into_iter())
+            let changed_rows = self
+                .list_layers()
+                .into_iter()
                 .filter_map(|layer| layer.range::<[u8], _>(range).next())
                 .map(|(key, value)| (&key[..], value.as_deref()));
             let next_flushed = match &flushed_row {
@@ -128,7 +134,10 @@ impl<'a> Reader<'a> {
             };
             let value = value.map(V::try_from_slice).transpose()?;
             key.clone_into(&mut last_key);
-            if (flushed_row.as_ref()).is_some_and(|row| row.0.value() == last_key) {
+            if flushed_row
+                .as_ref()
+                .is_some_and(|row| row.0.value() == last_key)
+            {
                 flushed_row = flushed_rows.next().transpose().map_err(convert_error)?;
             }
             if let Some(value) = value {
@@ -146,7 +155,9 @@ impl Writer<'_> {
         key: &K,
         value: &V,
     ) -> io::Result<()> {
-        (self.0.changes).insert(table.encode_key(key), Some(encode_compactly(value)));
+        self.0
+            .changes
+            .insert(table.encode_key(key), Some(encode_compactly(value)));
         Ok(())
     }
 
@@ -167,7 +178,9 @@ impl Writer<'_> {
 /// `borsh::to_vec` would reserve 1 KiB.
 fn encode_compactly(value: &impl BorshSerialize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(borsh::object_length(value).unwrap_or(0));
-    (value.serialize(&mut bytes)).expect("a row is representable in borsh");
+    value
+        .serialize(&mut bytes)
+        .expect("a row is representable in borsh");
     bytes
 }
 
@@ -252,8 +265,10 @@ impl Database {
     /// As [`Self::open`], but fails if a page is damaged.
     pub(crate) fn open_verified(path: PathBuf) -> io::Result<Self> {
         catch_panic(|| {
-            let file = (redb::Builder::new().set_cache_size(CACHE_BYTES)).open(&path);
-            (file.map_err(convert_error)?.check_integrity()).map_err(convert_error)
+            let file = redb::Builder::new().set_cache_size(CACHE_BYTES).open(&path);
+            file.map_err(convert_error)?
+                .check_integrity()
+                .map_err(convert_error)
         })?;
         Ok(Self::open(path))
     }
@@ -267,13 +282,19 @@ impl Database {
         &self,
         write: impl FnOnce(&mut Writer) -> io::Result<T>,
     ) -> io::Result<T> {
-        if (self.rows.read().as_ref()).is_some_and(|rows| rows.changes.len() > MAX_CHANGE_COUNT) {
+        if self
+            .rows
+            .read()
+            .as_ref()
+            .is_some_and(|rows| rows.changes.len() > MAX_CHANGE_COUNT)
+        {
             self.flush()?;
         }
         self.record_errors(|| {
             let rows = self.rows.upgradable_read();
             let mut writer = Writer(Reader::new(rows.as_ref())?);
-            let (value, changes) = (write(&mut writer)?, writer.0.changes);
+            let value = write(&mut writer)?;
+            let changes = writer.0.changes;
             if let Some(rows) = &mut *RwLockUpgradableReadGuard::upgrade(rows) {
                 rows.changes.extend(changes);
             }
@@ -307,7 +328,8 @@ impl Database {
         let (file, changes) = file.zip(changes).ok_or_else(create_closed_error)?;
         let flushed_rows = commit_rows(file, &changes).map_err(convert_error)?;
         if let Some(rows) = &mut *self.rows.write() {
-            (rows.flushing_changes, rows.flushed_rows) = (Arc::default(), flushed_rows);
+            rows.flushing_changes = Arc::default();
+            rows.flushed_rows = flushed_rows;
         }
         Ok(())
     }
@@ -327,7 +349,8 @@ impl Database {
                 .write(true)
                 .create(true)
                 .open(&self.path)?;
-            let opened = (redb::Builder::new().set_cache_size(CACHE_BYTES))
+            let opened = redb::Builder::new()
+                .set_cache_size(CACHE_BYTES)
                 .create_with_backend(CheckedFile::new(handle.into()));
             let mut opened = opened.map_err(convert_error)?;
             // The rows of a misplaced or stale page match their own checksums.
@@ -424,7 +447,9 @@ mod tests {
         let path = directory.path().join("table");
         let file = redb::Database::create(&path).unwrap();
         let transaction = file.begin_write().unwrap();
-        (transaction.open_table(UNCHECKED_ROWS).unwrap())
+        transaction
+            .open_table(UNCHECKED_ROWS)
+            .unwrap()
             .insert(&ROWS.encode_key(&1)[..], &VALUE.to_le_bytes()[..])
             .unwrap();
         transaction.commit().unwrap();
@@ -455,7 +480,8 @@ mod tests {
     fn reads_agree_with_a_model_across_failed_writes_flushes_and_restarts() {
         let directory = tempfile::tempdir().unwrap();
         let open_database = || Database::open(directory.path().join("table"));
-        let (mut database, mut rng) = (open_database(), rand::rngs::StdRng::seed_from_u64(1));
+        let mut database = open_database();
+        let mut rng = rand::rngs::StdRng::seed_from_u64(1);
         let mut model = BTreeMap::new();
         let check_rows = |reader: &Reader, model: &BTreeMap<u8, u32>, start: u8| {
             assert_eq!(reader.get(ROWS, &start)?, model.get(&start).copied());
@@ -464,7 +490,8 @@ mod tests {
             io::Result::Ok(())
         };
         for step in 0..400 {
-            let (mut next_model, should_fail) = (model.clone(), rng.random_bool(0.2));
+            let mut next_model = model.clone();
+            let should_fail = rng.random_bool(0.2);
             let result = database.write(|writer| {
                 for _ in 0..3 {
                     let key = rng.random_range(0..16);
@@ -489,7 +516,9 @@ mod tests {
                 drop(database);
                 database = open_database();
             }
-            (database.read(|reader| check_rows(reader, &model, 0))).unwrap();
+            database
+                .read(|reader| check_rows(reader, &model, 0))
+                .unwrap();
         }
     }
 
@@ -510,10 +539,10 @@ mod tests {
         let pages = bytes.as_chunks_mut::<4096>().0;
         let [first, second] = [[15, 1], [20, 1]].map(|key| {
             let value = key.repeat(10);
-            (pages
+            pages
                 .iter()
-                .position(|page| page.windows(20).any(|each| each == value)))
-            .unwrap()
+                .position(|page| page.windows(20).any(|each| each == value))
+                .unwrap()
         });
         pages.swap(first, second);
         std::fs::write(&path, bytes).unwrap();

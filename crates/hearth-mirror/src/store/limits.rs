@@ -39,9 +39,14 @@ impl Limits {
         Ok(Self {
             max_unbound_bytes: Arc::new(config.max_unbound_bytes.unwrap_or(0).into()),
             has_default_unbound_limit: config.max_unbound_bytes.is_none(),
-            max_variant_bytes: (config.max_variant_bytes).unwrap_or(size / DEFAULT_VARIANT_DIVISOR),
-            max_bound_bytes: (config.max_bound_bytes).unwrap_or(size / DEFAULT_BOUND_DIVISOR),
-            min_free_bytes: (config.min_free_bytes)
+            max_variant_bytes: config
+                .max_variant_bytes
+                .unwrap_or(size / DEFAULT_VARIANT_DIVISOR),
+            max_bound_bytes: config
+                .max_bound_bytes
+                .unwrap_or(size / DEFAULT_BOUND_DIVISOR),
+            min_free_bytes: config
+                .min_free_bytes
                 .unwrap_or(DEFAULT_MIN_FREE_BYTES.min(size / DEFAULT_MIN_FREE_DIVISOR)),
             file_system_bytes: size,
         })
@@ -49,13 +54,17 @@ impl Limits {
 
     /// Returns the free space that the restoration of an output of an earlier sandbox must leave.
     pub(crate) fn get_headroom_bytes(&self) -> u64 {
-        let budget = (self.max_bound_bytes).min(self.file_system_bytes / DEFAULT_BOUND_DIVISOR);
+        let budget = self
+            .max_bound_bytes
+            .min(self.file_system_bytes / DEFAULT_BOUND_DIVISOR);
         (budget / HEADROOM_DIVISOR).saturating_add(self.min_free_bytes)
     }
 
     /// Returns the free space below which a mirror keeps no third copy of an unused output.
     pub(crate) fn get_low_space_bytes(&self) -> u64 {
-        let budget = (self.max_bound_bytes).min(self.file_system_bytes / DEFAULT_BOUND_DIVISOR);
+        let budget = self
+            .max_bound_bytes
+            .min(self.file_system_bytes / DEFAULT_BOUND_DIVISOR);
         (budget / LOW_SPACE_DIVISOR).max(self.min_free_bytes.saturating_mul(2))
     }
 

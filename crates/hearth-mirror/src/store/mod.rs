@@ -80,8 +80,11 @@ impl BlobStore {
     /// Returns the free bytes of the file system, and adapts the limits to them.
     pub(crate) fn measure_free_space(&self) -> io::Result<u64> {
         let free_bytes = self.directory.read_free_bytes()?;
-        let used_bytes = (self.database).read(|reader| Pool::Unbound.read_used_size(reader));
-        (self.limits).raise_unbound_limit(free_bytes, used_bytes.unwrap_or(0));
+        let used_bytes = self
+            .database
+            .read(|reader| Pool::Unbound.read_used_size(reader));
+        self.limits
+            .raise_unbound_limit(free_bytes, used_bytes.unwrap_or(0));
         Ok(free_bytes)
     }
 
@@ -91,7 +94,8 @@ impl BlobStore {
         change: impl FnOnce(&mut Update) -> io::Result<T>,
     ) -> io::Result<T> {
         self.database.write(|writer| {
-            let (limits, evicted) = (&self.limits, Vec::new());
+            let limits = &self.limits;
+            let evicted = Vec::new();
             // Space may have been freed since the last flush.
             let free_bytes = self.directory.read_free_bytes().unwrap_or(0);
             limits.raise_unbound_limit(free_bytes, Pool::Unbound.read_used_size(writer)?);
@@ -128,9 +132,9 @@ impl BlobStore {
     /// Returns an action whose records name a blob with `retention`.
     pub(crate) fn find_action(&self, retention: Retention) -> io::Result<Option<ActionId>> {
         match retention {
-            Retention::Variant(group, _) => {
-                (self.database).read(|reader| reader.get(GROUP_ACTIONS, &group))
-            }
+            Retention::Variant(group, _) => self
+                .database
+                .read(|reader| reader.get(GROUP_ACTIONS, &group)),
             Retention::FailureLog(action, _) => Ok(Some(action)),
             _ => Ok(retention.get_action()),
         }
@@ -142,7 +146,8 @@ impl BlobStore {
         start: Option<BlobId>,
         max_count: usize,
     ) -> io::Result<Vec<(BlobId, BlobRow)>> {
-        (self.database).read(|reader| reader.iter_after(BLOBS, start)?.take(max_count).collect())
+        self.database
+            .read(|reader| reader.iter_after(BLOBS, start)?.take(max_count).collect())
     }
 
     /// As [`Self::list_rows`], for the evicted outputs whose last copy is on another mirror.
@@ -181,21 +186,26 @@ impl BlobStore {
 
     /// Records that `id` is expected whether or not it was requested.
     pub(crate) fn clear_request(&self, id: BlobId) -> io::Result<()> {
-        if (self.database)
+        if self
+            .database
             .read(|reader| reader.get(REQUESTED_OUTPUTS, &id))?
             .is_some()
         {
-            (self.database).write(|writer| writer.remove(REQUESTED_OUTPUTS, &id))?;
+            self.database
+                .write(|writer| writer.remove(REQUESTED_OUTPUTS, &id))?;
         }
         Ok(())
     }
 
     pub(crate) fn is_pinned(&self, id: BlobId) -> io::Result<bool> {
-        (self.database).read(|reader| Pool::Pins.contains(reader, Item::Pin(id)))
+        self.database
+            .read(|reader| Pool::Pins.contains(reader, Item::Pin(id)))
     }
 
     pub(crate) fn is_stored(&self, id: BlobId) -> bool {
-        (self.find_row(id).and_then(|row| self.check_file(id, row))).unwrap_or(false)
+        self.find_row(id)
+            .and_then(|row| self.check_file(id, row))
+            .unwrap_or(false)
     }
 
     /// Returns whether `id`, whose row was `row`, is stored. A file with an unknown fingerprint is
@@ -269,9 +279,10 @@ impl BlobStore {
                 return Ok(Insertion::Deleted);
             };
             update.record_file(blob, file, vec![owner])?;
-            Ok(match update.evicted.contains(&Item::Blob(blob.id)) {
-                true => Insertion::Evicted,
-                false => Insertion::Stored,
+            Ok(if update.evicted.contains(&Item::Blob(blob.id)) {
+                Insertion::Evicted
+            } else {
+                Insertion::Stored
             })
         })
     }
@@ -300,7 +311,8 @@ impl BlobStore {
         blob: BlobRef,
         stored_size: u64,
     ) -> io::Result<CancellationToken> {
-        let (item, token) = (Item::Upload(operator, blob.id), CancellationToken::new());
+        let item = Item::Upload(operator, blob.id);
+        let token = CancellationToken::new();
         // A required blob is exempt, so that a flood cannot block its restoration.
         if self.is_required(blob) {
             return Ok(token);
@@ -323,11 +335,13 @@ impl BlobStore {
     }
 
     pub(crate) fn is_complete(&self) -> io::Result<bool> {
-        (self.database).read(|reader| Ok(reader.get(IS_COMPLETE, &())?.is_some()))
+        self.database
+            .read(|reader| Ok(reader.get(IS_COMPLETE, &())?.is_some()))
     }
 
     pub(crate) fn mark_complete(&self) -> io::Result<()> {
-        (self.database).write(|writer| writer.insert(IS_COMPLETE, &(), &()))
+        self.database
+            .write(|writer| writer.insert(IS_COMPLETE, &(), &()))
     }
 
     /// Charges the file of `id` to no operator if nothing accounts for it: an earlier version wrote
@@ -376,11 +390,11 @@ mod tests {
         );
         let store = BlobStore::open(root.path(), Limits::from_config(&config).unwrap()).unwrap();
         let nar = hearth_blob::Tree::from_contents(b"variant".to_vec()).to_nar();
-        let (blob, retention) = (
-            BlobRef::from_nar(&nar),
-            Retention::Variant([0; 32], OperatorId(0)),
-        );
-        (store.update(|update| update.retain_blob(blob, retention, || 0))).unwrap();
+        let blob = BlobRef::from_nar(&nar);
+        let retention = Retention::Variant([0; 32], OperatorId(0));
+        store
+            .update(|update| update.retain_blob(blob, retention, || 0))
+            .unwrap();
         store.update(|update| update.forget_blob(blob.id)).unwrap();
         assert_eq!(store.find_row(blob.id).unwrap(), None);
         store.directory.insert_nar(&nar).unwrap();

@@ -76,7 +76,8 @@ impl Pool {
     ) -> io::Result<Vec<Item>> {
         // A second upload replaces the file, and may be compressed less.
         let previous_owners = self.release(writer, item)?;
-        let (size, claims) = (size.max(MIN_CHARGE_BYTES), Vec::new());
+        let size = size.max(MIN_CHARGE_BYTES);
+        let claims = Vec::new();
         if size > capacity {
             return Ok(vec![item]);
         }
@@ -100,7 +101,10 @@ impl Pool {
     /// Charges `item` to `owner` too, so that its uploader alone cannot get it evicted.
     pub(crate) fn add_claim(self, writer: &mut Writer, owner: Owner, item: Item) -> io::Result<()> {
         if let Some(mut allocation) = writer.get(ALLOCATIONS, &(self, item))?
-            && (allocation.claims.iter()).all(|(claimant, _)| *claimant != owner)
+            && allocation
+                .claims
+                .iter()
+                .all(|(claimant, _)| *claimant != owner)
         {
             let totals = self.update_totals(writer, |totals| totals.claim_count += 1)?;
             let sequence = totals.claim_count.to_be_bytes();
@@ -134,15 +138,18 @@ impl Pool {
         let accounts: Vec<_> = writer
             .iter_after(ACCOUNTS, None)?
             .collect::<io::Result<_>>()?;
-        let ((_, owner), _) = (accounts.into_iter())
+        let ((_, owner), _) = accounts
+            .into_iter()
             .filter(|((pool, _), _)| *pool == self)
             .max_by_key(|(_, size)| *size)
             .ok_or_else(create_error)?;
-        let (key, item) = (writer
+        let (key, item) = writer
             .iter_after(CLAIMS, Some((self, owner, [0; 8])))?
-            .next())
-        .ok_or_else(create_error)??;
-        let mut allocation = (writer.get(ALLOCATIONS, &(self, item))?).ok_or_else(create_error)?;
+            .next()
+            .ok_or_else(create_error)??;
+        let mut allocation = writer
+            .get(ALLOCATIONS, &(self, item))?
+            .ok_or_else(create_error)?;
         if allocation.claims.len() == 1 {
             self.release(writer, item)?;
             return Ok(Some(item));
@@ -205,12 +212,15 @@ mod tests {
 
     fn run_transaction(test: impl FnOnce(&mut Writer) -> io::Result<()>) {
         let directory = tempfile::tempdir().unwrap();
-        (Database::open(directory.path().join("table")).write(test)).unwrap();
+        Database::open(directory.path().join("table"))
+            .write(test)
+            .unwrap();
     }
 
     /// The capacity is 10 units.
     fn allocate_item(writer: &mut Writer, owner: Owner, number: u8, size: u64) -> Vec<Item> {
-        (POOL.allocate(writer, 10 * UNIT, owner, create_item(number), size)).unwrap()
+        POOL.allocate(writer, 10 * UNIT, owner, create_item(number), size)
+            .unwrap()
     }
 
     #[test]

@@ -259,7 +259,9 @@ impl Update<'_, '_> {
             Some(Retention::Variant(..)) => &[Pool::PrimaryVariants, Pool::SurplusVariants],
             _ => &[],
         };
-        (pools.iter()).try_for_each(|pool| pool.add_claim(self.writer, owner, Item::Blob(id)))
+        pools
+            .iter()
+            .try_for_each(|pool| pool.add_claim(self.writer, owner, Item::Blob(id)))
     }
 
     /// Makes every variant of `group` a surplus variant, because one output was accepted.
@@ -351,7 +353,9 @@ impl Update<'_, '_> {
         if let Some(owner) = owners.pop() {
             self.charge_item(pool, owner, item, file.size)?;
         }
-        (owners.into_iter()).try_for_each(|owner| pool.add_claim(self.writer, owner, item))
+        owners
+            .into_iter()
+            .try_for_each(|owner| pool.add_claim(self.writer, owner, item))
     }
 
     fn choose_variant_pool(&mut self, group: VariantGroup, id: BlobId) -> io::Result<Pool> {
@@ -387,9 +391,10 @@ impl Update<'_, '_> {
         if VARIANT_POOLS.contains(&pool) {
             let mut capacity = self.limits.max_variant_bytes;
             for other in VARIANT_POOLS {
-                evicted.extend(match other == pool {
-                    true => pool.allocate(self.writer, capacity, owner, item, size)?,
-                    false => other.shrink_to(self.writer, capacity)?,
+                evicted.extend(if other == pool {
+                    pool.allocate(self.writer, capacity, owner, item, size)?
+                } else {
+                    other.shrink_to(self.writer, capacity)?
                 });
                 capacity = capacity.saturating_sub(other.read_used_size(self.writer)?);
             }

@@ -99,11 +99,11 @@ type ProcessSlot = Arc<Mutex<Option<MirrorProcess>>>;
 
 impl MirrorProcess {
     fn start(config: &Config) -> Self {
-        let runtime = (tokio::runtime::Builder::new_multi_thread()
+        let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
             .enable_all()
-            .build())
-        .unwrap();
+            .build()
+            .unwrap();
         let mirror = Mirror::open(config.clone()).unwrap();
         let router = mirror.create_router();
         runtime.spawn(mirror.run_tasks(CancellationToken::new()));
@@ -119,13 +119,15 @@ impl MirrorProcess {
 /// Keeps a mirror's port bound across restarts. It answers `stopped_status` while the mirror is stopped.
 fn create_forwarding_router(slot: ProcessSlot, stopped_status: Arc<Mutex<StatusCode>>) -> Router {
     Router::new().fallback(async move |request: Request| {
-        let task = (slot.lock().as_ref()).map(|process| {
+        let task = slot.lock().as_ref().map(|process| {
             process
                 .runtime
                 .spawn(process.router.clone().oneshot(request))
         });
         let status = *stopped_status.lock();
-        (task.ok_or(status)?.await).map_err(|_| StatusCode::BAD_GATEWAY)
+        task.ok_or(status)?
+            .await
+            .map_err(|_| StatusCode::BAD_GATEWAY)
     })
 }
 
@@ -159,7 +161,8 @@ impl Network {
     }
 
     pub(crate) async fn start_with(mirror_count: usize, configure: impl Fn(&mut Config)) -> Self {
-        let (root, log_listener) = (tempfile::tempdir().unwrap(), bind_listener());
+        let root = tempfile::tempdir().unwrap();
+        let log_listener = bind_listener();
         let listeners = Vec::from_iter((0..mirror_count).map(|_| bind_listener()));
         let log = TestLog::with_genesis(OPERATOR_COUNT.into(), |genesis| {
             genesis.replicas.truncate(1);
@@ -170,7 +173,8 @@ impl Network {
                 key: get_key(100).public_key(),
             });
         });
-        let (charter, log) = (log.genesis.clone(), Log::new(log));
+        let charter = log.genesis.clone();
+        let log = Log::new(log);
         let get_path = |name: &str| -> PathBuf { root.path().join(name) };
         std::fs::write(
             get_path("trust.toml"),
@@ -179,16 +183,18 @@ impl Network {
         .unwrap();
         let log_blobs =
             BlobDirectory::open(get_path("log"), hearth_blob::Durability::Unsynced).unwrap();
-        let log_router = (Router::new()
+        let log_router = Router::new()
             .route(ENTRIES_PATH, get(serve_entries))
             .route(CHECKPOINT_PATH, get(serve_checkpoint))
-            .with_state(log.clone()))
-        .merge(
-            hearth_transfer::server::BlobServer::new(log_blobs.clone(), 0, Arc::new(()))
-                .create_router(),
-        );
+            .with_state(log.clone())
+            .merge(
+                hearth_transfer::server::BlobServer::new(log_blobs.clone(), 0, Arc::new(()))
+                    .create_router(),
+            );
         tokio::spawn(log_listener.serve(log_router, CancellationToken::new()));
-        let (mut directories, mut configs, mut processes) = (Vec::new(), Vec::new(), Vec::new());
+        let mut directories = Vec::new();
+        let mut configs = Vec::new();
+        let mut processes = Vec::new();
         let stopped_status = Arc::new(Mutex::new(StatusCode::BAD_GATEWAY));
         for (index, listener) in listeners.into_iter().enumerate() {
             let data_directory = get_path(&format!("mirror-{index}"));

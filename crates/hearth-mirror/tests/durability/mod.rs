@@ -220,7 +220,8 @@ async fn disputes_keep_their_variants_on_three_mirrors_through_a_flood_of_dissen
             log.schedule_recipe(&recipe)
         })
         .await;
-    let (mut variants, mut dissents) = (Vec::new(), Vec::new());
+    let mut variants = Vec::new();
+    let mut dissents = Vec::new();
     for number in 0..OPERATOR_COUNT {
         variants.push(add_variant(number, dispute, 100_000 + usize::from(number)).await);
         if number > 0 {
@@ -375,8 +376,13 @@ async fn no_upload_uses_the_reserve_and_the_mirror_still_follows_the_log() {
         assert!(error.to_string().contains("no storage space"), "{error}");
     }
     network.bind_output(create_nar(100).0).await;
-    wait_until(async || (network.fetch_text(0, "/health").await).contains("the disk is full"))
-        .await;
+    wait_until(async || {
+        network
+            .fetch_text(0, "/health")
+            .await
+            .contains("the disk is full")
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -438,7 +444,8 @@ async fn a_record_with_a_false_size_does_not_prevent_the_replication_of_a_varian
     network
         .update_log(|log| {
             log.publish_release(std::slice::from_ref(&recipe));
-            let (action, size) = (log.schedule_recipe(&recipe), blob.size + 8);
+            let action = log.schedule_recipe(&recipe);
+            let size = blob.size + 8;
             append_vote(log, 0, action, BlobRef { size, ..blob }.into());
             append_vote(log, 1, action, blob.into());
         })
@@ -482,7 +489,9 @@ async fn an_upload_resumes_after_a_restart_with_its_intact_frames() {
             next_chunk_bytes: 2_200_000,
         };
         let url = network.get_url(0, &format!("/{}", get_blob_path(blob.id)));
-        let request = (network.http.patch(url))
+        let request = network
+            .http
+            .patch(url)
             .header(
                 "hearth-authorization",
                 network.sign_upload(0, blob).to_header_value(),

@@ -17,7 +17,10 @@ use crate::releases::{bind_release, create_command, replace_release, upload_outp
 /// Amends the charter to list only the mirrors with `indexes`.
 async fn amend_mirrors(network: &Network, indexes: &[usize]) {
     let mut services = network.charter.services.clone();
-    services.mirror_urls = (indexes.iter().map(|&index| network.get_url(index, ""))).collect();
+    services.mirror_urls = indexes
+        .iter()
+        .map(|&index| network.get_url(index, ""))
+        .collect();
     let change = CharterChange::Services(services);
     network
         .update_log(|log| log.amend_charter(&[derive_key("curator")], change))
@@ -196,7 +199,9 @@ async fn a_reader_restores_no_output_of_an_earlier_sandbox_on_a_short_disk() {
     network.stop_mirror(0);
     std::fs::remove_file(network.directories[0].get_root().join("blobs.redb")).unwrap();
     bind_release(&network, &recipes, &outputs).await;
-    (network.update_log(|log| log.publish_release(&recipes[..1]))).await;
+    network
+        .update_log(|log| log.publish_release(&recipes[..1]))
+        .await;
     network.start_mirror(0);
     wait_until(async || {
         !network
@@ -218,10 +223,8 @@ async fn the_row_of_a_confirmed_copy_is_on_disk() {
     let request = network.http.post(network.get_url(0, PRIMARY_BLOBS_PATH));
     let flags = fetch_borsh::<Vec<bool>>(request.body(encode(&vec![output.id])), 100).await;
     assert_eq!(flags.unwrap(), [true]);
-    let (root, copy) = (
-        network.directories[0].get_root(),
-        tempfile::tempdir().unwrap(),
-    );
+    let root = network.directories[0].get_root();
+    let copy = tempfile::tempdir().unwrap();
     std::fs::copy(root.join("blobs.redb"), copy.path().join("blobs.redb")).unwrap();
     let problems = hearth_mirror::check_table(
         copy.path(),
@@ -241,11 +244,16 @@ async fn a_new_table_waits_for_listed_mirrors_and_a_plain_restart_does_not() {
     let network = Network::start_with(3, |config| config.max_bound_bytes = Some(1)).await;
     let [output, evicted] = supersede_commands(&network, create_earlier_profile()).await;
     let ranks = rank_mirrors(evicted.id, &network.charter.services.mirror_urls);
-    let (index, peer_indexes) = (ranks[2], [ranks[0], ranks[1]]);
-    (peer_indexes.iter()).for_each(|&index| network.stop_mirror(index));
+    let index = ranks[2];
+    let peer_indexes = [ranks[0], ranks[1]];
+    peer_indexes
+        .iter()
+        .for_each(|&index| network.stop_mirror(index));
     restart_without_output(&network, index, output);
     wait_for_blocked_handover(&network, index).await;
-    (peer_indexes.iter()).for_each(|&index| network.start_mirror(index));
+    peer_indexes
+        .iter()
+        .for_each(|&index| network.start_mirror(index));
     wait_for_health(&network, index, "ok").await;
     assert_eq!(network.count_intact_copies(output), 3);
 
@@ -355,7 +363,9 @@ async fn a_replay_restores_the_third_copies_that_fit_once_they_are_compressed() 
     let outputs = Vec::from_iter((0..9).map(insert_output));
     bind_release(&network, &recipes, &outputs).await;
     wait_for_copies(&network, &outputs).await;
-    (network.update_log(|log| log.publish_release(&recipes[..1]))).await;
+    network
+        .update_log(|log| log.publish_release(&recipes[..1]))
+        .await;
     let index = rank_mirrors(outputs[1].id, &network.charter.services.mirror_urls)[2];
     // No copy may arrive before the replay has evicted.
     (0..3).for_each(|index| network.stop_mirror(index));
@@ -405,7 +415,9 @@ async fn a_check_that_a_holder_did_not_answer_is_repeated_when_it_answers() {
     let [_, output] = supersede_commands(&network, SandboxProfile::default()).await;
     let ranks = rank_mirrors(output.id, &network.charter.services.mirror_urls);
     wait_for_health(&network, ranks[2], "ok").await;
-    (ranks[1..].iter()).for_each(|&index| network.stop_mirror(index));
+    ranks[1..]
+        .iter()
+        .for_each(|&index| network.stop_mirror(index));
     network.start_mirror(ranks[2]);
     wait_for_health(&network, ranks[2], "ok").await;
     network.configs[ranks[1]].min_free_bytes = Some(1 << 60);

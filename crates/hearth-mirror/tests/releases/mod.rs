@@ -392,7 +392,8 @@ async fn fsck_reports_a_requested_output_only_once_it_has_returned_or_a_release_
     bind_release(&network, &recipes, &outputs).await;
     replace_release(&network).await;
     wait_for_health(&network, 0, "ok").await;
-    let (directory, charter) = (&network.directories[0], &network.charter);
+    let directory = &network.directories[0];
+    let charter = &network.charter;
     for output in outputs {
         wait_until(async || !directory.contains(output.id)).await;
         let url = network.get_url(0, &format!("/{}", get_blob_path(output.id)));
@@ -412,7 +413,8 @@ async fn fsck_reports_a_requested_output_only_once_it_has_returned_or_a_release_
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "a speculative output is given up only after ten minutes"]
 async fn a_speculative_output_that_was_given_up_is_rebuilt_once_it_is_bound() {
-    let (network, output) = (Network::start(1, AMPLE_BYTES).await, create_nar(0).0);
+    let network = Network::start(1, AMPLE_BYTES).await;
+    let output = create_nar(0).0;
     let action = network
         .update_log(|log| {
             let recipes = [create_recipe("library", &[])];

@@ -90,10 +90,8 @@ async fn apply_fault(State(server): State<Arc<Server>>, request: Request, next: 
 fn start_server(router: Router) -> (Arc<Server>, std::net::SocketAddr) {
     let server = Arc::new(Server::default());
     let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
-    let (address, layer) = (
-        listener.get_address(),
-        from_fn_with_state(server.clone(), apply_fault),
-    );
+    let address = listener.get_address();
+    let layer = from_fn_with_state(server.clone(), apply_fault);
     tokio::spawn(listener.serve(router.layer(layer), CancellationToken::new()));
     (server, address)
 }
@@ -129,12 +127,15 @@ impl Fleet {
         let keys = Vec::from_iter(
             (0..operators.len()).map(|index| SecretKey::from_seed([index as u8; 32])),
         );
-        let identities = (keys.iter().zip(0..))
+        let identities = keys
+            .iter()
+            .zip(0..)
             .map(|(key, id)| CacheIdentity::new(&key.public_key(), OperatorId(id)));
         let order = CacheOrder::new(&Vec::from_iter(identities), PLACEMENT);
         let mut lists = Vec::new();
         for (index, &operator) in order.list_indexes().zip(operators) {
-            let (key, fetcher) = (&keys[index], fleet.create_fetcher(ReaderRole::Cache));
+            let key = &keys[index];
+            let fetcher = fleet.create_fetcher(ReaderRole::Cache);
             lists.push(fetcher.list.clone());
             let directory = fleet.root.path().join(index.to_string());
             let cache = VolunteerCache::open(&directory, key, fetcher, LIMITS).unwrap();
@@ -177,7 +178,7 @@ impl Fleet {
     fn create_reader(&self, operator: u32) -> VolunteerFetcher {
         let reader = self.create_fetcher(ReaderRole::Builder);
         let operator = OperatorId(operator);
-        (reader.list).set_entries(
+        reader.list.set_entries(
             &self.list_entries(operator),
             &PublicKey([255; 32]),
             operator,
@@ -203,12 +204,15 @@ impl Fleet {
     ) -> Result<tempfile::TempDir, FetchError> {
         let directory = tempfile::tempdir_in(self.root.path()).unwrap();
         let get_path = |index: usize| directory.path().join(index.to_string());
-        let jobs = (blobs.iter().enumerate()).map(|(index, &(blob, placement))| PlacedJob {
-            blob,
-            placement,
-            destination: Destination::Path(get_path(index)),
-            base: base.clone(),
-        });
+        let jobs = blobs
+            .iter()
+            .enumerate()
+            .map(|(index, &(blob, placement))| PlacedJob {
+                blob,
+                placement,
+                destination: Destination::Path(get_path(index)),
+                base: base.clone(),
+            });
         let mut indexes = Vec::new();
         let fetch = reader.fetch_many(jobs.collect(), |index| indexes.push(index));
         tokio::time::timeout(TEST_TIMEOUT, fetch).await.unwrap()?;
@@ -280,7 +284,8 @@ async fn readers_share_the_mirrors_bytes_and_small_blobs_share_requests() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_version_arrives_as_a_delta() {
     let fleet = Fleet::start(&[0, 1]);
-    let (reader, base) = (fleet.create_reader(1), fleet.insert_blob(100_000));
+    let reader = fleet.create_reader(1);
+    let base = fleet.insert_blob(100_000);
     let directory = fleet
         .fetch_blobs(&reader, &[(base, PLACEMENT)], None)
         .await
@@ -303,10 +308,8 @@ async fn a_new_version_arrives_as_a_delta() {
 async fn faulty_caches_with_chosen_keys_send_no_reader_to_the_mirror() {
     let check_fault = async |fault| {
         let fleet = Fleet::start(&[7, 7, 7, 7, 7, 7, 0, 1, 2, 3]);
-        let (large, small) = (
-            fleet.insert_blob(1_500_000),
-            [100, 200].map(|size| fleet.insert_blob(size)),
-        );
+        let large = fleet.insert_blob(1_500_000);
+        let small = [100, 200].map(|size| fleet.insert_blob(size));
         for cache in &fleet.caches[..6] {
             *cache.fault.lock() = fault;
         }
@@ -343,7 +346,8 @@ async fn faulty_caches_with_chosen_keys_send_no_reader_to_the_mirror() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_demoted_cache_gets_only_probes_and_returns_once_it_passes_one() {
     let fleet = Fleet::start(&[0, 1]);
-    let (reader, blob) = (fleet.create_reader(1), fleet.insert_blob(1_000));
+    let reader = fleet.create_reader(1);
+    let blob = fleet.insert_blob(1_000);
     *fleet.caches[1].fault.lock() = Fault::Stalls;
     for _ in 0..20 {
         fleet.fetch_blob(&reader, blob).await;
@@ -392,7 +396,8 @@ async fn every_download_ends_when_all_caches_are_lost_at_peak() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_seventh_attempt_goes_to_a_mirror_and_so_does_a_missing_blob() {
     let fleet = Fleet::start(&Vec::from_iter(0..10));
-    let (reader, blob) = (fleet.create_reader(99), BlobRef::from_nar(b"absent"));
+    let reader = fleet.create_reader(99);
+    let blob = BlobRef::from_nar(b"absent");
     let result = fleet.fetch_blobs(&reader, &[(blob, PLACEMENT)], None).await;
     assert!(result.unwrap_err().is_missing());
     let mirror_count = fleet.mirror.request_count.load(Relaxed);
@@ -411,7 +416,9 @@ async fn the_seventh_attempt_goes_to_a_mirror_and_so_does_a_missing_blob() {
 /// Returns the header of `operator` for the cache whose key has a seed of zeros.
 fn format_authorization(operator: u32) -> String {
     let secret = AccessKey::derive_secret(&SecretKey::from_seed([0; 32]));
-    (secret.derive_operator_key(OperatorId(operator))).format_header(OperatorId(operator))
+    secret
+        .derive_operator_key(OperatorId(operator))
+        .format_header(OperatorId(operator))
 }
 
 async fn send_request(cache: &Arc<VolunteerCache>, blob: BlobRef, authorization: &str) -> Response {
@@ -433,10 +440,8 @@ async fn a_cache_fills_only_for_operators_that_receive_what_they_request() {
             max_monthly_bytes,
             ..LIMITS
         };
-        let (key, fetcher) = (
-            SecretKey::from_seed([0; 32]),
-            fleet.create_fetcher(ReaderRole::Cache),
-        );
+        let key = SecretKey::from_seed([0; 32]);
+        let fetcher = fleet.create_fetcher(ReaderRole::Cache);
         VolunteerCache::open(&fleet.root.path().join(name), &key, fetcher, limits).unwrap()
     };
     let cache = open_cache("unlimited", u64::MAX);
@@ -534,7 +539,8 @@ async fn a_cache_refuses_beyond_its_slots_and_its_monthly_limit_even_after_a_res
 #[should_panic(expected = "a healthy cache was demoted")]
 async fn a_reader_that_is_starved_of_cpu_demotes_no_cache() {
     let fleet = Fleet::start(&[0]);
-    let (blob, mut reader) = (fleet.insert_blob(1_000_000), fleet.create_reader(9));
+    let blob = fleet.insert_blob(1_000_000);
+    let mut reader = fleet.create_reader(9);
     fleet.fetch_blob(&reader, blob).await;
     // The reader's only thread stops for 1.1 s after its first request's timeout has started.
     let pause = Arc::new(std::sync::Once::new());
@@ -546,8 +552,11 @@ async fn a_reader_that_is_starved_of_cpu_demotes_no_cache() {
         .no_proxy()
         .connector_layer(starve_reader);
     reader.list = VolunteerList::new(http.build().unwrap());
-    let (operator, key) = (OperatorId(9), PublicKey([255; 32]));
-    (reader.list).set_entries(&fleet.list_entries(operator), &key, operator);
+    let operator = OperatorId(9);
+    let key = PublicKey([255; 32]);
+    reader
+        .list
+        .set_entries(&fleet.list_entries(operator), &key, operator);
     let run_reader = async {
         fleet.fetch_blob(&reader, blob).await;
         *fleet.mirror.fault.lock() = Fault::Answers(StatusCode::NOT_FOUND);

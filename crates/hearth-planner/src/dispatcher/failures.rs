@@ -49,19 +49,23 @@ impl Failures {
 
     /// The errors of the job stay, because its record may never reach the log.
     pub(super) fn record_success(&mut self, now: Millis) {
-        (self.penalized_until, self.last_success_at) = (0, now);
+        self.penalized_until = 0;
+        self.last_success_at = now;
     }
 
     /// Whether some run has succeeded since the last error of `job`, which was no timeout.
     pub(super) fn has_recovered(&self, job: &JobId) -> bool {
-        (self.jobs.get(job)).is_some_and(|&(failed_at, _, is_timeout)| {
-            !is_timeout && failed_at < self.last_success_at
-        })
+        self.jobs
+            .get(job)
+            .is_some_and(|&(failed_at, _, is_timeout)| {
+                !is_timeout && failed_at < self.last_success_at
+            })
     }
 
     pub(super) fn count_errors(&self, now: Millis, job: &JobId) -> usize {
         let entry = self.jobs.get(job);
-        (entry.filter(|(failed_at, ..)| now < failed_at + FAILURE_LIFETIME_MS))
+        entry
+            .filter(|(failed_at, ..)| now < failed_at + FAILURE_LIFETIME_MS)
             .map_or(0, |(_, count, _)| *count)
     }
 

@@ -34,7 +34,8 @@ pub(super) fn reconcile_leases(
     let update_phase = |lease: &mut Lease, run: &ActiveRun| {
         lease.phase = run.phase;
         if !lease.is_building && run.phase == RunPhase::Building {
-            (lease.is_building, lease.started_at) = (true, now.saturating_sub(run.build_ms));
+            lease.is_building = true;
+            lease.started_at = now.saturating_sub(run.build_ms);
         }
     };
     machine.leases.retain_mut(|lease| {

@@ -74,7 +74,10 @@ impl Machine {
             version: self.version,
             offer: self.offer.clone(),
             speed: self.speed,
-            runs: (self.finished_runs.iter().cloned())
+            runs: self
+                .finished_runs
+                .iter()
+                .cloned()
                 .chain(active_runs)
                 .collect(),
         }
@@ -117,7 +120,8 @@ impl Machine {
     pub(super) fn answer_poll(&mut self, now: Millis) -> PollResponse {
         self.release_poll(now);
         self.has_news = false;
-        let (mut response, mut node_count) = (PollResponse::default(), 0);
+        let mut response = PollResponse::default();
+        let mut node_count = 0;
         for lease in &self.leases {
             match &lease.undelivered {
                 _ if lease.is_cancelled => response.cancelled_leases.push(lease.id),
@@ -125,7 +129,11 @@ impl Machine {
                     // A builder that predates version 3 of the sandbox cannot decode the list.
                     if lease.is_final
                         && (lease.job.level == Level::Base
-                            || (self.offer.profiles.iter()).any(|each| each.get_version() >= 3))
+                            || self
+                                .offer
+                                .profiles
+                                .iter()
+                                .any(|each| each.get_version() >= 3))
                     {
                         response.final_leases.push(lease.id);
                     }

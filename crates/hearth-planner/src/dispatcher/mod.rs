@@ -167,7 +167,8 @@ impl Dispatcher {
             deadline: now,
             has_news: false,
         });
-        (machine.offer, machine.version) = (offer, (poll.sequence, 0));
+        machine.offer = offer;
+        machine.version = (poll.sequence, 0);
         machine.hold_poll(now);
         let state = self.operators.entry(operator).or_default();
         reconcile_leases(now, key, machine, state, poll);
@@ -277,10 +278,8 @@ impl Dispatcher {
         let Some(machine) = self.machines.get_mut(&key) else {
             return;
         };
-        let (state, previous_key) = (
-            self.operators.entry(machine.operator).or_default(),
-            machine.get_sort_key(key),
-        );
+        let state = self.operators.entry(machine.operator).or_default();
+        let previous_key = machine.get_sort_key(key);
         machine.speed = speed;
         for machines in [&mut state.machines, &mut state.idle_machines] {
             if machines.remove(&previous_key) {
@@ -292,7 +291,10 @@ impl Dispatcher {
     fn record_timeout(&mut self, now: Millis, job: JobId, key: KeyIndex) -> Option<()> {
         let state = self.operators.get_mut(&self.machines.get(&key)?.operator)?;
         state.record_failure(now);
-        let machines = (state.machines.iter()).filter_map(|(_, key)| self.machines.get(key));
+        let machines = state
+            .machines
+            .iter()
+            .filter_map(|(_, key)| self.machines.get(key));
         let max_error_count = machines
             .map(|each| each.failures.count_errors(now, &job))
             .max()?;
@@ -305,8 +307,12 @@ impl Dispatcher {
         let machine = self.machines.get_mut(&key)?;
         let mut leases = machine.leases.iter_mut();
         let lease = leases.find(|lease| lease.id == id && !lease.is_cancelled)?;
-        (self.operators.get_mut(&machine.operator)?.leased_jobs).remove(&lease.job);
-        (lease.is_cancelled, machine.has_news) = (true, true);
+        self.operators
+            .get_mut(&machine.operator)?
+            .leased_jobs
+            .remove(&lease.job);
+        lease.is_cancelled = true;
+        machine.has_news = true;
         self.dirty_machines.push(key);
         Some(())
     }
@@ -383,7 +389,8 @@ impl Dispatcher {
         let (job, key) = state.queue.find_first(LOOKAHEAD_COUNT, |index, run| {
             choose_machine(now, &self.machines, state, run, index)
         })?;
-        let (run, machine) = (state.queue.remove(&job)?, self.machines.get_mut(&key)?);
+        let run = state.queue.remove(&job)?;
+        let machine = self.machines.get_mut(&key)?;
         machine
             .recent_blobs
             .extend(run.largest_inputs.iter().copied());
@@ -395,7 +402,7 @@ impl Dispatcher {
             started_at: now,
             is_building: false,
             phase: RunPhase::Fetching,
-            local_ms: (state.local_copies).add_run(
+            local_ms: state.local_copies.add_run(
                 now,
                 operator,
                 (key, machine.speed),

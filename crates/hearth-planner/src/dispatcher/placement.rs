@@ -86,28 +86,33 @@ pub(super) fn choose_machine(
     let ticket = &run.ticket;
     let get_capable = |key: KeyIndex| {
         let machine = machines.get(&key)?;
-        let (offer, needs) = (&machine.offer, &*ticket.requirements);
+        let offer = &machine.offer;
+        let needs = &*ticket.requirements;
         (offer.is_accepting_runs && offer.platform == needs.platform && offer.meets(needs))
             .then_some((key, machine))
     };
-    let (mut max_rank, idle_machines) = (usize::MAX, &operator.idle_machines);
+    let mut max_rank = usize::MAX;
+    let idle_machines = &operator.idle_machines;
     if now < operator.failures_expire_at {
-        let (_, best) = (idle_machines.iter().filter_map(|each| get_capable(each.1)))
+        let (_, best) = idle_machines
+            .iter()
+            .filter_map(|each| get_capable(each.1))
             .take(MAX_RANKED_MACHINE_COUNT)
             .min_by_key(|(_, machine)| machine.failures.compute_rank(now, &run.job))?;
         let count_errors = |machine: &Machine| machine.failures.count_errors(now, &run.job);
         // A machine that works again yields only to one on which the job has not failed.
-        let error_limit = match best.failures.has_recovered(&run.job) {
-            true => 1,
-            false => count_errors(best),
+        let error_limit = if best.failures.has_recovered(&run.job) {
+            1
+        } else {
+            count_errors(best)
         };
         if best.failures.is_excluded(now, &run.job)
-            && (operator
+            && operator
                 .machines
                 .iter()
-                .filter_map(|each| get_capable(each.1)))
-            .take(MAX_RANKED_MACHINE_COUNT)
-            .any(|(_, machine)| count_errors(machine) < error_limit)
+                .filter_map(|each| get_capable(each.1))
+                .take(MAX_RANKED_MACHINE_COUNT)
+                .any(|(_, machine)| count_errors(machine) < error_limit)
         {
             return None;
         }
@@ -119,7 +124,8 @@ pub(super) fn choose_machine(
     let available_ms = run.deadline.saturating_sub(now) as f32;
     let local_work_ms: f32 = run.local_inputs.iter().map(|input| input.work_ms).sum();
     let required_speed = (ticket.work_ms as f32 + local_work_ms) / available_ms.max(0.001);
-    let sufficient = (idle_machines.range((SpeedKey::new(required_speed), KeyIndex(0))..))
+    let sufficient = idle_machines
+        .range((SpeedKey::new(required_speed), KeyIndex(0))..)
         .filter_map(|each| get_capable(each.1))
         .take(CANDIDATE_COUNT)
         .min_by_key(|(_, machine)| count_missing_bytes(machine, run));
@@ -129,10 +135,16 @@ pub(super) fn choose_machine(
             .rev()
             .find_map(|each| get_capable(each.1))
     })?;
-    let faster = (operator.machines.iter().rev().take(2 * CANDIDATE_COUNT))
+    let faster = operator
+        .machines
+        .iter()
+        .rev()
+        .take(2 * CANDIDATE_COUNT)
         .take_while(|each| sufficient.is_none() && each.0 > SpeedKey::new(default.1.speed))
         .map(|each| each.1);
-    let copies = (operator.local_copies).find_copies(ticket.operator, &run.local_inputs);
+    let copies = operator
+        .local_copies
+        .find_copies(ticket.operator, &run.local_inputs);
     // Many waiting runs show that the copies are too few, so the next run builds another.
     let can_wait = ticket.class > Class::Express
         && (run.local_inputs.is_empty()
@@ -148,17 +160,19 @@ pub(super) fn choose_machine(
             let is_idle = idle_machines.contains(&machine.get_sort_key(key));
             let local = copies.estimate_work(now, Some(key));
             // A run that waits is placed again at the next tick at the latest.
-            let slot_ms = match is_idle {
-                true => 0.0,
-                false => machine.estimate_wait_ms(now) + TICK_INTERVAL_MS as f32,
+            let slot_ms = if is_idle {
+                0.0
+            } else {
+                machine.estimate_wait_ms(now) + TICK_INTERVAL_MS as f32
             };
             let wait_ms = slot_ms.max(local.wait_ms);
             let finish_ms = wait_ms + (local.work_ms + ticket.work_ms as f32) / machine.speed;
             // Lateness counts twice, and so do local builds, which take a slot from other runs.
             let cost = finish_ms + (finish_ms - available_ms).max(0.0) + local.work_ms;
-            match can_wait {
-                false => is_idle.then_some((cost, Some(key))),
-                true => Some((cost, (wait_ms == 0.0).then_some(key))),
+            if !can_wait {
+                is_idle.then_some((cost, Some(key)))
+            } else {
+                Some((cost, (wait_ms == 0.0).then_some(key)))
             }
         });
     options.min_by(|left, right| left.0.total_cmp(&right.0))?.1

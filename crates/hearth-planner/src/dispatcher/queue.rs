@@ -37,10 +37,15 @@ impl Queue {
     pub(super) fn insert(&mut self, run: QueuedRun) {
         self.remove(&run.job);
         let is_match = |group: &BTreeMap<QueueKey, QueuedRun>| {
-            (group.values().next())
+            group
+                .values()
+                .next()
                 .is_some_and(|other| other.ticket.requirements == run.ticket.requirements)
         };
-        let index = (self.groups.iter().position(is_match))
+        let index = self
+            .groups
+            .iter()
+            .position(is_match)
             .or_else(|| self.groups.iter().position(BTreeMap::is_empty))
             .unwrap_or_else(|| {
                 self.groups.push(BTreeMap::new());
@@ -83,7 +88,10 @@ impl Queue {
         choose: impl Fn(usize, &QueuedRun) -> Option<T>,
     ) -> Option<(JobId, T)> {
         let heads = self.groups.iter().filter_map(|group| {
-            (group.iter().take(lookahead_count).enumerate())
+            group
+                .iter()
+                .take(lookahead_count)
+                .enumerate()
                 .find_map(|(index, (key, run))| Some((key, run.job, choose(index, run)?)))
         });
         heads

@@ -56,15 +56,17 @@ impl Job {
     }
 
     pub(super) fn admit(&mut self, now: Millis, is_within_share: bool) {
-        (self.stage, self.admitted_at) = (Stage::Admitted, now);
+        self.stage = Stage::Admitted;
+        self.admitted_at = now;
         self.is_within_share = is_within_share;
     }
 
     /// Returns the class of a new run.
     pub(super) fn choose_run_class(&self, priority: &Priority) -> Class {
-        match self.is_demoted() {
-            true => Class::Idle,
-            false => self.choose_class(priority),
+        if self.is_demoted() {
+            Class::Idle
+        } else {
+            self.choose_class(priority)
         }
     }
 
@@ -101,9 +103,10 @@ impl FlowQueue {
 
     fn pop_job(&mut self, now: Millis, is_waiting: impl Fn(&JobId) -> bool) -> Option<JobId> {
         let is_urgent = self.by_latest_start.peek()?.0.0 <= now;
-        let id = match is_urgent || self.by_demand.peek()?.0 == 0 {
-            true => self.by_latest_start.pop()?.0.1,
-            false => self.by_demand.pop()?.1,
+        let id = if is_urgent || self.by_demand.peek()?.0 == 0 {
+            self.by_latest_start.pop()?.0.1
+        } else {
+            self.by_demand.pop()?.1
         };
         is_waiting(&id).then(|| {
             self.last_admission_at = now;
@@ -118,7 +121,9 @@ struct FairQueue(BTreeMap<Flow, FlowQueue>);
 
 impl FairQueue {
     fn list_active_flows(&self) -> impl Iterator<Item = &FlowQueue> {
-        (self.0.range(..Flow::Background).map(|(_, queue)| queue))
+        self.0
+            .range(..Flow::Background)
+            .map(|(_, queue)| queue)
             .filter(|queue| queue.run_count > 0 || queue.has_jobs())
     }
 
@@ -171,15 +176,24 @@ pub(super) struct Admission(BTreeMap<PlatformIndex, FairQueue>);
 
 impl Admission {
     fn get_queue(&mut self, platform: PlatformIndex, flow: &Flow) -> &mut FlowQueue {
-        (self.0.entry(platform).or_default().0.entry(flow.clone())).or_default()
+        self.0
+            .entry(platform)
+            .or_default()
+            .0
+            .entry(flow.clone())
+            .or_default()
     }
 
     /// A job waits in the flow of every channel that needs it, so no channel's backlog delays another's.
     pub(super) fn push_job(&mut self, job: &Job, priority: &Priority) {
         for flow in &priority.flows {
             let queue = self.get_queue(job.platform, flow);
-            (queue.by_latest_start).push(Reverse((priority.latest_start_at, job.id)));
-            (queue.by_demand).push((priority.demand_per_ms.to_bits(), job.id));
+            queue
+                .by_latest_start
+                .push(Reverse((priority.latest_start_at, job.id)));
+            queue
+                .by_demand
+                .push((priority.demand_per_ms.to_bits(), job.id));
         }
     }
 
@@ -227,7 +241,9 @@ impl Admission {
             job.is_within_share = false;
         }
         let slot_count = fleet.platforms[job.platform].slot_count;
-        job.can_overtake = (self.0.get(&job.platform))
+        job.can_overtake = self
+            .0
+            .get(&job.platform)
             .is_none_or(|queue| queue.can_overtake(job.get_flow(), slot_count));
     }
 
@@ -277,7 +293,9 @@ impl Admission {
             jobs.get_job(id)
                 .is_some_and(|job| job.stage == Stage::Waiting)
         };
-        let (id, flow, is_within_share) = (self.0.iter_mut())
+        let (id, flow, is_within_share) = self
+            .0
+            .iter_mut()
             .find_map(|(index, queue)| queue.pop_job(now, &fleet.platforms[*index], is_waiting))?;
         let job = jobs.reselect_job(id)?;
         job.admit(now, is_within_share);

@@ -70,9 +70,14 @@ impl PropagationBudget {
         get_count: impl Fn(&Account) -> f32,
     ) -> bool {
         releases.iter().any(|index| {
-            let changed_count = (graph.releases.get(index)).map_or(0, |each| each.changed_count);
+            let changed_count = graph
+                .releases
+                .get(index)
+                .map_or(0, |each| each.changed_count);
             let budget = (changed_count / PACKAGES_PER_PROPAGATION).max(self.min_budget);
-            (self.accounts.get(index)).is_none_or(|account| get_count(account) < budget as f32)
+            self.accounts
+                .get(index)
+                .is_none_or(|account| get_count(account) < budget as f32)
         })
     }
 
@@ -153,7 +158,10 @@ impl PropagationBudget {
     /// A derivation that waits for the next period keeps its request.
     pub(super) fn suspend_admission(&mut self, graph: &Graph, ids: &[DerivationId]) {
         for id in ids {
-            if (graph.get_vertex(id)).is_some_and(|vertex| self.is_exhausted(graph, vertex)) {
+            if graph
+                .get_vertex(id)
+                .is_some_and(|vertex| self.is_exhausted(graph, vertex))
+            {
                 continue;
             }
             if self.is_charged(id) || self.suspended_ids.contains(id) {
@@ -213,9 +221,11 @@ impl PropagationBudget {
         self.accounts.retain(|index, account| {
             graph.releases.contains_key(index) && now < account.started_at + BUDGET_PERIOD_MS
         });
-        (self.superseded_charges).retain(|_, admitted_at| now < *admitted_at + BUDGET_PERIOD_MS);
+        self.superseded_charges
+            .retain(|_, admitted_at| now < *admitted_at + BUDGET_PERIOD_MS);
         let mut vertices = Vec::from_iter(
-            (self.deferred_ids.iter())
+            self.deferred_ids
+                .iter()
                 .filter_map(|id| graph.get_vertex(id))
                 .filter(|vertex| !self.is_spent(graph, vertex)),
         );

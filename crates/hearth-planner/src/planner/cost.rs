@@ -34,8 +34,10 @@ impl Job {
     /// with at least that capacity must pass the draw rule, which colluders do not. A success with no
     /// more capacity shows that the limit is one that no offer states, such as a timeout.
     pub(super) fn judge_exceeded_limits(&mut self, action: &Action, draw: &Draw, fleet: &Fleet) {
-        let limits =
-            (self.runs.iter()).filter_map(|run| Some((run.operator, run.exceeded_limit?.0)));
+        let limits = self
+            .runs
+            .iter()
+            .filter_map(|run| Some((run.operator, run.exceeded_limit?.0)));
         let mut capacities = Vec::<Resources>::new();
         for (_, capacity) in limits.clone() {
             if !capacities.contains(&capacity) {
@@ -52,13 +54,15 @@ impl Job {
             self.is_inherited
                 && list_votes(action, self.id.level).any(|vote| {
                     action.get_outcome(vote).get_outputs().is_some()
-                        && (fleet.get_machine(vote.key_index))
+                        && fleet
+                            .get_machine(vote.key_index)
                             .is_none_or(|machine| capacity.covers(&machine.offer.capacity))
                 })
         };
         capacities.retain(|capacity| {
-            let operators =
-                (limits.clone()).filter_map(|(id, own)| own.covers(capacity).then_some(id));
+            let operators = limits
+                .clone()
+                .filter_map(|(id, own)| own.covers(capacity).then_some(id));
             operators.clone().count() >= min_count.max(self.hedging.answer_count + 1)
                 && !self.has_run(|run| run.is_credible && capacity.covers(&run.capacity))
                 && !has_inherited_success(capacity)
@@ -84,8 +88,14 @@ impl Job {
         if own_limit.is_some_and(|(_, time)| time < joined_at) {
             return Some(requirements);
         }
-        for &capacity in (own_limit.iter().map(|limit| &limit.0)).chain(&self.exceeded_capacities) {
-            (Arc::make_mut(&mut requirements).exceeded_capacities).push(capacity);
+        for &capacity in own_limit
+            .iter()
+            .map(|limit| &limit.0)
+            .chain(&self.exceeded_capacities)
+        {
+            Arc::make_mut(&mut requirements)
+                .exceeded_capacities
+                .push(capacity);
         }
         Some(requirements)
     }
@@ -98,7 +108,8 @@ impl Selector<'_> {
             || job
                 .get_requirements(self.fleet, operator)
                 .is_some_and(|needs| {
-                    (self.fleet.list_offline_offers(now, operator))
+                    self.fleet
+                        .list_offline_offers(now, operator)
                         .any(|offer| offer.platform == needs.platform && offer.meets(&needs))
                 })
     }
@@ -121,16 +132,20 @@ impl Selector<'_> {
         operator: OperatorId,
         mut class: Class,
     ) -> Option<Timing> {
-        let (mut max_queue_ms, mut queued_at) = (f32::INFINITY, now);
+        let mut max_queue_ms = f32::INFINITY;
+        let mut queued_at = now;
         match job.find_run(operator).map(|run| (run, run.get_state())) {
             Some((run, RunState::Running)) => {
-                let finish_ms = (run.times).estimate_remaining_ms(now, job.work_ms / run.speed);
+                let finish_ms = run
+                    .times
+                    .estimate_remaining_ms(now, job.work_ms / run.speed);
                 return Some(Timing::new(0.0, finish_ms));
             }
             Some((run, _)) if run.is_started() => return Some(Timing::new(0.0, 0.0)),
             // What was queued after it does not delay it. Once it is late, that is trusted less.
             Some((_, RunState::Queued(entry))) if entry.class <= class => {
-                (class, max_queue_ms) = (entry.class, entry.expected_start_at.abs_diff(now) as f32);
+                class = entry.class;
+                max_queue_ms = entry.expected_start_at.abs_diff(now) as f32;
                 queued_at = entry.queued_at;
             }
             _ => {}
@@ -147,7 +162,10 @@ impl Selector<'_> {
             max_queue_ms,
             mean_work_ms: self.estimates.get_mean_work(),
             can_preempt_young_runs: class == Class::Express
-                && (self.fleet.preemption_charges).is_below_limit(now, job, operator, pool),
+                && self
+                    .fleet
+                    .preemption_charges
+                    .is_below_limit(now, job, operator, pool),
             min_victim_age_ms: pool.compute_min_victim_age_ms(
                 &self.fleet.machines,
                 requirements,
@@ -246,12 +264,13 @@ impl Selector<'_> {
         let build_ms = job.get_total_work() / fleet.quorum_speed;
         let exposure_ms = build_ms - job.get_build_age_ms(now);
         let is_critical = class != Class::Idle && priority.due_ms < URGENCY_FACTOR * build_ms;
-        let margin = match is_critical {
-            true => compute_loss_margin(
+        let margin = if is_critical {
+            compute_loss_margin(
                 quorum_size,
                 self.estimates.get_loss_probability(exposure_ms),
-            ),
-            false => 0,
+            )
+        } else {
+            0
         };
         let mut goal = Goal {
             rule: &draw.rule,
@@ -264,7 +283,7 @@ impl Selector<'_> {
         };
         let mut quorum = select_quorum(list_candidates(), &goal);
         // Without time for another round, the expected dissenters are replaced in advance.
-        let dissent_share = (tally.filter(|_| is_critical)).map_or(0.0, |tally| {
+        let dissent_share = tally.filter(|_| is_critical).map_or(0.0, |tally| {
             tally.estimate_dissent_share(job.id.level, job.prior.agreement)
         });
         let missing_count = quorum.members.len().min(2 * quorum_size);

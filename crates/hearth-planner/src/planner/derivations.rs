@@ -34,7 +34,9 @@ impl Planner {
                 stack.extend([id, *dependency]);
                 continue;
             }
-            let dependencies = (derivation.dependencies.iter())
+            let dependencies = derivation
+                .dependencies
+                .iter()
                 .filter_map(|dependency| self.graph.get_index(dependency))
                 .collect();
             let package = state.get_package(&derivation.package)?;
@@ -69,8 +71,9 @@ impl Planner {
         state: &State<impl Store>,
         usage: &DerivationUse,
     ) -> Result<ReleaseIndex> {
-        let (channel, sequence) = (&usage.channel, usage.first_sequence);
-        let logged = (state.get_release(channel, Some(sequence))?).ok_or_else(|| {
+        let channel = &usage.channel;
+        let sequence = usage.first_sequence;
+        let logged = state.get_release(channel, Some(sequence))?.ok_or_else(|| {
             StoreError::Corrupt(format!("release {sequence} of {channel} is missing"))
         })?;
         let release = self
@@ -99,7 +102,8 @@ impl Planner {
     }
 
     fn update_uses(&mut self, now: Millis, state: &State<impl Store>, id: DerivationId) -> Result {
-        let (mut releases, mut demand) = (Vec::new(), 0.0f32);
+        let mut releases = Vec::new();
+        let mut demand = 0.0f32;
         for usage in list_latest_uses(state, &id) {
             let joined = self.graph.get_vertex(&id).and_then(|vertex| {
                 let mut indexes = vertex.releases.iter().copied();
@@ -109,7 +113,8 @@ impl Planner {
             demand = demand.max(state.get_package(&usage.package)?.metadata.demand as f32);
         }
         if let Some(vertex) = self.graph.get_vertex_mut(&id) {
-            (vertex.releases, vertex.demand) = (releases, demand);
+            vertex.releases = releases;
+            vertex.demand = demand;
             // The resource needs may have changed.
             for (action, level) in vertex.action.into_iter().cycle().zip(LEVELS) {
                 if let Some(job) = self.jobs.reselect_job(JobId { action, level }) {
@@ -129,12 +134,17 @@ impl Planner {
             return Ok(());
         };
         let is_local = self.budget.is_charged(id)
-            && (state.get_derivation(id)?.outputs.values()).any(|output| output.content.is_local());
+            && state
+                .get_derivation(id)?
+                .outputs
+                .values()
+                .any(|output| output.content.is_local());
         self.budget.close_derivation(id, is_local);
         if let Some(action) = vertex.action {
             self.jobs.reselect_action(action);
         }
-        (self.dirty_derivations).extend(self.graph.list_ids(&vertex.dependents));
+        self.dirty_derivations
+            .extend(self.graph.list_ids(&vertex.dependents));
         Ok(())
     }
 
@@ -145,7 +155,9 @@ impl Planner {
         id: DerivationId,
     ) -> Result {
         let has_doubtful_input = self.graph.get_vertex(&id).is_some_and(|vertex| {
-            (self.graph.list_vertices(&vertex.dependencies)).any(|each| each.has_doubtful_output)
+            self.graph
+                .list_vertices(&vertex.dependencies)
+                .any(|each| each.has_doubtful_output)
         });
         let (Some(derivation), Some(vertex)) = (
             state.get_open_derivation(&id),
@@ -179,7 +191,8 @@ impl Planner {
             }
         }
         let has_inputs = self.graph.get_vertex(&id).is_some_and(|vertex| {
-            (self.graph.list_vertices(&vertex.dependencies))
+            self.graph
+                .list_vertices(&vertex.dependencies)
                 .all(|each| each.has_output && !each.has_doubtful_output)
         });
         if !has_inputs {
@@ -230,7 +243,11 @@ impl Planner {
             return Ok(());
         }
         let is_deferred = self.budget.is_deferred(vertex);
-        if (self.jobs.find_job(vertex)).is_some_and(|job| job.is_over_budget != is_deferred) {
+        if self
+            .jobs
+            .find_job(vertex)
+            .is_some_and(|job| job.is_over_budget != is_deferred)
+        {
             self.jobs.reselect_action(action);
         }
         Ok(())
@@ -254,8 +271,9 @@ impl Planner {
         }
         // A mirror may have evicted what it confirmed before a release needed it.
         let min_release = vertex.releases.iter().copied().min().unwrap_or(0);
-        let (mut stack, mut visited_ids, mut nodes) =
-            (candidate.spec.inputs, HashSet::default(), Vec::new());
+        let mut stack = candidate.spec.inputs;
+        let mut visited_ids = HashSet::default();
+        let mut nodes = Vec::new();
         while let Some(input) = stack.pop() {
             if !self.storage.has_closure(&input, min_release) && visited_ids.insert(input) {
                 let node = self.tasks.get_closure(state, &input)?;
@@ -271,7 +289,9 @@ impl Planner {
                 nodes.push((input, node.content));
             }
         }
-        if (self.storage).require_closures(&nodes, min_release, Waiter::Derivation(id))
+        if self
+            .storage
+            .require_closures(&nodes, min_release, Waiter::Derivation(id))
             && let Some(vertex) = self.graph.get_vertex_mut(&id)
         {
             vertex.requested_action = Some(candidate.action);

@@ -165,14 +165,21 @@ impl Estimates {
     /// Whether every value is in the range that learning can give. Check decoded estimates with it.
     pub fn is_valid(&self) -> bool {
         let is_bounded = |value: f32| (0.0..u64::MAX as f32).contains(&value);
-        let mut logarithms =
-            (self.log_speeds.iter()).chain(self.build_times.iter().map(|each| &each.log_scale));
-        let mut means = (self.reputations.iter().map(|each| &each.failure_rate))
+        let mut logarithms = self
+            .log_speeds
+            .iter()
+            .chain(self.build_times.iter().map(|each| &each.log_scale));
+        let mut means = self
+            .reputations
+            .iter()
+            .map(|each| &each.failure_rate)
             .chain(self.build_times.iter().map(|each| &each.mean_unscaled_work))
             .chain([&self.loss_rate, &self.record_latency_ms]);
         logarithms.all(|mean| is_bounded(mean.value.abs().exp()) && is_bounded(mean.weight))
             && means.all(|mean| is_bounded(mean.value) && is_bounded(mean.weight))
-            && (self.build_times.iter())
+            && self
+                .build_times
+                .iter()
                 .flat_map(|each| each.histories.values())
                 .all(|each| is_bounded(each.unscaled_work))
             && self
@@ -198,7 +205,8 @@ impl Estimates {
 
     /// Returns the mean of the domain with the most builds. Before any, it is [`GRACE_MS`].
     pub(super) fn get_mean_work(&self) -> f32 {
-        (self.build_times.iter())
+        self.build_times
+            .iter()
             .max_by_key(|each| each.mean_unscaled_work.weight as u32)
             .and_then(BuildTimes::get_mean_work)
             .unwrap_or(GRACE_MS as f32)
@@ -222,7 +230,9 @@ impl Estimates {
             let mean_ms = self
                 .get_build_times(prior.domain)
                 .and_then(BuildTimes::get_mean_work);
-            (mean_ms.unwrap_or(GRACE_MS as f32)).max(prior.release_work_ms)
+            mean_ms
+                .unwrap_or(GRACE_MS as f32)
+                .max(prior.release_work_ms)
         })
     }
 
@@ -243,7 +253,9 @@ impl Estimates {
     pub(super) fn get_package_work(&self, recipe: &Recipe) -> f32 {
         self.get_expected_work(Prior {
             domain: recipe.get_domain().unwrap_or_default(),
-            unscaled_work: (self.find_history(recipe)).map(|history| history.unscaled_work),
+            unscaled_work: self
+                .find_history(recipe)
+                .map(|history| history.unscaled_work),
             ..Prior::default()
         })
     }
@@ -272,16 +284,19 @@ impl Estimates {
     }
 
     pub(super) fn get_speed(&self, machine: KeyIndex) -> f32 {
-        (self.log_speeds.get(machine.0 as usize)).map_or(1.0, |speed| speed.value.exp())
+        self.log_speeds
+            .get(machine.0 as usize)
+            .map_or(1.0, |speed| speed.value.exp())
     }
 
     /// Learns the speeds of machines from their durations of one build, and returns its work.
     pub(super) fn add_durations(&mut self, runs: &[(KeyIndex, Millis)]) -> Option<f32> {
-        let works: Vec<_> = (runs.iter())
+        let works: Vec<_> = runs
+            .iter()
             .map(|&(machine, duration_ms)| duration_ms.max(1) as f32 * self.get_speed(machine))
             .collect();
         let work = select_median(works.iter().copied())?;
-        let errors = (works.iter()).map(|each| {
+        let errors = works.iter().map(|each| {
             (work / each)
                 .clamp(1.0 / OVERDUE_FACTOR, OVERDUE_FACTOR)
                 .ln()
@@ -312,10 +327,8 @@ impl Estimates {
     ) {
         let domain = recipe.get_domain().unwrap_or_default();
         let times = get_or_extend(&mut self.build_times, domain.0);
-        let (recipe_prefix, previous) = (
-            truncate_id(&recipe.compute_id()),
-            times.histories.get(&recipe.name),
-        );
+        let recipe_prefix = truncate_id(&recipe.compute_id());
+        let previous = times.histories.get(&recipe.name);
         let mut unscaled_work = previous.map(|history| history.unscaled_work);
         if let Some(work_ms) = work_ms {
             if let Some(history) = previous.filter(|history| history.recipe_prefix == recipe_prefix)

@@ -104,7 +104,8 @@ impl Fleet {
             quorum_speed: 1.0,
             ..PlatformFleet::default()
         });
-        (self.dirty_operators).extend(self.operator_machines.keys().map(|id| (*id, true)));
+        self.dirty_operators
+            .extend(self.operator_machines.keys().map(|id| (*id, true)));
         self.platforms.len() - 1
     }
 
@@ -113,7 +114,10 @@ impl Fleet {
     }
 
     pub(super) fn get_pool(&self, platform: PlatformIndex, operator: OperatorId) -> Option<&Pool> {
-        (self.platforms[platform].pools.get(operator.0 as usize)).filter(|pool| pool.slot_count > 0)
+        self.platforms[platform]
+            .pools
+            .get(operator.0 as usize)
+            .filter(|pool| pool.slot_count > 0)
     }
 
     pub(super) fn is_online(&self, operator: OperatorId) -> bool {
@@ -123,17 +127,24 @@ impl Fleet {
     /// Returns how much longer an operator that left in an outage is waited for.
     pub(super) fn get_outage_wait_ms(&self, now: Millis, operator: OperatorId) -> Option<Millis> {
         let left_at = self.outage_times.get(&operator).unwrap_or(&self.created_at);
-        ((left_at + OUTAGE_WAIT_MS).checked_sub(now)).filter(|_| !self.is_online(operator))
+        (left_at + OUTAGE_WAIT_MS)
+            .checked_sub(now)
+            .filter(|_| !self.is_online(operator))
     }
 
     pub(super) fn list_machines(&self, operator: OperatorId) -> impl Iterator<Item = &Machine> {
-        (self.operator_machines.get(&operator).into_iter().flatten())
+        self.operator_machines
+            .get(&operator)
+            .into_iter()
+            .flatten()
             .filter_map(|key| self.get_machine(*key))
     }
 
     /// Returns the operators that are online.
     pub(super) fn list_operators(&self) -> impl Iterator<Item = OperatorId> {
-        (self.operator_machines.iter()).filter_map(|(id, keys)| (!keys.is_empty()).then_some(*id))
+        self.operator_machines
+            .iter()
+            .filter_map(|(id, keys)| (!keys.is_empty()).then_some(*id))
     }
 
     pub(super) fn insert_machine(&mut self, now: Millis, key: KeyIndex, machine: Machine) {
@@ -155,11 +166,10 @@ impl Fleet {
         now: Millis,
         operator: OperatorId,
     ) -> impl Iterator<Item = &Offer> {
-        (self
-            .offline_offers
-            .range((operator, KeyIndex(0))..=(operator, KeyIndex(u32::MAX))))
-        .filter(move |(_, (_, left_at))| now < left_at + MACHINE_RETURN_TIMEOUT_MS)
-        .map(|(_, (offer, _))| offer)
+        self.offline_offers
+            .range((operator, KeyIndex(0))..=(operator, KeyIndex(u32::MAX)))
+            .filter(move |(_, (_, left_at))| now < left_at + MACHINE_RETURN_TIMEOUT_MS)
+            .map(|(_, (offer, _))| offer)
     }
 
     /// Returns the operators of those `keys` that are not revoked and that this planner has not seen.
@@ -180,7 +190,8 @@ impl Fleet {
 
     pub(super) fn remove_machine(&mut self, now: Millis, key: KeyIndex) -> Option<Machine> {
         let machine = self.machines.get_mut(key.0 as usize)?.take()?;
-        (self.offline_offers).insert((machine.operator, key), (machine.offer.clone(), now));
+        self.offline_offers
+            .insert((machine.operator, key), (machine.offer.clone(), now));
         self.operator_machines
             .entry(machine.operator)
             .or_default()
@@ -204,7 +215,8 @@ impl Fleet {
     /// Recomputes the pools of each operator whose machines changed. Returns the operators whose
     /// queued runs may be on a node that their capable machines left.
     pub(super) fn refresh_pools(&mut self, now: Millis) -> BTreeSet<OperatorId> {
-        let (mut moved_operators, mut has_new_size) = (BTreeSet::new(), false);
+        let mut moved_operators = BTreeSet::new();
+        let mut has_new_size = false;
         while let Some((operator, has_new_machine)) = self.dirty_operators.pop_first() {
             self.arrival_count += usize::from(has_new_machine);
             for (platform, &index) in &self.platform_indexes {
@@ -284,11 +296,17 @@ impl Fleet {
     }
 
     pub(super) fn list_queue_entries(&self, operator: OperatorId) -> BTreeMap<JobId, QueueEntry> {
-        (self.queue_entries.get(&operator).cloned()).unwrap_or_default()
+        self.queue_entries
+            .get(&operator)
+            .cloned()
+            .unwrap_or_default()
     }
 
     pub(super) fn add_queue_entry(&mut self, operator: OperatorId, job: JobId, entry: &QueueEntry) {
-        (self.queue_entries.entry(operator).or_default()).insert(job, *entry);
+        self.queue_entries
+            .entry(operator)
+            .or_default()
+            .insert(job, *entry);
         self.count_queue_entry(operator, entry, 1);
     }
 
@@ -322,7 +340,8 @@ impl Fleet {
             nodes: self.nodes.iter().copied().collect(),
             last_ticket_id: self.last_ticket_id,
         };
-        (self.orders).extend(self.nodes.iter().map(|node| (*node, order.clone())));
+        self.orders
+            .extend(self.nodes.iter().map(|node| (*node, order.clone())));
     }
 
     /// Replaces or removes the machine's occupant for `job`.

@@ -123,7 +123,9 @@ impl Graph {
 
     /// Notes in `job` what needs it. `ids` are the derivations that resolve to its action.
     pub(super) fn assign_owners(&self, job: &mut Job, ids: &[DerivationId]) {
-        let owners = (ids.iter().filter_map(|id| self.get_vertex(id)))
+        let owners = ids
+            .iter()
+            .filter_map(|id| self.get_vertex(id))
             .filter(|vertex| vertex.action == Some(job.id.action) && !vertex.has_doubtful_input);
         job.releases = Vec::from_iter(owners.clone().flat_map(|vertex| &vertex.releases).copied());
         job.releases.sort_unstable();

@@ -72,7 +72,10 @@ impl Hedging {
     }
 
     pub(super) fn set_fetch_allowance(&mut self, task: &Task, local_work_ms: f32) {
-        let sources = (task.local_builds.iter().map(|local| &local.build.recipe))
+        let sources = task
+            .local_builds
+            .iter()
+            .map(|local| &local.build.recipe)
             .chain([&task.build.recipe])
             .flat_map(|recipe| recipe.list_sources());
         let byte_count = task
@@ -87,13 +90,19 @@ impl Hedging {
 impl Job {
     /// Returns how long the job's oldest run has been building.
     pub(super) fn get_build_age_ms(&self, now: Millis) -> f32 {
-        let runs = (self.runs.iter()).filter(|run| run.is_started() || run.is_credible);
+        let runs = self
+            .runs
+            .iter()
+            .filter(|run| run.is_started() || run.is_credible);
         runs.fold(0.0, |age_ms, run| run.times.get_build_ms(now).max(age_ms))
     }
 
     /// Returns the time from which the run's age counts. It can be in the future.
     fn get_age_origin(&self, run: &Run) -> Millis {
-        let latest_at = (run.times.leased_at).saturating_add(self.hedging.fetch_allowance_ms);
+        let latest_at = run
+            .times
+            .leased_at
+            .saturating_add(self.hedging.fetch_allowance_ms);
         latest_at.min(run.times.build_started_at.unwrap_or(latest_at))
     }
 
@@ -116,7 +125,8 @@ impl Job {
     }
 
     fn get_expected_work(&self, estimates: &Estimates) -> f32 {
-        (self.measure_work()).unwrap_or(estimates.get_expected_work(self.prior))
+        self.measure_work()
+            .unwrap_or(estimates.get_expected_work(self.prior))
     }
 
     /// Whether the history or a finished run says how long the build takes.
@@ -139,9 +149,11 @@ impl Job {
             && (1..(2.0 * OVERDUE_FACTOR * release_work_ms) as Millis).contains(&self.interval_ms);
         if was_underestimated || self.has_known_duration(estimates) {
             self.hedging.judged_work_ms = release_work_ms;
-            (self.hedging.hedged_run_count, self.task) = (0, None);
+            self.hedging.hedged_run_count = 0;
+            self.task = None;
             for run in &mut self.runs {
-                (run.is_overdue, run.is_demoted) = (false, false);
+                run.is_overdue = false;
+                run.is_demoted = false;
             }
         }
     }
@@ -171,8 +183,10 @@ impl Job {
         let runs = self.runs.iter().filter(|run| is_failing(run));
         let mut votes = list_votes(action, self.id.level);
         let failures = votes.clone().filter(|vote| !is_success(vote));
-        let operators =
-            (runs.clone().map(|run| run.operator)).chain(failures.map(|vote| vote.operator));
+        let operators = runs
+            .clone()
+            .map(|run| run.operator)
+            .chain(failures.map(|vote| vote.operator));
         let may_succeed = |operator| {
             fleet
                 .get_pool(self.platform, operator)
@@ -215,7 +229,8 @@ impl Job {
         let requirements = self.get_requirements(fleet, run.operator)?;
         let machines =
             pool.list_preferred_machines(&fleet.machines, &requirements, &self.failed_machines);
-        let (idle_since, key) = (machines.filter(|machine| machine.node == entry.node))
+        let (idle_since, key) = machines
+            .filter(|machine| machine.node == entry.node)
             .filter_map(|machine| Some((machine.idle_since?, machine.key)))
             .min()?;
         let timeout_ms = (POLL_WAIT_MS + GRACE_MS)
@@ -242,13 +257,15 @@ impl Job {
             time <= now
         };
         let min_limit_ms = Millis::from(!self.has_known_duration(estimates)) * limits.min_lease_ms;
-        let (started_count, answer_count) =
-            (self.count_runs(Run::is_started), self.hedging.answer_count);
+        let started_count = self.count_runs(Run::is_started);
+        let answer_count = self.hedging.answer_count;
         let is_known_to_finish = answer_count > 0
             || self.hedging.success_count > started_count
             || self.hedging.late_success_ms.is_some();
         // Successes that this planner did not time give only an upper bound of the build time.
-        let max_work_ms = (self.inherited_vote_delay_ms.into_iter())
+        let max_work_ms = self
+            .inherited_vote_delay_ms
+            .into_iter()
             .filter(|_| !self.prior.is_recipe_measured())
             .chain(self.hedging.late_success_ms)
             .reduce(f32::max)
@@ -263,12 +280,16 @@ impl Job {
         if self.confirms_outputs && !is_known_to_finish {
             work_ms *= MAX_FINAL_RUN_COUNT as f32;
         }
-        let min_lease_ms =
-            (limits.min_lease_ms).max((OVERDUE_FACTOR * max_work_ms.unwrap_or(0.0)) as Millis);
+        let min_lease_ms = limits
+            .min_lease_ms
+            .max((OVERDUE_FACTOR * max_work_ms.unwrap_or(0.0)) as Millis);
         let threshold = fleet.platforms[self.platform].threshold as usize;
         let record_timeout_ms = GRACE_MS + (OVERDUE_FACTOR * estimates.get_overhead_ms()) as Millis;
         // The serial level ends only on many exceeded limits, so those of a long build expire together.
-        let limit_times = (self.runs.iter()).filter_map(|run| Some(run.exceeded_limit?.1));
+        let limit_times = self
+            .runs
+            .iter()
+            .filter_map(|run| Some(run.exceeded_limit?.1));
         let min_limit_time = match self.id.level {
             Level::Base => 0,
             Level::Serial if self.has_run(|run| run.is_active() && run.has_ticket) => now,
@@ -298,7 +319,8 @@ impl Job {
                 }
                 // A restart helps only if no other operator can. It waits longer the fewer runs
                 // show that the build is shorter.
-                let has_other_machine = (fleet.get_pool(self.platform, run.operator))
+                let has_other_machine = fleet
+                    .get_pool(self.platform, run.operator)
                     .is_some_and(|pool| pool.machines.len() > 1);
                 let is_unpublished = matches!(run.get_state(), RunState::Completed(_));
                 let can_restart = self.is_short_of_operators
@@ -367,12 +389,14 @@ impl Job {
             run.exceeded_limit
                 .take_if(|(_, time)| is_due(min_limit_time.max(*time) + RETRY_INTERVAL_MS));
             if (run.get_state(), run.is_overdue, run.exceeded_limit) != previous {
-                (self.runs[index], self.reselect_at) = (run, 0);
+                self.runs[index] = run;
+                self.reselect_at = 0;
             }
         }
         for time in [&mut self.hedging.paused_until, &mut self.hedging.retry_at] {
             if *time > 0 && is_due(*time) {
-                (*time, self.reselect_at) = (0, 0);
+                *time = 0;
+                self.reselect_at = 0;
             }
         }
         review_at

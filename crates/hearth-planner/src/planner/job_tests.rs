@@ -96,7 +96,8 @@ fn enqueue_run<'a>(job: &'a mut Job, fleet: &mut Fleet, now: Millis) -> &'a mut 
 
 #[test]
 fn a_hung_run_does_not_set_the_work_of_a_job_with_inherited_votes() {
-    let (mut job, estimates) = (create_job(0), Estimates::default());
+    let mut job = create_job(0);
+    let estimates = Estimates::default();
     job.update_work(0, &estimates);
     let expected_ms = job.work_ms;
     start_run(&mut job, &mut create_fleet(), 0).is_overdue = true;
@@ -107,7 +108,8 @@ fn a_hung_run_does_not_set_the_work_of_a_job_with_inherited_votes() {
 
 #[test]
 fn a_run_that_starts_as_its_ticket_is_withdrawn_has_a_new_start_time() {
-    let (mut job, mut fleet) = (create_job(0), create_fleet());
+    let mut job = create_job(0);
+    let mut fleet = create_fleet();
     start_run(&mut job, &mut fleet, 0).stop(&mut fleet);
     enqueue_run(&mut job, &mut fleet, HOUR_MS).stop(&mut fleet);
     assert_eq!(
@@ -118,9 +120,12 @@ fn a_run_that_starts_as_its_ticket_is_withdrawn_has_a_new_start_time() {
 
 #[test]
 fn a_run_that_waited_while_its_only_operator_was_offline_gets_a_reservation() {
-    let (mut job, mut fleet) = (create_job(0), create_fleet());
-    let (mut jobs, mut reservations) = (JobTable::default(), Reservations::default());
-    (job.rebuild_index, job.stranded_queued_at) = (Some(0), Some(0));
+    let mut job = create_job(0);
+    let mut fleet = create_fleet();
+    let mut jobs = JobTable::default();
+    let mut reservations = Reservations::default();
+    job.rebuild_index = Some(0);
+    job.stranded_queued_at = Some(0);
     let mut issuer = TicketIssuer {
         jobs: &mut jobs,
         fleet: &mut fleet,
@@ -190,7 +195,9 @@ fn the_position_of_an_unused_reservation_counts_its_new_interval() {
 
 #[test]
 fn a_saturated_fleet_waits_for_an_absent_operator_even_if_the_action_is_due_early() {
-    let (mut job, mut fleet, estimates) = (create_job(0), create_fleet(), Estimates::default());
+    let mut job = create_job(0);
+    let mut fleet = create_fleet();
+    let estimates = Estimates::default();
     let rule = Arc::new(DrawRule::new(vec![1; 60], &DrawPolicy::THREE, Format::V3));
     let draw = Draw {
         action: job.id.action,

@@ -21,11 +21,13 @@ impl Job {
         estimates: &mut Estimates,
         fleet: &mut Fleet,
     ) {
-        let min_work_ms = (estimates.get_known_work(self.prior)).map_or(0.0, |work_ms| {
+        let min_work_ms = estimates.get_known_work(self.prior).map_or(0.0, |work_ms| {
             MIN_PLAUSIBLE_SHARE * (work_ms - estimates.get_overhead_ms())
         });
-        let (mut planned_outcome, mut is_as_planned) = (None, true);
-        let (mut answer_count, mut unassigned_count) = (0, 0);
+        let mut planned_outcome = None;
+        let mut is_as_planned = true;
+        let mut answer_count = 0;
+        let mut unassigned_count = 0;
         self.hedging.success_count = 0;
         for vote in list_votes(action, self.id.level) {
             let is_success = action.get_outcome(vote).get_outputs().is_some();
@@ -65,17 +67,20 @@ impl Job {
             }
         }
         // Nobody timed an unassigned vote, unless an earlier planner did.
-        answer_count += match self.is_inherited {
-            true => unassigned_count,
-            false => unassigned_count.min((min_work_ms <= 0.0).into()),
+        answer_count += if self.is_inherited {
+            unassigned_count
+        } else {
+            unassigned_count.min((min_work_ms <= 0.0).into())
         };
         let previous_count = std::mem::replace(&mut self.hedging.answer_count, answer_count);
         if answer_count > previous_count {
-            (self.hedging.host_error_count, self.hedging.is_failing) = (0, false);
+            self.hedging.host_error_count = 0;
+            self.hedging.is_failing = false;
         }
         // The first answer shows how long the build takes.
         if previous_count == 0 && answer_count > 0 {
-            (self.hedging.hedged_run_count, is_as_planned) = (0, false);
+            self.hedging.hedged_run_count = 0;
+            is_as_planned = false;
             self.runs.iter_mut().for_each(|run| run.is_demoted = false);
         }
         if !is_as_planned || !self.runs.iter().any(Run::is_pending) {

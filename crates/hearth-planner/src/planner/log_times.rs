@@ -23,14 +23,18 @@ impl LogTimes {
     pub(super) fn find_earliest_draw_time(&self, action: &Action) -> Option<Millis> {
         let leaf_index = action.seed?.0;
         let index = self.0.partition_point(|(_, size)| *size <= leaf_index);
-        let min_time = (self.find_time(leaf_index)?).saturating_sub(MAX_SAMPLE_GAP_MS);
+        let min_time = self
+            .find_time(leaf_index)?
+            .saturating_sub(MAX_SAMPLE_GAP_MS);
         Some(self.0[..index].last()?.0.max(min_time))
     }
 
     /// Returns the lower median of the times from the draw to the dated successes of `level`. Each
     /// includes the run's wait in a queue, so it is an upper bound of the build time if a sample precedes the draw.
     pub(super) fn measure_vote_delay_ms(&self, action: &Action, level: Level) -> Option<f32> {
-        let drawn_at = (self.find_earliest_draw_time(action)).or(self.find_time(action.seed?.0))?;
+        let drawn_at = self
+            .find_earliest_draw_time(action)
+            .or(self.find_time(action.seed?.0))?;
         let delays = list_votes(action, level)
             .filter(|vote| action.get_outcome(vote).get_outputs().is_some())
             .filter_map(|vote| Some(self.find_time(vote.leaf_index)?.saturating_sub(drawn_at)));

@@ -190,7 +190,8 @@ impl Planner {
             let platform = self.fleet.add_platform(&recipe.platform);
             let prior = self.estimates.get_prior(&recipe, &recipe.compute_id());
             let mut job = Job::new(id, origin.derivation, recipe);
-            (job.platform, job.prior) = (platform, prior);
+            job.platform = platform;
+            job.prior = prior;
             job.is_inherited = self.warm_up_deadline.is_some();
             self.jobs.insert_job(Box::new(job), Millis::MAX);
         }
@@ -267,7 +268,8 @@ impl Planner {
             for id in machine.runs.iter().map(|run| run.job) {
                 if id.level == Level::Serial
                     && self.jobs.get_job(&id).is_none()
-                    && (state.get_action(&id.action)?)
+                    && state
+                        .get_action(&id.action)?
                         .is_some_and(|action| action.status == ActionStatus::Building(id.level))
                 {
                     self.open_job(state, id)?;
@@ -347,7 +349,9 @@ impl Planner {
             .iter()
             .for_each(|id| self.storage.forget_blob(id));
         for id in self.jobs.list_ids(|job| {
-            (job.task.iter().flat_map(|task| task.list_input_blobs()))
+            job.task
+                .iter()
+                .flat_map(|task| task.list_input_blobs())
                 .any(|blob| added_blobs.contains(&blob.id))
         }) {
             if let Some(job) = self.jobs.reselect_job(id) {
@@ -370,8 +374,10 @@ impl Planner {
             for key in self.reports.list_silent_machines() {
                 self.get_reconciler().remove_machine(now, key);
             }
-            (self.reservations).grant_requests(now, &self.fleet, &mut self.jobs);
-            (self.dirty_derivations).extend(self.budget.admit_deferred(now, &self.graph));
+            self.reservations
+                .grant_requests(now, &self.fleet, &mut self.jobs);
+            self.dirty_derivations
+                .extend(self.budget.admit_deferred(now, &self.graph));
             self.storage.repeat_queries();
             self.fleet.sample_queues();
             let arrival_count = std::mem::take(&mut self.fleet.arrival_count);
@@ -439,7 +445,11 @@ impl Planner {
                 &self.estimates,
             );
             self.admission.clear_jobs();
-            for job in (self.jobs.list_jobs()).filter(|job| job.stage == Stage::Waiting) {
+            for job in self
+                .jobs
+                .list_jobs()
+                .filter(|job| job.stage == Stage::Waiting)
+            {
                 self.admission.push_job(
                     job,
                     &Priority::compute(now, job, &self.graph, &self.fleet, &self.estimates),
@@ -459,7 +469,7 @@ impl Planner {
                 && let Some(id) = self
                     .jobs
                     .pop_dirty_id()
-                    .or_else(|| (self.admission).admit_job(now, &mut self.jobs, &self.fleet))
+                    .or_else(|| self.admission.admit_job(now, &mut self.jobs, &self.fleet))
             {
                 self.plan_job(now, state, id)?;
                 step_count += 1;

@@ -54,7 +54,9 @@ impl Planner {
                 self.dirty_derivations.insert(vertex.id);
             }
             let outputs = job.declare_outputs(now, &action, &self.estimates, &mut self.storage);
-            (self.schedule.speculative_outputs).extend(outputs.map(|outputs| (id.action, outputs)));
+            self.schedule
+                .speculative_outputs
+                .extend(outputs.map(|outputs| (id.action, outputs)));
         }
         if !is_open {
             self.reservations.release_grant(now, &mut job);
@@ -142,7 +144,10 @@ impl Planner {
         if action.status == ActionStatus::Building(Level::Serial) || has_local_output(action) {
             job.extra_operators.append(&mut job.reference_operators);
         }
-        let owner = (self.graph.find_owner(job)).filter(|_| !self.is_speculation_disabled);
+        let owner = self
+            .graph
+            .find_owner(job)
+            .filter(|_| !self.is_speculation_disabled);
         job.update_speculation(owner, &self.fleet.platforms[job.platform]);
         job.inherited_vote_delay_ms = self.log_times.measure_vote_delay_ms(action, job.id.level);
         job.has_sample_before_draw = self.log_times.find_earliest_draw_time(action).is_some();
@@ -154,7 +159,9 @@ impl Planner {
             job.record_votes(now, action, &mut self.estimates, &mut self.fleet);
         }
         job.update_repeats(now, action, draw, &mut self.fleet);
-        let tally = (self.count_votes(job, action, draw)).filter(|_| !needs_repeats);
+        let tally = self
+            .count_votes(job, action, draw)
+            .filter(|_| !needs_repeats);
         if tally.is_none() {
             self.finish_level(now, state, job, action)?;
             if !needs_repeats && job.rebuild_index.is_none() {
@@ -244,7 +251,9 @@ impl Planner {
             .is_sufficient
             .then(|| now.saturating_add(quorum.finish_ms as Millis));
         let repeats = job.runs.iter().filter(|run| run.is_repeat);
-        (quorum.members).extend(repeats.map(|run| (run.operator, job.work_ms)));
+        quorum
+            .members
+            .extend(repeats.map(|run| (run.operator, job.work_ms)));
         if !quorum.members.is_empty() {
             job.reselect_at =
                 now + (quorum.finish_ms as Millis / 2).clamp(REVIEW_INTERVAL_MS, MAX_BACKOFF_MS);
@@ -263,7 +272,8 @@ impl Planner {
             self.relax_needs(job, self.fleet.list_operators());
         }
         if !job.has_run(Run::is_active) {
-            (job.stage, job.task) = (Stage::Starved, None);
+            job.stage = Stage::Starved;
+            job.task = None;
             // An escalated action can become local without a further run.
             if action.status == ActionStatus::Building(Level::Base)
                 && self.budget.is_hard
@@ -292,7 +302,9 @@ impl Planner {
         if self.budget.is_hard
             && !job.has_admission
             && action.status == ActionStatus::Building(Level::Base)
-            && (derivations.iter()).all(|id| self.graph.get_vertex(id).is_none())
+            && derivations
+                .iter()
+                .all(|id| self.graph.get_vertex(id).is_none())
             && let Some(task) = &job.task
             && self.tasks.has_local_input(state, &task.build.inputs)?
         {
@@ -309,7 +321,9 @@ impl Planner {
         let is_change = job.needs == Needs::Largest
             && operators.any(|id| self.get_selector().is_incapable(job, id));
         if is_change {
-            (job.needs, job.task, job.reselect_at) = (Needs::Smallest, None, 0);
+            job.needs = Needs::Smallest;
+            job.task = None;
+            job.reselect_at = 0;
         }
         is_change
     }
@@ -404,7 +418,8 @@ impl Planner {
         job: &mut Job,
         action: &Action,
     ) -> Result<bool> {
-        (job.stage, job.is_short_of_operators) = (Stage::Decided, true);
+        job.stage = Stage::Decided;
+        job.is_short_of_operators = true;
         let mut operators = std::mem::take(&mut job.extra_operators);
         operators.retain(|&operator| {
             self.fleet.is_online(operator)
@@ -419,7 +434,8 @@ impl Planner {
         if has_task && !has_new_needs {
             let priority = Priority::compute(now, job, &self.graph, &self.fleet, &self.estimates);
             self.admission.assign_flow(job, &priority, &self.fleet);
-            (job.admitted_at, job.is_within_share) = (now, false);
+            job.admitted_at = now;
+            job.is_within_share = false;
             self.get_ticket_issuer()
                 .update_runs(now, job, &Quorum::default(), &priority);
         }

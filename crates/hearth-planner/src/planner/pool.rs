@@ -34,7 +34,8 @@ impl StartTimes {
     }
 
     pub(super) fn estimate_remaining_ms(&self, now: Millis, expected_ms: f32) -> f32 {
-        let (age_ms, poll_ms) = ((now - self.leased_at) as f32, POLL_WAIT_MS as f32);
+        let age_ms = (now - self.leased_at) as f32;
+        let poll_ms = POLL_WAIT_MS as f32;
         match self.build_started_at {
             Some(time) => estimate_remaining_ms((now - time) as f32, expected_ms),
             None if self.local_ms > poll_ms => {
@@ -95,9 +96,11 @@ impl Backlog {
 
     /// Returns the number and the work of the runs of `class` and of every earlier class.
     pub(super) fn sum_through(&self, class: Class) -> (u32, f32) {
-        (self.0[..=class as usize].iter()).fold((0, 0.0), |sum, each| {
-            (sum.0 + each.0, sum.1 + each.1.max(0.0) as f32)
-        })
+        self.0[..=class as usize]
+            .iter()
+            .fold((0, 0.0), |sum, each| {
+                (sum.0 + each.0, sum.1 + each.1.max(0.0) as f32)
+            })
     }
 }
 
@@ -167,11 +170,10 @@ impl Pool {
         machines: &'a [Option<Machine>],
         requirements: &'a Requirements,
     ) -> impl Iterator<Item = &'a Machine> + Clone {
-        (self
-            .machines
+        self.machines
             .iter()
-            .filter_map(|key| machines[key.0 as usize].as_ref()))
-        .filter(|machine| machine.offer.meets(requirements))
+            .filter_map(|key| machines[key.0 as usize].as_ref())
+            .filter(|machine| machine.offer.meets(requirements))
     }
 
     /// Returns the capable machines that are not in `failed_machines`. If none of them takes runs,
@@ -185,7 +187,8 @@ impl Pool {
         let capable = self.list_capable_machines(machines, requirements);
         let find_index =
             |machine: &Machine| failed_machines.iter().position(|key| *key == machine.key);
-        let min_index = (capable.clone())
+        let min_index = capable
+            .clone()
             .filter(|each| each.offer.is_accepting_runs && each.offer.slot_count > 0)
             .try_fold(usize::MAX, |index, each| Some(index.min(find_index(each)?)));
         capable.filter(move |machine| find_index(machine) <= min_index)
@@ -234,7 +237,8 @@ impl Pool {
         let mut consider_slot = |wait_ms: f32, speed: f32, victim| {
             best.wait_ms = best.wait_ms.min(wait_ms);
             if wait_ms + request.work_ms / speed < best.finish_ms {
-                (best.finish_ms, best.victim) = (wait_ms + request.work_ms / speed, victim);
+                best.finish_ms = wait_ms + request.work_ms / speed;
+                best.victim = victim;
             }
         };
         for (index, machine) in preferred.enumerate() {

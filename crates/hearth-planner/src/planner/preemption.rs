@@ -64,7 +64,11 @@ impl PreemptionCharges {
         operator: OperatorId,
         pool: &Pool,
     ) -> bool {
-        let charges = (self.0.get(&(job.platform, operator)).into_iter().flatten())
+        let charges = self
+            .0
+            .get(&(job.platform, operator))
+            .into_iter()
+            .flatten()
             .filter(|(release, expires_at)| *release != job.release && now < *expires_at);
         charges.count() < PREEMPTIONS_PER_SLOT * pool.slot_count as usize
     }
@@ -154,7 +158,10 @@ impl Preemptor {
     }
 
     fn check_suspended_run(&self, occupant: &Occupant) -> Option<Victim> {
-        let preempt_at = (occupant.tenure.protected_until).max(self.waiting_since + GRACE_MS);
+        let preempt_at = occupant
+            .tenure
+            .protected_until
+            .max(self.waiting_since + GRACE_MS);
         (occupant.tenure.is_suspended && !self.is_suspended)
             .then(|| Victim::new(occupant, preempt_at))
     }
@@ -187,7 +194,8 @@ impl Pool {
         requirements: &Requirements,
         job: &Job,
     ) -> Millis {
-        let mut capable = (self.list_capable_machines(machines, requirements))
+        let mut capable = self
+            .list_capable_machines(machines, requirements)
             .filter(|each| each.offer.is_accepting_runs && each.offer.slot_count > 0);
         let min_error_count = capable.clone().try_fold(u32::MAX, |count, each| {
             Some(count.min(*job.machine_error_counts.get(&each.key)?))
@@ -213,12 +221,15 @@ impl Pool {
     ) -> Option<Victim> {
         let preferred = self.list_preferred_machines(machines, requirements, &job.failed_machines);
         let list_machines = || preferred.clone();
-        let inactive_runs = (list_machines().take(MAX_SCANNED_MACHINE_COUNT)).flat_map(|machine| {
-            machine.occupants.iter().filter_map(|occupant| {
-                (preemptor.check_waiting_run(machine, occupant))
-                    .or_else(|| preemptor.check_suspended_run(occupant))
-            })
-        });
+        let inactive_runs = list_machines()
+            .take(MAX_SCANNED_MACHINE_COUNT)
+            .flat_map(|machine| {
+                machine.occupants.iter().filter_map(|occupant| {
+                    preemptor
+                        .check_waiting_run(machine, occupant)
+                        .or_else(|| preemptor.check_suspended_run(occupant))
+                })
+            });
         let occupants = list_machines().flat_map(|machine| &machine.occupants);
         let victims = [
             inactive_runs.min(),
@@ -230,7 +241,9 @@ impl Pool {
             .min_by_key(|each| each.preempt_at)
             .filter(|_| list_machines().all(|machine| machine.count_idle_slots() == 0))?;
         let min_age_ms = self.compute_min_victim_age_ms(machines, requirements, job);
-        victim.preempt_at = (victim.preempt_at).max(victim.leased_at.0.saturating_add(min_age_ms));
+        victim.preempt_at = victim
+            .preempt_at
+            .max(victim.leased_at.0.saturating_add(min_age_ms));
         Some(victim)
     }
 }
@@ -253,7 +266,7 @@ impl JobTable {
         let machine = fleet.get_machine(key)?;
         let operator = machine.operator;
         let (waiters, holders): (Vec<&Occupant>, Vec<_>) =
-            (machine.occupants.iter()).partition(|each| {
+            machine.occupants.iter().partition(|each| {
                 machine.find_waiting_phase(each.job) == Some(RunPhase::WaitingForResources)
             });
         let (waiter, victim) =
@@ -274,15 +287,17 @@ impl JobTable {
                         let other = self.get_job(&holder.job)?;
                         let started_at = holder.times.build_started_at?;
                         // The holder loses at most twice the time that this run has waited for it.
-                        let timeout_ms = (job.get_resource_timeout_ms(other, estimates))
+                        let timeout_ms = job
+                            .get_resource_timeout_ms(other, estimates)
                             .max(waiting_since.saturating_sub(started_at));
                         Some(now >= waiting_since.max(started_at).saturating_add(timeout_ms))
                     };
                     if rivals.clone().all(|each| has_timed_out(each) == Some(true)) {
                         preemptor.release = None;
                     }
-                    let suspended_runs =
-                        (rivals.clone()).filter_map(|each| preemptor.check_suspended_run(each));
+                    let suspended_runs = rivals
+                        .clone()
+                        .filter_map(|each| preemptor.check_suspended_run(each));
                     // A holder of the waiter's release stays, so preempting another may free nothing that it lacks.
                     let has_own_holder =
                         rivals.clone().any(|each| preemptor.has_same_release(each));
@@ -318,7 +333,9 @@ impl JobTable {
     ) -> Option<()> {
         let machine = fleet.get_machine(key)?;
         let is_building = |each: &Occupant| each.times.build_started_at.is_some();
-        let waiters = (machine.occupants.iter())
+        let waiters = machine
+            .occupants
+            .iter()
             .filter(|each| {
                 each.tenure.is_overdue && !each.tenure.is_suspended && !is_building(each)
             })
@@ -357,7 +374,8 @@ impl Job {
 
     /// Stops the operator's run for the sake of other work.
     pub(super) fn preempt_run(&mut self, now: Millis, operator: OperatorId, fleet: &mut Fleet) {
-        let (id, is_stalled) = (self.id, self.is_stalled());
+        let id = self.id;
+        let is_stalled = self.is_stalled();
         let run = self.get_or_add_run(operator);
         let machine = run.get_machine().and_then(|key| fleet.get_machine(key));
         let waiting_phase = machine.and_then(|machine| machine.find_waiting_phase(id));
@@ -390,7 +408,10 @@ impl Job {
     fn get_resource_timeout_ms(&self, holder: &Job, estimates: &Estimates) -> Millis {
         let [own_ms, holder_ms] = [self, holder]
             .map(|job| Some((OVERDUE_FACTOR * estimates.get_known_work(job.prior)?) as Millis));
-        (own_ms.unwrap_or(RETRY_INTERVAL_MS).max(MAX_BACKOFF_MS)).max(holder_ms.unwrap_or(0))
+        own_ms
+            .unwrap_or(RETRY_INTERVAL_MS)
+            .max(MAX_BACKOFF_MS)
+            .max(holder_ms.unwrap_or(0))
     }
 
     pub(super) fn create_preemptor(
@@ -436,7 +457,8 @@ impl Job {
                     protected_until: run.times.leased_at.saturating_add(protected_ms),
                     is_overdue,
                     is_suspended: self.is_suspended(),
-                    missing_input_since: (self.missing_input_since)
+                    missing_input_since: self
+                        .missing_input_since
                         .filter(|_| run.times.build_started_at.is_none()),
                     release: self.release,
                 },

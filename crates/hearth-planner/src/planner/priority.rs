@@ -119,7 +119,10 @@ impl Forecaster {
         for (index, vertex) in graph.vertices.iter().enumerate() {
             let Some(vertex) = vertex else { continue };
             let own = Remainder::estimate(now, vertex, jobs, fleet, estimates);
-            let input_times = (vertex.dependencies.iter()).map(|&each| output_times[each as usize]);
+            let input_times = vertex
+                .dependencies
+                .iter()
+                .map(|&each| output_times[each as usize]);
             let finish_ms = input_times.fold(0.0, f32::max) + own.path_ms;
             output_times[index] = if vertex.has_output { 0.0 } else { finish_ms };
             for &release in &vertex.releases {
@@ -135,7 +138,9 @@ impl Forecaster {
                 demand: vertex.demand,
             };
         }
-        (graph.releases).retain(|index, _| remainders.contains_key(index));
+        graph
+            .releases
+            .retain(|index, _| remainders.contains_key(index));
         // With equal shares, each release finishes when every smaller one has.
         let mut remainders = Vec::from_iter(remainders);
         remainders.sort_by(|left, right| left.1.load_ms.total_cmp(&right.1.load_ms));
@@ -143,7 +148,7 @@ impl Forecaster {
         for (position, (index, own)) in remainders.iter().enumerate() {
             let load_ms = finished_load_ms + (remainders.len() - position) as f32 * own.load_ms;
             finished_load_ms += own.load_ms;
-            (graph.releases.entry(*index)).and_modify(|release| {
+            graph.releases.entry(*index).and_modify(|release| {
                 // In a large release, one long chain must not let every shorter one be late too.
                 let path_ms = f32::from(release.is_small()) * own.path_ms;
                 release.due_at = now.saturating_add(load_ms.max(path_ms) as Millis)
@@ -159,15 +164,18 @@ impl Forecaster {
             let release_due_at = releases.map(|each| each.due_at).min().unwrap_or(now);
             let own_due_at = release_due_at.max(now.saturating_add(own.finish_ms as Millis));
             if own_due_at < get_start(own.due_at, own.chain_ms) {
-                (own.due_at, own.chain_ms) = (own_due_at, 0.0);
+                own.due_at = own_due_at;
+                own.chain_ms = 0.0;
             }
-            let (due_at, chain_ms) = (own.due_at, own.chain_ms + own.duration_ms);
+            let due_at = own.due_at;
+            let chain_ms = own.chain_ms + own.duration_ms;
             let demand = own.demand / graph.list_vertices(&vertex.dependencies).count() as f32;
             for &dependency in &vertex.dependencies {
                 let other = &mut forecasts[dependency as usize];
                 other.demand += demand;
                 if get_start(due_at, chain_ms) < get_start(other.due_at, other.chain_ms) {
-                    (other.due_at, other.chain_ms) = (due_at, chain_ms);
+                    other.due_at = due_at;
+                    other.chain_ms = chain_ms;
                 }
             }
         }
@@ -188,13 +196,16 @@ impl Priority {
         estimates: &Estimates,
     ) -> Self {
         let fleet = &fleet.platforms[job.platform];
-        let work_ms = match job.runs.is_empty() {
-            true => estimates.get_expected_work(job.prior) + job.local_work_ms,
-            false => job.get_total_work(),
+        let work_ms = if job.runs.is_empty() {
+            estimates.get_expected_work(job.prior) + job.local_work_ms
+        } else {
+            job.get_total_work()
         };
         let build_ms = work_ms / fleet.quorum_speed;
         let releases = graph.list_releases(&job.releases);
-        let owner = (graph.find_owner(job)).zip(releases.clone().min_by_key(|each| each.due_at));
+        let owner = graph
+            .find_owner(job)
+            .zip(releases.clone().min_by_key(|each| each.due_at));
         let Some((vertex, release)) = owner.filter(|_| job.stage != Stage::Decided) else {
             // Mirrors list the outputs that readers wait for first.
             return Priority {
@@ -230,14 +241,18 @@ impl Priority {
             .max(now)
             .saturating_sub((URGENCY_FACTOR * height_ms) as Millis);
         let release_ms = (now - release.opened_at + GRACE_MS) as f32 + due_ms;
-        let channels = releases.clone().map(|each| match each.is_small() {
-            true => Flow::Express(each.channel.clone()),
-            false => Flow::Channel(each.channel.clone()),
+        let channels = releases.clone().map(|each| {
+            if each.is_small() {
+                Flow::Express(each.channel.clone())
+            } else {
+                Flow::Channel(each.channel.clone())
+            }
         });
         Priority {
-            flows: match job.is_over_budget {
-                true => vec![Flow::Background],
-                false => channels.collect(),
+            flows: if job.is_over_budget {
+                vec![Flow::Background]
+            } else {
+                channels.collect()
             },
             is_small: releases.clone().any(OpenRelease::is_small),
             is_urgent: latest_start_at <= now,

@@ -15,7 +15,8 @@ use crate::Millis;
 
 /// Whether the votes at `level` differ in an output that has neither a binding nor a dispute proof.
 fn has_unproved_split(action: &Action, draw: &Draw, level: Level) -> bool {
-    let (votes, repeats) = (action.list_votes(), action.list_repeats());
+    let votes = action.list_votes();
+    let repeats = action.list_repeats();
     let judge = draw.create_judge().with_repeats(&repeats);
     let runs = list_votes(action, level).filter_map(|vote| action.get_outcome(vote).get_outputs());
     action.unbound_outputs.iter().any(|name| {

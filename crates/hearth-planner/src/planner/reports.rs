@@ -91,11 +91,12 @@ impl JobTable {
         for operator in fleet.refresh_pools(now) {
             for (id, entry) in fleet.list_queue_entries(operator) {
                 let pool = fleet.get_pool(entry.platform, operator);
-                let needs =
-                    (self.get_job(&id)).and_then(|job| job.get_requirements(fleet, operator));
+                let needs = self
+                    .get_job(&id)
+                    .and_then(|job| job.get_requirements(fleet, operator));
                 let can_start = fleet.nodes.contains(&entry.node)
                     && pool.zip(needs).is_some_and(|(pool, needs)| {
-                        (pool.list_capable_machines(&fleet.machines, &needs))
+                        pool.list_capable_machines(&fleet.machines, &needs)
                             .any(|machine| machine.node == entry.node)
                     });
                 if !can_start && let Some(job) = self.reselect_job(id) {
@@ -145,12 +146,15 @@ impl Reconciler<'_> {
                 operator,
                 last_ticket_id,
                 runs,
-            } => (self.jobs).reconcile_queue(self.fleet, (node, operator), last_ticket_id, runs),
+            } => self
+                .jobs
+                .reconcile_queue(self.fleet, (node, operator), last_ticket_id, runs),
             Report::WaitingRuns(key, version, runs) if get_version(key) == Some(version) => {
                 if let Some(Some(machine)) = self.fleet.machines.get_mut(key.0 as usize) {
                     machine.waiting_runs = runs.into_iter().collect();
                 }
-                (self.jobs).preempt_resource_holder(now, key, self.fleet, self.estimates);
+                self.jobs
+                    .preempt_resource_holder(now, key, self.fleet, self.estimates);
             }
             Report::Machine(..) | Report::Offline(..) | Report::WaitingRuns(..) => {}
         }
@@ -166,7 +170,8 @@ impl Reconciler<'_> {
         let Some(builder) = registry.get_keys().get(key.0 as usize) else {
             return;
         };
-        let (operator, known) = (builder.operator, self.fleet.get_machine(key));
+        let operator = builder.operator;
+        let known = self.fleet.get_machine(key);
         let speed = known.map_or_else(|| self.estimates.get_speed(key), |known| known.speed);
         if known.is_none_or(|known| known.node != node || known.offer != *reported.offer) {
             let machine = Machine {
@@ -187,7 +192,9 @@ impl Reconciler<'_> {
         let report = LastReport {
             version: reported.version,
             jobs: reported.runs.iter().map(|run| run.job).collect(),
-            finished_leases: (reported.runs.iter())
+            finished_leases: reported
+                .runs
+                .iter()
                 .filter_map(|run| run.result.as_ref().map(|_| run.lease))
                 .collect(),
             age_ms: 0,
@@ -210,14 +217,15 @@ impl Reconciler<'_> {
         }
         for listed in &reported.runs {
             let listing = self.jobs.get_job(&listed.job).map(|job| {
-                (job.find_run(operator)).map_or(Listing::Changed, |run| {
+                job.find_run(operator).map_or(Listing::Changed, |run| {
                     // A machine that cannot publish its records keeps listing the attempts that timed out.
-                    match run.timeout_count > 0
+                    if run.timeout_count > 0
                         && !run.is_attempt(listed)
                         && previous.finished_leases.contains(&listed.lease)
                     {
-                        true => Listing::Obsolete,
-                        false => run.classify_listing(key, listed),
+                        Listing::Obsolete
+                    } else {
+                        run.classify_listing(key, listed)
                     }
                 })
             });
@@ -261,11 +269,11 @@ impl Reconciler<'_> {
     }
 
     fn advance_run(&mut self, now: Millis, key: KeyIndex, listed: &ListedRun) -> Option<()> {
-        let (machine, job) = (
-            self.fleet.get_machine(key)?,
-            self.jobs.edit_job(listed.job)?,
-        );
-        let (operator, speed, capacity) = (machine.operator, machine.speed, machine.offer.capacity);
+        let machine = self.fleet.get_machine(key)?;
+        let job = self.jobs.edit_job(listed.job)?;
+        let operator = machine.operator;
+        let speed = machine.speed;
+        let capacity = machine.offer.capacity;
         let threshold = self.fleet.platforms[job.platform].threshold.max(1);
         let local_inputs = job.local_inputs.clone();
         let run = job.get_or_add_run(operator);
@@ -292,7 +300,8 @@ impl Reconciler<'_> {
                 if run.is_repeat {
                     job.reselect_at = 0;
                 } else if !job.is_voting {
-                    (self.restoration).count_outcome(now, job, operator, outcome, self.fleet);
+                    self.restoration
+                        .count_outcome(now, job, operator, outcome, self.fleet);
                     job.reselect_at = 0;
                 }
                 None
@@ -318,7 +327,9 @@ impl Reconciler<'_> {
         }
         job.last_error = Some(error?);
         let run = job.get_or_add_run(operator);
-        let age_ms = (run.is_started()).then(|| now.saturating_sub(run.times.leased_at));
+        let age_ms = run
+            .is_started()
+            .then(|| now.saturating_sub(run.times.leased_at));
         run.fail(now, self.fleet);
         if !std::mem::take(&mut run.has_ticket) {
             return None;

@@ -97,10 +97,9 @@ pub(super) struct Reservations(BTreeMap<(PlatformIndex, AccountKey), Account>);
 
 impl Reservations {
     fn get_account(&mut self, job: &Job) -> &mut Account {
-        (self
-            .0
-            .entry((job.platform, job.reservation.account.clone())))
-        .or_default()
+        self.0
+            .entry((job.platform, job.reservation.account.clone()))
+            .or_default()
     }
 
     /// Credits one review interval, and grants the requests that are paid for.
@@ -161,7 +160,8 @@ impl Reservations {
         if is_requested {
             let kept_tag = job.reservation.start_tag.filter(|_| is_same_flow);
             job.reservation.account = key;
-            let (account, interval_ms) = (self.get_account(job), job.compute_interval_ms(0));
+            let account = self.get_account(job);
+            let interval_ms = job.compute_interval_ms(0);
             let tag = (account.virtual_time_ms as u64).min(kept_tag.unwrap_or(u64::MAX));
             account
                 .requests
@@ -191,7 +191,8 @@ impl Reservations {
             if !has_vote && !run.is_queued() {
                 job.reservation.start_tag = None;
             }
-            (run.is_reserved, run.class) = (false, Class::Idle);
+            run.is_reserved = false;
+            run.class = Class::Idle;
         }
         self.get_account(job).debt_ms -= (paid_ms - used_ms) as f64;
         job.reservation.status = Status::Unrequested;
@@ -248,7 +249,8 @@ impl Reservations {
             _ if job.has_run(|run| run.is_reserved) => {}
             (Status::Granted { paid_ms, .. }, Some(operator)) => {
                 let run = job.get_or_add_run(operator);
-                (run.is_reserved, run.protected_ms) = (true, paid_ms);
+                run.is_reserved = true;
+                run.protected_ms = paid_ms;
             }
             (_, operator) => {
                 self.release_grant(now, job);

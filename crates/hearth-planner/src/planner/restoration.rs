@@ -60,7 +60,8 @@ pub(super) struct Restoration {
 impl Restoration {
     /// Replaces the missing outputs, the most urgent first. Returns the added and the removed jobs.
     pub(super) fn set_outputs(&mut self, outputs: Vec<(BlobId, Vec<JobId>)>) -> BTreeSet<JobId> {
-        let (mut previous, mut changed_ids) = (std::mem::take(&mut self.rebuilds), BTreeSet::new());
+        let mut previous = std::mem::take(&mut self.rebuilds);
+        let mut changed_ids = BTreeSet::new();
         let previous_producers = std::mem::take(&mut self.producers);
         let initial_output_count = outputs.len();
         for (index, (blob, ids)) in outputs.into_iter().enumerate() {
@@ -127,7 +128,10 @@ impl Restoration {
         let Some(rebuild) = self.rebuilds.get_mut(&job.id) else {
             return;
         };
-        let pause_ms = if (outcome.list_blobs().iter()).any(|blob| rebuild.blobs.contains(&blob.id))
+        let pause_ms = if outcome
+            .list_blobs()
+            .iter()
+            .any(|blob| rebuild.blobs.contains(&blob.id))
         {
             // The upload needs time, and the mirrors may never take it.
             rebuild.match_count += 1;
@@ -135,9 +139,12 @@ impl Restoration {
         } else {
             job.get_or_add_run(operator).fail(now, fleet);
             rebuild.mismatch_count += 1;
-            (rebuild.mismatch_count.checked_sub(MAX_MISMATCH_COUNT)).map_or(0, |count| {
-                double_duration(MAX_BACKOFF_MS, count / HEDGES_PER_DOUBLING)
-            })
+            rebuild
+                .mismatch_count
+                .checked_sub(MAX_MISMATCH_COUNT)
+                .map_or(0, |count| {
+                    double_duration(MAX_BACKOFF_MS, count / HEDGES_PER_DOUBLING)
+                })
         };
         job.hedging.retry_at = job
             .hedging
@@ -158,12 +165,12 @@ impl Restoration {
                 count @ MAX_MISMATCH_COUNT.. => Some(format!("{count} rebuilds gave other bytes")),
                 _ => obstacle,
             };
-            (obstacle.map(|text| format!("output {blob} of {package} is lost: {text}"))).or_else(
-                || {
+            obstacle
+                .map(|text| format!("output {blob} of {package} is lost: {text}"))
+                .or_else(|| {
                     self.find_lost_input(storage, Waiter::Job(*id))
                         .map(str::to_owned)
-                },
-            )
+                })
         };
         let mut causes =
             BTreeMap::from_iter(self.producers.iter().filter_map(|(blob, producers)| {
@@ -194,9 +201,13 @@ impl Restoration {
                 continue;
             }
             let waiter = Waiter::Job(producers.ids[producers.tried_count - 1]);
-            match (storage.list_missing_blobs(waiter)).all(|input| missing_ids.contains(input)) {
-                true => producers.stalled_update_count = 0,
-                false => producers.stalled_update_count += 1,
+            if storage
+                .list_missing_blobs(waiter)
+                .all(|input| missing_ids.contains(input))
+            {
+                producers.stalled_update_count = 0
+            } else {
+                producers.stalled_update_count += 1
             }
             if causes.remove(blob).is_some()
                 || producers.stalled_update_count >= MAX_STALLED_UPDATE_COUNT
@@ -210,11 +221,13 @@ impl Restoration {
 
     /// Whether the job `id` waits for `blob`, directly or through the rebuild of an input.
     fn needs_blob(&self, storage: &Storage, id: JobId, blob: &BlobId) -> bool {
-        let (mut stack, mut visited_ids) = (vec![id], BTreeSet::new());
+        let mut stack = vec![id];
+        let mut visited_ids = BTreeSet::new();
         while let Some(id) = stack.pop() {
             let inputs = storage.list_missing_blobs(Waiter::Job(id));
             stack.extend(
-                (inputs.filter(|input| visited_ids.insert(**input)))
+                inputs
+                    .filter(|input| visited_ids.insert(**input))
                     .filter_map(|input| self.producers.get(input)?.list_tried().last()),
             );
         }
@@ -223,7 +236,9 @@ impl Restoration {
 
     /// Describes a lost output that `waiter` needs.
     pub(super) fn find_lost_input(&self, storage: &Storage, waiter: Waiter) -> Option<&str> {
-        (storage.list_missing_blobs(waiter)).find_map(|blob| self.get_cause(blob))
+        storage
+            .list_missing_blobs(waiter)
+            .find_map(|blob| self.get_cause(blob))
     }
 
     pub(super) fn list_lost_blobs(&self) -> impl Iterator<Item = &BlobId> {

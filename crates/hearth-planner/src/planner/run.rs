@@ -199,7 +199,9 @@ impl Run {
     pub(super) fn enqueue(&mut self, fleet: &mut Fleet, entry: QueueEntry) {
         self.set_state(fleet, RunState::Queued(entry));
         // The next attempt has its own clock, also if it starts just as the ticket is withdrawn.
-        (self.class, self.lease, self.has_ticket) = (entry.class, None, true);
+        self.class = entry.class;
+        self.lease = None;
+        self.has_ticket = true;
     }
 
     pub(super) fn is_attempt(&self, listed: &ListedRun) -> bool {
@@ -239,12 +241,15 @@ impl Run {
                 leased_at: started_at.unwrap_or(now),
                 ..StartTimes::default()
             };
-            (self.is_overdue, self.completed_at) = (false, None);
+            self.is_overdue = false;
+            self.completed_at = None;
         }
         let started_at = started_at.map(|time| time.max(self.times.leased_at));
         self.times.build_started_at = self.times.build_started_at.or(started_at);
         self.set_state(fleet, RunState::Running);
-        (self.lease, self.speed, self.build_ms) = (Some((machine, listed.lease)), speed, None);
+        self.lease = Some((machine, listed.lease));
+        self.speed = speed;
+        self.build_ms = None;
     }
 
     pub(super) fn complete(&mut self, now: Millis, fleet: &mut Fleet, build_ms: Millis) {
@@ -269,7 +274,8 @@ impl Run {
 
     /// Takes the run from its queue or its machine.
     pub(super) fn stop(&mut self, fleet: &mut Fleet) {
-        let (job, operator) = (self.job, self.operator);
+        let job = self.job;
+        let operator = self.operator;
         match (self.state, self.lease) {
             (RunState::Queued(entry), _) => {
                 fleet.send_order(entry.node, Order::Dequeue { job, operator });

@@ -80,7 +80,8 @@ impl Window<'_> {
 
     /// Returns the shortest passing prefix, unless it costs `max_cost` or more.
     fn find_prefix(&self, is_voucher: &[bool], max_cost: f32) -> Option<Prefix> {
-        let (mut walk, mut cost) = (self.initial_walk, 0.0);
+        let mut walk = self.initial_walk;
+        let mut cost = 0.0;
         for (index, (&(operator, _), &is_voucher)) in
             self.candidates.iter().zip(is_voucher).enumerate()
         {
@@ -119,16 +120,16 @@ impl Window<'_> {
         let mut ranking = Vec::with_capacity(self.candidates.len());
         for (index, &(operator, candidate)) in self.candidates.iter().enumerate() {
             if let Candidate::Available { cost, .. } = candidate {
-                let value = match needs_count {
-                    true => 1.0,
-                    false => self.initial_walk.estimate_vote_value(operator),
+                let value = if needs_count {
+                    1.0
+                } else {
+                    self.initial_walk.estimate_vote_value(operator)
                 };
                 ranking.push((cost / value, index));
             }
         }
-        ranking.sort_unstable_by(|left, right| {
-            (right.0.total_cmp(&left.0)).then(right.1.cmp(&left.1))
-        });
+        ranking
+            .sort_unstable_by(|left, right| right.0.total_cmp(&left.0).then(right.1.cmp(&left.1)));
         Vec::from_iter(ranking.into_iter().map(|(_, index)| index))
     }
 
@@ -142,7 +143,8 @@ impl Window<'_> {
         }));
         ranking.retain(|&index| is_voucher[index]);
         let mut prefix = self.find_prefix(&is_voucher, f32::INFINITY)?;
-        let (mut best, mut best_vouchers) = (prefix, is_voucher.clone());
+        let mut best = prefix;
+        let mut best_vouchers = is_voucher.clone();
         // Skips ever more candidates, the worst first, until the others no longer pass.
         for &index in ranking.iter() {
             is_voucher[index] = false;
@@ -199,8 +201,11 @@ pub(super) fn select_quorum(
     if min_total == 0.0 {
         return best;
     }
-    (window.candidates).extend(candidates.take(DRAW_WINDOW_FACTOR * quorum_size));
-    let (mut ranking, mut deadline_ms) = (window.rank_candidates(goal), f32::INFINITY);
+    window
+        .candidates
+        .extend(candidates.take(DRAW_WINDOW_FACTOR * quorum_size));
+    let mut ranking = window.rank_candidates(goal);
+    let mut deadline_ms = f32::INFINITY;
     // Each earlier deadline takes more builds, until those alone cost more than the best quorum.
     while let Some(quorum) = window.select_cheapest(&mut ranking, deadline_ms)
         && quorum.cost < min_total
@@ -208,7 +213,8 @@ pub(super) fn select_quorum(
         let lateness_cost = goal.compute_lateness_cost(&quorum);
         deadline_ms = quorum.finish_ms;
         if quorum.cost + lateness_cost < min_total {
-            (min_total, best) = (quorum.cost + lateness_cost, quorum);
+            min_total = quorum.cost + lateness_cost;
+            best = quorum;
         }
         if lateness_cost == 0.0 {
             break;
@@ -289,10 +295,12 @@ mod tests {
         for (format, max_cost_ratio) in [(Format::V2, 1.0001), (Format::V3, 1.02)] {
             let rule = DrawRule::new(weights.clone(), &policy, format);
             let get_cost = |operator: &OperatorId| 1.0 + (operator.0 % 7).pow(2) as f32 / 8.0;
-            let (mut total_cost, mut total_min_cost) = (0.0, 0.0);
+            let mut total_cost = 0.0;
+            let mut total_min_cost = 0.0;
             for action in (0..20).map(|index| ActionId([index; 32])) {
                 let order = Vec::from_iter(rule.draw(&SEED, &action).take(14));
-                let candidates = (order.iter())
+                let candidates = order
+                    .iter()
                     .map(|operator| (*operator, create_candidate(get_cost(operator), 0.0)));
                 let quorum = select_quorum(candidates, &create_goal(&rule));
                 let members = quorum.members.iter().map(|member| member.0);

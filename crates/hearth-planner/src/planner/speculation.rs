@@ -38,7 +38,8 @@ impl Job {
     pub(super) fn update_speculation(&mut self, owner: Option<&Vertex>, fleet: &PlatformFleet) {
         let is_predictable =
             self.id.level == Level::Base && self.prior.agreement == Agreement::Unanimous;
-        let dependent_count = (owner.filter(|vertex| is_predictable && !vertex.has_output))
+        let dependent_count = owner
+            .filter(|vertex| is_predictable && !vertex.has_output)
             .map_or(0, |vertex| vertex.dependents.len());
         // A forged output would waste a quorum for each dependent, so one with many needs twice the votes.
         let wasted_share = (dependent_count * fleet.threshold as usize) as f32 / fleet.slot_count;
@@ -106,7 +107,8 @@ impl Job {
             return None;
         }
         let weigh_vote = |vote: &RecordSummary| {
-            let run = (self.find_run(vote.operator))
+            let run = self
+                .find_run(vote.operator)
                 .filter(|run| run.is_credible && estimates.is_trusted(run.operator))?;
             Some((vote.outcome_index, if run.is_lead { 1.0 } else { 0.25 }))
         };
@@ -117,8 +119,9 @@ impl Job {
                 .map(|vote| if vote.0 == outcome { vote.1 } else { -vote.1 });
             weights.sum::<f32>()
         };
-        let (leader, _) =
-            (votes.iter()).find(|vote| compute_margin(vote.0) >= required_count as f32)?;
+        let (leader, _) = votes
+            .iter()
+            .find(|vote| compute_margin(vote.0) >= required_count as f32)?;
         let outputs = action.outcomes[*leader as usize].get_outputs()?;
         let blobs = outputs.values().copied();
         storage

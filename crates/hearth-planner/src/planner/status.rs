@@ -136,8 +136,10 @@ impl Planner {
             counts.slot_count += u64::from(machine.offer.slot_count);
             counts.running_run_count += machine.occupants.len() as u64;
         }
-        for job in
-            (self.jobs.list_jobs()).filter(|job| !(self.budget.is_hard && job.is_over_budget))
+        for job in self
+            .jobs
+            .list_jobs()
+            .filter(|job| !(self.budget.is_hard && job.is_over_budget))
         {
             counts.open_action_count += 1;
             counts.unrunnable_action_count +=
@@ -146,7 +148,10 @@ impl Planner {
         }
         // An open graph without a job has an action that waits for an input or for the log.
         let is_waiting = |vertex: &Vertex| {
-            (self.graph.list_vertices(&vertex.dependencies).next()).is_none()
+            self.graph
+                .list_vertices(&vertex.dependencies)
+                .next()
+                .is_none()
                 && !self.budget.is_exhausted(&self.graph, vertex)
         };
         if counts.open_action_count == 0 {
@@ -162,10 +167,8 @@ impl Planner {
         if kind == WaitKind::MissingInput
             && let Some(cause) = self.restoration.find_lost_input(&self.storage, waiter)
         {
-            let (kind, text) = (
-                WaitKind::LostInput,
-                format!("blocked because {cause}. {LOSS_ADVICE}"),
-            );
+            let kind = WaitKind::LostInput;
+            let text = format!("blocked because {cause}. {LOSS_ADVICE}");
             return Some(WaitReason { kind, text });
         }
         let text = match (kind, job) {
@@ -216,7 +219,8 @@ impl Planner {
 
     pub(super) fn classify_job(&self, job: &Job) -> WaitKind {
         let fleet = &self.fleet.platforms[job.platform];
-        let (has_quorum, run_count) = (!job.is_short_of_operators, job.count_runs(Run::is_active));
+        let has_quorum = !job.is_short_of_operators;
+        let run_count = job.count_runs(Run::is_active);
         let lacks_only_overdue_runs = job.has_run(|run| run.is_started() && run.is_overdue)
             && run_count + job.hedging.answer_count >= fleet.threshold as usize;
         let is_incapable = |id| {
@@ -256,7 +260,9 @@ impl Planner {
         let mut indexes = Vec::from_iter(ids.iter().filter_map(|id| self.graph.get_index(id)));
         indexes.sort_unstable();
         let mut output_times = HashMap::with_capacity(indexes.len());
-        let (mut path_ms, mut load_ms, mut is_advancing) = (0.0f32, 0.0, indexes.is_empty());
+        let mut path_ms = 0.0f32;
+        let mut load_ms = 0.0;
+        let mut is_advancing = indexes.is_empty();
         for (index, vertex) in indexes.iter().zip(self.graph.list_vertices(&indexes)) {
             match self.classify_vertex(vertex) {
                 (WaitKind::Building, Some(job)) if job.has_known_duration(&self.estimates) => {
@@ -274,11 +280,14 @@ impl Planner {
                 _ => {}
             }
             let own = Remainder::estimate(now, vertex, &self.jobs, &self.fleet, &self.estimates);
-            let input_times =
-                (vertex.dependencies.iter()).filter_map(|each| output_times.get(each));
+            let input_times = vertex
+                .dependencies
+                .iter()
+                .filter_map(|each| output_times.get(each));
             let finish_ms = input_times.copied().fold(0.0, f32::max) + own.path_ms;
             output_times.insert(*index, if vertex.has_output { 0.0 } else { finish_ms });
-            (path_ms, load_ms) = (path_ms.max(finish_ms), load_ms + own.load_ms);
+            path_ms = path_ms.max(finish_ms);
+            load_ms += own.load_ms;
         }
         is_advancing.then_some(path_ms.max(load_ms) as Millis)
     }

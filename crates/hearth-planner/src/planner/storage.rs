@@ -47,7 +47,8 @@ impl Storage {
         replication: Replication,
         waiter: Waiter,
     ) -> bool {
-        let (mut last_missing, mut missing_ids) = (None, Vec::new());
+        let mut last_missing = None;
+        let mut missing_ids = Vec::new();
         for key in blobs.into_iter().map(|blob| (blob, replication)) {
             if self.confirmed_blobs.get(&key.0.id).map(|each| each.0) < Some(replication) {
                 self.awaited_blobs.entry(key).or_insert_with(|| {
@@ -58,9 +59,10 @@ impl Storage {
                 missing_ids.push(key.0.id);
             }
         }
-        match missing_ids.is_empty() {
-            true => self.missing_blobs.remove(&waiter),
-            false => self.missing_blobs.insert(waiter, missing_ids),
+        if missing_ids.is_empty() {
+            self.missing_blobs.remove(&waiter)
+        } else {
+            self.missing_blobs.insert(waiter, missing_ids)
         };
         last_missing
             .map(|key| self.awaited_blobs.entry(key).or_default().insert(waiter))
@@ -82,13 +84,18 @@ impl Storage {
     ) -> bool {
         let blobs = nodes.iter().filter_map(|(_, content)| content.get_blob());
         for blob in blobs.clone() {
-            if (self.confirmed_blobs.get(&blob.id)).is_some_and(|each| each.1 < min_release) {
+            if self
+                .confirmed_blobs
+                .get(&blob.id)
+                .is_some_and(|each| each.1 < min_release)
+            {
                 self.confirmed_blobs.remove(&blob.id);
             }
         }
         let is_stored = self.require_blobs(blobs, Replication::Available, waiter);
         if is_stored {
-            (self.confirmed_closures).extend(nodes.iter().map(|(id, _)| (*id, min_release)));
+            self.confirmed_closures
+                .extend(nodes.iter().map(|(id, _)| (*id, min_release)));
         }
         is_stored
     }
@@ -105,12 +112,13 @@ impl Storage {
             .entry(blob.id)
             .or_insert((replication, 0));
         *confirmed = (replication.max(confirmed.0), self.latest_release);
-        (self.awaited_blobs.extract_if(
-            (blob, Replication::Available)..=(blob, replication),
-            |_, _| true,
-        ))
-        .flat_map(|(_, waiters)| waiters)
-        .collect()
+        self.awaited_blobs
+            .extract_if(
+                (blob, Replication::Available)..=(blob, replication),
+                |_, _| true,
+            )
+            .flat_map(|(_, waiters)| waiters)
+            .collect()
     }
 
     pub(super) fn forget_blob(&mut self, id: &BlobId) {

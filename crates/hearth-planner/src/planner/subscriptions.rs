@@ -75,10 +75,13 @@ impl Subscriptions {
         added: &[DerivationId],
         removed: &[DerivationId],
     ) {
-        let supersedes_previous = (state.get_channels().get(channel))
+        let supersedes_previous = state
+            .get_channels()
+            .get(channel)
             .is_some_and(|each| each.release.body.supersedes_previous);
         // A difference applies only to a release that was read.
-        (self.entries).retain(|key, each| key.1 != *channel || each.last_read_root.is_some());
+        self.entries
+            .retain(|key, each| key.1 != *channel || each.last_read_root.is_some());
         for (_, subscription) in self.entries.iter_mut().filter(|(key, _)| key.1 == *channel) {
             subscription.kept_ids.extend(removed);
             for id in added {
@@ -99,7 +102,10 @@ impl Subscriptions {
     pub(super) fn count_busy(&self, state: &State<impl Store>) -> usize {
         let is_busy = |(key, each): &(&SubscriptionKey, &Subscription)| {
             key.2 == Scope::AllActions
-                && (each.derivations.iter()).any(|id| state.get_uses(id).is_empty())
+                && each
+                    .derivations
+                    .iter()
+                    .any(|id| state.get_uses(id).is_empty())
         };
         self.entries.iter().filter(is_busy).count()
     }
@@ -118,9 +124,13 @@ impl Subscriptions {
             for sequence in start..references.next_sequence {
                 let logged = state.get_release(name, Some(sequence))?;
                 let operator = logged.and_then(|each| each.release.reference_operator);
-                (references.last_sequences).extend(operator.map(|id| (id, sequence)));
+                references
+                    .last_sequences
+                    .extend(operator.map(|id| (id, sequence)));
             }
-            (references.last_sequences).retain(|_, last| *last >= channel.first_live_sequence);
+            references
+                .last_sequences
+                .retain(|_, last| *last >= channel.first_live_sequence);
             let operators = references.last_sequences.keys();
             keys.extend(operators.map(|id| (*id, name.clone(), Scope::Disputes)));
         }

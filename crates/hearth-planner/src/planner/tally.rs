@@ -11,7 +11,8 @@ use super::estimates::Agreement;
 /// Returns the draw, followed by the operators that joined the roster after it.
 pub(super) fn list_operators(draw: &Draw) -> impl Iterator<Item = OperatorId> {
     let (table, latest_table) = (draw.rule.table(), draw.latest_rule.table());
-    let later_operators = ((0..latest_table.weights().len() as u32).map(OperatorId))
+    let later_operators = (0..latest_table.weights().len() as u32)
+        .map(OperatorId)
         .filter(|operator| latest_table.contains(*operator) && !table.contains(*operator));
     draw.rule
         .draw(&draw.seed, &draw.action)
@@ -22,7 +23,9 @@ pub(super) fn list_votes(
     action: &Action,
     level: Level,
 ) -> impl Iterator<Item = &RecordSummary> + Clone {
-    (action.records.iter())
+    action
+        .records
+        .iter()
         .filter(move |record| record.level == level && record.vote_status.is_counted())
 }
 
@@ -35,7 +38,7 @@ fn has_only_differing_runs(action: &Action, level: Level) -> bool {
     let runs = list_votes(action, level).filter_map(|vote| action.get_outcome(vote).get_outputs());
     let run_count = runs.clone().count();
     run_count > 1
-        && (action.unbound_outputs.iter()).all(|name| {
+        && action.unbound_outputs.iter().all(|name| {
             BTreeSet::from_iter(runs.clone().map(|run| run.get_content(name))).len() == run_count
         })
 }
@@ -93,7 +96,8 @@ impl Tally {
     ) -> Self {
         let mut names = action.unbound_outputs.clone();
         if !is_disputed && names.len() > 1 && action.outcomes.len() > 1 {
-            let (judge, votes) = (draw.create_judge(), action.list_votes());
+            let judge = draw.create_judge();
+            let votes = action.list_votes();
             names.retain(|name| !judge.is_disputed(&votes, level, name));
         }
         let mut tally = Self::default();
@@ -144,11 +148,18 @@ impl Tally {
     /// A dispute proof must pass without any one group. Returns the index of the most valuable group
     /// that it still depends on. Under the odds rule, that need not be the largest.
     fn find_indispensable_group(&self, draw: &Draw) -> Option<usize> {
-        let (walk, judge) = (draw.rule.start_walk(), draw.create_judge());
-        let successes = (self.groups.iter().enumerate())
+        let walk = draw.rule.start_walk();
+        let judge = draw.create_judge();
+        let successes = self
+            .groups
+            .iter()
+            .enumerate()
             .filter(|(_, group)| group.statement != Statement::Failure);
         let mut values = Vec::from_iter(successes.clone().map(|(index, group)| {
-            let members = (group.operators.iter()).filter(|id| draw.rule.table().contains(**id));
+            let members = group
+                .operators
+                .iter()
+                .filter(|id| draw.rule.table().contains(**id));
             let value: f32 = members.map(|id| walk.estimate_vote_value(*id)).sum();
             (index, value)
         }));
@@ -196,7 +207,10 @@ impl Tally {
 
     /// Whether a whole quorum has answered at the serial level without any agreement, so that it ends.
     pub(super) fn is_exhausted(&self, draw: &Draw) -> bool {
-        let successes = (self.groups.iter()).filter(|group| group.statement != Statement::Failure);
+        let successes = self
+            .groups
+            .iter()
+            .filter(|group| group.statement != Statement::Failure);
         let operators = successes.flat_map(|group| group.operators.iter().copied());
         self.is_last_quorum && draw.create_judge().check_vouchers(operators).is_some()
     }
@@ -210,13 +224,17 @@ impl Tally {
                 && can_vote(*id)
         };
         let pending_operators = Vec::from_iter(list_operators(draw).filter(is_pending));
-        let groups =
-            (self.groups.iter()).filter(|group| matches!(group.statement, Statement::Outputs(_)));
+        let groups = self
+            .groups
+            .iter()
+            .filter(|group| matches!(group.statement, Statement::Outputs(_)));
         let mut voucher_sets = groups.map(|group| &group.operators[..]).chain([&[][..]]);
         let judge = draw.create_judge();
         !pending_operators.is_empty()
             && voucher_sets.any(|vouchers| {
-                (judge.check_vouchers(vouchers.iter().chain(&pending_operators).copied())).is_some()
+                judge
+                    .check_vouchers(vouchers.iter().chain(&pending_operators).copied())
+                    .is_some()
             })
     }
 

@@ -29,7 +29,7 @@ pub(super) fn list_latest_uses<'a>(
 ) -> impl Iterator<Item = &'a DerivationUse> {
     let uses = state.get_uses(id);
     uses.iter().filter(|usage| {
-        (uses.iter()).all(|other| {
+        uses.iter().all(|other| {
             other.channel != usage.channel || other.first_sequence <= usage.first_sequence
         })
     })
@@ -73,14 +73,16 @@ fn create_build(
         .origin
         .zip(state.get_spec(&id.action)?)
         .ok_or_else(|| create_missing_error(&id.action))?;
-    let (package, mut declared) = (state.get_package(&origin.package)?, Vec::new());
+    let package = state.get_package(&origin.package)?;
+    let mut declared = Vec::new();
     for derivation in state.list_action_derivations(&id.action) {
         for usage in list_latest_uses(state, &derivation) {
             declared.push(state.get_package(&usage.package)?.metadata.resources);
         }
     }
-    let resources =
-        (declared.into_iter()).reduce(|left, right| combine_resources(left, right, needs));
+    let resources = declared
+        .into_iter()
+        .reduce(|left, right| combine_resources(left, right, needs));
     Ok(Build {
         recipe: package.recipe.clone(),
         inputs: spec.inputs,
@@ -163,7 +165,9 @@ impl TaskFactory {
         if let Some(entry) = self.local_builds.get(&action) {
             return Ok(entry.clone());
         }
-        let row = (state.get_action(&action)?).ok_or_else(|| create_missing_error(&action))?;
+        let row = state
+            .get_action(&action)?
+            .ok_or_else(|| create_missing_error(&action))?;
         let id = JobId::new(action, row.get_bound_level().unwrap_or(Level::Base));
         let local = LocalBuild {
             build: create_build(state, id, &row, Needs::Largest)?,
@@ -209,9 +213,11 @@ impl TaskFactory {
         needs: Needs,
     ) -> Result<Task> {
         let build = create_build(state, id, action, needs)?;
-        let (mut closure, mut local_builds) = (Vec::new(), Vec::new());
-        let (mut stack, mut visited_closures, mut visited_actions) =
-            (build.inputs.clone(), HashSet::default(), HashSet::default());
+        let mut closure = Vec::new();
+        let mut local_builds = Vec::new();
+        let mut stack = build.inputs.clone();
+        let mut visited_closures = HashSet::default();
+        let mut visited_actions = HashSet::default();
         while let Some(closure_id) = stack.pop() {
             if !visited_closures.insert(closure_id) {
                 continue;

@@ -19,9 +19,10 @@ use crate::{Limits, Millis};
 impl Job {
     /// A run in progress follows its job between flows. Demotion applies only to new runs.
     fn classify_run(&self, run: &Run, priority: &Priority) -> Class {
-        let new_class = match run.is_demoted {
-            true => Class::Idle,
-            false => self.choose_run_class(priority),
+        let new_class = if run.is_demoted {
+            Class::Idle
+        } else {
+            self.choose_run_class(priority)
         };
         match self.choose_class(priority) {
             _ if run.is_reserved => Class::Reserved,
@@ -76,7 +77,9 @@ impl TicketIssuer<'_> {
         for run in &mut job.runs {
             if let RunState::Queued(entry) = run.get_state()
                 && !operators.contains(&run.operator)
-                && (self.fleet.get_pool(job.platform, run.operator))
+                && self
+                    .fleet
+                    .get_pool(job.platform, run.operator)
                     .is_some_and(|pool| pool.idle_slot_count > 0)
             {
                 run.queue_delay_ms += now.saturating_sub(entry.expected_start_at);
@@ -118,7 +121,8 @@ impl TicketIssuer<'_> {
             Level::Serial => job.confirms_outputs,
         };
         for (node, ticket) in tickets.iter().filter(|_| is_final) {
-            let (job, operator) = (job.id, ticket.operator);
+            let job = job.id;
+            let operator = ticket.operator;
             self.fleet
                 .send_order(*node, Order::MarkFinal { job, operator });
         }
@@ -220,7 +224,9 @@ impl TicketIssuer<'_> {
             .and_then(|id| self.jobs.reselect_job(id))
         {
             let key = other.find_run(operator).and_then(Run::get_machine);
-            node = (key.and_then(|key| self.fleet.get_machine(key))).map_or(node, |each| each.node);
+            node = key
+                .and_then(|key| self.fleet.get_machine(key))
+                .map_or(node, |each| each.node);
             if let Some(run) = other.find_run(operator).filter(|_| victim.is_none()) {
                 self.fleet.preemption_charges.add_charge(now, job, run);
             }

@@ -23,7 +23,10 @@ fn create_network(is_local: bool, fetch_ms: u64) -> Network {
         _ => Script::QUICK,
     });
     network.has_contention = true;
-    (network.builders.iter_mut()).for_each(|builder| builder.poll.slot_count = 4);
+    network
+        .builders
+        .iter_mut()
+        .for_each(|builder| builder.poll.slot_count = 4);
     network
 }
 
@@ -87,7 +90,9 @@ fn a_hung_build_yields_its_resources_to_its_own_release() {
     };
     network.publish("stable", [create_package("program", &[])]);
     network.wait_until_idle(10_000);
-    (network.builders[3..].iter_mut()).for_each(|builder| builder.is_online = false);
+    network.builders[3..]
+        .iter_mut()
+        .for_each(|builder| builder.is_online = false);
     network.advance(10_000);
     let packages = [
         create_large_package("hung", &[]),
@@ -100,9 +105,12 @@ fn a_hung_build_yields_its_resources_to_its_own_release() {
 
 /// Starts a rebuild of 200 packages of `build_ms` each, whose build times are known.
 fn start_rebuild(build_ms: u64) -> Network {
-    let mut network = Network::new(5, move |_, task| match get_name(task).starts_with("bulk") {
-        true => Script::with_build_ms(build_ms),
-        false => Script::with_build_ms(0),
+    let mut network = Network::new(5, move |_, task| {
+        if get_name(task).starts_with("bulk") {
+            Script::with_build_ms(build_ms)
+        } else {
+            Script::with_build_ms(0)
+        }
     });
     let packages = (0..210).map(|index| create_package(&format!("bulk-{index}"), &[]));
     network.publish("staging", packages.clone().take(10));
@@ -154,7 +162,10 @@ fn a_long_build_continues_while_its_input_is_rebuilt_to_the_same_bytes() {
         "long" => Script::with_build_ms(100_000),
         _ => Script::with_ending(Ending::SharedOutput),
     });
-    (network.builders.iter_mut()).for_each(|builder| builder.poll.slot_count = 2);
+    network
+        .builders
+        .iter_mut()
+        .for_each(|builder| builder.poll.slot_count = 2);
     for cpu_ms in [1, 2] {
         let mut library = create_package("library", &[]);
         Arc::make_mut(&mut library.recipe).job = Job::Synthetic(SyntheticJob {
@@ -174,7 +185,10 @@ fn a_run_that_waits_for_its_own_release_preempts_no_other_release() {
         _ => Script::with_ending(Ending::Hang),
     });
     network.has_contention = true;
-    (network.builders.iter_mut()).for_each(|builder| builder.poll.slot_count = 4);
+    network
+        .builders
+        .iter_mut()
+        .for_each(|builder| builder.poll.slot_count = 4);
     let create_sized_package = |name, cpu_count| {
         let mut package = create_package(name, &[]);
         package.metadata.resources.cpu_count = cpu_count;
@@ -203,8 +217,12 @@ fn a_superseded_hung_build_yields_its_resources_on_a_builder_that_reports_no_wai
         "1" => Script::with_ending(Ending::Hang),
         _ => Script::QUICK,
     });
-    (network.has_contention, network.resource_wait_phase) = (true, RunPhase::Fetching);
-    (network.builders.iter_mut()).for_each(|builder| builder.poll.slot_count = 4);
+    network.has_contention = true;
+    network.resource_wait_phase = RunPhase::Fetching;
+    network
+        .builders
+        .iter_mut()
+        .for_each(|builder| builder.poll.slot_count = 4);
     for version in 0..3 {
         network.advance(8_000);
         network.publish("stable", [create_package_version("large", version, 4)]);
@@ -220,7 +238,10 @@ fn publish_beside_large_build(script: Script, release_count: u32) -> Network {
         _ => Script::QUICK,
     });
     network.has_contention = true;
-    (network.builders.iter_mut()).for_each(|builder| builder.poll.slot_count = 4);
+    network
+        .builders
+        .iter_mut()
+        .for_each(|builder| builder.poll.slot_count = 4);
     network.publish("staging", [create_package_version("large", 1, 4)]);
     for version in 0..release_count {
         network.advance(10_000);

@@ -81,7 +81,9 @@ fn the_failures_of_several_operators_count_together_toward_an_escalation() {
         network.publish("stable", [create_package("library", &[])]);
         network.wait_for_status("stable", "library", Installable, 60_000);
         for index in 0..failing_count {
-            let runs = (network.started_runs.iter())
+            let runs = network
+                .started_runs
+                .iter()
                 .filter(|run| run.0 == index && run.1.build.level == Level::Base);
             assert!(runs.count() < 3, "operator {index} was tried three times");
         }
@@ -140,7 +142,10 @@ fn short_dependents_of_a_long_local_build_share_one_machine_of_each_operator() {
     for name in &names {
         network.wait_for_status("stable", name, NeedsLocalBuild, 90_000);
     }
-    let runs = (network.started_runs.iter()).filter(|(_, task)| !task.local_builds.is_empty());
+    let runs = network
+        .started_runs
+        .iter()
+        .filter(|(_, task)| !task.local_builds.is_empty());
     let machines = BTreeSet::from_iter(runs.map(|(index, _)| *index));
     let used_operators = BTreeSet::from_iter(machines.iter().map(|index| operators[*index]));
     assert_eq!(machines.len(), used_operators.len(), "{machines:?}");
@@ -381,16 +386,22 @@ fn the_serial_level_waits_for_a_capable_builder_that_is_offline() {
 fn work_past_the_default_propagation_budget_uses_only_idle_slots() {
     const PACKAGE_COUNT: usize = 1_100;
     let create_script = |build_ms| {
-        move |index, task: &hearth_api::scheduler::Task| match get_name(task).starts_with("other") {
-            true => Script::QUICK,
-            false => Script {
-                build_ms,
-                ..Script::with_ending(Ending::Output(index as u64 + 1))
-            },
+        move |index, task: &hearth_api::scheduler::Task| {
+            if get_name(task).starts_with("other") {
+                Script::QUICK
+            } else {
+                Script {
+                    build_ms,
+                    ..Script::with_ending(Ending::Output(index as u64 + 1))
+                }
+            }
         }
     };
     let mut network = Network::new(5, create_script(500));
-    (network.builders.iter_mut()).for_each(|builder| builder.poll.slot_count = 8);
+    network
+        .builders
+        .iter_mut()
+        .for_each(|builder| builder.poll.slot_count = 8);
     let packages = create_dependents("static", PACKAGE_COUNT);
     let names = Vec::from_iter((0..PACKAGE_COUNT).map(|index| format!("static-{index}")));
     network.publish("stable", packages);
@@ -455,7 +466,9 @@ fn the_serial_level_is_not_abandoned_while_suspensions_leave_no_quorum() {
         .clone();
     let active_operators = BTreeMap::from_iter((0..).map(OperatorId).zip(operators).skip(2));
     let mut suspended_operators = active_operators.clone();
-    (suspended_operators.values_mut()).for_each(|operator| operator.weights.clear());
+    suspended_operators
+        .values_mut()
+        .for_each(|operator| operator.weights.clear());
     network.update_roster(suspended_operators);
     network.advance(300_000);
     network.update_roster(active_operators);
@@ -585,9 +598,10 @@ fn a_new_planner_waits_a_day_for_a_builder_that_it_has_not_seen() {
         network.advance(20_000);
         network.restart_scheduler();
         network.advance(300_000);
-        match is_returning {
-            true => network.builders[4].is_online = true,
-            false => network.now += 24 * 3_600_000,
+        if is_returning {
+            network.builders[4].is_online = true
+        } else {
+            network.now += 24 * 3_600_000
         }
         network.wait_for_status("stable", "library", expected, 90_000);
     }
@@ -626,13 +640,23 @@ fn a_stricter_policy_during_the_serial_level_reopens_the_base_level() {
         ..Script::with_ending(Ending::Output(index as u64))
     });
     network.enable_amendments();
-    (network.builders[4..].iter_mut()).for_each(|builder| builder.is_online = false);
+    network.builders[4..]
+        .iter_mut()
+        .for_each(|builder| builder.is_online = false);
     network.advance(10_000);
     network.publish("stable", [create_package("library", &[])]);
     network.advance(75_000);
-    assert!((network.get_reason("stable", "library").text).starts_with("escalated"));
+    assert!(
+        network
+            .get_reason("stable", "library")
+            .text
+            .starts_with("escalated")
+    );
     network.set_min_operators(4);
-    (network.builders.iter_mut()).for_each(|builder| builder.is_online = true);
+    network
+        .builders
+        .iter_mut()
+        .for_each(|builder| builder.is_online = true);
     network.wait_for_status("stable", "library", NeedsLocalBuild, 300_000);
 }
 
@@ -642,10 +666,15 @@ fn a_failing_local_input_fails_its_dependent_only_on_a_whole_quorum() {
         let mut network = create_network(5, &[Level::Base, Level::Serial]);
         network.publish("stable", create_dependents("program", 0));
         network.wait_for_status("stable", "library", NeedsLocalBuild, 30_000);
-        (network.builders[3..].iter_mut()).for_each(|builder| builder.is_online = false);
-        network.choose_script = Box::new(move |index, _| match index < broken_count {
-            true => Script::with_ending(Ending::LocalInputFailure),
-            false => Script::QUICK,
+        network.builders[3..]
+            .iter_mut()
+            .for_each(|builder| builder.is_online = false);
+        network.choose_script = Box::new(move |index, _| {
+            if index < broken_count {
+                Script::with_ending(Ending::LocalInputFailure)
+            } else {
+                Script::QUICK
+            }
         });
         network.publish("stable", create_dependents("program", 1));
         network.advance(120_000);
@@ -673,13 +702,14 @@ fn a_configured_budget_holds_whenever_the_scheduler_restarts() {
 
 #[test]
 fn a_few_host_errors_escalate_no_package_whose_runs_mostly_agree() {
-    let (operators, mut run_count) = (Vec::from_iter(0..400), 0u64);
+    let operators = Vec::from_iter(0..400);
+    let mut run_count = 0u64;
     let mut network =
         Network::with_roster(&operators, &[1; 400], DrawPolicy::DEFAULT, move |_, _| {
             run_count += 1;
             Script::with_ending(match hash_in_domain("run", &run_count) {
-                [_, ..25, ..] => Ending::HostError,
-                [..100, ..] => Ending::Output(run_count),
+                [_, 0..=24, ..] => Ending::HostError,
+                [0..=99, ..] => Ending::Output(run_count),
                 _ => Ending::Output(0),
             })
         });
@@ -688,7 +718,12 @@ fn a_few_host_errors_escalate_no_package_whose_runs_mostly_agree() {
     for name in &names {
         network.wait_for_status("stable", name, Installable, 300_000);
     }
-    assert!((network.started_runs.iter()).all(|(_, task)| task.build.level == Level::Base));
+    assert!(
+        network
+            .started_runs
+            .iter()
+            .all(|(_, task)| task.build.level == Level::Base)
+    );
 }
 
 #[test]
@@ -699,7 +734,10 @@ fn a_restart_does_not_shrink_the_budget_of_a_large_release() {
         "generator" => Script::with_build_ms(200_000),
         _ => choose_script(index, task),
     });
-    (network.builders.iter_mut()).for_each(|builder| builder.poll.slot_count = 4);
+    network
+        .builders
+        .iter_mut()
+        .for_each(|builder| builder.poll.slot_count = 4);
     let mut packages = create_dependents("static", 4);
     packages.extend((0..200).map(|index| create_package(&format!("other-{index}"), &[])));
     packages.push(create_package("generator", &[]));
@@ -737,7 +775,10 @@ fn a_restart_does_not_renew_the_default_budget() {
     let mut network = create_network_with_budget();
     network.limits.min_propagation_budget = None;
     network.restart_scheduler();
-    (network.builders.iter_mut()).for_each(|builder| builder.poll.slot_count = 8);
+    network
+        .builders
+        .iter_mut()
+        .for_each(|builder| builder.poll.slot_count = 8);
     network.publish("stable", create_dependents("static", 1_300));
     while network.log.state.list_open_derivations().len() > 290 {
         assert!(network.now < 600_000);
@@ -762,9 +803,10 @@ fn a_failing_local_input_ends_a_dependent_that_has_successful_records() {
         network.wait_for_status("stable", "library", NeedsLocalBuild, 30_000);
         // Builder 0 has a copy of the input.
         network.choose_script = Box::new(move |index, task| {
-            Script::with_ending(match index > 0 && task.build.level == failing_level {
-                true => Ending::LocalInputFailure,
-                false => Ending::Output(index as u64),
+            Script::with_ending(if index > 0 && task.build.level == failing_level {
+                Ending::LocalInputFailure
+            } else {
+                Ending::Output(index as u64)
             })
         });
         network.publish("stable", create_dependents("program", 1));
@@ -795,7 +837,10 @@ fn only_current_builders_of_a_small_roster_confirm_their_serial_outputs() {
     for (operator_count, expected) in [(3, &[1, 2][..]), (20, &[])] {
         let mut network = create_network(operator_count, &[Level::Base]);
         network.builders[0].poll.profiles = SandboxProfile::list_executable();
-        (network.builders[0].poll.profiles).retain(SandboxProfile::is_version_2);
+        network.builders[0]
+            .poll
+            .profiles
+            .retain(SandboxProfile::is_version_2);
         network.publish("stable", [create_package("library", &[])]);
         network.wait_for_status("stable", "library", Installable, 15_000);
         network.final_lease_builders.sort_unstable();
@@ -816,7 +861,9 @@ fn an_action_that_loses_its_draw_clause_ends_by_the_count_clause() {
         network.enable_amendments();
         network.publish("stable", [create_package("library", &[])]);
         network.advance(300);
-        let events = (network.log).amend_target_policy(|policy| *policy = DrawPolicy::DEFAULT);
+        let events = network
+            .log
+            .amend_target_policy(|policy| *policy = DrawPolicy::DEFAULT);
         network.deliver_events(events.unwrap());
         network.wait_for_status("stable", "library", expected, 60_000);
         assert!(network.count_started("library") >= 41);

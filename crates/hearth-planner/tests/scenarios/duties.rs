@@ -56,7 +56,9 @@ fn a_duty_lasts_as_long_as_its_release() {
         for has_small_builder in [false, true] {
             let mut network = create_network(Some(OperatorId(0)), has_small_builder);
             let channel = "stable".parse().unwrap();
-            let events = (network.log).append_release(&channel, &[], supersedes_previous);
+            let events = network
+                .log
+                .append_release(&channel, &[], supersedes_previous);
             network.deliver_events(events.unwrap());
             assert_eq!(list_levels_after_return(&mut network).len(), expected_count);
         }

@@ -33,12 +33,9 @@ fn assert_release_finishes(
         for &index in hostile_operators {
             let mut poll = create_poll(network.now);
             edit_poll(&mut poll, &actions);
-            (network.dispatcher).handle_poll(
-                network.now,
-                KeyIndex(index),
-                OperatorId(index),
-                &poll,
-            );
+            network
+                .dispatcher
+                .handle_poll(network.now, KeyIndex(index), OperatorId(index), &poll);
         }
         network.advance(TICK_INTERVAL_MS);
     }
@@ -112,7 +109,9 @@ fn a_run_that_moves_between_keys_becomes_overdue() {
             let mut poll = create_poll(network.now);
             poll.slot_count = 0;
             poll.active_runs = vec![create_active_run(network.now, action); run_count];
-            (network.dispatcher).handle_poll(network.now, KeyIndex(key), OperatorId(0), &poll);
+            network
+                .dispatcher
+                .handle_poll(network.now, KeyIndex(key), OperatorId(0), &poll);
             network.advance(TICK_INTERVAL_MS);
         }
     }
@@ -121,7 +120,8 @@ fn a_run_that_moves_between_keys_becomes_overdue() {
 
 #[test]
 fn a_long_error_is_truncated_before_it_is_reported() {
-    let (mut dispatcher, mut poll) = (Dispatcher::new(0, 0), create_poll(1));
+    let mut dispatcher = Dispatcher::new(0, 0);
+    let mut poll = create_poll(1);
     for create_result in [RunResult::HostError, RunResult::LimitExceeded] {
         let text = format!("x{}", "é".repeat(100_000));
         add_finished_runs(&mut poll, &[ActionId([0; 32])], &create_result(text));
@@ -153,9 +153,12 @@ fn a_hung_run_is_restarted_although_the_other_votes_were_implausibly_fast() {
     network.publish("stable", [package.clone()]);
     network.wait_for_status("stable", "program", Installable, 30_000);
     let mut has_hung = false;
-    network.choose_script = Box::new(move |_, _| match std::mem::replace(&mut has_hung, true) {
-        false => Script::with_ending(Ending::Hang),
-        true => Script::QUICK,
+    network.choose_script = Box::new(move |_, _| {
+        if !std::mem::replace(&mut has_hung, true) {
+            Script::with_ending(Ending::Hang)
+        } else {
+            Script::QUICK
+        }
     });
     network.advance(1_000);
     std::sync::Arc::make_mut(&mut package.recipe).version = "2".into();

@@ -7,9 +7,10 @@ use crate::network::{Ending, Network, Script, create_package, get_name};
 
 fn create_network_with_hanging_builds(operator_count: u32) -> Network {
     Network::new(operator_count, |_, task| {
-        match get_name(task).starts_with("hung") {
-            true => Script::with_ending(Ending::Hang),
-            false => Script::QUICK,
+        if get_name(task).starts_with("hung") {
+            Script::with_ending(Ending::Hang)
+        } else {
+            Script::QUICK
         }
     })
 }
@@ -180,9 +181,10 @@ fn runs_that_hang_once_are_restarted_after_another_has_finished() {
     for (has_failover, has_samples) in [(false, false), (true, false), (true, true)] {
         let mut has_hung = [false; 3];
         let mut network = Network::new(3, move |index, _| {
-            match index > 0 && !std::mem::replace(&mut has_hung[index], true) {
-                true => Script::with_ending(Ending::Hang),
-                false => Script::QUICK,
+            if index > 0 && !std::mem::replace(&mut has_hung[index], true) {
+                Script::with_ending(Ending::Hang)
+            } else {
+                Script::QUICK
             }
         });
         network.publish("stable", [create_package("flaky", &[])]);
@@ -322,7 +324,9 @@ fn assert_last_run_survives_failover_after_outage(has_earlier_sample: bool) {
     network.advance(29_000);
     network.restart_scheduler();
     let last_sample = (network.now, network.log.state.get_size());
-    (network.planner).set_log_sizes(first_sample.into_iter().chain([last_sample]));
+    network
+        .planner
+        .set_log_sizes(first_sample.into_iter().chain([last_sample]));
     network.wait_for_status("stable", "long", Installable, 300_000);
     assert_eq!(network.count_started("long"), 3, "a run was restarted");
 }
@@ -364,9 +368,10 @@ fn inherited_votes_and_not_the_mean_build_time_set_the_timeout_of_a_hung_run() {
 fn hung_runs_are_restarted_after_the_success_of_a_machine_that_was_cut_from_its_dispatcher() {
     let mut has_hung = [false; 3];
     let mut network = Network::new(3, move |index, _| {
-        match index > 0 && !std::mem::replace(&mut has_hung[index], true) {
-            true => Script::with_ending(Ending::Hang),
-            false => Script::with_build_ms(15_000),
+        if index > 0 && !std::mem::replace(&mut has_hung[index], true) {
+            Script::with_ending(Ending::Hang)
+        } else {
+            Script::with_build_ms(15_000)
         }
     });
     network.publish("stable", [create_package("flaky", &[])]);
@@ -379,9 +384,10 @@ fn hung_runs_are_restarted_after_the_success_of_a_machine_that_was_cut_from_its_
 #[test]
 fn one_hung_run_does_not_put_a_measured_package_behind_hung_recipes() {
     let mut network = Network::new(4, |index, task| {
-        match get_name(task) == "hung" || (index == 0 && task.build.recipe.version == "2") {
-            true => Script::with_ending(Ending::Hang),
-            false => Script::with_build_ms(10_000),
+        if get_name(task) == "hung" || (index == 0 && task.build.recipe.version == "2") {
+            Script::with_ending(Ending::Hang)
+        } else {
+            Script::with_build_ms(10_000)
         }
     });
     let mut package = create_package("program", &[]);

@@ -11,9 +11,10 @@ use crate::network::{Ending, GIB, Network, Script, create_package};
 fn create_network() -> Network {
     let operators = [0, 0, 1, 1, 2, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11];
     let mut network = Network::with_builders(&operators, |index, _| {
-        match LARGE_BUILDERS.contains(&index) {
-            true => Script::QUICK,
-            false => Script::with_ending(Ending::OverLimit),
+        if LARGE_BUILDERS.contains(&index) {
+            Script::QUICK
+        } else {
+            Script::with_ending(Ending::OverLimit)
         }
     });
     set_large_builders_online(&mut network, false);
@@ -73,11 +74,13 @@ fn declared_needs_keep_a_build_off_smaller_machines() {
 #[test]
 fn repeated_host_errors_show_as_unbuildable_and_are_tried_again() {
     for (operator_count, broken_count) in [(3, 1), (3, 3), (40, 40)] {
-        let mut network =
-            Network::new(operator_count, move |index, _| match index < broken_count {
-                true => Script::with_ending(Ending::HostError),
-                false => Script::QUICK,
-            });
+        let mut network = Network::new(operator_count, move |index, _| {
+            if index < broken_count {
+                Script::with_ending(Ending::HostError)
+            } else {
+                Script::QUICK
+            }
+        });
         network.publish("stable", [create_package("program", &[])]);
         network.advance(1_000);
         assert!(

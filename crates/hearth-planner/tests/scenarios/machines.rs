@@ -18,11 +18,13 @@ fn move_to_second_node(network: &mut Network, builder_index: usize) {
 #[test]
 fn a_failed_run_is_retried_on_another_machine_of_its_operator() {
     for (broken_index, is_split) in [(0, false), (1, false), (0, true), (1, true)] {
-        let mut network =
-            Network::with_builders(&OPERATORS, move |index, _| match index == broken_index {
-                true => Script::with_ending(Ending::HostError),
-                false => Script::QUICK,
-            });
+        let mut network = Network::with_builders(&OPERATORS, move |index, _| {
+            if index == broken_index {
+                Script::with_ending(Ending::HostError)
+            } else {
+                Script::QUICK
+            }
+        });
         if is_split {
             move_to_second_node(&mut network, 1);
         }
@@ -36,7 +38,8 @@ fn the_only_capable_machine_gets_the_run_on_any_node() {
     for moved_index in [0, 1] {
         let mut network = Network::with_builders(&OPERATORS, |_, _| Script::QUICK);
         let small_poll = &mut network.builders[0].poll;
-        (small_poll.slot_count, small_poll.capacity.memory_bytes) = (8, GIB);
+        small_poll.slot_count = 8;
+        small_poll.capacity.memory_bytes = GIB;
         move_to_second_node(&mut network, moved_index);
         let mut package = create_package("program", &[]);
         package.metadata.resources.memory_bytes = 2 * GIB;
@@ -64,11 +67,13 @@ fn machines_on_different_nodes_share_the_runs_of_their_operator() {
 #[track_caller]
 fn assert_retry_on_other_machine(ending: Ending) {
     for broken_index in [0, 1] {
-        let mut network =
-            Network::with_builders(&OPERATORS, move |index, _| match index == broken_index {
-                true => Script::with_ending(ending),
-                false => Script::QUICK,
-            });
+        let mut network = Network::with_builders(&OPERATORS, move |index, _| {
+            if index == broken_index {
+                Script::with_ending(ending)
+            } else {
+                Script::QUICK
+            }
+        });
         network.publish("stable", [create_package("program", &[])]);
         network.wait_for_status("stable", "program", Installable, 30_000);
     }
@@ -120,10 +125,13 @@ fn a_failed_run_returns_to_its_machine_if_the_other_is_busy_or_takes_no_runs() {
                 }
                 _ => Script::QUICK,
             });
-        (network.builders[2..].iter_mut()).for_each(|builder| builder.poll.slot_count = 2);
+        network.builders[2..]
+            .iter_mut()
+            .for_each(|builder| builder.poll.slot_count = 2);
         network.builders[0].poll.is_accepting_runs = false;
         let poll = &mut network.builders[1].poll;
-        (poll.slot_count, poll.is_accepting_runs) = (slot_count, is_accepting_runs);
+        poll.slot_count = slot_count;
+        poll.is_accepting_runs = is_accepting_runs;
         if slot_count > 0 && is_accepting_runs {
             network.publish("stable", [create_package("long", &[])]);
         }
@@ -153,9 +161,10 @@ fn timeouts_without_a_build_time_do_not_multiply_the_timeout_that_follows_from_o
     let mut attempt_count = 0;
     let mut network = Network::new(3, move |index, _| {
         attempt_count += u32::from(index == 0);
-        match index == 0 && attempt_count <= 3 {
-            true => Script::with_ending(Ending::Hang),
-            false => Script::with_build_ms(if index == 1 { 500 } else { 100_000 }),
+        if index == 0 && attempt_count <= 3 {
+            Script::with_ending(Ending::Hang)
+        } else {
+            Script::with_build_ms(if index == 1 { 500 } else { 100_000 })
         }
     });
     network.publish("stable", [create_package("program", &[])]);
@@ -167,11 +176,13 @@ fn timeouts_without_a_build_time_do_not_multiply_the_timeout_that_follows_from_o
 #[test]
 fn a_machine_that_timed_out_gets_no_later_run_while_another_is_idle() {
     for broken_index in [0, 1] {
-        let mut network =
-            Network::with_builders(&OPERATORS, move |index, _| match index == broken_index {
-                true => Script::with_ending(Ending::Hang),
-                false => Script::QUICK,
-            });
+        let mut network = Network::with_builders(&OPERATORS, move |index, _| {
+            if index == broken_index {
+                Script::with_ending(Ending::Hang)
+            } else {
+                Script::QUICK
+            }
+        });
         for (name, timeout_ms) in [("first", 30_000), ("second", 3_000)] {
             network.publish("stable", [create_package(name, &[])]);
             network.wait_for_status("stable", name, Installable, timeout_ms);
@@ -213,7 +224,9 @@ fn a_run_preempts_on_the_machine_that_its_dispatcher_prefers_after_a_failover() 
     let job = JobId::new(network.get_action("stable", "program"), Level::Base);
     // These are the orders of an earlier planner.
     for machine in [KeyIndex(0); 3] {
-        (network.dispatcher).handle_order(network.now, Order::RecordTimeout { job, machine });
+        network
+            .dispatcher
+            .handle_order(network.now, Order::RecordTimeout { job, machine });
     }
     network.builders[0].poll.is_accepting_runs = true;
     network.wait_for_status("stable", "program", Installable, 300_000);

@@ -45,7 +45,12 @@ fn a_superseded_action_gets_its_verdict_beside_small_releases() {
         network.advance(1_000);
         let action = *network.log.state.list_open_actions().next().unwrap();
         network.publish("stable", []);
-        while (network.log.state.list_open_actions()).any(|open| *open == action) {
+        while network
+            .log
+            .state
+            .list_open_actions()
+            .any(|open| *open == action)
+        {
             assert!(network.now < 100_000, "{operator_count} operators");
             publish_small_releases(&mut network, &["staging"], package_count, 2_000);
         }
@@ -66,7 +71,13 @@ fn a_superseded_action_gets_its_verdict_in_a_saturated_fleet() {
         let action = *network.log.state.list_open_actions().next().unwrap();
         network.publish("stable", create_packages("bulk", 1_000));
         network.advance(120_000);
-        assert!((network.log.state.list_open_actions()).all(|open| *open != action));
+        assert!(
+            network
+                .log
+                .state
+                .list_open_actions()
+                .all(|open| *open != action)
+        );
     }
 }
 
@@ -117,7 +128,11 @@ fn hung_builds_hold_no_more_than_their_share_of_an_indispensable_slot() {
         // They have kept their share too.
         let names = Vec::from_iter(network.started_runs.iter().map(|run| get_name(&run.1)));
         let last_index = names.iter().rposition(|name| name.starts_with("long"));
-        assert!((names[..last_index.unwrap()].iter()).any(|name| name.starts_with("hung")));
+        assert!(
+            names[..last_index.unwrap()]
+                .iter()
+                .any(|name| name.starts_with("hung"))
+        );
     }
 }
 
@@ -155,7 +170,12 @@ fn create_long_build_network(operator_count: u32) -> Network {
 
 fn wait_for_verdict(network: &mut Network, action: ActionId, timeout_ms: u64) {
     let deadline = network.now + timeout_ms;
-    while (network.log.state.list_open_actions()).any(|open| *open == action) {
+    while network
+        .log
+        .state
+        .list_open_actions()
+        .any(|open| *open == action)
+    {
         assert!(network.now < deadline, "no verdict after {timeout_ms} ms");
         network.advance(1_000);
     }
@@ -191,7 +211,10 @@ fn a_superseded_build_of_known_duration_takes_the_slots_of_hung_builds() {
 #[test]
 fn an_idle_fleet_does_not_restart_a_superseded_long_build() {
     let mut network = create_long_build_network(3);
-    (network.builders.iter_mut()).for_each(|builder| builder.poll.slot_count = 8);
+    network
+        .builders
+        .iter_mut()
+        .for_each(|builder| builder.poll.slot_count = 8);
     let mut packages = create_packages("hung", 6);
     packages.push(create_version("program", 1));
     network.publish("stable", packages);

@@ -180,7 +180,10 @@ fn machines_that_leave_together_are_an_outage_and_steady_churn_is_not() {
         for name in names {
             network.wait_for_status("stable", &name, Installable, 1_000_000);
         }
-        (network.builders.iter_mut()).for_each(|builder| builder.is_online = true);
+        network
+            .builders
+            .iter_mut()
+            .for_each(|builder| builder.is_online = true);
         network.advance(5_000);
         network.publish("stable", [create_package("next", &[])]);
         network.advance(1_000);

@@ -28,13 +28,13 @@ pub(super) fn detach_handlers(mount_point: &Path) -> io::Result<InheritedHandler
     ) {
         Ok(()) | Err(Errno::NODEV) => Ok(InheritedHandlers(Vec::new())),
         Err(Errno::PERM) => Ok(InheritedHandlers(
-            (std::fs::read_dir(HOST_DIRECTORY)
+            std::fs::read_dir(HOST_DIRECTORY)
                 .into_iter()
                 .flatten()
-                .flatten())
-            .map(|entry| read_text(entry.path()))
-            .filter(|description| description.starts_with("enabled"))
-            .collect(),
+                .flatten()
+                .map(|entry| read_text(entry.path()))
+                .filter(|description| description.starts_with("enabled"))
+                .collect(),
         )),
         Err(error) => Err(error).context("mount binfmt_misc"),
     }

@@ -28,9 +28,10 @@ pub(super) fn update_bytecode_times(
     request: &Request,
     get_seconds: impl Fn(&Stat) -> u64,
 ) -> io::Result<()> {
-    let output_directory = &match request.is_root_writable {
-        true => PathBuf::from("/usr"),
-        false => Path::new("/pkg").join(&request.name),
+    let output_directory = &if request.is_root_writable {
+        PathBuf::from("/usr")
+    } else {
+        Path::new("/pkg").join(&request.name)
     };
     if !output_directory.exists() {
         return Ok(());

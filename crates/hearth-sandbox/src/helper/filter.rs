@@ -289,9 +289,10 @@ impl Filter {
         }
         for &(call, index) in MILLISECOND_TIMEOUTS {
             // The kernel restarts an interrupted `poll`, and the supervisor the others.
-            let untraced_timeouts: &[u32] = match call == libc::SYS_poll || profile.is_version_2() {
-                true => &[0, u32::MAX],
-                false => &[0],
+            let untraced_timeouts: &[u32] = if call == libc::SYS_poll || profile.is_version_2() {
+                &[0, u32::MAX]
+            } else {
+                &[0]
             };
             self.add_conditional(call, index as u32, BPF_JEQ, untraced_timeouts, ALLOW, TRACE);
         }

@@ -30,7 +30,10 @@ const PACKAGE_MOUNT_ATTRIBUTES: u64 = libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR
 pub fn enter_host_view(packages: &[Mount], alias: Option<&Path>) -> Result<(), HostError> {
     enter_namespaces().map_err(|error| HostError::NamespacesRestricted(error.to_string()))?;
     let package_directory = Path::new(PACKAGE_DIRECTORY);
-    if !(package_directory.symlink_metadata()).is_ok_and(|metadata| metadata.is_dir()) {
+    if !package_directory
+        .symlink_metadata()
+        .is_ok_and(|metadata| metadata.is_dir())
+    {
         let directory =
             WorkingDirectory::resolve_current().context("resolve the working directory")?;
         replace_root()?;
@@ -52,11 +55,13 @@ pub fn enter_host_view(packages: &[Mount], alias: Option<&Path>) -> Result<(), H
 pub fn extend_host_view(alias: &Path) -> io::Result<()> {
     let program = fs_err::read_link(alias)?;
     let read_device = |path: &Path| path.metadata().map(|metadata| metadata.dev()).ok();
-    let is_mounted = (list_alias_directories(&program, alias).last())
+    let is_mounted = list_alias_directories(&program, alias)
+        .last()
         .is_none_or(|(_, root)| read_device(root) != root.parent().and_then(read_device));
     // Without CAP_SETFCAP, root can enter a user namespace but cannot map its own id there.
     let is_unprivileged_root = geteuid().is_root()
-        && !(rustix::thread::capabilities(None)?.effective)
+        && !rustix::thread::capabilities(None)?
+            .effective
             .intersects(CapabilitySet::SETFCAP | CapabilitySet::SYS_ADMIN);
     if is_mounted || is_unprivileged_root || Path::new(PACKAGE_DIRECTORY).is_symlink() {
         return Ok(());
@@ -70,8 +75,10 @@ pub fn extend_host_view(alias: &Path) -> io::Result<()> {
 
 /// Returns each directory of the package above `program`, with the corresponding one above `alias`.
 fn list_alias_directories<'a>(program: &'a Path, alias: &'a Path) -> Vec<(&'a Path, &'a Path)> {
-    let is_in_package =
-        |path: &&Path| (path.parent()).is_some_and(|parent| parent.starts_with(PACKAGE_DIRECTORY));
+    let is_in_package = |path: &&Path| {
+        path.parent()
+            .is_some_and(|parent| parent.starts_with(PACKAGE_DIRECTORY))
+    };
     let sources = program.ancestors().skip(1).take_while(is_in_package);
     sources.zip(alias.ancestors().skip(1)).collect()
 }
@@ -122,7 +129,8 @@ impl WorkingDirectory {
         let path = std::env::current_dir()?;
         let is_private = |path: &&Path| matches!(read_identity(path), Ok(None));
         let private_directory = path.ancestors().take_while(is_private).last();
-        let (mut relative_path, mut reachable) = (PathBuf::from("."), None);
+        let mut relative_path = PathBuf::from(".");
+        let mut reachable = None;
         for ancestor in path.ancestors().take_while(is_private) {
             if is_private(&relative_path.as_path()) {
                 break;
@@ -162,7 +170,9 @@ impl WorkingDirectory {
             return Ok(());
         };
         let is_reachable = |path: &Path| {
-            (self.reachable_tree.as_ref()).is_some_and(|(root, _)| path.starts_with(root))
+            self.reachable_tree
+                .as_ref()
+                .is_some_and(|(root, _)| path.starts_with(root))
         };
         for path in self.path.ancestors() {
             if path.starts_with(private_directory) && !is_reachable(path) {

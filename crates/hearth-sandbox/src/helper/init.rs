@@ -92,7 +92,9 @@ fn run_shell(
     let meter_reports = reports.try_clone()?;
     let meter_thread = std::thread::Builder::new()
         .spawn(move || send_message(meter_reports, &meter.wait_for_report(&report_receiver)))?;
-    let mut supervisor = (request.profile.get_seal_parameters())
+    let mut supervisor = request
+        .profile
+        .get_seal_parameters()
         .map(|parameters| {
             seal::Supervisor::attach(shell_pid, parameters, request, supervisor_mounts)
         })
@@ -124,9 +126,10 @@ fn run_shell(
 }
 
 pub(super) fn create_exit_report(wait_status: i32) -> Report {
-    Report::Exited(match libc::WIFEXITED(wait_status) {
-        true => libc::WEXITSTATUS(wait_status),
-        false => 128 + libc::WTERMSIG(wait_status),
+    Report::Exited(if libc::WIFEXITED(wait_status) {
+        libc::WEXITSTATUS(wait_status)
+    } else {
+        128 + libc::WTERMSIG(wait_status)
     })
 }
 

@@ -44,7 +44,8 @@ impl LogRelay {
     pub(super) fn list_descriptors(&self) -> impl Iterator<Item = PollFd<'_>> {
         let input = self.input.iter().filter(|_| self.get_free_bytes() > 0);
         let output = PollFd::from_borrowed_fd(stdout(), PollFlags::OUT);
-        (input.map(|input| PollFd::new(input, PollFlags::IN)))
+        input
+            .map(|input| PollFd::new(input, PollFlags::IN))
             .chain((!self.buffer.is_empty()).then_some(output))
     }
 

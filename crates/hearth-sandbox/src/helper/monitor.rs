@@ -54,7 +54,9 @@ fn supervise_build(control: &File) -> io::Result<Report> {
         return Ok(Report::NamespacesRestricted(error.to_string()));
     }
     // A process has one seccomp listener, and init holds that of an isolated build.
-    let large_allocations = (request.profile.get_seal_parameters())
+    let large_allocations = request
+        .profile
+        .get_seal_parameters()
         .map(|_| resources::watch_large_allocations(host_memory.total_bytes))
         .transpose()?;
 
@@ -85,7 +87,9 @@ fn supervise_build(control: &File) -> io::Result<Report> {
     kill_process(init_pid, Signal::KILL).context("kill init")?;
     // The kernel reports init's exit only after every other process of its namespace is gone.
     waitpid(Some(init_pid), WaitOptions::empty()).context("wait for init")?;
-    (log_relay.map_or(Ok(()), LogRelay::transfer_remainder)).context("pass on the log")?;
+    log_relay
+        .map_or(Ok(()), LogRelay::transfer_remainder)
+        .context("pass on the log")?;
     Ok(match report? {
         Report::Exited(_) | Report::Invalid(_) | Report::Disturbed(_)
             if let Err(error) = writeback.check_disk() =>

@@ -57,7 +57,8 @@ pub(super) struct SupervisorMounts {
 pub(super) fn mount_root(request: &Request) -> io::Result<SupervisorMounts> {
     let scratch_directory = request.scratch_directory.as_path();
     let root = scratch_directory.join(protocol::ROOT_DIRECTORY);
-    let (mut overlay, mut output_directory) = (None, protocol::OUTPUT_DIRECTORY);
+    let mut overlay = None;
+    let mut output_directory = protocol::OUTPUT_DIRECTORY;
     match &convert_paths(&request.overlay_layers)[..] {
         [] => {}
         layers if request.is_root_writable => {

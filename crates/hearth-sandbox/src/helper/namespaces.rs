@@ -22,7 +22,8 @@ pub(super) fn unshare_namespaces(flags: UnshareFlags) -> io::Result<()> {
 
 /// Enters a user namespace whose only user and group are the current ones, renumbered.
 pub(super) fn enter_user_namespace(user_id: u32, group_id: u32) -> io::Result<()> {
-    let (host_user_id, host_group_id) = (geteuid().as_raw(), getegid().as_raw());
+    let host_user_id = geteuid().as_raw();
+    let host_group_id = getegid().as_raw();
     unshare_namespaces(UnshareFlags::NEWUSER)?;
     fs_err::write("/proc/self/setgroups", "deny")?;
     fs_err::write("/proc/self/uid_map", format!("{user_id} {host_user_id} 1"))?;
@@ -85,9 +86,10 @@ pub(super) fn expose_merged(sources: &[PathBuf], target: &Path) -> io::Result<()
 }
 
 pub(super) fn create_mount_point(target: &Path, is_directory: bool) -> io::Result<()> {
-    match is_directory {
-        true => fs_err::create_dir(target),
-        false => fs_err::write(target, ""),
+    if is_directory {
+        fs_err::create_dir(target)
+    } else {
+        fs_err::write(target, "")
     }
 }
 

@@ -71,14 +71,17 @@ impl WritableOverlay {
             );
             mount_overlay(layers, scratch_directory, MountFlags::empty(), &options)?;
             let status = rustix::fs::statvfs(scratch_directory.join(OVERLAY_DIRECTORY))?;
-            match status.f_flag.contains(StatVfsMountFlags::RDONLY) {
-                true => Err(io::Error::other("overlayfs mounted the root read-only")),
-                false => Ok(()),
+            if status.f_flag.contains(StatVfsMountFlags::RDONLY) {
+                Err(io::Error::other("overlayfs mounted the root read-only"))
+            } else {
+                Ok(())
             }
         };
         mount_union().map_err(|error| io::Error::new(io::ErrorKind::Unsupported, error))?;
         Ok(Self {
-            lower_layers: (layers.iter().map(|layer| clone_mount(layer)))
+            lower_layers: layers
+                .iter()
+                .map(|layer| clone_mount(layer))
                 .collect::<io::Result<_>>()?,
         })
     }
@@ -93,7 +96,10 @@ impl WritableOverlay {
             return true;
         };
         let output_path = Path::new("/pkg").join(output_name);
-        let path = (path.strip_prefix(output_path).or(path.strip_prefix("/"))).unwrap_or(&path);
+        let path = path
+            .strip_prefix(output_path)
+            .or(path.strip_prefix("/"))
+            .unwrap_or(&path);
         self.lower_layers.iter().any(|layer| {
             rustix::fs::statat(layer, path, AtFlags::SYMLINK_NOFOLLOW)
                 .is_ok_and(|status| is_directory(&status))

@@ -36,7 +36,8 @@ pub(super) fn mount_procfs(profile: &SandboxProfile) -> io::Result<()> {
     }
     for entry in fs_err::read_dir("proc")? {
         let entry = entry?;
-        let (file_name, file_type) = (entry.file_name(), entry.file_type()?);
+        let file_name = entry.file_name();
+        let file_type = entry.file_type()?;
         let name = file_name.to_string_lossy();
         let mask = if name == "sys" || files.iter().any(|(path, _)| *path == name) {
             &name

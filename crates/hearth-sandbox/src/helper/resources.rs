@@ -95,7 +95,8 @@ pub(super) fn confine_process(request: &Request) -> io::Result<()> {
     // The kernel starts a new process on an idle CPU, so concurrent builds get different ranges.
     let first_cpu = rustix::thread::sched_getcpu();
     let mut selected = CpuSet::new();
-    ((first_cpu..CpuSet::MAX_CPU).chain(0..first_cpu))
+    (first_cpu..CpuSet::MAX_CPU)
+        .chain(0..first_cpu)
         .filter(|cpu| allowed.is_set(*cpu))
         .take(cpu_count.get() as usize)
         .for_each(|cpu| selected.set(cpu));
@@ -137,7 +138,8 @@ pub(super) fn compile_allocation_rule(total_bytes: u64) -> Vec<sock_filter> {
 
 /// Compares the 64-bit length, which is the second argument, one half at a time.
 fn test_length(total_bytes: u64) -> [sock_filter; 9] {
-    let (high, low) = ((total_bytes >> 32) as u32, total_bytes as u32);
+    let high = (total_bytes >> 32) as u32;
+    let low = total_bytes as u32;
     [
         load_word(ARGUMENTS + 8 + 4),
         jump_if(BPF_JGE, (MAX_ALLOCATION_BYTES >> 32) as u32, 6, 0),

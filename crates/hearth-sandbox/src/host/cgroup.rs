@@ -31,7 +31,9 @@ fn parse_membership(text: &str, controller: &str) -> Option<(PathBuf, PathBuf)> 
     let find_hierarchy = |name: &str| {
         text.lines().find_map(|line| {
             let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
-            (controllers.split(',').any(|other| other == name))
+            controllers
+                .split(',')
+                .any(|other| other == name)
                 .then(|| (Path::new(MOUNT_POINT).join(controllers), path.into()))
         })
     };
@@ -44,9 +46,10 @@ fn claim_delegated_cgroup() -> Option<PathBuf> {
     let directory = list_ancestors("memory").into_iter().next()?;
     let controllers = std::fs::read_to_string(directory.join("cgroup.controllers")).ok()?;
     let user = rustix::process::geteuid();
-    let is_delegated = match user.is_root() {
-        true => rustix::fs::getxattr(&directory, "trusted.delegate", &mut [0; 1]).is_ok(),
-        false => directory.metadata().ok()?.uid() == user.as_raw(),
+    let is_delegated = if user.is_root() {
+        rustix::fs::getxattr(&directory, "trusted.delegate", &mut [0; 1]).is_ok()
+    } else {
+        directory.metadata().ok()?.uid() == user.as_raw()
     };
     let process_id = std::process::id().to_string();
     if !is_delegated || read_text(directory.join("cgroup.procs")).trim() != process_id {
@@ -54,7 +57,8 @@ fn claim_delegated_cgroup() -> Option<PathBuf> {
     }
     std::fs::create_dir_all(directory.join("main")).ok()?;
     std::fs::write(directory.join("main/cgroup.procs"), process_id).ok()?;
-    let request: Vec<_> = (controllers.split_whitespace())
+    let request: Vec<_> = controllers
+        .split_whitespace()
         .filter(|name| ["cpu", "memory", "pids"].contains(name))
         .map(|name| format!("+{name}"))
         .collect();
@@ -76,7 +80,10 @@ impl BuildCgroup {
         let cgroup = Self(parent.join(format!("build-{index}")));
         fs_err::create_dir_all(&cgroup.0)?;
         // The kernel rejects a `pids.max` above the largest process id.
-        let task_count = (limits.process_count.saturating_add(HELPER_TASK_COUNT)).min(1 << 22);
+        let task_count = limits
+            .process_count
+            .saturating_add(HELPER_TASK_COUNT)
+            .min(1 << 22);
         let cpu_quota = limits.cpu_count.map_or("max".into(), |count| {
             (u64::from(count.get()) * CPU_PERIOD_MICROSECONDS).to_string()
         });

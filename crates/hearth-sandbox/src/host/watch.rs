@@ -62,7 +62,9 @@ impl<'a> HostWatch<'a> {
         };
         // The innermost counter is the one that counts the fewest unrelated processes.
         let own_directory = cgroup.map(|cgroup| cgroup.get_directory().to_owned());
-        let oom_path = (own_directory.into_iter().chain(list_ancestors("memory")))
+        let oom_path = own_directory
+            .into_iter()
+            .chain(list_ancestors("memory"))
             .flat_map(|directory| {
                 ["memory.events", "memory.oom_control"].map(|name| directory.join(name))
             })
@@ -144,11 +146,14 @@ impl TaskSample {
         // The fourth field is `runnable/total`.
         let load = fs_err::read_to_string("/proc/loadavg")?;
         let task_count = parse_count(load.split([' ', '/']).nth(4).unwrap_or_default())?;
-        let user_limit = (getrlimit(process::Resource::Nproc).maximum).unwrap_or(u64::MAX);
+        let user_limit = getrlimit(process::Resource::Nproc)
+            .maximum
+            .unwrap_or(u64::MAX);
         // The machine's count is an upper bound for the user's, and needs no scan.
-        let mut available_count = user_limit.saturating_sub(match task_count < user_limit / 2 {
-            true => task_count,
-            false => count_user_tasks()?,
+        let mut available_count = user_limit.saturating_sub(if task_count < user_limit / 2 {
+            task_count
+        } else {
+            count_user_tasks()?
         });
         for name in ["pid_max", "threads-max"] {
             let limit = parse_count(&fs_err::read_to_string(format!("/proc/sys/kernel/{name}"))?)?;
@@ -163,7 +168,8 @@ impl TaskSample {
 
 fn count_user_tasks() -> io::Result<u64> {
     // The link count of `/proc/PID/task` is two more than the number of threads.
-    Ok((std::fs::read_dir("/proc")?.flatten())
+    Ok(std::fs::read_dir("/proc")?
+        .flatten()
         .filter_map(|entry| entry.path().join("task").metadata().ok())
         .filter(|metadata| metadata.uid() == getuid().as_raw())
         .map(|metadata| metadata.nlink().saturating_sub(2))

@@ -60,18 +60,22 @@ impl Checker<'_> {
         if !self.build.profile.is_version_2() {
             return self.resolve_file(&normalize_path(path));
         }
-        Ok(
-            (input.find_entry(relative_path)?).map(|(host_path, metadata)| ResolvedFile {
+        Ok(input
+            .find_entry(relative_path)?
+            .map(|(host_path, metadata)| ResolvedFile {
                 host_path,
                 metadata,
                 build_only_input: Some(input).filter(|input| !input.is_runtime()),
-            }),
-        )
+            }))
     }
 
     /// Follows the symbolic links of `path` through the inputs and the root.
     fn resolve_file(&self, path: &Path) -> io::Result<Option<ResolvedFile<'_>>> {
-        let root = (self.build.inputs.iter()).find(|input| input.name == self.build.root);
+        let root = self
+            .build
+            .inputs
+            .iter()
+            .find(|input| input.name == self.build.root);
         let root_prefix = Path::new("/pkg").join(self.build.root);
         let find_file = |path: &Path| -> io::Result<_> {
             let (entry, input) = match self.split_path(path) {

@@ -38,8 +38,9 @@ fn c_probes_repeat_when_sealed_and_differ_when_isolated() {
         let script = "/src/probe; /src/probe";
         let log = fixture.read_log(script);
         assert_eq!(log, fixture.read_log(script));
-        let time_lines =
-            (log.lines()).filter(|line| line.contains(" time ") || line.contains(" file "));
+        let time_lines = log
+            .lines()
+            .filter(|line| line.contains(" time ") || line.contains(" file "));
         let times: Vec<_> = time_lines
             .flat_map(|line| line.split(' ').skip(2))
             .collect();

@@ -48,7 +48,8 @@ fn convert_to_v2(package: Package) -> Package {
 
 #[test]
 fn only_a_channel_of_the_same_domain_supplies_a_binding() {
-    let (mut network, packages) = (Network::new(10), [create_package("openssl", 1, &[])]);
+    let mut network = Network::new(10);
+    let packages = [create_package("openssl", 1, &[])];
     network.publish_on("community", OTHER_DOMAIN, &packages);
     let foreign_action = network.build_package("openssl", 666);
     network.publish_on("staging", TrustDomain(0), &packages);
@@ -74,7 +75,8 @@ fn another_domain_cannot_draw_for_any_combination_of_inputs() {
             create_package("target", 1, &["left", "right"]),
         ]
     };
-    let (mut network, mut foreign_actions) = (Network::new(10), BTreeSet::new());
+    let mut network = Network::new(10);
+    let mut foreign_actions = BTreeSet::new();
     for (left, right) in [(1, 1), (1, 2), (2, 1), (2, 2)] {
         network.publish_on("community", OTHER_DOMAIN, &create_release(left, right));
         for (name, variant) in [("left", left), ("right", right)] {
@@ -97,7 +99,8 @@ fn another_domain_cannot_draw_for_any_combination_of_inputs() {
 
 #[test]
 fn a_release_opens_no_derivation_of_another_domain() {
-    let (mut network, package) = (Network::new(10), create_package("a", 1, &[]));
+    let mut network = Network::new(10);
+    let package = create_package("a", 1, &[]);
     network.publish(&[
         create_package("b", 1, &[]).to_domain(OTHER_DOMAIN),
         package.clone(),
@@ -162,7 +165,8 @@ fn the_first_version_3_release_adopts_no_older_draw_and_ends_them() {
 
 #[test]
 fn a_scheduler_gets_two_draws_for_each_counted_build() {
-    let (mut network, mut actions) = (Network::new(10), BTreeSet::new());
+    let mut network = Network::new(10);
+    let mut actions = BTreeSet::new();
     // Releases return to earlier derivations, and the scheduler declares another input each time.
     for (step, version) in (0..30).map(|step| (step, step % 10)) {
         network.publish(&[
@@ -197,7 +201,8 @@ fn retries_of_one_version_inflate_the_number_of_builds() {
 
 #[test]
 fn a_blob_keeps_its_first_producer_and_is_shared_once_another_domain_builds_it() {
-    let (mut network, id) = (Network::new(10), create_blob(7).id);
+    let mut network = Network::new(10);
+    let id = create_blob(7).id;
     let packages = [
         create_package("library", 1, &[]),
         create_package("copy", 1, &["library"]),

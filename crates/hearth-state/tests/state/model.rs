@@ -15,14 +15,15 @@ const PACKAGE_COUNT: usize = 7;
 fn recompute_statuses(state: &State<MemoryStore>, release: &Release) -> Vec<PackageStatus> {
     let graph = state.load_graph(release).unwrap().unwrap();
     let mut closures = HashMap::<OutputRef, (_, bool)>::new();
-    let (mut stalled_names, mut statuses) = (Vec::new(), Vec::new());
+    let mut stalled_names = Vec::new();
+    let mut statuses = Vec::new();
     for package in graph.get_packages() {
         let recipe = &package.recipe;
         let resolved = resolve_action(package.recipe_id, recipe, |input| {
             Some(closures.get(input)?.0)
         });
         let Some((id, spec)) = resolved else {
-            let is_blocked = (recipe.dependencies.keys()).any(|input| {
+            let is_blocked = recipe.dependencies.keys().any(|input| {
                 !closures.contains_key(input) && stalled_names.contains(&&input.package)
             });
             stalled_names.extend(is_blocked.then_some(&recipe.name));
@@ -45,11 +46,13 @@ fn recompute_statuses(state: &State<MemoryStore>, release: &Release) -> Vec<Pack
             };
             closures.insert(output, (closure, has_local_input || content.is_local()));
         }
-        let is_bound = (action.as_ref()).is_some_and(|action| action.unbound_outputs.is_empty());
-        let has_local_output = (action
+        let is_bound = action
+            .as_ref()
+            .is_some_and(|action| action.unbound_outputs.is_empty());
+        let has_local_output = action
             .iter()
-            .flat_map(|action| action.bound_outputs.values()))
-        .any(Content::is_local);
+            .flat_map(|action| action.bound_outputs.values())
+            .any(Content::is_local);
         let has_failed = action.is_some_and(|action| action.status == ActionStatus::Failed);
         stalled_names.extend(has_failed.then_some(&recipe.name));
         statuses.push(match is_bound {
@@ -128,9 +131,11 @@ fn incremental_status_equals_recomputed_status_across_restarts() {
     let channels = ["stable", "staging"].map(|name| name.parse::<ChannelName>().unwrap());
     let mut observed_statuses = Vec::new();
     for seed in 0..12 {
-        let (mut network, mut random) = (Network::new(10), StdRng::seed_from_u64(seed));
-        let (mut versions, mut actions, mut store) =
-            ([0; PACKAGE_COUNT], Vec::new(), MemoryStore::default());
+        let mut network = Network::new(10);
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut versions = [0; PACKAGE_COUNT];
+        let mut actions = Vec::new();
+        let mut store = MemoryStore::default();
         for step in 0..150 {
             if step % 12 == 0 {
                 publish_change(
@@ -153,10 +158,8 @@ fn incremental_status_equals_recomputed_status_across_restarts() {
                 follower.apply_entry(&entry).unwrap();
                 store = std::mem::take(follower.save());
             }
-            let (state, follower) = (
-                &network.log.state,
-                State::open(&network.log.genesis, store.clone()).unwrap(),
-            );
+            let state = &network.log.state;
+            let follower = State::open(&network.log.genesis, store.clone()).unwrap();
             assert_eq!(
                 follower.list_open_derivations(),
                 state.list_open_derivations()

@@ -41,10 +41,8 @@ pub(crate) struct Network {
 
 impl Network {
     pub(crate) fn new(operator_count: u32) -> Self {
-        let (weights, keys) = (
-            vec![1; operator_count as usize],
-            (0..operator_count).map(OperatorId),
-        );
+        let weights = vec![1; operator_count as usize];
+        let keys = (0..operator_count).map(OperatorId);
         Self {
             log: UnsignedLog::new(&weights, keys, DrawPolicy::DEFAULT).unwrap(),
             channel: "stable".parse().unwrap(),
@@ -59,7 +57,7 @@ impl Network {
     }
 
     pub(crate) fn find_id(&self, name: &str) -> DerivationId {
-        let member = (self.log.state).find_member(
+        let member = self.log.state.find_member(
             &self.channel,
             &name.parse().unwrap(),
             &Platform::get_host(),
@@ -117,10 +115,9 @@ impl Network {
         let outcome = Outcome::Success {
             outputs: outputs.clone(),
         };
-        (self
-            .log
-            .append_record(key, Record::new(action, Level::Base, outcome)))
-        .unwrap();
+        self.log
+            .append_record(key, Record::new(action, Level::Base, outcome))
+            .unwrap();
         self.append_schedule(Schedule {
             speculative_outputs: vec![(action, outputs)],
             ..Schedule::default()

@@ -43,7 +43,7 @@ fn a_leader_that_picks_the_best_of_ten_seeds_stays_within_the_target_risk() {
         let is_forged = |sample_index: &u32| {
             (0..10).any(|majority_index: u32| {
                 let seed = Seed(hash_in_domain("seed", &(sample_index, majority_index)));
-                let colluders = (rule.draw(&seed, &action).take(12)).filter(|id| id.0 < 40);
+                let colluders = rule.draw(&seed, &action).take(12).filter(|id| id.0 < 40);
                 let judge = rule.create_judge(seed, action);
                 judge.check_vouchers(colluders).is_some()
             })
@@ -58,7 +58,10 @@ fn a_leader_that_picks_the_best_of_ten_seeds_stays_within_the_target_risk() {
 fn an_earlier_draw_keeps_its_rule() {
     let mut network = create_network(400, 5, 1);
     let action = network.schedule_package("library").unwrap();
-    (network.log.append(Entry::Rules(LATEST_RULES_VERSION))).unwrap();
+    network
+        .log
+        .append(Entry::Rules(LATEST_RULES_VERSION))
+        .unwrap();
     assert_eq!(count_required_votes(&mut network, action), 8);
 }
 
@@ -66,7 +69,8 @@ fn an_earlier_draw_keeps_its_rule() {
 fn a_seed_of_other_replicas_than_the_schedule_had_needs_the_count_clause() {
     for (replica_count, expected) in [(5, 9), (4, 41)] {
         let mut network = create_network(400, 5, LATEST_RULES_VERSION);
-        let (id, index) = (network.find_id("library"), network.log.state.get_size());
+        let id = network.find_id("library");
+        let index = network.log.state.get_size();
         let log = &mut network.log;
         let action = log.state.find_candidate(&id).unwrap().unwrap().action;
         let schedule = Schedule {
@@ -76,7 +80,8 @@ fn a_seed_of_other_replicas_than_the_schedule_had_needs_the_count_clause() {
         log.append_schedule(schedule).unwrap();
         let mut replicas = create_replicas(replica_count);
         replicas[0].url += ":7400";
-        (log.append_amendment(CharterChange::Replicas(replicas))).unwrap();
+        log.append_amendment(CharterChange::Replicas(replicas))
+            .unwrap();
         log.append_seed(index, Seed([1; 32])).unwrap();
         assert_eq!(count_required_votes(&mut network, action), expected);
     }

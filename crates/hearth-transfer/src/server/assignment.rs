@@ -113,7 +113,9 @@ impl PartTable {
             self.remaining_bytes -= self.get_size(part_index..part_index + 1);
             // Having waited for the header is no reason to take over frames.
             if part_index == 0 {
-                (self.streams.values_mut()).for_each(|stream| stream.idle_since = None);
+                self.streams
+                    .values_mut()
+                    .for_each(|stream| stream.idle_since = None);
             }
         }
     }
@@ -163,7 +165,9 @@ impl PartTable {
             count if count == 2 || self.index.is_some() => count,
             _ => 1,
         };
-        let own_ranges: Vec<_> = (self.streams.iter())
+        let own_ranges: Vec<_> = self
+            .streams
+            .iter()
             .filter(|(other, _)| other.uploader_id == id.uploader_id)
             .map(|(_, stream)| stream.assigned_parts.clone())
             .collect();

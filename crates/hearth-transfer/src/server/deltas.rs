@@ -128,7 +128,9 @@ impl DeltaEncoder {
         let task = tokio::spawn(async move {
             let _queue_slot = queue_slot;
             let compute = self.compute_entry(pair, frame_index);
-            (self.entries.get_or_insert_async(&key, compute).await)
+            self.entries
+                .get_or_insert_async(&key, compute)
+                .await
                 .inspect_err(|error| tracing::debug!(%error, "cannot compute a delta"))
         });
         if !allows_wait {
@@ -151,7 +153,10 @@ impl DeltaEncoder {
         let build = self.run_step(move || {
             BaseIndex::build(&indexed_pair.base, &indexed_pair.base_frame_indexes).map(Arc::new)
         });
-        let base_index = (self.base_indexes.get_or_insert_async(&base_key, build)).await?;
+        let base_index = self
+            .base_indexes
+            .get_or_insert_async(&base_key, build)
+            .await?;
         self.run_step(move || {
             let nar = pair.target.decode_frame(frame_index)?;
             let delta = base_index.encode_delta(&pair.base, frame_index, &nar)?;
@@ -215,11 +220,14 @@ impl BlobServer {
     ) -> Body {
         let pair = Arc::new(pair);
         let read_part = move |part: Part| {
-            let (server, encoder, pair) = (self.clone(), encoder.clone(), pair.clone());
+            let server = self.clone();
+            let encoder = encoder.clone();
+            let pair = pair.clone();
             async move {
-                let (frame_index, stored_size) = (part.frame_index, part.range.len());
+                let frame_index = part.frame_index;
+                let stored_size = part.range.len();
                 let target = pair.target.clone();
-                let read_stored = (server.clone()).read_part(target.get_blob().id, target, part);
+                let read_stored = server.clone().read_part(target.get_blob().id, target, part);
                 let chunks = match frame_index {
                     None => vec![read_stored.await?],
                     Some(frame_index) => {
@@ -236,7 +244,9 @@ impl BlobServer {
                 };
                 let size: usize = chunks.iter().map(Bytes::len).sum();
                 server.served_bytes.inc_by(size as u64);
-                (server.delta_saved_bytes).inc_by(stored_size.saturating_sub(size) as u64);
+                server
+                    .delta_saved_bytes
+                    .inc_by(stored_size.saturating_sub(size) as u64);
                 Ok::<_, BlobError>(futures::stream::iter(chunks).map(Ok::<_, BlobError>))
             }
         };

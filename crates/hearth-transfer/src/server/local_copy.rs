@@ -76,7 +76,8 @@ impl LocalCopy {
 
     /// Returns whether `part` has only some of the bytes of a frame.
     pub(super) fn is_partial_frame(&self, part: &Part) -> bool {
-        (part.frame_index).is_some_and(|index| part.range.len() < self.index.get_frame_size(index))
+        part.frame_index
+            .is_some_and(|index| part.range.len() < self.index.get_frame_size(index))
     }
 
     pub(super) fn read_all(&self, mode: ReadMode) -> Result<Bytes, BlobError> {
@@ -95,7 +96,8 @@ impl LocalCopy {
     /// Splits `range` at the ends of the header and of the frames.
     pub(super) fn list_parts(&self, range: Range<u64>) -> Vec<Part> {
         let frame_indexes = (0..self.index.get_frame_count()).map(Some);
-        (std::iter::once(None).chain(frame_indexes))
+        std::iter::once(None)
+            .chain(frame_indexes)
             .map(|frame_index| {
                 let whole = self.get_whole_range(frame_index);
                 let clamp =
@@ -110,10 +112,8 @@ impl LocalCopy {
     /// Returns the part's key in the memory cache, or `None` for the header.
     pub(super) fn get_cache_key(&self, part: &Part) -> Option<CacheKey> {
         let frame_index = part.frame_index?;
-        let (id, checksum) = (
-            self.index.get_blob().id,
-            self.index.get_checksum(frame_index),
-        );
+        let id = self.index.get_blob().id;
+        let checksum = self.index.get_checksum(frame_index);
         Some(CacheKey::Frame {
             id,
             frame_index,

@@ -265,14 +265,13 @@ impl BlobServer {
     }
 
     fn reserve_memory(&self, size: u64) -> Result<OwnedSemaphorePermit, HttpError> {
-        (self
-            .response_memory
+        self.response_memory
             .clone()
-            .try_acquire_many_owned(size as u32))
-        .map_err(|_| {
-            let message = format!("unsent responses hold {} bytes", self.max_response_bytes);
-            HttpError::new(StatusCode::TOO_MANY_REQUESTS, message)
-        })
+            .try_acquire_many_owned(size as u32)
+            .map_err(|_| {
+                let message = format!("unsent responses hold {} bytes", self.max_response_bytes);
+                HttpError::new(StatusCode::TOO_MANY_REQUESTS, message)
+            })
     }
 
     /// Opens the blob, and lets the hooks supply it if it is missing or damaged.
@@ -435,7 +434,8 @@ impl BlobServer {
         copy: Arc<LocalCopy>,
         part: Part,
     ) -> Result<Bytes, BlobError> {
-        let (key, range) = (copy.get_cache_key(&part), part.range.clone());
+        let key = copy.get_cache_key(&part);
+        let range = part.range.clone();
         if let Some(frame) = key.as_ref().and_then(|key| self.cache.get(key)) {
             return Ok(frame.slice(range));
         }

@@ -76,7 +76,8 @@ impl PartialBlob {
         let (index, offset) = match (part_index.checked_sub(1), known_index) {
             (None, _) => {
                 let index = FrameIndex::parse(self.blob, bytes)?;
-                let (hash, size) = (blake3::hash(bytes), index.get_stored_size());
+                let hash = blake3::hash(bytes);
+                let size = index.get_stored_size();
                 if hash != self.encoding.header_hash || size != self.encoding.stored_size {
                     return Err(create_error(format!(
                         "its header hash {hash} or its stored size {size} is not the declared one"
@@ -143,7 +144,8 @@ impl PartialBlob {
 
     async fn recover_parts(self: &Arc<Self>, directory: &BlobDirectory) {
         for part_index in 0..=self.blob.size.div_ceil(FRAME_BYTES as u64) as usize {
-            let (partial, directory) = (self.clone(), directory.clone());
+            let partial = self.clone();
+            let directory = directory.clone();
             let recover_part = move || {
                 if partial.recover_part(&directory, part_index).is_err() && part_index == 0 {
                     *partial.file.lock() = None;
@@ -216,7 +218,9 @@ impl BlobReceiver {
     /// send nothing keep it true for a bounded time only.
     pub fn is_receiving(&self, id: BlobId) -> bool {
         self.uploads.lock().get(&id).is_some_and(|uploads| {
-            let verified_bytes = (uploads.partials.values())
+            let verified_bytes = uploads
+                .partials
+                .values()
                 .map(|each| each.encoding.stored_size - each.table.lock().remaining_bytes)
                 .fold(0, u64::max);
             let transfer_duration = Duration::from_secs(verified_bytes / MIN_BYTES_PER_SECOND);
@@ -228,7 +232,10 @@ impl BlobReceiver {
     /// Ends the unfinished uploads of `id`, which has been stored in another way.
     pub fn cancel_uploads(&self, id: BlobId) {
         if let Some(uploads) = self.uploads.lock().get(&id) {
-            (uploads.partials.values()).for_each(|partial| partial.cancellation.cancel());
+            uploads
+                .partials
+                .values()
+                .for_each(|partial| partial.cancellation.cancel());
         }
     }
 
@@ -238,7 +245,8 @@ impl BlobReceiver {
         blob: BlobRef,
         encoding: Encoding,
     ) -> Result<Option<ChunkedUpload>, HttpError> {
-        let (stored_size, header_size) = (encoding.stored_size, get_header_size(blob.size));
+        let stored_size = encoding.stored_size;
+        let header_size = get_header_size(blob.size);
         check_stored_size(blob, stored_size)?;
         if stored_size <= header_size as u64 {
             return Err(HttpError::bad_request(format!(
@@ -291,7 +299,10 @@ impl BlobReceiver {
         request: ChunkRequest,
         body: Body,
     ) -> Result<ChunkResponse, HttpError> {
-        let partial = (self.uploads.lock().get_mut(&blob.id))
+        let partial = self
+            .uploads
+            .lock()
+            .get_mut(&blob.id)
             .and_then(|uploads| {
                 uploads.last_request_at = Instant::now();
                 uploads.partials.get(&(blob, request.encoding)).cloned()
@@ -303,7 +314,8 @@ impl BlobReceiver {
             uploader_id,
             stream_index: request.stream_index,
         };
-        (self.store_body(&partial, id, request.offset, body).await)
+        self.store_body(&partial, id, request.offset, body)
+            .await
             .inspect_err(|_| partial.table.lock().release_stream(id))?;
         partial.activity.notify_one();
         if partial.table.lock().remaining_bytes == 0
@@ -311,11 +323,15 @@ impl BlobReceiver {
         {
             return result.clone().map(|()| ChunkResponse::Stored);
         }
-        let max_bytes = match partial.is_recovering.load(Relaxed) {
-            true => 0,
-            false => request.next_chunk_bytes,
+        let max_bytes = if partial.is_recovering.load(Relaxed) {
+            0
+        } else {
+            request.next_chunk_bytes
         };
-        Ok((partial.table.lock()).assign_range(id, max_bytes, Instant::now()))
+        Ok(partial
+            .table
+            .lock()
+            .assign_range(id, max_bytes, Instant::now()))
     }
 
     async fn store_body(
@@ -325,7 +341,8 @@ impl BlobReceiver {
         offset: u64,
         body: Body,
     ) -> Result<(), HttpError> {
-        let (mut stream, mut body_size) = (body.into_data_stream(), 0);
+        let mut stream = body.into_data_stream();
+        let mut body_size = 0;
         while let Some(mut bytes) = stream.try_next().await.map_err(HttpError::bad_request)? {
             body_size += bytes.len() as u64;
             if body_size > MAX_CHUNK_BYTES {
@@ -333,12 +350,15 @@ impl BlobReceiver {
                 return Err(HttpError::new(StatusCode::PAYLOAD_TOO_LARGE, message));
             }
             let end_offset = offset.saturating_add(body_size);
-            let mut take_part = || (partial.table.lock()).append_bytes(id, &mut bytes, end_offset);
+            let mut take_part = || {
+                partial
+                    .table
+                    .lock()
+                    .append_bytes(id, &mut bytes, end_offset)
+            };
             while let Some((part_index, part)) = take_part() {
-                let (guard, directory) = (
-                    PartGuard(partial.clone(), part_index),
-                    self.directory.clone(),
-                );
+                let guard = PartGuard(partial.clone(), part_index);
+                let directory = self.directory.clone();
                 let store_part = move || guard.0.store_part(&directory, part_index, &part);
                 let result = Workload::Disk.run(store_part).await;
                 if let Err(BlobError::Io(_)) = result {
@@ -366,7 +386,8 @@ impl ChunkedUpload {
     /// Waits for every part and inserts the blob. Returns false if `abort` completes first, or the
     /// upload is cancelled or abandoned.
     pub async fn wait_and_commit(&mut self, abort: impl Future) -> Result<bool, HttpError> {
-        let (partial, directory) = (self.partial.clone(), self.receiver.directory.clone());
+        let partial = self.partial.clone();
+        let directory = self.receiver.directory.clone();
         let mut abort = std::pin::pin!(abort);
         self.is_waiting = true;
         if partial.is_recovering.load(Relaxed) {

@@ -30,7 +30,8 @@ impl RepeatScanner {
         if cached.is_none()
             && let Ok(scan_slot) = self.scan_slot.clone().try_acquire_owned()
         {
-            let (cache, copy) = (self.frame_indexes.clone(), copy.clone());
+            let cache = self.frame_indexes.clone();
+            let copy = copy.clone();
             // The runtime's shutdown would wait for a blocking task, and a scan can take minutes.
             let _ = std::thread::Builder::new().spawn(move || {
                 let _scan_slot = scan_slot;

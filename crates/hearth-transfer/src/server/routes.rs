@@ -38,7 +38,9 @@ impl<S: Sync> FromRequestParts<S> for BlobPath {
 }
 
 fn get_placements(headers: &HeaderMap) -> &str {
-    (headers.get(PLACEMENT_HEADER)).map_or("", |value| value.to_str().unwrap_or_default())
+    headers
+        .get(PLACEMENT_HEADER)
+        .map_or("", |value| value.to_str().unwrap_or_default())
 }
 
 pub(super) async fn get_blob(
@@ -138,7 +140,7 @@ pub(super) async fn get_batch(
     uri: Uri,
     headers: HeaderMap,
 ) -> Result<Response, HttpError> {
-    let blobs = (uri.query().and_then(parse_batch_query)).ok_or_else(|| {
+    let blobs = uri.query().and_then(parse_batch_query).ok_or_else(|| {
         HttpError::bad_request(format!(
             "expected up to {MAX_BATCH_LENGTH} comma-separated <id>.<size> of {MAX_BATCH_BYTES} bytes in all"
         ))

@@ -41,7 +41,8 @@ fn remove_file(path: PathBuf) {
 
 impl SavedUploads {
     pub(super) fn open(blobs: &BlobDirectory) -> Self {
-        let (directory, mut paths) = (blobs.get_root().join(UPLOAD_DIRECTORY), HashMap::new());
+        let directory = blobs.get_root().join(UPLOAD_DIRECTORY);
+        let mut paths = HashMap::new();
         for entry in std::fs::read_dir(&directory)
             .into_iter()
             .flatten()
@@ -64,7 +65,8 @@ impl SavedUploads {
 
     pub(super) fn create_file(&self, encoding: &Encoding) -> io::Result<TempPath> {
         fs_err::create_dir_all(&self.directory)?;
-        let file = (tempfile::Builder::new().prefix(&(format_stem(encoding) + ".")))
+        let file = tempfile::Builder::new()
+            .prefix(&(format_stem(encoding) + "."))
             .permissions(std::fs::Permissions::from_mode(0o644))
             .tempfile_in(&self.directory)?;
         Ok(file.into_temp_path())

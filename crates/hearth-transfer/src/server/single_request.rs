@@ -29,7 +29,9 @@ pub async fn receive_blob(
     let mut pending: Option<PendingBlob> = None;
     loop {
         // Chunks are buffered, so that a small blob takes one handoff to a blocking thread.
-        let (mut chunks, mut size, mut is_complete) = (Vec::<Bytes>::new(), 0, false);
+        let mut chunks = Vec::<Bytes>::new();
+        let mut size = 0;
+        let mut is_complete = false;
         while size < FRAME_BYTES && chunks.len() < MAX_CHUNK_COUNT && !is_complete {
             let chunk = stream.try_next().await.map_err(HttpError::bad_request)?;
             size += chunk.as_ref().map_or(0, Bytes::len);
@@ -59,7 +61,8 @@ pub async fn receive_blob(
 /// Reads the body of an upload that is not needed, up to the size of a chunk. That keeps the
 /// connection usable.
 pub async fn discard_body(body: Body) {
-    let (mut stream, mut size) = (body.into_data_stream(), 0);
+    let mut stream = body.into_data_stream();
+    let mut size = 0;
     while size <= MAX_CHUNK_BYTES
         && let Ok(Some(bytes)) = stream.try_next().await
     {
@@ -69,7 +72,8 @@ pub async fn discard_body(body: Body) {
 
 /// Refuses a `stored_size` that no valid stored form of `blob` has.
 pub fn check_stored_size(blob: BlobRef, stored_size: u64) -> Result<(), HttpError> {
-    let (nar_size, max_size) = (blob.size, get_max_stored_size(blob.size));
+    let nar_size = blob.size;
+    let max_size = get_max_stored_size(blob.size);
     let message = if nar_size > MAX_BLOB_BYTES {
         format!("blob size {nar_size} exceeds the limit of {MAX_BLOB_BYTES}")
     } else if stored_size > max_size {

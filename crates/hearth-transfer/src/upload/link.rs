@@ -68,11 +68,16 @@ impl Window {
         if in_flight_bytes == 0 {
             return;
         }
-        let factor = (self.get_target_duration().div_duration_f64(duration)).min(MAX_GROWTH_FACTOR);
-        self.size = match factor >= 1.0 {
-            true => self.size.max((in_flight_bytes as f64 * factor) as u64),
+        let factor = self
+            .get_target_duration()
+            .div_duration_f64(duration)
+            .min(MAX_GROWTH_FACTOR);
+        self.size = if factor >= 1.0 {
+            self.size.max((in_flight_bytes as f64 * factor) as u64)
+        } else {
             // A short chunk may have waited behind others, so it halves the window at most.
-            false => (self.size).min((in_flight_bytes.max(self.size / 2) as f64 * factor) as u64),
+            self.size
+                .min((in_flight_bytes.max(self.size / 2) as f64 * factor) as u64)
         }
         .clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES * STREAM_COUNT as u64);
     }
@@ -119,18 +124,23 @@ impl Server {
 
     /// Makes later chunks smaller than `chunk_size`, which got 413. Returns false if none can be.
     pub(super) fn limit_chunk_size(&self, chunk_size: u64) -> bool {
-        let limit = match chunk_size > PROXY_BODY_LIMIT_BYTES {
-            true => PROXY_BODY_LIMIT_BYTES,
-            false => chunk_size / 2,
+        let limit = if chunk_size > PROXY_BODY_LIMIT_BYTES {
+            PROXY_BODY_LIMIT_BYTES
+        } else {
+            chunk_size / 2
         };
-        (self.max_chunk_bytes).fetch_min(limit.max(MIN_CHUNK_BYTES), Relaxed);
+        self.max_chunk_bytes
+            .fetch_min(limit.max(MIN_CHUNK_BYTES), Relaxed);
         chunk_size > MIN_CHUNK_BYTES
     }
 
     /// Waits until a stream of a blob of `blob_size` bytes may send.
     pub(super) async fn acquire_stream(&self, blob_size: u64) -> SemaphorePermit<'_> {
         let class_index = SIZE_CLASS_BYTES.partition_point(|&bound| bound < blob_size);
-        (self.stream_permits[class_index].acquire().await).expect("the semaphore is never closed")
+        self.stream_permits[class_index]
+            .acquire()
+            .await
+            .expect("the semaphore is never closed")
     }
 }
 
@@ -194,7 +204,9 @@ impl Link {
 
     /// Returns the number of streams that share the window, which is at least 1.
     pub(super) fn count_streams(&self) -> u64 {
-        let stream_count: usize = (self.servers.iter())
+        let stream_count: usize = self
+            .servers
+            .iter()
             .flat_map(|server| server.stream_permits.iter().enumerate())
             .map(|(index, permits)| get_stream_limit(index) - permits.available_permits())
             .sum();
@@ -213,16 +225,22 @@ impl Link {
         chunk_size: u64,
         request: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
-        let (started_at, stream_count) = (Instant::now(), self.count_streams());
+        let started_at = Instant::now();
+        let stream_count = self.count_streams();
         let response = request.await?;
         let in_flight_bytes = chunk_size * stream_count.min(self.count_streams());
-        (server.window.lock()).record_request(in_flight_bytes, started_at.elapsed());
+        server
+            .window
+            .lock()
+            .record_request(in_flight_bytes, started_at.elapsed());
         Ok(response)
     }
 
     /// Returns the rate below which one stream to `server` would do far better at another server.
     pub(super) fn get_min_stream_rate(&self, server: &Server) -> f64 {
-        let best_rate = (self.servers.iter())
+        let best_rate = self
+            .servers
+            .iter()
             .filter(|other| !std::ptr::eq(*other, server) && other.is_measured())
             .map(|other| other.window.lock().get_bytes_per_second())
             .fold(0.0, f64::max);
@@ -231,7 +249,8 @@ impl Link {
 
     /// Returns the time that the link needs for the unfinished uploads.
     pub(super) fn estimate_backlog(&self) -> Duration {
-        (self.servers.iter())
+        self.servers
+            .iter()
             .map(|server| server.estimate_duration(server.queued_bytes.load(Relaxed)))
             .sum()
     }
@@ -246,7 +265,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_retry_rate_follows_the_successes_and_not_the_backlog() {
-        let (link, duration) = (Link::new([]), 20 * MAX_RETRY_INTERVAL);
+        let link = Link::new([]);
+        let duration = 20 * MAX_RETRY_INTERVAL;
         let mut retries = FuturesUnordered::from_iter((0..1000).map(|_| link.wait_for_retry()));
         let mut count_retries = async |duration| {
             let deadline = tokio::time::sleep(duration);

@@ -134,7 +134,8 @@ impl Uploader {
             (first_url != Some(&self.charter_urls[index]), is_demoted)
         });
         let servers = Vec::from_iter(order.iter().map(|&index| &self.mirrors.servers[index]));
-        let (mut attempts, mut failures) = (FuturesUnordered::new(), Vec::new());
+        let mut attempts = FuturesUnordered::new();
+        let mut failures = Vec::new();
         // One for each mirror that was asked. That of a failed attempt has been dropped.
         let mut senders: Vec<Weak<Sender>> = Vec::new();
         loop {
@@ -174,7 +175,9 @@ impl Uploader {
                     failures.push(describe_failure(servers[position], error))
                 }
                 Ok(None) => return Err(UploadError::Unavailable { blob, failures }),
-                Err(_) => (senders.iter().filter_map(Weak::upgrade))
+                Err(_) => senders
+                    .iter()
+                    .filter_map(Weak::upgrade)
                     .for_each(|sender| sender.record_delay()),
             }
         }
@@ -225,7 +228,9 @@ impl Uploader {
                 std::io::Result::<Bytes>::Ok(block)
             };
             let stream = futures::stream::iter(blocks).enumerate().then(delay_block);
-            let request = (self.http.put(format!("{}{directory}/{id}", server.url)))
+            let request = self
+                .http
+                .put(format!("{}{directory}/{id}", server.url))
                 .header(header::CONTENT_LENGTH, body.len())
                 .body(reqwest::Body::wrap_stream(stream))
                 .timeout(timeout);
@@ -243,13 +248,15 @@ impl Uploader {
         authorization: UploadAuthorization,
         content: Content,
     ) -> Result<(), UploadError> {
-        let (blob, servers) = (authorization.get_blob(), &self.replicas.servers);
+        let blob = authorization.get_blob();
+        let servers = &self.replicas.servers;
         let mut missing_count = servers.len() / 2 + 1;
         if blob.size > MAX_UNPROBED_BYTES && self.has_replicas(blob.id, missing_count).await {
             return Ok(());
         }
         let upload = self.prepare_upload(&authorization, content).await?;
-        let (mut attempts, mut failures) = (FuturesUnordered::new(), Vec::new());
+        let mut attempts = FuturesUnordered::new();
+        let mut failures = Vec::new();
         for server in servers {
             attempts.push(self.send_to_replica(&upload, server));
         }

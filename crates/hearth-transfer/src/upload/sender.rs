@@ -131,7 +131,9 @@ pub(super) struct Sender<'a> {
 
 impl Drop for Sender<'_> {
     fn drop(&mut self) {
-        (self.server.queued_bytes).fetch_sub(self.progress.get_mut().queued_bytes, Relaxed);
+        self.server
+            .queued_bytes
+            .fetch_sub(self.progress.get_mut().queued_bytes, Relaxed);
     }
 }
 
@@ -197,7 +199,9 @@ impl<'a> Sender<'a> {
 
     fn create_request(&self, method: Method, range: Range<u64>) -> RequestBuilder {
         let url = format!("{}/{}", self.server.url, get_blob_path(self.upload.blob.id));
-        (self.upload.http.request(method, url))
+        self.upload
+            .http
+            .request(method, url)
             .header(AUTHORIZATION_HEADER, &self.upload.authorization_header)
             .header(header::CONTENT_LENGTH, range.end - range.start)
             .body(self.upload.encoded.create_body(range))
@@ -263,8 +267,10 @@ impl<'a> Sender<'a> {
             offset: range.start,
             next_chunk_bytes,
         };
-        let (chunk_size, stored_size) = (range.end - range.start, chunk.encoding.stored_size);
-        let request = (self.create_request(Method::PATCH, range))
+        let chunk_size = range.end - range.start;
+        let stored_size = chunk.encoding.stored_size;
+        let request = self
+            .create_request(Method::PATCH, range)
             .header(CHUNK_HEADER, chunk.to_header_value());
         self.has_sent_request.store(true, Relaxed);
         let response = fetch_borsh(request, MAX_RESPONSE_BYTES);
@@ -310,17 +316,19 @@ impl<'a> Sender<'a> {
         let queued_bytes =
             (remaining_bytes as f64 * progress.estimate_share(uploader_count)) as u64;
         let previous_bytes = std::mem::replace(&mut progress.queued_bytes, queued_bytes);
-        (self.server.queued_bytes).fetch_add(queued_bytes.wrapping_sub(previous_bytes), Relaxed);
+        self.server
+            .queued_bytes
+            .fetch_add(queued_bytes.wrapping_sub(previous_bytes), Relaxed);
     }
 
     /// Fails if the server stalls, discards what it gets, or is far slower than the link.
     fn check_progress(&self, timer: &mut StallTimer) -> Result<(), SendError> {
-        let min_rate = match self.has_alternative {
-            true => self
-                .link
+        let min_rate = if self.has_alternative {
+            self.link
                 .get_min_stream_rate(self.server)
-                .max(MIN_BYTES_PER_SECOND),
-            false => MIN_BYTES_PER_SECOND,
+                .max(MIN_BYTES_PER_SECOND)
+        } else {
+            MIN_BYTES_PER_SECOND
         };
         let progress = self.progress.lock();
         let byte_count = progress.sent_bytes + progress.verified_bytes;

@@ -133,7 +133,10 @@ impl CacheClient {
             + usize::from(matches!(role, ReaderRole::Builder));
         let deadline = Instant::now() + download.compute_fill_timeout() * (1 << doubling_count);
         let job = &download.job;
-        let base = (job.base.clone()).filter(|_| job.destination.accepts_deltas());
+        let base = job
+            .base
+            .clone()
+            .filter(|_| job.destination.accepts_deltas());
         let send_request = || {
             let engine =
                 self.create_engine(cache, [job.placement], compute_stall_timeout(download));
@@ -176,7 +179,9 @@ impl CacheClient {
 
     /// Requests the first frame of `download` in the background, and records the result.
     pub(super) fn start_probe(&self, cache: Arc<VolunteerState>, download: &Download) {
-        let (client, blob, placement) = (self.clone(), download.job.blob, download.job.placement);
+        let client = self.clone();
+        let blob = download.job.blob;
+        let placement = download.job.placement;
         let deadline = Instant::now() + 2 * download.compute_fill_timeout();
         tokio::spawn(async move {
             let send_request = || {

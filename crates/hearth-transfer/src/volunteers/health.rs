@@ -39,9 +39,10 @@ struct Health {
 
 impl Health {
     fn schedule_probe(&mut self, is_corrupt: bool) {
-        let doubling_count = match is_corrupt {
-            true => MAX_DOUBLING_COUNT,
-            false => self.failure_count.min(MAX_DOUBLING_COUNT),
+        let doubling_count = if is_corrupt {
+            MAX_DOUBLING_COUNT
+        } else {
+            self.failure_count.min(MAX_DOUBLING_COUNT)
         };
         self.status =
             Status::DemotedUntil(Instant::now() + FIRST_PROBE_DELAY * (1 << doubling_count));

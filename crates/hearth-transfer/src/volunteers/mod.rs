@@ -83,7 +83,9 @@ impl VolunteerList {
     /// Replaces the list of the machine `own_key` of `operator`. Unchanged entries keep their history.
     pub fn set_entries(&self, entries: &[CacheEntry], own_key: &PublicKey, operator: OperatorId) {
         let mut caches = self.caches.write();
-        let previous: HashMap<_, _> = (caches.iter().flat_map(|set| &set.states))
+        let previous: HashMap<_, _> = caches
+            .iter()
+            .flat_map(|set| &set.states)
             .map(|state| (state.entry.key, state.clone()))
             .collect();
         let find_state = |entry: &CacheEntry| match previous.get(&entry.key) {
@@ -92,7 +94,8 @@ impl VolunteerList {
         };
         *caches = (!entries.is_empty()).then(|| {
             Arc::new(CacheSet {
-                identities: (entries.iter())
+                identities: entries
+                    .iter()
                     .map(|entry| CacheIdentity::new(&entry.key, entry.operator))
                     .collect(),
                 states: entries.iter().map(find_state).collect(),
@@ -150,7 +153,8 @@ impl VolunteerFetcher {
             fallback_downloads: Vec::new(),
         };
         session.fetch_from_caches(jobs, &mut on_complete).await?;
-        let (downloads, started_at) = (&session.fallback_downloads, Instant::now());
+        let downloads = &session.fallback_downloads;
+        let started_at = Instant::now();
         let jobs = downloads.iter().map(|download| download.job.clone());
         self.fetch_from_fallback(jobs.collect(), |index| {
             session.demote_suspects(&downloads[index], started_at);
@@ -170,10 +174,9 @@ impl VolunteerFetcher {
             (job.blob, job.destination)
         };
         let jobs = jobs.into_iter().map(split_job).collect();
-        (self
-            .fallback
-            .fetch_many_with_bases(jobs, bases, on_complete))
-        .await
+        self.fallback
+            .fetch_many_with_bases(jobs, bases, on_complete)
+            .await
     }
 }
 
@@ -237,7 +240,8 @@ impl Session<'_> {
                     self.retry_downloads(request.downloads);
                     continue;
                 }
-                let (client, role) = (self.client.clone(), self.role);
+                let client = self.client.clone();
+                let role = self.role;
                 attempts.push(async move {
                     let started_at = Instant::now();
                     let results = client.fetch_blobs(state, role, &request.downloads).await;
@@ -251,7 +255,8 @@ impl Session<'_> {
                 cache_index,
                 downloads,
             } = request;
-            let (mut failed_downloads, mut omitted_downloads) = (Vec::new(), Vec::new());
+            let mut failed_downloads = Vec::new();
+            let mut omitted_downloads = Vec::new();
             for (mut download, result) in downloads.into_iter().zip(results?) {
                 match result {
                     Some(Ok(())) => {
@@ -270,7 +275,7 @@ impl Session<'_> {
             // Only the response to a single request tells a missing blob from a pending one.
             for download in omitted_downloads {
                 let downloads = vec![download];
-                (self.requests).push_front(Request {
+                self.requests.push_front(Request {
                     cache_index,
                     downloads,
                 });
@@ -291,7 +296,8 @@ impl Session<'_> {
         let mut batches: HashMap<usize, (usize, u64)> = HashMap::new();
         for download in downloads {
             let PlacedJob { blob, base, .. } = &download.job;
-            let (size, is_small) = (blob.size, is_batchable(*blob, base.is_some()));
+            let size = blob.size;
+            let is_small = is_batchable(*blob, base.is_some());
             let candidates = self.list_candidates(&download);
             let has_space = |index: &&usize| {
                 batches.get(index).is_some_and(|&(request_index, bytes)| {
@@ -336,7 +342,8 @@ impl Session<'_> {
                     }
                 }
         };
-        let (order, failure_count) = (&download.order, download.failures.len() as u32);
+        let order = &download.order;
+        let failure_count = download.failures.len() as u32;
         match (self.role, self.caches.own_index) {
             (ReaderRole::Builder, _) => {
                 order.list_read_candidates(self.caches.operator, failure_count, is_usable)

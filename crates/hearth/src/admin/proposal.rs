@@ -98,11 +98,14 @@ impl Proposal {
         match &self.change {
             Change::Roster(update) => {
                 for (id, operator) in &update.body.changes {
-                    let weights = (operator.weights.iter())
+                    let weights = operator
+                        .weights
+                        .iter()
                         .map(|(platform, weight)| format!("weight {weight} on {platform}"))
                         .reduce(|left, right| format!("{left}, {right}"))
                         .unwrap_or_else(|| "suspended".to_owned());
-                    let (name, key) = (&operator.name, operator.root_key);
+                    let name = &operator.name;
+                    let key = operator.root_key;
                     text += &format!("Operator {} is {name}, root key {key}, {weights}\n", id.0);
                 }
             }
@@ -165,7 +168,10 @@ pub(crate) fn find_charter_change(
     {
         anyhow::bail!("channel {channel} cannot be removed");
     }
-    let publishers = (edited.channels.clone().into_iter())
+    let publishers = edited
+        .channels
+        .clone()
+        .into_iter()
         .map(|(channel, keys)| CharterChange::Publishers { channel, keys });
     let sections = [
         CharterChange::Curators(edited.curators.clone()),
@@ -200,7 +206,8 @@ mod tests {
 
     #[test]
     fn a_proposal_file_keeps_every_bit_of_max_forgery_risk() {
-        let (directory, network) = (tempfile::tempdir().unwrap(), NetworkId([0; 32]));
+        let directory = tempfile::tempdir().unwrap();
+        let network = NetworkId([0; 32]);
         let path = directory.path().join("proposal.json");
         for max_forgery_risk in [1e-30, 1e-23, 0.5_f64.powi(30)] {
             let services = Services {

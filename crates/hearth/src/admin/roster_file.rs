@@ -56,9 +56,11 @@ impl RosterFile {
     pub(crate) fn read(path: &Path) -> Result<Self, Diagnostic> {
         let file = TomlFile::read(path)?;
         let entries = file.parse::<Contents>()?.operator;
-        let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
+        let mut names = BTreeSet::new();
+        let mut keys = BTreeSet::new();
         for entry in &entries {
-            let (name, key) = (entry.name.get_ref(), entry.root_key.get_ref());
+            let name = entry.name.get_ref();
+            let key = entry.root_key.get_ref();
             let invalid_capacity = entry
                 .capacity
                 .values()
@@ -118,7 +120,8 @@ impl RosterFile {
                     .push((index, *capacity.get_ref()));
             }
         }
-        let (mut weights, mut plans) = (vec![BTreeMap::new(); self.entries.len()], Vec::new());
+        let mut weights = vec![BTreeMap::new(); self.entries.len()];
+        let mut plans = Vec::new();
         for (platform, members) in platforms {
             let (indexes, capacities): (Vec<_>, Vec<_>) = members.into_iter().unzip();
             let plan = choose_weights(&capacities, policy);
@@ -144,12 +147,16 @@ impl RosterFile {
         policy: &DrawPolicy,
     ) -> Result<(RosterUpdate, Vec<PlatformPlan>, usize), Diagnostic> {
         let (weights, plans) = self.compute_weights(policy);
-        let ids_by_name: BTreeMap<_, _> = (roster.operators.iter().zip(0..))
+        let ids_by_name: BTreeMap<_, _> = roster
+            .operators
+            .iter()
+            .zip(0..)
             .map(|(operator, id)| (&operator.name, OperatorId(id)))
             .collect();
         let (mut operators, mut next_id) = (BTreeMap::new(), roster.operators.len() as u32);
         for (entry, weights) in self.entries.iter().zip(weights) {
-            let (name, root_key) = (entry.name.get_ref().clone(), *entry.root_key.get_ref());
+            let name = entry.name.get_ref().clone();
+            let root_key = *entry.root_key.get_ref();
             let key_owner = roster.root_key_owners.get(&root_key);
             let id = ids_by_name
                 .get(&name)
@@ -185,8 +192,10 @@ impl RosterFile {
                 .with_hint("keep its entry; to stop drawing it, set `suspended = true`"));
         }
         operators.retain(|id, operator| roster.get_operator(*id) != Some(operator));
-        let (change_count, mut byte_count) = (operators.len(), 0);
-        let changes: BTreeMap<_, _> = (operators.into_iter())
+        let change_count = operators.len();
+        let mut byte_count = 0;
+        let changes: BTreeMap<_, _> = operators
+            .into_iter()
             .take_while(|change| {
                 byte_count += encode(change).len();
                 byte_count <= MAX_UPDATE_BYTES

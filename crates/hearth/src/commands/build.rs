@@ -152,7 +152,8 @@ fn check_errors(
     errors: BTreeMap<u32, BuildError>,
     context: &Context,
 ) -> anyhow::Result<()> {
-    let (mut failed_names, mut other_errors) = (Vec::new(), Vec::new());
+    let mut failed_names = Vec::new();
+    let mut other_errors = Vec::new();
     for (index, error) in errors {
         let name = &collection.get_graph().get_package(index).recipe.name;
         match error {
@@ -161,15 +162,16 @@ fn check_errors(
             BuildError::Other(error) => other_errors.push((name, error)),
         }
     }
-    let result = match failed_names.is_empty() {
-        true => other_errors.pop().map_or(Ok(()), |(name, error)| {
+    let result = if failed_names.is_empty() {
+        other_errors.pop().map_or(Ok(()), |(name, error)| {
             context.print_progress(format_args!("Cannot build {name}"));
             Err(error)
-        }),
-        false => Err(ExitStatus::Refused.wrap_with_hint(
+        })
+    } else {
+        Err(ExitStatus::Refused.wrap_with_hint(
             anyhow::anyhow!("the build of {} failed", format_names(&failed_names)),
             FAILURE_HINT,
-        )),
+        ))
     };
     for (name, error) in other_errors {
         context.print_warning(format_args!("cannot build {name}: {error:#}"));
@@ -190,7 +192,8 @@ fn build_target(
     if arguments.serial {
         build.level = Level::Serial;
     }
-    let (mut runs, mut build_seconds) = (Vec::new(), Vec::new());
+    let mut runs = Vec::new();
+    let mut build_seconds = Vec::new();
     if !arguments.check && !arguments.rebuild {
         runs.extend(
             graph
@@ -203,19 +206,20 @@ fn build_target(
         runs.push(outputs);
         build_seconds.push(seconds);
     }
-    let (first, last) = (&runs[0], &runs[runs.len() - 1]);
+    let first = &runs[0];
+    let last = &runs[runs.len() - 1];
     let describe_output = |outputs: &Outputs, name: &OutputName| {
         let (output, path) = graph.store.get_output_tree(outputs.get(name).copied())?;
         anyhow::Ok(OutputResult { output, path })
     };
     let mut differing_outputs = BTreeMap::new();
-    let mut differing_names =
-        (build.recipe.list_output_names()).filter(|name| first.get(name) != last.get(name));
+    let mut differing_names = build
+        .recipe
+        .list_output_names()
+        .filter(|name| first.get(name) != last.get(name));
     for name in differing_names.clone() {
-        let (first_path, second_path) = (
-            describe_output(first, name)?.path,
-            describe_output(last, name)?.path,
-        );
+        let first_path = describe_output(first, name)?.path;
+        let second_path = describe_output(last, name)?.path;
         let difference = diff_trees(&first_path, &second_path)?;
         differing_outputs.insert(
             name.clone(),
@@ -234,12 +238,12 @@ fn build_target(
         name: build.recipe.name.clone(),
         action: build.compute_action_id(),
         default_output: describe_output(first, OutputName::get_default())?,
-        other_outputs: (first
+        other_outputs: first
             .keys()
             .chain(last.keys())
-            .filter(|name| !name.is_default()))
-        .map(|name| Ok((name.clone(), describe_output(first, name)?)))
-        .collect::<anyhow::Result<_>>()?,
+            .filter(|name| !name.is_default())
+            .map(|name| Ok((name.clone(), describe_output(first, name)?)))
+            .collect::<anyhow::Result<_>>()?,
         build_seconds,
         second_path: first_difference.map(|each| each.second_path.clone()),
         difference: first_difference.map(|each| each.difference.clone()),
@@ -267,7 +271,9 @@ fn start_shell(
     let plan = graph.create_plan(&build, true)?;
     context.print_progress("Run the recipe with: sh -euc \"$script\"");
     // The shell's exit code is that of the user's last command, so it is not an error.
-    (arguments.build.sandbox)
+    arguments
+        .build
+        .sandbox
         .run_with_console(
             &graph.store,
             &plan,
@@ -292,18 +298,18 @@ fn format_results(results: &[PackageResult]) -> String {
             _ if result.differing_outputs.contains_key(name) => "differs".into(),
             _ => "reproduced".into(),
         };
-        (result
+        result
             .other_outputs
             .iter()
-            .chain([(OutputName::get_default(), &result.default_output)]))
-        .map(|(name, output)| {
-            [
-                format_name(result, name),
-                format_status(name),
-                output.path.display().to_string(),
-            ]
-        })
-        .collect::<Vec<_>>()
+            .chain([(OutputName::get_default(), &result.default_output)])
+            .map(|(name, output)| {
+                [
+                    format_name(result, name),
+                    format_status(name),
+                    output.path.display().to_string(),
+                ]
+            })
+            .collect::<Vec<_>>()
     };
     let mut text = format_table(results.iter().flat_map(format_rows));
     for result in results {

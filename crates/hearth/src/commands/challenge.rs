@@ -113,7 +113,8 @@ fn format_old_sandbox_hint(recipe: &Recipe) -> Option<String> {
     let Job::Command(job) = &recipe.job else {
         return None;
     };
-    let (version, format) = (job.profile.get_version(), recipe.get_format());
+    let version = job.profile.get_version();
+    let format = recipe.get_format();
     (version < SANDBOX_VERSION || format < Format::LATEST).then(|| {
         format!(
             "the action has the earlier sandbox version {version} and format {}, whose results can depend on \
@@ -133,7 +134,8 @@ async fn challenge_package(arguments: Arguments, context: &Context) -> anyhow::R
     let package = inspection.get_package();
     let recipe = &*package.recipe;
     check_platform(recipe)?;
-    let mut task = (package.action)
+    let mut task = package
+        .action
         .and_then(|action| GraphTasks::new(&inspection.graph).create_task(action))
         .ok_or_else(|| anyhow!("{} is {}", recipe.name, package.status))
         .with_hint("challenge that dependency instead")
@@ -145,17 +147,21 @@ async fn challenge_package(arguments: Arguments, context: &Context) -> anyhow::R
         task.build.level = level;
         let mut plan = store.create_plan(&task)?;
         context.print_progress(format_args!("Fetching the inputs of {}", recipe.name));
-        (store
+        store
             .fetch_trees(&inspection.create_fetcher(), &plan.list_blobs())
-            .await)
+            .await
             .with_exit_status(ExitStatus::Unavailable)?;
         context.print_progress(format_args!("Building {}", recipe.name));
         let run_plan = |plan: &Plan| {
             tokio::task::block_in_place(|| {
-                (arguments.sandbox).run_plan(&store, plan, &Default::default())
+                arguments
+                    .sandbox
+                    .run_plan(&store, plan, &Default::default())
             })
         };
-        let bound_outputs = (package.outputs.iter())
+        let bound_outputs = package
+            .outputs
+            .iter()
             .filter(|output| get_level(output) == level)
             .filter_map(|output| Some((output.name.clone(), output.content?)))
             .collect();
@@ -207,8 +213,9 @@ async fn compare_output(
     let most_vouched = vouchers.iter().max_by_key(|(_, operators)| operators.len());
     let agreed_blob = has_agreed_content(&output.status).then(|| output.status.get_blob());
     let mut difference = None;
-    if let Some(blob) =
-        (agreed_blob.or(most_vouched.map(|(blob, _)| *blob))).filter(|blob| *blob != local_blob)
+    if let Some(blob) = agreed_blob
+        .or(most_vouched.map(|(blob, _)| *blob))
+        .filter(|blob| *blob != local_blob)
     {
         // The verdict needs only the hashes, so an output that cannot be fetched is a warning.
         match store
@@ -256,12 +263,13 @@ fn format_report(report: &Report) -> String {
     let mut text = String::new();
     for (name, comparison) in report.list_comparisons() {
         let operators = format_count(comparison.agreeing_operators.len(), "operator");
-        text += &match comparison.is_confirmed {
-            true => format!("Confirmed {name}: the local output equals that of {operators}\n"),
-            false => format!(
+        text += &if comparison.is_confirmed {
+            format!("Confirmed {name}: the local output equals that of {operators}\n")
+        } else {
+            format!(
                 "{name} is {}\nThe local output equals that of {operators}\n",
                 comparison.status
-            ),
+            )
         };
         if let Some(difference) = &comparison.difference {
             let origin = match comparison.status {

@@ -28,15 +28,17 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     let directory = context.get_directories()?.cache.join("dashboard");
     hearth_io::fs::create_directory(&directory)?;
     let state_path = directory.join(format!("{}.redb", genesis.compute_network_id()));
-    let tls = (arguments.tls_certificate_file.zip(arguments.tls_key_file)).map(
-        |(certificate_file, key_file)| TlsConfig {
+    let tls = arguments
+        .tls_certificate_file
+        .zip(arguments.tls_key_file)
+        .map(|(certificate_file, key_file)| TlsConfig {
             certificate_file,
             key_file,
-        },
-    );
+        });
     context.block_on(async {
         let listener = Listener::bind(arguments.listen, tls.as_ref())?;
-        let (url, shutdown) = (listener.get_url(), CancellationToken::new());
+        let url = listener.get_url();
+        let shutdown = CancellationToken::new();
         cancel_on_signal(&shutdown)?;
         context.print_report(&serde_json::json!({"url": url}), |_| url.clone())?;
         hearth_dashboard::serve_dashboard(log, &state_path, listener, shutdown).await

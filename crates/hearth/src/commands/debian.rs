@@ -125,11 +125,13 @@ async fn compare_binaries(arguments: CompareArguments, context: &Context) -> any
     let client = open_client(context, policy.as_deref())?;
     let channel = channel.unwrap_or_else(|| client.get_settings().channel.clone());
     let archive = arguments.archive.open_archive().await?;
-    let index = (ChannelIndex::fetch(&client, channel, release).await).map_err(|error| {
-        error
-            .downcast()
-            .map_or_else(|error| error, convert_client_error)
-    })?;
+    let index = ChannelIndex::fetch(&client, channel, release)
+        .await
+        .map_err(|error| {
+            error
+                .downcast()
+                .map_or_else(|error| error, convert_client_error)
+        })?;
     print_graph_freshness(&index.head, context);
     let comparisons = compare_channel(&index, &archive).await?;
     context.print_report(&comparisons[..], format_comparisons)?;

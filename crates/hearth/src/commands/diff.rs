@@ -57,7 +57,9 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         let package = inspection.get_resolved_package()?;
         let name = &package.recipe.name;
         let list_groups = |output| group_outputs(&inspection.graph, package, output);
-        let differing_output = (package.outputs.iter())
+        let differing_output = package
+            .outputs
+            .iter()
             .find(|output| inspection.name.output.is_default() && list_groups(output).len() > 1);
         let output = differing_output.unwrap_or(inspection.get_output());
         let list_variants = |level| {
@@ -71,13 +73,14 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
                 .into_iter()
                 .flat_map(list_variants),
         );
-        let (left_selector, right_selector) =
-            (arguments.left.as_deref(), arguments.right.as_deref());
+        let left_selector = arguments.left.as_deref();
+        let right_selector = arguments.right.as_deref();
         let fetcher = inspection.create_fetcher();
         loop {
             let lefts = select_variants(&variants, left_selector, &inspection)?;
             let rights = select_variants(&variants, right_selector, &inspection)?;
-            let (left, right) = (lefts.iter())
+            let (left, right) = lefts
+                .iter()
                 .flat_map(|left| rights.iter().map(move |right| (*left, *right)))
                 .filter(|(left, right)| {
                     right_selector.is_some() || left.group.blob != right.group.blob
@@ -119,8 +122,9 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
                 };
                 let variant_count = variants.len();
                 variants.retain(|variant| variant.group.blob != blob);
-                let has_pair =
-                    (variants.iter()).any(|variant| variant.group.blob != variants[0].group.blob);
+                let has_pair = variants
+                    .iter()
+                    .any(|variant| variant.group.blob != variants[0].group.blob);
                 if selector.is_none() && has_pair && variants.len() < variant_count {
                     continue;
                 }
@@ -152,11 +156,19 @@ fn select_variants<'a>(
         return Ok(variants.iter().collect());
     };
     let prefix = selector.to_ascii_lowercase();
-    let has_operator =
-        |variant: &&Variant| (variant.group.operators.iter()).any(|name| name.as_str() == selector);
+    let has_operator = |variant: &&Variant| {
+        variant
+            .group
+            .operators
+            .iter()
+            .any(|name| name.as_str() == selector)
+    };
     let has_prefix = |variant: &&Variant| {
         prefix.len() >= MIN_PREFIX_LENGTH
-            && (variant.group.blob).is_some_and(|blob| blob.id.to_string().starts_with(&prefix))
+            && variant
+                .group
+                .blob
+                .is_some_and(|blob| blob.id.to_string().starts_with(&prefix))
     };
     let matches = BTreeSet::from_iter(
         variants

@@ -78,7 +78,8 @@ fn create_report(mut status: ReleaseStatus, ranking: ReleaseDisputes) -> Report 
         ranking.dispute_count,
     ];
     status.blockers.append(&mut status.building);
-    (status.blockers)
+    status
+        .blockers
         .sort_by_key(|package| (Reverse(package.dependent_count), package.name.clone()));
     let blockers = status.blockers.into_iter().map(|package| Dispute {
         package,

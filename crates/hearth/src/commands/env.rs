@@ -17,8 +17,13 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let variables = (arguments.profile.export_profile(context)?).compute_shell_variables()?;
-    let values = (variables.iter()).filter_map(|(name, value)| Some((name, value.as_ref()?)));
+    let variables = arguments
+        .profile
+        .export_profile(context)?
+        .compute_shell_variables()?;
+    let values = variables
+        .iter()
+        .filter_map(|(name, value)| Some((name, value.as_ref()?)));
     if context.is_json() {
         let report =
             BTreeMap::from_iter(values.map(|(name, value)| (name, value.to_string_lossy())));

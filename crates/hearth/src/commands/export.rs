@@ -21,7 +21,9 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let generation = (arguments.profile.open_profile(context))
+    let generation = arguments
+        .profile
+        .open_profile(context)
         .and_then(|profile| profile.read_current().map_err(convert_client_error));
     let (manifest, profile_error) = match generation {
         Ok(generation) => (generation.manifest, None),
@@ -43,7 +45,9 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         return Err(error);
     }
     manifest.mark_local_builds(&mut inspection.graph);
-    let installed = (inspection.get_output().closure_id)
+    let installed = inspection
+        .get_output()
+        .closure_id
         .and_then(|id| manifest.packages.get(&id))
         .filter(|package| package.local_run.is_some());
     if inspection.get_output().status == Status::BuiltLocally && installed.is_none() {

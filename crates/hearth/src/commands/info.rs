@@ -102,9 +102,10 @@ async fn fetch_all_outputs(
             output: output.name.clone(),
         }));
     }
-    match query.roots == graph.roots {
-        true => Ok(graph),
-        false => client.fetch_graph(query).await,
+    if query.roots == graph.roots {
+        Ok(graph)
+    } else {
+        client.fetch_graph(query).await
     }
 }
 
@@ -113,7 +114,8 @@ fn describe_package<'a>(
     package: &'a PackageReport,
     store: &Store,
 ) -> Report<'a> {
-    let (recipe, metadata) = (&package.recipe, &package.package.metadata);
+    let recipe = &package.recipe;
+    let metadata = &package.package.metadata;
     let build_dependencies = recipe
         .dependencies
         .iter()
@@ -124,8 +126,11 @@ fn describe_package<'a>(
         witnesses: list_witnesses(graph, package, output),
     };
     let closure = graph.to_closure_of([&recipe.name.clone().into()]).ok();
-    let yank = (graph.find_yank(&recipe.name, &recipe.version)).or_else(|| {
-        (closure.iter().flatten()).find_map(|each| graph.find_yank(&each.name, &each.version))
+    let yank = graph.find_yank(&recipe.name, &recipe.version).or_else(|| {
+        closure
+            .iter()
+            .flatten()
+            .find_map(|each| graph.find_yank(&each.name, &each.version))
     });
     Report {
         name: &recipe.name,

@@ -91,14 +91,17 @@ impl ChangeArguments {
         let _ = rustix::thread::disable_transparent_huge_pages(true);
         let mut client = open_client(context, policy)?;
         self.sources.apply_to(client.get_settings_mut())?;
-        (options.builds_locally, options.allows_yanked) = (self.build_locally, self.allow_yanked);
+        options.builds_locally = self.build_locally;
+        options.allows_yanked = self.allow_yanked;
         let reporter = Arc::new(ProgressReporter::new(context));
         let mut report = context.block_on(async {
             let result = operation(&client, &options, reporter).await;
             result.map_err(|error| convert_install_error(error, &options))
         })?;
         print_install_report(&report, context)?;
-        let mut errors: Vec<_> = (report.skipped.drain(..))
+        let mut errors: Vec<_> = report
+            .skipped
+            .drain(..)
             .map(|skipped| {
                 (
                     skipped.packages,
@@ -154,7 +157,8 @@ fn print_install_report(report: &InstallReport, context: &Context) -> anyhow::Re
         ));
     }
     for release in &report.releases {
-        let (channel, sequence) = (&release.channel, release.sequence);
+        let channel = &release.channel;
+        let sequence = release.sequence;
         print_freshness(
             (channel, sequence),
             release.freshness,
@@ -195,7 +199,10 @@ fn print_install_report(report: &InstallReport, context: &Context) -> anyhow::Re
             DecimalBytes(report.fetched_bytes)
         ));
     }
-    let is_latest = (report.releases.iter()).all(|release| release.freshness.is_conclusive());
+    let is_latest = report
+        .releases
+        .iter()
+        .all(|release| release.freshness.is_conclusive());
     report
         .yanks
         .iter()

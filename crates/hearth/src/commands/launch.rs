@@ -22,11 +22,14 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run(arguments: Arguments, _: &Context) -> anyhow::Result<()> {
-    let (invoked_path, program_arguments) =
-        (arguments.command.split_first()).context("no launcher is named")?;
+    let (invoked_path, program_arguments) = arguments
+        .command
+        .split_first()
+        .context("no launcher is named")?;
     // The path alone selects the profile, so the caller's environment cannot select another.
     let path = fs_err::canonicalize(Path::new(invoked_path))?;
-    let (profile, program) = (Profile::from_launcher_path(&path).zip(path.file_name()))
+    let (profile, program) = Profile::from_launcher_path(&path)
+        .zip(path.file_name())
         .with_context(|| {
             format!("the launcher {path:?} is outside a profile; use a symlink, not a copy")
         })?;

@@ -58,7 +58,9 @@ async fn find_log(
 ) -> anyhow::Result<Report> {
     let package = inspection.get_resolved_package()?;
     let name = &package.recipe.name;
-    let mut runs: Vec<_> = (package.records.iter())
+    let mut runs: Vec<_> = package
+        .records
+        .iter()
         .filter(|record| record.to_vote().is_some())
         .filter_map(|record| {
             Some((
@@ -95,7 +97,8 @@ async fn find_log(
     for (operator, record) in runs.into_iter().take(MAX_ATTEMPT_COUNT) {
         match fetch_record_log(inspection, record).await {
             Ok(log) => {
-                let (action, is_success) = (package.action, is_success(record));
+                let action = package.action;
+                let is_success = is_success(record);
                 return Ok(Report {
                     package: name.clone(),
                     action,
@@ -112,11 +115,9 @@ async fn find_log(
 
 /// A build that exceeds a machine's limits leaves no record, so only the scheduler knows of it.
 async fn require_buildable(inspection: &Inspection) -> anyhow::Result<()> {
-    let (client, graph, recipe) = (
-        &inspection.client,
-        &inspection.graph,
-        &inspection.get_package().recipe,
-    );
+    let client = &inspection.client;
+    let graph = &inspection.graph;
+    let recipe = &inspection.get_package().recipe;
     let query = ReleaseQuery {
         sequence: Some(graph.release.sequence),
         package: Some(recipe.name.clone()),
@@ -148,7 +149,8 @@ async fn fetch_record_log(
             .await
             .map_err(convert_artifact_error);
     }
-    let (client, package) = (&inspection.client, inspection.get_package());
+    let client = &inspection.client;
+    let package = inspection.get_package();
     let sources = client
         .list_evidence_sources()
         .map_err(convert_client_error)?;

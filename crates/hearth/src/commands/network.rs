@@ -92,10 +92,8 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         Command::Create(arguments) => create_network(arguments, context),
         Command::Show(network) => {
             let network = context.block_on(NetworkState::fetch(&network, context))?;
-            let (mut report, domains) = (
-                serde_json::json!(network.charter),
-                network.domains.group_channels(),
-            );
+            let mut report = serde_json::json!(network.charter);
+            let domains = network.domains.group_channels();
             report["domains"] = serde_json::json!(domains);
             let mut text = toml::to_string_pretty(&network.charter)? + "\n";
             for (domain, channels) in domains {
@@ -137,7 +135,9 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
                 channel,
                 joins: join,
             };
-            (network.charter.apply_change(change.clone()))
+            network
+                .charter
+                .apply_change(change.clone())
                 .with_exit_status(ExitStatus::InvalidInput)?;
             propose_change(&network, change, &output, context)
         }

@@ -58,7 +58,9 @@ enum Command {
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let root_key_path = (arguments.root_key.context("no root key given"))
+    let root_key_path = arguments
+        .root_key
+        .context("no root key given")
         .with_hint("pass --root-key FILE")
         .with_exit_status(ExitStatus::InvalidInput)?;
     let root_key = read_key_file(&root_key_path)?;
@@ -145,12 +147,14 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
 
 fn find_operator(network: &NetworkState, root_key: &SecretKey) -> anyhow::Result<OperatorId> {
     let key = root_key.public_key();
-    (network
+    network
         .roster
         .operators
         .iter()
-        .position(|operator| operator.root_key == key))
-    .map(|index| OperatorId(index as u32))
-    .with_context(|| format!("no operator in the roster has the root key {key}"))
-    .with_hint("send that public key to the curators, who admit you with `hearth roster propose`")
+        .position(|operator| operator.root_key == key)
+        .map(|index| OperatorId(index as u32))
+        .with_context(|| format!("no operator in the roster has the root key {key}"))
+        .with_hint(
+            "send that public key to the curators, who admit you with `hearth roster propose`",
+        )
 }

@@ -24,7 +24,8 @@ pub(crate) struct Arguments {
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let profile = arguments.profile.open_profile(context)?;
-    let (packages, is_pinned) = (BTreeSet::from_iter(arguments.packages), !arguments.remove);
+    let packages = BTreeSet::from_iter(arguments.packages);
+    let is_pinned = !arguments.remove;
     let generation = set_pinned(
         &profile,
         &packages,

@@ -150,13 +150,15 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             context,
         )
         .await?;
-        (arguments.release).warn_if_reference_operator_is_dropped(
+        arguments.release.warn_if_reference_operator_is_dropped(
             (&charter, &state),
             &channel,
             context,
         );
-        let latest_sequence =
-            (state.releases.get(&channel)).map_or(0, |(_, each)| each.body.sequence);
+        let latest_sequence = state
+            .releases
+            .get(&channel)
+            .map_or(0, |(_, each)| each.body.sequence);
         let options = PublishOptions {
             supersedes_previous: !arguments.keep_previous,
             // The collection must not undo a release that was published while it was loaded.
@@ -195,9 +197,10 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         report.status = Some(logged.status.clone());
         context.print_report(&report, format_report)?;
         require_finished(&logged)?;
-        match arguments.strict {
-            true => require_accepted(&logged.status),
-            false => Ok(()),
+        if arguments.strict {
+            require_accepted(&logged.status)
+        } else {
+            Ok(())
         }
     })
 }
@@ -205,8 +208,9 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
 /// Fails if a finished release has a package that is not installable, even with a local build. A
 /// yank is the publisher's own decision, and no failure.
 fn require_accepted(status: &ReleaseStatus) -> anyhow::Result<()> {
-    let (progress, channel) = (&status.progress, &status.channel);
-    let refused_count = (progress.package_count).saturating_sub(
+    let progress = &status.progress;
+    let channel = &status.channel;
+    let refused_count = progress.package_count.saturating_sub(
         progress.installable_count + progress.needs_local_build_count + progress.yanked_count,
     );
     if refused_count == 0 {
@@ -230,7 +234,8 @@ fn format_report(
         status,
     }: &Report,
 ) -> String {
-    let (channel, sequence) = (&publication.release.channel, publication.release.sequence);
+    let channel = &publication.release.channel;
+    let sequence = publication.release.sequence;
     let packages = format_count(*package_count, "package");
     match status {
         Some(status) => format_status(status),

@@ -25,10 +25,8 @@ struct Report {
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let (profile, packages) = (
-        arguments.profile.open_profile(context)?,
-        BTreeSet::from_iter(arguments.packages),
-    );
+    let profile = arguments.profile.open_profile(context)?;
+    let packages = BTreeSet::from_iter(arguments.packages);
     let generation = remove_packages(&profile, &packages, &ProgressReporter::new(context))
         .map_err(convert_client_error)?;
     context.print_report(

@@ -165,7 +165,9 @@ async fn review_collection(arguments: &Arguments, context: &Context) -> anyhow::
     )
     .quorum_size();
     let recipes = Vec::from_iter(
-        (invalidated.iter()).map(|(index, _)| &*collection.get_graph().get_package(*index).recipe),
+        invalidated
+            .iter()
+            .map(|(index, _)| &*collection.get_graph().get_package(*index).recipe),
     );
     let fleet_seconds =
         fetch_build_seconds(&network.http, &charter.services.schedulers, &recipes).await;
@@ -187,9 +189,8 @@ fn select_targets(
     invalidated: &[(u32, u32)],
     dependent_count: usize,
 ) -> Vec<u32> {
-    let (host, get_package) = (Platform::get_host(), |index| {
-        &collection.get_graph().get_package(index).package
-    });
+    let host = Platform::get_host();
+    let get_package = |index| &collection.get_graph().get_package(index).package;
     let mut candidates: Vec<_> = invalidated
         .iter()
         .filter(|(index, _)| get_package(*index).recipe.platform == host)
@@ -271,8 +272,9 @@ async fn separate_old_failures(
     };
     let mut graph = None;
     if !query.roots.is_empty() {
-        let client =
-            (arguments.network).open_client(context, Some(report.channel.clone()), None)?;
+        let client = arguments
+            .network
+            .open_client(context, Some(report.channel.clone()), None)?;
         graph = Some(
             client
                 .fetch_graph(query)
@@ -325,10 +327,14 @@ fn estimate_work(
     fleet_seconds: &[u64],
 ) -> (f64, f64) {
     let graph = collection.get_graph();
-    let (mut finish_seconds, mut total_seconds) = (HashMap::new(), 0.0);
+    let mut finish_seconds = HashMap::new();
+    let mut total_seconds = 0.0;
     for (&(index, _), &fleet_seconds) in invalidated.iter().zip(fleet_seconds) {
-        let seconds =
-            (measured_seconds.get(&index).copied().flatten()).unwrap_or(fleet_seconds as f64);
+        let seconds = measured_seconds
+            .get(&index)
+            .copied()
+            .flatten()
+            .unwrap_or(fleet_seconds as f64);
         let inputs = graph
             .get_dependencies(index)
             .iter()

@@ -24,11 +24,9 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         &ProgressReporter::new(context),
     )
     .map_err(convert_client_error)?;
-    let (name, number, roots) = (
-        profile.get_name(),
-        generation.number,
-        &generation.manifest.roots,
-    );
+    let name = profile.get_name();
+    let number = generation.number;
+    let roots = &generation.manifest.roots;
     warn_of_yanks(&generation.manifest, context)?;
     let packages: Vec<_> = roots.keys().collect();
     let report = serde_json::json!({"profile": name, "generation": number, "packages": packages});

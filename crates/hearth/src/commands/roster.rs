@@ -55,7 +55,9 @@ fn propose_update(
 ) -> anyhow::Result<()> {
     let roster_file = RosterFile::read(file)?;
     let network = context.block_on(NetworkState::fetch(network, context))?;
-    let policy = &(network.charter).to_single_seed(network.charter.services.target_policy);
+    let policy = &network
+        .charter
+        .to_single_seed(network.charter.services.target_policy);
     let (update, plans, deferred_count) = roster_file.create_update(&network.roster, policy)?;
     for plan in plans {
         context.print_progress(format_args!(
@@ -91,7 +93,8 @@ fn format_roster(roster: &Roster) -> String {
             .iter()
             .map(|(platform, weight)| format!("{platform}={weight}"));
         let weights = weights.reduce(|left, right| format!("{left} {right}"));
-        let (name, key) = (operator.name.to_string(), operator.root_key.to_string());
+        let name = operator.name.to_string();
+        let key = operator.root_key.to_string();
         [
             id.to_string(),
             name,

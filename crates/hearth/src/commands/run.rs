@@ -85,7 +85,10 @@ pub(super) fn run_program(
         enclosing.export_links(&())?;
         enclosing.pin_current()
     };
-    let (generation, enclosing_pin) = (enclosing.as_ref().map(pin_generation).transpose())
+    let (generation, enclosing_pin) = enclosing
+        .as_ref()
+        .map(pin_generation)
+        .transpose()
         .map_err(convert_client_error)?
         .unzip();
     let view = match &generation {
@@ -114,7 +117,8 @@ fn resolve_program(
     if program.as_encoded_bytes().contains(&b'/') {
         return program.into();
     }
-    let (view, store) = (View::new(manifest, Some(root)), profile.get_store());
+    let view = View::new(manifest, Some(root));
+    let store = profile.get_store();
     let has_program = |directory: PathBuf| directory.join(&program).symlink_metadata().is_ok();
     let mut closure = view.packages[..view.primary_count].iter();
     match closure.find(|package| {

@@ -36,7 +36,8 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             let head = client
                 .fetch_graph_with_recency(Query::new(channel.clone(), []), recency)
                 .await?;
-            let (sources, platform) = (client.list_evidence_sources()?, Platform::get_host());
+            let sources = client.list_evidence_sources()?;
+            let platform = Platform::get_host();
             let result =
                 search_release(client.get_http(), &sources, &head.release, &platform, text).await;
             Ok((head, result.map_err(ClientError::Evidence)?))

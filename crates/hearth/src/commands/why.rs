@@ -42,7 +42,8 @@ struct Report {
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let inspection = context.block_on(arguments.package.inspect_package(context))?;
-    let (graph, package) = (&inspection.graph, inspection.get_package());
+    let graph = &inspection.graph;
+    let package = inspection.get_package();
     if !graph.has_all_votes && package.action.is_some() {
         context.print_warning(format_args!(
             "the log did not confirm the votes in the evidence of {}, so there may be more",
@@ -63,7 +64,10 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         checkpoint_size: graph.checkpoint.checkpoint.size,
         explanation: explain_output(graph, package, inspection.get_output()),
         action_count: graph.packages.len(),
-        imported_packages: (graph.packages.iter().map(|each| &each.recipe))
+        imported_packages: graph
+            .packages
+            .iter()
+            .map(|each| &each.recipe)
             .filter(|recipe| {
                 matches!(recipe.job, Job::Import(_)) && recipe.name != package.recipe.name
             })
@@ -73,7 +77,10 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             .list_waived()
             .map(|package| package.recipe.name.clone())
             .collect(),
-        locally_built_outputs: (graph.to_closure().into_iter().flatten())
+        locally_built_outputs: graph
+            .to_closure()
+            .into_iter()
+            .flatten()
             .filter(|each| each.is_built_locally)
             .map(|each| OutputRef {
                 package: each.name,
@@ -161,7 +168,12 @@ fn format_explanation(explanation: &Explanation, inspection: &Inspection) -> Str
             .action
             .map(|action| create_row("action", action.to_string())),
     );
-    rows.extend((explanation.yank.iter()).map(|yank| create_row("yanked", yank.message.clone())));
+    rows.extend(
+        explanation
+            .yank
+            .iter()
+            .map(|yank| create_row("yanked", yank.message.clone())),
+    );
     if explanation.level == Level::Serial {
         rows.push(create_row(
             "level",

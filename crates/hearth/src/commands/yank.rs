@@ -61,10 +61,14 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         let (network, publisher) = arguments.publisher.connect(context)?;
         let channel = require_channel(arguments.channel.clone(), &network.fetch_heads().await?.0)?;
         let client =
-            (arguments.publisher.network).open_client(context, Some(channel.clone()), None)?;
-        let keys = match arguments.undo {
-            true => list_withdrawals(&arguments, &channel, &client, context).await?,
-            false => list_keys(&list_targets(&arguments, &channel, &client).await?),
+            arguments
+                .publisher
+                .network
+                .open_client(context, Some(channel.clone()), None)?;
+        let keys = if arguments.undo {
+            list_withdrawals(&arguments, &channel, &client, context).await?
+        } else {
+            list_keys(&list_targets(&arguments, &channel, &client).await?)
         };
         let request = Advisory {
             channel,
@@ -80,7 +84,10 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             ..request.clone()
         }));
         for advisory in &advisories {
-            (publisher.publish_advisory(advisory.clone()).await).map_err(convert_publish_error)?;
+            publisher
+                .publish_advisory(advisory.clone())
+                .await
+                .map_err(convert_publish_error)?;
         }
         Ok(Report {
             request,
@@ -112,9 +119,13 @@ fn format_report(
 }
 
 fn list_keys(targets: &[YankTarget]) -> AdvisoryKeys {
-    (targets.iter())
+    targets
+        .iter()
         .flat_map(|target| {
-            (target.yank_versions.iter()).map(|version| (target.package.clone(), version.clone()))
+            target
+                .yank_versions
+                .iter()
+                .map(|version| (target.package.clone(), version.clone()))
         })
         .collect()
 }
@@ -134,9 +145,10 @@ async fn list_withdrawals(
     let is_named = |yank: &Advisory| {
         yank.package == arguments.package && yank.version == arguments.package_version
     };
-    let targets = match graph.advisories.values().any(is_named) {
-        true => vec![create_version_target(arguments)],
-        false => list_targets(arguments, channel, client).await?,
+    let targets = if graph.advisories.values().any(is_named) {
+        vec![create_version_target(arguments)]
+    } else {
+        list_targets(arguments, channel, client).await?
     };
     let mut keys = list_keys(&targets);
     for yank in graph.advisories.values() {
@@ -146,7 +158,7 @@ async fn list_withdrawals(
             scope => scope,
         };
         let is_file_yank = matches!(scope, YankScope::File(_));
-        let covers_target = (targets.iter()).any(|each| {
+        let covers_target = targets.iter().any(|each| {
             yank.covers_output(
                 &each.package,
                 &each.recipe_version,

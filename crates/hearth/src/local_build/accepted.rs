@@ -36,7 +36,8 @@ impl AcceptedOutputs {
         context: &Context,
     ) -> anyhow::Result<Option<Self>> {
         let network = arguments.connect(context)?;
-        let (charter, state) = (tokio::time::timeout(LOG_TIMEOUT, network.fetch_heads()).await)
+        let (charter, state) = tokio::time::timeout(LOG_TIMEOUT, network.fetch_heads())
+            .await
             .context("the log does not answer")??;
         let channel = network.select_channel(channel, &charter, context)?;
         if !state.releases.contains_key(&channel) {
@@ -84,7 +85,8 @@ fn index_by_local_action(
 ) -> HashMap<ActionId, BTreeMap<OutputName, Content>> {
     let first_package = collection.get_graph().get_packages().first();
     let domain = first_package.and_then(|each| each.recipe.get_domain());
-    let (mut actions, mut closures) = (HashMap::<_, BTreeMap<_, _>>::new(), HashMap::new());
+    let mut actions = HashMap::<_, BTreeMap<_, _>>::new();
+    let mut closures = HashMap::new();
     for package in &graph.packages {
         let recipe = package.package.to_domain(domain.unwrap_or_default()).recipe;
         let get_closure = |input: &OutputRef| closures.get(input).copied();

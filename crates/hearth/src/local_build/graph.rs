@@ -104,7 +104,8 @@ impl<'a> GraphBuild<'a> {
         context: &'a Context,
     ) -> anyhow::Result<Self> {
         let indexes = collection.get_graph().list_build_graph(targets);
-        let (mut used_outputs, mut sources) = (BTreeSet::new(), HashSet::new());
+        let mut used_outputs = BTreeSet::new();
+        let mut sources = HashSet::new();
         for &index in &indexes {
             let recipe = &collection.get_graph().get_package(index).recipe;
             check_platform(recipe)?;
@@ -145,7 +146,9 @@ impl<'a> GraphBuild<'a> {
         build_target: impl Fn(Build) -> Result<T, BuildError> + Sync,
     ) -> GraphResults<T> {
         let graph = self.collection.get_graph();
-        let mut missing_counts: HashMap<_, _> = (self.indexes.iter())
+        let mut missing_counts: HashMap<_, _> = self
+            .indexes
+            .iter()
             .map(|&index| (index, graph.get_dependencies(index).len()))
             .collect();
         let mut ready: BTreeSet<_> = self
@@ -163,14 +166,16 @@ impl<'a> GraphBuild<'a> {
                 .collect(),
         };
         let (sender, receiver) = mpsc::channel();
-        let (job_count, mut running_count) = (self.get_job_count(), 0);
+        let job_count = self.get_job_count();
+        let mut running_count = 0;
         std::thread::scope(|scope| {
             loop {
                 while running_count < job_count
                     && !self.cancel.is_cancelled()
                     && let Some(index) = ready.pop_first()
                 {
-                    let (sender, build_target) = (&sender, &build_target);
+                    let sender = &sender;
+                    let build_target = &build_target;
                     let visit = std::panic::AssertUnwindSafe(move || {
                         self.visit_package(index, build_target)
                     });
@@ -232,7 +237,8 @@ impl<'a> GraphBuild<'a> {
             .contains(&index)
             .then(|| build_target(build.clone()))
             .transpose()?;
-        let used_outputs: Vec<_> = (recipe.list_output_names())
+        let used_outputs: Vec<_> = recipe
+            .list_output_names()
             .map(|name| OutputRef {
                 package: recipe.name.clone(),
                 output: name.clone(),
@@ -284,7 +290,9 @@ impl<'a> GraphBuild<'a> {
                 .store
                 .find_outputs(action, build.level)?
                 .is_some_and(|outputs| {
-                    (contents.iter()).all(|(name, content)| outputs.get_content(name) == *content)
+                    contents
+                        .iter()
+                        .all(|(name, content)| outputs.get_content(name) == *content)
                 });
             if !is_stored {
                 self.context.print_progress(format_args!(
@@ -343,9 +351,10 @@ impl<'a> GraphBuild<'a> {
         );
         drop(resolution);
         let task = task.context("a dependency is not built")?;
-        let plan = match is_first_run {
-            true => self.store.create_plan(&task)?,
-            false => self.store.create_independent_plan(&task)?,
+        let plan = if is_first_run {
+            self.store.create_plan(&task)?
+        } else {
+            self.store.create_independent_plan(&task)?
         };
         let mut other_blobs = Vec::new();
         for blob in plan.list_blobs() {
@@ -357,17 +366,15 @@ impl<'a> GraphBuild<'a> {
         if let Some(fetcher) = &self.source_fetcher {
             let sources =
                 Vec::from_iter(other_blobs.extract_if(.., |blob| self.sources.contains(blob)));
-            (self
-                .runtime
-                .block_on(self.store.fetch_trees(fetcher, &sources)))
-            .with_exit_status(ExitStatus::Unavailable)?;
+            self.runtime
+                .block_on(self.store.fetch_trees(fetcher, &sources))
+                .with_exit_status(ExitStatus::Unavailable)?;
         }
         if let Some(Some(accepted)) = self.accepted.get() {
-            (self
-                .runtime
-                .block_on(self.store.fetch_trees(&accepted.fetcher, &other_blobs)))
-            .with_hint("add --no-fetch to build the dependencies here")
-            .with_exit_status(ExitStatus::Unavailable)?;
+            self.runtime
+                .block_on(self.store.fetch_trees(&accepted.fetcher, &other_blobs))
+                .with_hint("add --no-fetch to build the dependencies here")
+                .with_exit_status(ExitStatus::Unavailable)?;
         }
         Ok(plan)
     }
@@ -378,7 +385,8 @@ impl<'a> GraphBuild<'a> {
         build: &Build,
         is_first_run: bool,
     ) -> Result<(Outputs, f64), BuildError> {
-        let (name, suffix) = (&build.recipe.name, if is_first_run { "" } else { " again" });
+        let name = &build.recipe.name;
+        let suffix = if is_first_run { "" } else { " again" };
         self.context
             .print_progress(format_args!("Building {name}{suffix}"));
         let plan = self.create_plan(build, is_first_run)?;

@@ -48,7 +48,9 @@ pub(crate) fn open_local_store(context: &Context) -> anyhow::Result<LocalStore> 
 }
 
 pub(crate) fn check_platform(recipe: &Recipe) -> anyhow::Result<()> {
-    let (name, platform, host) = (&recipe.name, &recipe.platform, Platform::get_host());
+    let name = &recipe.name;
+    let platform = &recipe.platform;
+    let host = Platform::get_host();
     if *platform != host {
         let error = anyhow::anyhow!("{name} is for {platform}, and this machine is {host}");
         return Err(ExitStatus::InvalidInput.wrap_error(error));
@@ -65,7 +67,8 @@ impl SandboxArguments {
         console: Console<'_>,
         options: &RunOptions<'_>,
     ) -> anyhow::Result<LocalOutcome> {
-        let (defaults, needs) = (Limits::default(), plan.get_needs());
+        let defaults = Limits::default();
+        let needs = plan.get_needs();
         let limits = &match &self.limits_file {
             Some(path) => hearth_io::load_toml(path)?,
             None => Limits {

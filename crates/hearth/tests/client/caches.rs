@@ -15,7 +15,8 @@ fn one_setting_makes_a_builder_serve_the_fleet_and_its_loss_stops_no_build() {
     let index = network.devnet.list_indexes(Role::Builder)[0];
     let node = &mut network.devnet.nodes[index];
     node.kill();
-    (node.config).extend(toml::toml! { serve_cache.listen = "127.0.0.1:0" });
+    node.config
+        .extend(toml::toml! { serve_cache.listen = "127.0.0.1:0" });
     node.start().unwrap();
     let served = BlobDirectory::open_read_only(node.get_data_directory().join("served"));
     let publish_version = |network: &TestNetwork, version: &str| {
@@ -24,7 +25,8 @@ fn one_setting_makes_a_builder_serve_the_fleet_and_its_loss_stops_no_build() {
             format_recipe("app", "1", &["library"], ""),
         ]);
     };
-    let (deadline, mut version) = (Instant::now() + TIMEOUT, 0);
+    let deadline = Instant::now() + TIMEOUT;
+    let mut version = 0;
     while served.list_ids().unwrap_or_default().is_empty() {
         assert!(Instant::now() < deadline, "no input reached the cache");
         std::thread::sleep(Duration::from_secs(2));

@@ -402,7 +402,11 @@ fn operator_page_has_every_build_and_the_state_of_each_machine() {
     ));
     network.publish(&recipes);
     let paths = Vec::from_iter(
-        (network.devnet.operators.iter()).map(|operator| format!("/operators/{}", operator.name)),
+        network
+            .devnet
+            .operators
+            .iter()
+            .map(|operator| format!("/operators/{}", operator.name)),
     );
     let pages = Vec::from_iter(
         paths
@@ -425,10 +429,8 @@ fn operator_page_has_every_build_and_the_state_of_each_machine() {
 
     // A record that is not its operator's first is contradicted too.
     for contents in ["first", "second"] {
-        let (action, nar) = (
-            get_action(&network, "library0"),
-            Tree::from_contents(contents).to_nar(),
-        );
+        let action = get_action(&network, "library0");
+        let nar = Tree::from_contents(contents).to_nar();
         append_record(&network, index, action, nar, |blob| Outcome::Success {
             outputs: blob.into(),
         });

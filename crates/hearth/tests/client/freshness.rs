@@ -81,7 +81,8 @@ fn idle_log_is_cosigned_again_and_mirrors_follow() {
         let release = &network.run_json("install data")["releases"][0];
         ["checkpoint_size", "cosigned_at"].map(|field| release[field].as_u64().unwrap())
     };
-    let (mut previous, deadline) = (fetch_checkpoint(), Instant::now() + Duration::from_secs(30));
+    let mut previous = fetch_checkpoint();
+    let deadline = Instant::now() + Duration::from_secs(30);
     loop {
         std::thread::sleep(Duration::from_millis(500));
         let [size, time] = fetch_checkpoint();
@@ -119,7 +120,8 @@ fn waiting_for_a_superseded_release_fails_unless_it_was_built() {
 
 #[test]
 fn inspection_answers_from_the_network_of_the_trust_file() {
-    let (network, other_network) = (TestNetwork::start(), TestNetwork::start());
+    let network = TestNetwork::start();
+    let other_network = TestNetwork::start();
     network.publish(&[format_recipe("data", "1", &[], "")]);
     other_network.publish(&[format_recipe("data", "2", &[], "")]);
     let mut command = network.create_command("--json why data --channel stable");

@@ -152,7 +152,8 @@ impl TestNetwork {
     }
 
     fn start_with_policy(operator_count: usize, target_policy: DrawPolicy) -> Self {
-        let (workspace, runtime) = (Workspace::new(), tokio::runtime::Runtime::new().unwrap());
+        let workspace = Workspace::new();
+        let runtime = tokio::runtime::Runtime::new().unwrap();
         let options = DevnetOptions {
             replica_count: 1,
             mirror_count: 1,

@@ -45,10 +45,8 @@ pub(crate) fn get_action(network: &TestNetwork, package: &str) -> ActionId {
 
 /// Returns the mirror's file of each variant of `output`. An upload may follow its record.
 pub(crate) fn wait_for_variants(network: &TestNetwork, output: &str) -> Vec<PathBuf> {
-    let (report, deadline) = (
-        network.run_json(&format!("why {output}")),
-        Instant::now() + Duration::from_secs(60),
-    );
+    let report = network.run_json(&format!("why {output}"));
+    let deadline = Instant::now() + Duration::from_secs(60);
     let wait_for_file = |group: &serde_json::Value| {
         let id = group["blob"]["id"].as_str().unwrap();
         let path = network
@@ -77,7 +75,8 @@ pub(crate) fn append_record(
     create_outcome: fn(BlobRef) -> Outcome,
 ) {
     let genesis = &network.devnet.genesis;
-    let (blob, key) = (BlobRef::from_nar(&nar), read_builder_key(network, index));
+    let blob = BlobRef::from_nar(&nar);
+    let key = read_builder_key(network, index);
     let body = Record::new(action, Level::Base, create_outcome(blob));
     let authorization = UploadAuthorization::sign(&genesis.compute_network_id(), &key, blob);
     let record = Signed::new(&genesis.compute_network_id(), &key, body);
@@ -174,7 +173,8 @@ fn dispute_is_ranked_explained_and_compared() {
 
     for name in ["stamp", "noise", "race"] {
         let report = network.run_json(&format!("diff {name}"));
-        let (left, right) = (&report["left"], &report["right"]);
+        let left = &report["left"];
+        let right = &report["right"];
         assert_eq!(left["level"], right["level"], "{report}");
         assert_ne!(left["operators"], right["operators"], "{report}");
     }
@@ -349,7 +349,8 @@ async fn schedule_only_package(network: &TestNetwork) {
 fn log_of_a_successful_run_needs_its_builders_signature() {
     let network = TestNetwork::start();
     network.publish(&[format_recipe("lib", "1", &[], "")]);
-    let (genesis, action) = (&network.devnet.genesis, get_action(&network, "lib"));
+    let genesis = &network.devnet.genesis;
+    let action = get_action(&network, "lib");
     let uploader = Uploader::new(
         hearth_io::build_client(&Default::default()).unwrap(),
         genesis,
@@ -369,10 +370,8 @@ fn log_of_a_successful_run_needs_its_builders_signature() {
         ));
         result.map_err(|error| error.get_status().map(|status| status.as_u16()))
     };
-    let ([key, other_key], stranger) = (
-        [1, 2].map(|index| read_builder_key(&network, index)),
-        SecretKey::generate(),
-    );
+    let [key, other_key] = [1, 2].map(|index| read_builder_key(&network, index));
+    let stranger = SecretKey::generate();
     assert_eq!(
         upload_log(&other_key, &key, b"framed".into()),
         Err(Some(403))

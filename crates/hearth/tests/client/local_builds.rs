@@ -183,7 +183,7 @@ fn waiver_replaces_a_local_build_unless_another_one_needs_it() {
 fn the_next_waiver_applies_if_no_source_has_a_variant() {
     let mut network = TestNetwork::start_with_operators(OPERATOR_COUNT);
     network.publish(&[skip_serial(&format_recipe("library", "1", &[], UNIQUE))]);
-    let waivers = (network.devnet.operators.iter()).map(|operator| {
+    let waivers = network.devnet.operators.iter().map(|operator| {
         format!(
             "[[waivers]]\nroot_key = '{}'\n",
             operator.root_key.public_key()

@@ -180,7 +180,8 @@ fn serve_paths() -> (String, mpsc::Receiver<String>) {
 
 #[test]
 fn commands_download_only_the_sources_that_they_need() {
-    let (network, (url, requests)) = (TestNetwork::start(), serve_paths());
+    let network = TestNetwork::start();
+    let (url, requests) = serve_paths();
     let format_import = |name, (file, sha256)| {
         format!(
             "[[package]]\nname = '{name}'\nimport = {{ url = '{url}/{file}', sha256 = '{sha256}' }}\n"
@@ -237,7 +238,8 @@ fn commands_download_only_the_sources_that_they_need() {
 
 #[test]
 fn new_version_never_takes_the_released_source_of_its_old_digest() {
-    let (network, (url, _requests)) = (TestNetwork::start(), serve_paths());
+    let network = TestNetwork::start();
+    let (url, _requests) = serve_paths();
     let dead_url = &network.devnet.genesis.services.mirror_urls[0];
     let format_import = |version, url: &str, file| {
         let sha256 = FILES[0].1;
@@ -267,7 +269,8 @@ fn new_version_never_takes_the_released_source_of_its_old_digest() {
 fn publish_does_not_undo_a_release_that_arrives_during_its_downloads() {
     let network = TestNetwork::start();
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let (address, (content, sha256)) = (listener.local_addr().unwrap(), FILES[0]);
+    let address = listener.local_addr().unwrap();
+    let (content, sha256) = FILES[0];
     network.write_file(
         "slow/all.toml",
         format!("[[package]]\nname = 'data'\nimport = {{ url = 'http://{address}/', sha256 = '{sha256}' }}\n"),

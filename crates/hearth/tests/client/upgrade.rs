@@ -88,7 +88,10 @@ fn upgrade_downloads_deltas_of_roots_and_dependencies() {
             format_recipe("lua", "5.4", &["libc"], "output_bytes = 400000"),
         ]);
         let report = network.run_json(command);
-        (report["sources"].as_array().unwrap().iter())
+        report["sources"]
+            .as_array()
+            .unwrap()
+            .iter()
             .map(|source| source["byte_count"].as_u64().unwrap())
             .sum::<u64>()
     };
@@ -238,7 +241,8 @@ fn installed_version_does_not_exempt_another_build_from_its_yank() {
 
 #[test]
 fn yanks_of_a_profile_stay_with_its_network() {
-    let (network, other_network) = (TestNetwork::start(), TestNetwork::start());
+    let network = TestNetwork::start();
+    let other_network = TestNetwork::start();
     network.publish(&list_sample_recipes("2.36"));
     other_network.publish(&list_sample_recipes("2.36"));
     let other_trust_path = other_network.get_path("network/trust.toml");

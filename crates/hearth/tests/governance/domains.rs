@@ -16,7 +16,10 @@ fn run_json(workspace: &Workspace, arguments: &str) -> Value {
 fn set_publisher(workspace: &Workspace, channel: &str, signer: &str) {
     let mut charter: toml::Table = workspace.run("network show").parse().unwrap();
     let keys = vec![workspace.run(&format!("key show {NEW_KEY_FILE}"))];
-    (charter["channels"].as_table_mut().unwrap()).insert(channel.to_owned(), keys.into());
+    charter["channels"]
+        .as_table_mut()
+        .unwrap()
+        .insert(channel.to_owned(), keys.into());
     workspace.write_file("charter.toml", &charter.to_string());
     workspace.run("network propose charter.toml --output proposal.json");
     submit_proposal(workspace, &[signer]);

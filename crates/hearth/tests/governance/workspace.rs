@@ -28,12 +28,12 @@ impl Workspace {
 
     pub(crate) fn create_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_hearth"));
-        (command
+        command
             .args(arguments.split_whitespace())
-            .current_dir(self.directory.path()))
-        .env("HEARTH_HOME", self.get_path("home"))
-        .env("HEARTH_TRUST_FILE", "network/trust.toml")
-        .env("TMPDIR", self.directory.path());
+            .current_dir(self.directory.path())
+            .env("HEARTH_HOME", self.get_path("home"))
+            .env("HEARTH_TRUST_FILE", "network/trust.toml")
+            .env("TMPDIR", self.directory.path());
         command
     }
 

@@ -24,14 +24,19 @@ impl Trial<'_> {
     /// Returns the index in the workload of the package that a scheduled action builds.
     pub(super) fn find_package(&self, action: &ActionId) -> Result<usize> {
         let state = &self.world.log.state;
-        let origin = (state.get_action(action)?.and_then(|action| action.origin))
+        let origin = state
+            .get_action(action)?
+            .and_then(|action| action.origin)
             .with_context(|| format!("action {action} is not scheduled"))?;
-        (self.world.workload).find_package(state.get_package(&origin.package)?.recipe.name.as_str())
+        self.world
+            .workload
+            .find_package(state.get_package(&origin.package)?.recipe.name.as_str())
     }
 
     /// Returns the package and a description of each piece of work that can finish and has not.
     fn list_unfinished_work(&self) -> Result<Vec<(usize, String)>> {
-        let (state, workload) = (&self.world.log.state, self.world.workload);
+        let state = &self.world.log.state;
+        let workload = self.world.workload;
         let mut work = Vec::new();
         for id in state.list_open_actions() {
             let action = state.get_action(id)?.context("an open action has no row")?;
@@ -53,10 +58,8 @@ impl Trial<'_> {
                 .iter()
                 .zip(graph.get_packages())
             {
-                let (derivation, index) = (
-                    state.get_derivation(id)?,
-                    workload.find_package(package.recipe.name.as_str())?,
-                );
+                let derivation = state.get_derivation(id)?;
+                let index = workload.find_package(package.recipe.name.as_str())?;
                 let mut blobs = derivation
                     .outputs
                     .values()
@@ -101,8 +104,11 @@ impl Trial<'_> {
         );
         workload.mark_dependents(&mut can_be_local);
         let builds = packages.iter().flat_map(|&package| {
-            let (graph, can_be_local) = (workload.compute_build_graph(&[package]), &can_be_local);
-            (graph.into_iter()).filter(move |index| *index == package || can_be_local[*index])
+            let graph = workload.compute_build_graph(&[package]);
+            let can_be_local = &can_be_local;
+            graph
+                .into_iter()
+                .filter(move |index| *index == package || can_be_local[*index])
         });
         Ok(self.sum_cpu_ms(builds.chain(workload.compute_build_graph(&packages))))
     }
@@ -136,7 +142,8 @@ impl Trial<'_> {
         });
         let bound_ms =
             BASE_BOUND_MS + WORK_FACTOR * self.compute_remaining_work_ms()? / slowest_speed;
-        let (healed_at, mut planned_at) = (self.world.now, self.world.now);
+        let healed_at = self.world.now;
+        let mut planned_at = self.world.now;
         loop {
             self.world.advance_to(self.world.now + CHECK_INTERVAL_MS)?;
             if let Some(violation) = self
@@ -156,10 +163,8 @@ impl Trial<'_> {
                 self.world.now < planned_at + HANDOVER_LIMIT_MS,
                 "no node that can do every duty has planned since {planned_at} ms"
             );
-            let (work, elapsed_ms) = (
-                self.list_unfinished_work()?,
-                (self.world.now - healed_at) as f64,
-            );
+            let work = self.list_unfinished_work()?;
+            let elapsed_ms = (self.world.now - healed_at) as f64;
             let Some((index, description)) = work.first() else {
                 return Ok(elapsed_ms / bound_ms);
             };

@@ -29,7 +29,8 @@ impl Trial<'_> {
     }
 
     fn draw_false_result(&mut self) -> RunResult {
-        let (error, outputs) = (self.draw_error(), BlobRef::from_nar(b"unrecorded").into());
+        let error = self.draw_error();
+        let outputs = BlobRef::from_nar(b"unrecorded").into();
         self.draw_item(&[
             error,
             RunResult::LimitExceeded("scripted".to_owned()),
@@ -61,9 +62,10 @@ impl Trial<'_> {
 
     /// Until `until`, each new run of the machine hangs or ends with `result`.
     fn break_machine(&mut self, key: KeyIndex, result: RunResult, until: Millis) {
-        let fault = match self.rng.random_ratio(1, 4) {
-            true => RunFault::Hang,
-            false => RunFault::End(result),
+        let fault = if self.rng.random_ratio(1, 4) {
+            RunFault::Hang
+        } else {
+            RunFault::End(result)
         };
         self.trace_step(format_args!("{fault:?} on {key:?} until {until}"));
         self.world.builders[key.0 as usize].run_fault = Some((fault, until));
@@ -106,10 +108,8 @@ impl Trial<'_> {
 
     /// Refuses the connections to `node` from anyone, or those between it and other schedulers in one direction.
     fn cut_connections(&mut self, node: NodeIndex, until: Millis) {
-        let (own, other) = (
-            Endpoint::Scheduler(node),
-            Endpoint::Scheduler(self.draw_node()),
-        );
+        let own = Endpoint::Scheduler(node);
+        let other = Endpoint::Scheduler(self.draw_node());
         let peers = (0..self.world.options.scheduler_count).map(Endpoint::Scheduler);
         let connections = match self.rng.random_range(0..5) {
             0 => vec![(None, own)],
@@ -128,11 +128,14 @@ impl Trial<'_> {
 
     pub(super) fn inject_extended_fault(&mut self) {
         let until = self.world.now + self.rng.random_range(1..=MAX_FAULT_MS);
-        let (key, node, error) = (self.draw_machine(), self.draw_node(), self.draw_error());
+        let key = self.draw_machine();
+        let node = self.draw_node();
+        let error = self.draw_error();
         let fault = &self.world.builders[key.0 as usize].run_fault;
-        match self.rng.random() || matches!(fault, Some((_, NEVER))) {
-            true => self.cut_connections(node, until),
-            false => self.break_machine(key, error, until),
+        if self.rng.random() || matches!(fault, Some((_, NEVER))) {
+            self.cut_connections(node, until)
+        } else {
+            self.break_machine(key, error, until)
         }
     }
 
@@ -145,7 +148,8 @@ impl Trial<'_> {
         for operator in 0..self.world.workload.fleet.operators.len() {
             let keys = self.list_machines(operator);
             if keys.len() > 1 && self.rng.random() {
-                let (key, error) = (self.draw_item(&keys), self.draw_error());
+                let key = self.draw_item(&keys);
+                let error = self.draw_error();
                 match self.has_machine_cuts.then(|| self.rng.random_range(0..8)) {
                     Some(0) => self.cut_link([Endpoint::Machine(key), Endpoint::Log], NEVER),
                     Some(1) => self.cut_link([Endpoint::Machine(key), Endpoint::Mirrors], NEVER),

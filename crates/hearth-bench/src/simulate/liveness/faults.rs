@@ -29,7 +29,8 @@ impl Trial<'_> {
             world.nodes[usize::from(index)].own_state = Some(state);
             world.read_log(index)?;
         }
-        let (workload, jitter_ms) = (world.workload, world.network.jitter_ms);
+        let workload = world.workload;
+        let jitter_ms = world.network.jitter_ms;
         self.trace_step(format_args!(
             "{} schedulers, jitter {jitter_ms} ms",
             self.world.nodes.len()
@@ -109,7 +110,9 @@ impl Trial<'_> {
             3_000
         };
         let duration_ms = self.rng.random_range(1..=max_ms);
-        let (key, node, link) = (self.draw_machine(), self.draw_node(), self.draw_link());
+        let key = self.draw_machine();
+        let node = self.draw_node();
+        let link = self.draw_link();
         let until = self.world.now + duration_ms;
         match self.rng.random_range(0..13) {
             0..=2 => self.cut_link(link, until),
@@ -158,16 +161,22 @@ impl Trial<'_> {
     /// Removes some reproducible outputs from every mirror and builder. The others are kept on three
     /// mirrors, which a minority of failures does not lose.
     fn lose_outputs(&mut self) -> Result<()> {
-        let (share, mut rng) = (self.rng.random::<f64>(), self.rng.clone());
-        let (workload, mut lost_names) = (self.world.workload, Vec::new());
+        let share = self.rng.random::<f64>();
+        let mut rng = self.rng.clone();
+        let workload = self.world.workload;
+        let mut lost_names = Vec::new();
         for entry in &self.world.log.entries {
             let Some(binding) = entry.to_binding() else {
                 continue;
             };
             let index = self.find_package(&binding.action)?;
-            let is_reproducible = (workload.compute_build_graph(&[index]).into_iter())
+            let is_reproducible = workload
+                .compute_build_graph(&[index])
+                .into_iter()
                 .all(|index| workload.packages[index].is_deterministic());
-            if let Some(blob) = (binding.outputs.get(OutputName::get_default()))
+            if let Some(blob) = binding
+                .outputs
+                .get(OutputName::get_default())
                 .and_then(|content| content.get_blob())
                 && is_reproducible
                 && rng.random_bool(share)
@@ -202,7 +211,8 @@ impl Trial<'_> {
     pub(super) fn inject_permanent_faults(&mut self) -> Result<()> {
         self.world.advance_to(self.world.now + MAX_FAULT_MS)?;
         let healthy_node = self.draw_node();
-        let (node, link) = (self.draw_node(), self.draw_link());
+        let node = self.draw_node();
+        let link = self.draw_link();
         if node != healthy_node {
             self.fail_node(node, NEVER);
         }
@@ -215,7 +225,8 @@ impl Trial<'_> {
         }
         let share = self.rng.random::<f64>();
         for operator in self.list_dispensable_operators() {
-            let (is_lost, kind) = (self.rng.random_bool(share), self.rng.random_range(0..4));
+            let is_lost = self.rng.random_bool(share);
+            let kind = self.rng.random_range(0..4);
             for key in (0..self.world.builders.len() as u32).map(KeyIndex) {
                 if !is_lost || self.world.builders[key.0 as usize].operator.0 as usize != operator {
                     continue;

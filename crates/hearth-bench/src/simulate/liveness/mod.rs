@@ -63,15 +63,18 @@ pub struct LivenessReport {
 impl LivenessCommand {
     pub fn run(&self) -> Result<ExitCode> {
         let report = check_liveness(self);
-        (self.report).write_report(&report, report.violations.violation_count)
+        self.report
+            .write_report(&report, report.violations.violation_count)
     }
 }
 
 fn check_liveness(command: &LivenessCommand) -> LivenessReport {
-    let (first_seed, seed_count) = (command.first_seed, command.seed_count);
+    let first_seed = command.first_seed;
+    let seed_count = command.seed_count;
     let seeds = (first_seed..first_seed.saturating_add(seed_count)).into_par_iter();
     let results: Vec<_> = seeds.map(|seed| (seed, run_seed(seed, command))).collect();
-    let (mut ratios, mut violations) = (Vec::new(), Violations::default());
+    let mut ratios = Vec::new();
+    let mut violations = Violations::default();
     for (seed, result) in results {
         match result {
             Ok(ratio) => ratios.push(ratio),

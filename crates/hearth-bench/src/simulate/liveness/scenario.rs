@@ -40,9 +40,10 @@ pub(super) fn draw_workload(rng: &mut impl Rng) -> Result<Workload> {
     let misbehaving_count = rng.random_range(0..=operator_count / 10);
     let operators = (0..operator_count).map(|index| Operator {
         name: format!("operator-{index}"),
-        behaviour: match index < misbehaving_count {
-            true => *MISBEHAVIOURS.choose(rng).expect("it is not empty"),
-            false => Behaviour::Honest,
+        behaviour: if index < misbehaving_count {
+            *MISBEHAVIOURS.choose(rng).expect("it is not empty")
+        } else {
+            Behaviour::Honest
         },
         machines: Vec::from_iter((0..1 + u32::from(rng.random_ratio(1, 4))).map(|machine| {
             Machine {
@@ -137,7 +138,8 @@ impl Scenario {
 impl Trial<'_> {
     /// Changes a few packages of one channel, or promotes another channel's release to it.
     pub(super) fn publish_release(&mut self) -> Result<()> {
-        let (scenario, rng) = (&mut self.scenario, &mut self.rng);
+        let scenario = &mut self.scenario;
+        let rng = &mut self.rng;
         scenario.release_count += 1;
         let [target, other] = [(); 2].map(|()| rng.random_range(0..scenario.channels.len()));
         let source = if rng.random_ratio(1, 5) {
@@ -169,7 +171,10 @@ impl Trial<'_> {
         self.trace_step(format_args!(
             "{channel} takes channel-{source} and changes {changed:?}, supersedes_previous {supersedes_previous}"
         ));
-        let events = (self.world.log).append_release(&channel, &packages, supersedes_previous)?;
+        let events = self
+            .world
+            .log
+            .append_release(&channel, &packages, supersedes_previous)?;
         self.world.deliver_log_events(&events)
     }
 }

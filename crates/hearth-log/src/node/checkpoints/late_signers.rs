@@ -42,7 +42,8 @@ impl LateSigners {
     /// Returns the replicas for which a checkpoint at `now` waits, and then starts a new interval.
     pub(super) fn take_overdue_ids(&mut self, now: Instant) -> Vec<u64> {
         let late_signers = self.0.iter().filter(|(_, omission)| omission.has_signed);
-        if (late_signers.clone())
+        if late_signers
+            .clone()
             .all(|(_, omission)| now < omission.start_time + MAX_OMISSION_DURATION)
         {
             return Vec::new();
@@ -59,7 +60,8 @@ mod tests {
 
     #[test]
     fn only_a_replica_that_always_signs_late_is_awaited_once_per_interval() {
-        let (mut signers, start_time) = (LateSigners::default(), Instant::now());
+        let mut signers = LateSigners::default();
+        let start_time = Instant::now();
         let [late_id, stopped_id, recovered_id] = [1, 2, 3];
         signers.record_publication(&[late_id, stopped_id, recovered_id], start_time);
         signers.record_signature(late_id);

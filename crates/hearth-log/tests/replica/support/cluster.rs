@@ -59,10 +59,8 @@ impl Cluster {
             .iter()
             .map(|socket| format!("http://{}", socket.local_addr().unwrap()))
             .collect();
-        let (network, directory) = (
-            Network::new(&urls[..replica_count]),
-            tempfile::tempdir().unwrap(),
-        );
+        let network = Network::new(&urls[..replica_count]);
+        let directory = tempfile::tempdir().unwrap();
         std::fs::write(
             directory.path().join("trust.toml"),
             format_trust_file(&network.genesis),

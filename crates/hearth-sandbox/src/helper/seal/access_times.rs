@@ -19,7 +19,9 @@ impl Call<'_, '_> {
             (_, [first, second, ..]) => [libc::AT_FDCWD as u64, first, second],
         };
         let words = match self.number {
-            libc::SYS_utime => (self.tracee.read_words(times_address))
+            libc::SYS_utime => self
+                .tracee
+                .read_words(times_address)
                 .map(|[access, modification]| [access, 0, modification, 0]),
             _ => self.tracee.read_words(times_address),
         };
@@ -47,7 +49,7 @@ impl Call<'_, '_> {
         if let Some(mut words) = words.filter(|_| !self.shared.is_version_2)
             && let Some(times) = self.compute_file_times(words)
         {
-            let time = (self.shared.file_clock).encode_file_times(times)?;
+            let time = self.shared.file_clock.encode_file_times(times)?;
             let time = encode_file_time(time);
             words[2..].copy_from_slice(&[time.tv_sec as u64, time.tv_nsec as u64]);
             if self.replace_argument(2, &words).is_some() {
@@ -66,8 +68,9 @@ impl Call<'_, '_> {
             UTIME_NOW => None,
             _ if words[..2] == words[2..] => return None,
             UTIME_OMIT => {
-                let status =
-                    (self.read_target_status()).filter(|status| !clock.has_kernel_stamp(status))?;
+                let status = self
+                    .read_target_status()
+                    .filter(|status| !clock.has_kernel_stamp(status))?;
                 Some(clock.get_access_time(&status))
             }
             _ => Some(decode_file_time(words[0] as i64, words[1])?),
@@ -101,7 +104,8 @@ impl Call<'_, '_> {
         let follows_last_link = flags as i32 & libc::AT_SYMLINK_NOFOLLOW == 0;
         let status = match path_address {
             0 => self.get_descriptor_status(directory),
-            _ => (self.resolve_path_argument(directory, path_address, follows_last_link))
+            _ => self
+                .resolve_path_argument(directory, path_address, follows_last_link)
                 .and_then(|path| rustix::fs::lstat(path).ok()),
         };
         status.filter(|status| decode_file_time(status.st_mtime, status.st_mtime_nsec).is_some())

@@ -117,7 +117,8 @@ impl AddressSpace {
         stub_address: u64,
         registers: &mut Registers,
     ) -> io::Result<Self> {
-        let (image, program) = (process.program.stub_variant.get_image(), &process.program);
+        let image = process.program.stub_variant.get_image();
+        let program = &process.program;
         let low_address = program.stub_variant.get_private_address() + LOW_TRAMPOLINES_OFFSET;
         // The sixth word is `e_shoff`, and the section headers end the kernel's image.
         let vdso_bytes = match tracee.read_words::<6>(stub_address) {
@@ -125,7 +126,9 @@ impl AddressSpace {
             _ => PAGE_BYTES,
         };
         let writer = tracee.open_code(&shared.mounts.procfs);
-        (writer.write_code(stub_address, image.bytes)).context("write the stub")?;
+        writer
+            .write_code(stub_address, image.bytes)
+            .context("write the stub")?;
         let cached_sites = shared.call_sites.0.get(&program.path);
         let mut address_space = Self {
             stub_address,
@@ -139,7 +142,10 @@ impl AddressSpace {
             ..Self::default()
         };
         // The page of the low trampolines does not exist until the bootstrap code has run.
-        let (low_sites, high_sites) = (cached_sites.into_iter().flatten().cloned())
+        let (low_sites, high_sites) = cached_sites
+            .into_iter()
+            .flatten()
+            .cloned()
             .partition(|site| site.return_address < DEFAULT_REGIONS.start + LOW_TRAMPOLINES_OFFSET);
         address_space.pending_sites = high_sites;
         address_space.patch_mapped_sites(tracee, program, &writer);
@@ -219,21 +225,26 @@ impl AddressSpace {
         if self.is_version_2 || !self.has_stub() || !CANCELLATION_SIGNALS.contains(&signal) {
             return Ok(());
         }
-        let (mut registers, image) = (tracee.get_registers()?, self.stub_variant.get_image());
+        let mut registers = tracee.get_registers()?;
+        let image = self.stub_variant.get_image();
         let Registers { rip, rsp, rcx, .. } = registers;
         // Each entry has an instruction's offset from the label, and the size of the frame before it.
         let find_frame_bytes = |label_offset: u64, entries: &[(u64, u64)]| {
             let label = self.stub_address + label_offset;
-            (entries.iter()).find_map(|&(offset, bytes)| (label + offset == rip).then_some(bytes))
+            entries
+                .iter()
+                .find_map(|&(offset, bytes)| (label + offset == rip).then_some(bytes))
         };
         let prologue = [(0, 0), (5, 128), (6, 136), (7, 144), (9, 152)];
         let epilogue = [(0, 160), (5, 160), (10, 160), (14, 168), (15, 160), (23, 0)];
         if let Some(pair) = self.original_addresses.iter().find(|pair| pair.0 == rip) {
             registers.rip = pair.1;
         } else if let Some(bytes) = find_frame_bytes(image.entry_offset, &prologue) {
-            (registers.rip, registers.rsp) = (rcx - SYSCALL_INSTRUCTION.len() as u64, rsp + bytes);
+            registers.rip = rcx - SYSCALL_INSTRUCTION.len() as u64;
+            registers.rsp = rsp + bytes;
         } else if let Some(bytes) = find_frame_bytes(image.leave_offset, &epilogue) {
-            (registers.rip, registers.rsp) = (rcx, rsp + bytes);
+            registers.rip = rcx;
+            registers.rsp = rsp + bytes;
             if bytes != 0
                 && let Some(frame) = tracee.read_words(registers.rsp - STUB_FRAME_BYTES)
             {
@@ -309,14 +320,17 @@ impl AddressSpace {
                         context: *code[..end].last_chunk()?,
                     })
                 });
-            (self.pending_sites)
+            self.pending_sites
                 .extend(sites.filter(|site| site.get_displaced_code(program).is_some()));
         }
         // A patch changes the context of a site that follows it closely.
-        (self.pending_sites).sort_by_key(|site| std::cmp::Reverse(site.return_address));
+        self.pending_sites
+            .sort_by_key(|site| std::cmp::Reverse(site.return_address));
         self.patch_pending_sites(shared, tracee, program);
         let writer = tracee.open_code(&shared.mounts.procfs);
-        (program.go_breakpoints).get_or_init(|| install_breakpoints(tracee, program, &writer));
+        program
+            .go_breakpoints
+            .get_or_init(|| install_breakpoints(tracee, program, &writer));
         self.is_multithreaded = true;
     }
 
@@ -356,7 +370,9 @@ impl AddressSpace {
         let displaced_code = site.get_displaced_code(program)?;
         let jump_address =
             site.return_address - (displaced_code.len() + SYSCALL_INSTRUCTION.len()) as u64;
-        let range = (self.trampoline_ranges.iter_mut())
+        let range = self
+            .trampoline_ranges
+            .iter_mut()
             .find(|range| encode_jump(jump_address, range.start).is_some())?;
         let mut trampoline = relocate_code(displaced_code, jump_address, range.start)?;
         trampoline.extend([0x48, 0x8d, 0x0d]); // lea rcx, [rip + displacement]
@@ -380,8 +396,11 @@ impl AddressSpace {
             list_addresses(displaced_code, jump_address).chain(std::iter::repeat(call_address));
         let pairs = list_addresses(&trampoline, address).zip(originals);
         let overwritten_range = jump_address + 1..jump_address + JUMP_BYTES;
-        (self.original_addresses).extend(pairs.filter(|pair| !overwritten_range.contains(&pair.1)));
-        (writer.write_code(jump_address, &encode_jump(jump_address, address)?)).ok()
+        self.original_addresses
+            .extend(pairs.filter(|pair| !overwritten_range.contains(&pair.1)));
+        writer
+            .write_code(jump_address, &encode_jump(jump_address, address)?)
+            .ok()
     }
 }
 
@@ -407,7 +426,9 @@ fn is_instruction_boundary(code: &[u8], offset: usize) -> bool {
 
 /// Returns the address of each instruction of `code`, which is at `address`.
 fn list_addresses(code: &[u8], address: u64) -> impl Iterator<Item = u64> {
-    (Decoder::with_ip(64, code, address, DecoderOptions::NONE).into_iter()).map(|each| each.ip())
+    Decoder::with_ip(64, code, address, DecoderOptions::NONE)
+        .into_iter()
+        .map(|each| each.ip())
 }
 
 /// Returns instructions for `target_address` that have the effect of `code` at `address`.
@@ -415,7 +436,8 @@ fn relocate_code(code: &[u8], address: u64, target_address: u64) -> Option<Vec<u
     let mut decoder = Decoder::with_ip(64, code, address, DecoderOptions::NONE);
     let mut result = Vec::new();
     while decoder.can_decode() {
-        let (offset, instruction) = (decoder.position(), decoder.decode());
+        let offset = decoder.position();
+        let instruction = decoder.decode();
         let mut bytes = code[offset..][..instruction.len()].to_vec();
         let start = target_address + result.len() as u64;
         if let [opcode @ 0x70..=0x7f, _] = bytes[..] {

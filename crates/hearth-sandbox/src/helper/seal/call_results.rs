@@ -25,7 +25,8 @@ pub(super) struct CallResults {
 
 impl CallResults {
     fn finish_lock_call(&mut self, tracee: Tracee, result: Option<i64>) -> Option<Report> {
-        (self.input_locks.finish_call(tracee, result))
+        self.input_locks
+            .finish_call(tracee, result)
             .then(|| Report::Disturbed("another program held a lock on an input".into()))
     }
 
@@ -43,7 +44,8 @@ impl CallResults {
         // A write through a mapping has no result. The signal's cause still holds at this stop.
         if status == libc::W_STOPCODE(libc::SIGBUS) {
             let free_space = FreeSpace::measure("/build".as_ref());
-            return (free_space.map_or(true, FreeSpace::is_exhausted))
+            return free_space
+                .map_or(true, FreeSpace::is_exhausted)
                 .then_some(Report::Exhausted(Resource::Disk))
                 .or_else(|| find_failed_page_fault(tracee));
         }
@@ -51,7 +53,8 @@ impl CallResults {
             return None;
         }
         let mut registers = tracee.get_registers().ok()?;
-        let (number, result) = (registers.orig_rax as c_long, registers.rax as i64);
+        let number = registers.orig_rax as c_long;
+        let result = registers.rax as i64;
         if let Some(report) = check_partial_result(tracee, &mut registers) {
             return Some(report);
         } else if registers.rax as i64 != result {
@@ -94,7 +97,9 @@ fn get_file_type(tracee: Tracee, descriptor: u64) -> Option<FileType> {
 }
 
 pub(super) fn get_signal_buffer_address(registers: &Registers) -> u64 {
-    (registers.rsp).wrapping_sub(RED_ZONE_BYTES + size_of::<libc::siginfo_t>() as u64)
+    registers
+        .rsp
+        .wrapping_sub(RED_ZONE_BYTES + size_of::<libc::siginfo_t>() as u64)
 }
 
 /// Makes an `rt_sigtimedwait` that asks for no `siginfo_t` store one below the stack. Returns whether

@@ -88,9 +88,10 @@ impl ProcessClock {
     /// Returns the time without advancing it. Waits add up only once the process measures them.
     pub(super) fn get_time(&self) -> u64 {
         let start_time = self.base_time.max(self.shared_time);
-        match self.has_read {
-            true => self.own_time.max(start_time),
-            false => start_time + START_DURATION,
+        if self.has_read {
+            self.own_time.max(start_time)
+        } else {
+            start_time + START_DURATION
         }
     }
 
@@ -132,9 +133,10 @@ impl ProcessClock {
     }
 
     pub(super) fn observe_file_time(&mut self, file_time: u64) {
-        self.base_time = self.base_time.max(match self.has_exact_file_times {
-            true => file_time,
-            false => to_wall_time(file_time),
+        self.base_time = self.base_time.max(if self.has_exact_file_times {
+            file_time
+        } else {
+            to_wall_time(file_time)
         });
     }
 
@@ -143,9 +145,10 @@ impl ProcessClock {
     }
 
     pub(super) fn start_wait(&self, file_time: u64) -> WaitStart {
-        let shared_time = match self.is_timing_children {
-            true => self.shared_time,
-            false => self.observed_time,
+        let shared_time = if self.is_timing_children {
+            self.shared_time
+        } else {
+            self.observed_time
         };
         WaitStart {
             own_time: self.get_time(),
@@ -169,13 +172,15 @@ impl ProcessClock {
             let duration = time - std::mem::replace(&mut self.own_time, time);
             self.short_wait_time += duration.min(SECOND);
             if self.is_version_2 || duration >= MIN_COUNTED_WAIT || self.short_wait_time >= SECOND {
-                (self.read_count, self.short_wait_time) = (0, 0);
+                self.read_count = 0;
+                self.short_wait_time = 0;
             }
         }
     }
 
     pub(super) fn finish_sleep(&mut self, start: WaitStart, duration: u64) {
-        (self.has_slept, self.has_slept_since_read) = (true, true);
+        self.has_slept = true;
+        self.has_slept_since_read = true;
         self.add_sleep(start, duration, duration);
     }
 
@@ -193,7 +198,9 @@ impl ProcessClock {
             return;
         }
         self.longest_deliberate_sleep = self.longest_deliberate_sleep.max(deliberate_duration);
-        self.shared_time = (self.shared_time).max(start.shared_time + deliberate_duration);
+        self.shared_time = self
+            .shared_time
+            .max(start.shared_time + deliberate_duration);
         // Short sleeps are mostly polls, and must not add up to seconds in the times of files.
         let file_duration = match deliberate_duration {
             SECOND.. => deliberate_duration / SECOND * SECOND,
@@ -222,9 +229,10 @@ impl ProcessClock {
     /// to a file or the log.
     pub(super) fn accept_report(&mut self, child: &Self, is_captured: bool) {
         self.is_timing_children |= is_captured;
-        self.observe_time(match is_captured {
-            true => child.own_time,
-            false => child.shared_time,
+        self.observe_time(if is_captured {
+            child.own_time
+        } else {
+            child.shared_time
         });
     }
 }

@@ -31,7 +31,9 @@ impl DetachedProcesses {
 
     /// Each reports `POLLHUP` once its process is reaped.
     pub(super) fn list_descriptors(&self) -> impl Iterator<Item = PollFd<'_>> {
-        (self.0.values()).map(|descriptor| PollFd::new(descriptor, PollFlags::empty()))
+        self.0
+            .values()
+            .map(|descriptor| PollFd::new(descriptor, PollFlags::empty()))
     }
 
     /// Removes the reaped processes, and returns the wait statuses that the kernel has kept.

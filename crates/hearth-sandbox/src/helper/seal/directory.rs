@@ -113,7 +113,8 @@ impl DirectorySnapshots {
         if offset == END_OFFSET {
             return Ok(Some(Vec::new()));
         }
-        let (id, mut index) = (offset >> INDEX_BITS, (offset & END_OFFSET) as usize);
+        let id = offset >> INDEX_BITS;
+        let mut index = (offset & END_OFFSET) as usize;
         let entries = match self.take_entries(id, directory_id) {
             Some(entries) => entries,
             None => match list_sorted_entries(&directory)? {
@@ -136,15 +137,14 @@ impl DirectorySnapshots {
             // With id 0, `seekdir` takes a new snapshot, and `telldir` reveals no scheduling.
             entry.append_record(&mut records, index as u64);
         }
-        let next_offset = match index >= entries.len() {
-            true => END_OFFSET,
-            false => {
-                self.retain_snapshot(Snapshot {
-                    directory_id,
-                    entries,
-                }) << INDEX_BITS
-                    | index as u64
-            }
+        let next_offset = if index >= entries.len() {
+            END_OFFSET
+        } else {
+            self.retain_snapshot(Snapshot {
+                directory_id,
+                entries,
+            }) << INDEX_BITS
+                | index as u64
         };
         seek(&directory, SeekFrom::Start(next_offset)).context("seek in a directory")?;
         Ok(Some(records))

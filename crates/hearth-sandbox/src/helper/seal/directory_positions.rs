@@ -45,7 +45,9 @@ impl DirectoryListings {
         directory: OpenDirectory,
         capacity: usize,
     ) -> io::Result<Option<Result<Vec<u8>, Errno>>> {
-        let mut offset = (directory.offset.checked_sub(FIRST_CURSOR))
+        let mut offset = directory
+            .offset
+            .checked_sub(FIRST_CURSOR)
             .and_then(|index| self.cursor_offsets.get(index as usize))
             .map_or(directory.offset, |offset| u64::from(*offset));
         let previous_name: &[u8] = match self.names.get(&offset) {
@@ -71,20 +73,22 @@ impl DirectoryListings {
             index += 1;
         }
         let is_complete = index == entries.len();
-        let next_offset = match is_complete {
-            true => END_OFFSET,
-            false => self.retain_listing(
+        let next_offset = if is_complete {
+            END_OFFSET
+        } else {
+            self.retain_listing(
                 Listing {
                     directory_id: directory.id,
                     entries,
                 },
                 offset,
-            )?,
+            )?
         };
         seek(&directory.descriptor, SeekFrom::Start(next_offset)).context("seek in a directory")?;
-        Ok(Some(match records.is_empty() && !is_complete {
-            true => Err(Errno::INVAL),
-            false => Ok(records),
+        Ok(Some(if records.is_empty() && !is_complete {
+            Err(Errno::INVAL)
+        } else {
+            Ok(records)
         }))
     }
 

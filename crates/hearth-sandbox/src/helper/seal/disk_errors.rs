@@ -53,7 +53,8 @@ pub(super) fn find_failed_file_call(
         libc::SYS_openat => read_path(arguments[0], arguments[1]).is_none_or(is_disk_path),
         libc::SYS_execve => read_path(current, arguments[0]).is_none_or(is_intact),
         libc::SYS_execveat => read_path(arguments[0], arguments[1]).is_none_or(is_intact),
-        _ => !(input_index.into_iter())
+        _ => !input_index
+            .into_iter()
             .chain(get_output_descriptor_index(number))
             .any(|index| is_kernel_file(tracee, arguments[index])),
     };
@@ -65,14 +66,19 @@ pub(super) fn find_failed_file_call(
 fn is_disk_path(path: PathBuf) -> bool {
     let is_in_kernel =
         path.starts_with("/proc") || path.starts_with("/dev") && !path.starts_with("/dev/shm");
-    !is_in_kernel && !(path.metadata()).is_ok_and(|status| status.file_type().is_char_device())
+    !is_in_kernel
+        && !path
+            .metadata()
+            .is_ok_and(|status| status.file_type().is_char_device())
 }
 
 /// Returns whether the program at `path` ends within the name of its ELF interpreter, or that
 /// interpreter within its header.
 fn has_truncated_interpreter(tracee: Tracee, path: &Path) -> Option<bool> {
     let resolve_name = |text: &[u8], delimiters: &[u8]| {
-        let name = (text.split(|byte| delimiters.contains(byte))).find(|name| !name.is_empty())?;
+        let name = text
+            .split(|byte| delimiters.contains(byte))
+            .find(|name| !name.is_empty())?;
         Some(Path::new(&format!("/proc/{}/cwd", tracee.0)).join(OsStr::from_bytes(name)))
     };
     // `fexecve` adds a slash.

@@ -131,7 +131,8 @@ impl<'a, 'b> Call<'a, 'b> {
         if !address_space.has_stub() {
             return tracee.resume(0);
         }
-        let (program, address) = (&process.program, self.registers.rip);
+        let program = &process.program;
+        let address = self.registers.rip;
         let needs_stub = is_stub_call(self.number, self.shared.is_version_2)
             && !address_space.is_in_stub(address);
         if needs_stub {
@@ -163,7 +164,8 @@ impl<'a, 'b> Call<'a, 'b> {
         match disposition {
             Disposition::Run => tracee.resume(0),
             Disposition::Return(value) => {
-                (self.registers.orig_rax, self.registers.rax) = (u64::MAX, value as u64);
+                self.registers.orig_rax = u64::MAX;
+                self.registers.rax = value as u64;
                 tracee.set_registers(&self.registers)?;
                 tracee.resume(0)
             }
@@ -233,7 +235,9 @@ impl<'a, 'b> Call<'a, 'b> {
     }
 
     pub(super) fn read_socket_timeout(&self) -> Option<CallTimeout> {
-        (self.shared.file_clock.has_socket_timeouts())
+        self.shared
+            .file_clock
+            .has_socket_timeouts()
             .then(|| read_socket_timeout(self.tracee, &self.registers))?
     }
 
@@ -274,7 +278,8 @@ impl<'a, 'b> Call<'a, 'b> {
 
     /// Makes argument `index` point to a copy of `words` on the thread's stack.
     pub(super) fn replace_argument(&mut self, index: usize, words: &[u64]) -> Option<()> {
-        (self.tracee.write_below_stack(self.registers.rsp, words))
+        self.tracee
+            .write_below_stack(self.registers.rsp, words)
             .map(|address| self.set_argument(index, address))
     }
 
@@ -282,11 +287,13 @@ impl<'a, 'b> Call<'a, 'b> {
         let [first, second, third, fourth, _] = self.get_arguments();
         let tracee = self.tracee;
         let fail_with = |error: i32| Disposition::Return(-i64::from(error));
-        let write_result =
-            |address: u64, bytes: &[u8], value: usize| match tracee.write_memory(address, bytes) {
-                true => Disposition::Return(value as i64),
-                false => fail_with(libc::EFAULT),
-            };
+        let write_result = |address: u64, bytes: &[u8], value: usize| {
+            if tracee.write_memory(address, bytes) {
+                Disposition::Return(value as i64)
+            } else {
+                fail_with(libc::EFAULT)
+            }
+        };
         let write_optional = |address: u64, bytes: &[u8], value: usize| match address {
             0 => Disposition::Return(value as i64),
             _ => write_result(address, bytes, value),
@@ -422,7 +429,7 @@ impl<'a, 'b> Call<'a, 'b> {
             }
             libc::SYS_rt_sigtimedwait => {
                 add_signal_buffer(&mut self.registers);
-                (self.start_wait())
+                self.start_wait()
                     .unwrap_or(Disposition::RunUntilExit(Completion::RestoreArguments))
             }
             libc::SYS_setsockopt => {
@@ -460,7 +467,7 @@ impl<'a, 'b> Call<'a, 'b> {
             | libc::SYS_semtimedop
                 if !self.shared.is_version_2 =>
             {
-                (self.start_wait())
+                self.start_wait()
                     .unwrap_or(Disposition::RunUntilExit(Completion::RestoreArguments))
             }
             _ => self.start_wait().unwrap_or(Disposition::Run),
@@ -477,7 +484,8 @@ impl<'a, 'b> Call<'a, 'b> {
     }
 
     fn handle_notification(&mut self) -> io::Result<Disposition> {
-        let (event, detail) = (self.registers.r9 >> 16 & 0xffff, self.registers.r9 & 0xffff);
+        let event = self.registers.r9 >> 16 & 0xffff;
+        let detail = self.registers.r9 & 0xffff;
         self.number = detail as c_long;
         match event {
             stub::EVENT_WRITE => self.prepare_write()?,
@@ -504,11 +512,10 @@ impl<'a, 'b> Call<'a, 'b> {
                 let may_continue = event == stub::EVENT_SHORT_WRITE
                     && (registers.rax == INTERRUPTED_RESULT
                         || has_transferred_data(self.tracee, &registers));
-                return Ok(match may_continue {
-                    true => {
-                        Disposition::RunUntilExit(Completion::ContinueWrite(Box::new(registers)))
-                    }
-                    false => Disposition::Return(registers.rax as i64),
+                return Ok(if may_continue {
+                    Disposition::RunUntilExit(Completion::ContinueWrite(Box::new(registers)))
+                } else {
+                    Disposition::Return(registers.rax as i64)
                 });
             }
             stub::EVENT_ADDRESS_CONFLICT => {
@@ -539,8 +546,10 @@ impl<'a, 'b> Call<'a, 'b> {
 fn encode_system_information() -> Vec<u8> {
     let mut words = [0; 14];
     // `totalram` and `freeram`, then `procs` and `mem_unit`.
-    (words[4], words[5]) = (MEMORY_BYTES, MEMORY_BYTES);
-    (words[10], words[13]) = (1, 1);
+    words[4] = MEMORY_BYTES;
+    words[5] = MEMORY_BYTES;
+    words[10] = 1;
+    words[13] = 1;
     encode_words(&words)
 }
 

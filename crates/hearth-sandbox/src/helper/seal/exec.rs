@@ -29,7 +29,9 @@ pub(super) fn handle_exec(
 ) -> io::Result<()> {
     let mut registers = tracee.get_registers()?;
     let mut process = task.process.borrow_mut();
-    (task.running_call, task.waits, task.cycle_count) = (None, ThreadWaits::default(), 0);
+    task.running_call = None;
+    task.waits = ThreadWaits::default();
+    task.cycle_count = 0;
     process.leave_address_space();
     if registers.cs != CODE_SEGMENT_64 {
         // The filter refuses every system call of a 32-bit program.
@@ -38,7 +40,9 @@ pub(super) fn handle_exec(
     let stack = InitialStack::read(tracee, registers.rsp);
     let create_parse_error = || io::Error::other("cannot parse the initial stack of a process");
     let arguments = stack.list_strings(1).ok_or_else(create_parse_error)?;
-    let environment = (stack.list_strings(arguments.len() + 2)).ok_or_else(create_parse_error)?;
+    let environment = stack
+        .list_strings(arguments.len() + 2)
+        .ok_or_else(create_parse_error)?;
     let read_link = |name: &str| {
         // A path beyond PATH_MAX cannot be read, on any machine.
         std::fs::read_link(format!("/proc/{}/{name}", tracee.0))
@@ -46,13 +50,15 @@ pub(super) fn handle_exec(
             .into_os_string()
             .into_vec()
     };
-    task.random = match process.program.is_shell {
-        true => task.random.derive_from_fork_order(),
-        false => task
-            .random
-            .derive_from_command(&arguments, &read_link("cwd")),
+    task.random = if process.program.is_shell {
+        task.random.derive_from_fork_order()
+    } else {
+        task.random
+            .derive_from_command(&arguments, &read_link("cwd"))
     };
-    let entry_address = (stack.find_auxiliary_entry(libc::AT_ENTRY)).unwrap_or_default();
+    let entry_address = stack
+        .find_auxiliary_entry(libc::AT_ENTRY)
+        .unwrap_or_default();
     let stub_variant = match shared.is_version_2 {
         true => StubVariant::Version2,
         false if occupies_default_regions(tracee, entry_address) => StubVariant::Relocated,
@@ -64,7 +70,8 @@ pub(super) fn handle_exec(
     let random_address = stack
         .find_auxiliary_entry(libc::AT_RANDOM)
         .ok_or_else(create_parse_error)?;
-    let vdso_address = (stack.find_auxiliary_entry(libc::AT_SYSINFO_EHDR))
+    let vdso_address = stack
+        .find_auxiliary_entry(libc::AT_SYSINFO_EHDR)
         .ok_or_else(|| io::Error::other("the kernel provides no vDSO"))?;
     if !tracee.write_memory(random_address, &task.random.read_bytes(16)) {
         return Err(io::Error::other(
@@ -79,7 +86,7 @@ pub(super) fn handle_exec(
 
 fn occupies_default_regions(tracee: Tracee, entry_address: u64) -> bool {
     entry_address < DEFAULT_REGIONS.end
-        && (tracee.list_mappings().iter()).any(|mapping| {
+        && tracee.list_mappings().iter().any(|mapping| {
             mapping.start < DEFAULT_REGIONS.end
                 && DEFAULT_REGIONS.start < mapping.end + MIN_HEAP_BYTES
         })
@@ -109,18 +116,17 @@ impl InitialStack {
 
     /// Returns the strings of the null-terminated array that starts at word `index`.
     fn list_strings(&self, index: usize) -> Option<Vec<&[u8]>> {
-        (self
-            .words
+        self.words
             .get(index..)?
             .iter()
-            .take_while(|pointer| **pointer != 0))
-        .map(|pointer| {
-            let text = self
-                .bytes
-                .get(pointer.checked_sub(self.address)? as usize..)?;
-            text.split(|byte| *byte == 0).next()
-        })
-        .collect()
+            .take_while(|pointer| **pointer != 0)
+            .map(|pointer| {
+                let text = self
+                    .bytes
+                    .get(pointer.checked_sub(self.address)? as usize..)?;
+                text.split(|byte| *byte == 0).next()
+            })
+            .collect()
     }
 
     /// Returns the value of the entry of type `entry_type`.
@@ -133,7 +139,9 @@ impl InitialStack {
             .position(|word| *word == 0)?;
         let vector_index = environment_index + variable_count + 1;
         let entries = self.words[vector_index..].as_chunks::<2>().0;
-        (entries.iter().take_while(|entry| entry[0] != libc::AT_NULL))
+        entries
+            .iter()
+            .take_while(|entry| entry[0] != libc::AT_NULL)
             .find_map(|entry| (entry[0] == entry_type).then_some(entry[1]))
     }
 }

@@ -32,7 +32,8 @@ impl FaultMask {
 
     /// Handles the stops around a change of the mask. Returns whether it has resumed the thread.
     pub(super) fn handle_stop(&mut self, tracee: Tracee, status: i32) -> io::Result<bool> {
-        let (signal, event) = (libc::WSTOPSIG(status), status >> 16);
+        let signal = libc::WSTOPSIG(status);
+        let event = status >> 16;
         if take(&mut self.is_entering_handler) && (event, signal) == (0, libc::SIGTRAP) {
             // The handler's third argument is the context that `rt_sigreturn` restores.
             let offset = offset_of!(libc::ucontext_t, uc_sigmask) as u64;
@@ -70,16 +71,18 @@ impl FaultMask {
             return tracee.resume(if is_fault { 0 } else { signal });
         }
         self.is_entering_handler = tracee.test_signal_sets(["SigCgt:\t"], signal) == [Some(true)];
-        match self.is_entering_handler {
-            true => tracee.resume_until_handler(signal),
-            false => tracee.resume(signal),
+        if self.is_entering_handler {
+            tracee.resume_until_handler(signal)
+        } else {
+            tracee.resume(signal)
         }
     }
 
     fn move_bit_to_kernel(&mut self, tracee: Tracee) -> io::Result<()> {
-        match take(&mut self.is_blocked) {
-            true => tracee.set_signal_mask(tracee.get_signal_mask()? | FAULT_BIT),
-            false => Ok(()),
+        if take(&mut self.is_blocked) {
+            tracee.set_signal_mask(tracee.get_signal_mask()? | FAULT_BIT)
+        } else {
+            Ok(())
         }
     }
 }

@@ -76,10 +76,11 @@ impl FileClock {
             (id, &mut *address.cast::<SharedData>())
         };
         data.epoch = epoch;
-        data.earliest_kernel_time = match is_version_2 {
-            true => read_clock(ClockId::Realtime) - MAX_SETUP_TIME,
-            // It is the first of the writable directories to be created.
-            false => get_real_modification_time(&rustix::fs::stat("/build")?),
+        data.earliest_kernel_time = if is_version_2 {
+            read_clock(ClockId::Realtime) - MAX_SETUP_TIME
+        } else {
+            // `/build` is the first of the writable directories to be created.
+            get_real_modification_time(&rustix::fs::stat("/build")?)
         };
         data.first_time_token = (data.earliest_kernel_time / SECOND - 1) * SECOND + 1;
         let device = rustix::fs::fstat(procfs)?.st_dev;
@@ -105,11 +106,12 @@ impl FileClock {
     fn check_resolution(&self) -> io::Result<()> {
         let directory = std::fs::File::open("/build")?;
         rustix::fs::futimens(&directory, &CURRENT_TIMESTAMPS)?;
-        match get_change_time(&rustix::fs::fstat(&directory)?) >= self.get_steps()[0].real_time {
-            true => Ok(()),
-            false => Err(io::Error::other(
+        if get_change_time(&rustix::fs::fstat(&directory)?) >= self.get_steps()[0].real_time {
+            Ok(())
+        } else {
+            Err(io::Error::other(
                 "the file system of the data directory does not store nanosecond file times",
-            )),
+            ))
         }
     }
 
@@ -148,9 +150,10 @@ impl FileClock {
     }
 
     pub(super) fn advance_to(&mut self, logical_time: u64) -> io::Result<()> {
-        match logical_time > self.get_time() {
-            true => self.add_step(logical_time),
-            false => Ok(()),
+        if logical_time > self.get_time() {
+            self.add_step(logical_time)
+        } else {
+            Ok(())
         }
     }
 
@@ -170,17 +173,20 @@ impl FileClock {
             real_time,
             logical_time,
         };
-        (self.data.step_count).store(index as u64 + 1, Ordering::Release);
+        self.data
+            .step_count
+            .store(index as u64 + 1, Ordering::Release);
         Ok(())
     }
 
     /// Which times need a token depends on the real time, so the error is not the recipe's.
     fn check_free_entry(&self) -> io::Result<()> {
-        match self.get_steps().len() + self.token_indexes.len() < MAX_STEP_COUNT {
-            true => Ok(()),
-            false => Err(io::Error::other(format!(
+        if self.get_steps().len() + self.token_indexes.len() < MAX_STEP_COUNT {
+            Ok(())
+        } else {
+            Err(io::Error::other(format!(
                 "the build needs more than {MAX_STEP_COUNT} file times, with those that it sets explicitly"
-            ))),
+            )))
         }
     }
 
@@ -213,7 +219,9 @@ impl FileClock {
             return decode_file_time(status.st_mtime, status.st_mtime_nsec).unwrap_or(time);
         }
         if !self.has_kernel_stamp(status) {
-            return (self.find_token_entry(status)).map_or(time, |entry| entry.logical_time);
+            return self
+                .find_token_entry(status)
+                .map_or(time, |entry| entry.logical_time);
         }
         let steps = self.get_steps();
         let count = steps.partition_point(|step| step.real_time <= time);
@@ -222,7 +230,7 @@ impl FileClock {
 
     /// The same for the access time.
     pub(super) fn get_access_time(&self, status: &Stat) -> u64 {
-        (self.find_token_entry(status)).map_or_else(
+        self.find_token_entry(status).map_or_else(
             || self.get_modification_time(status),
             |entry| entry.real_time,
         )
@@ -230,18 +238,22 @@ impl FileClock {
 
     fn find_token_entry(&self, status: &Stat) -> Option<&Step> {
         let index = get_real_modification_time(status).checked_sub(self.data.first_time_token)?;
-        (self.data.steps.get(index as usize)).filter(|_| !self.is_version_2)
+        self.data
+            .steps
+            .get(index as usize)
+            .filter(|_| !self.is_version_2)
     }
 
     /// Returns the value to store so that a file shows the explicit `logical_time`.
     pub(super) fn encode_explicit_time(&mut self, logical_time: u64) -> io::Result<u64> {
-        match self.is_version_2 {
-            true => Ok(self.get_stored_time(logical_time)),
-            false => self.encode_file_times(FileTimes {
+        if self.is_version_2 {
+            Ok(self.get_stored_time(logical_time))
+        } else {
+            self.encode_file_times(FileTimes {
                 access_time: logical_time,
                 modification_time: logical_time,
                 is_implicit: false,
-            }),
+            })
         }
     }
 
@@ -287,14 +299,17 @@ impl FileClock {
             modification_time: self.get_modification_time(status),
             is_implicit: true,
         };
-        let token = (self.token_indexes.get(&times))
+        let token = self
+            .token_indexes
+            .get(&times)
             .map(|index| self.data.first_time_token + *index as u64);
         self.has_kernel_stamp(status) || token == Some(get_real_modification_time(status))
     }
 
     /// Sets the modification time of `path` to the current time, and keeps an explicit access time.
     pub(super) fn touch_file(&mut self, path: &Path, status: &Stat) -> io::Result<()> {
-        let (mut timestamps, access_time) = (CURRENT_TIMESTAMPS, self.get_access_time(status));
+        let mut timestamps = CURRENT_TIMESTAMPS;
+        let access_time = self.get_access_time(status);
         if access_time != self.get_modification_time(status) {
             let time = self.encode_file_times(FileTimes {
                 access_time,
@@ -326,12 +341,17 @@ pub(super) fn to_wall_time(file_time: u64) -> u64 {
 
 /// Saturates in the year 2262, so the sum of two results cannot overflow.
 pub(super) fn to_nanoseconds(seconds: u64, nanoseconds: u64) -> u64 {
-    (seconds.saturating_mul(SECOND).saturating_add(nanoseconds)).min(i64::MAX as u64)
+    seconds
+        .saturating_mul(SECOND)
+        .saturating_add(nanoseconds)
+        .min(i64::MAX as u64)
 }
 
 /// Returns nanoseconds in two's complement, or `None` for an invalid time or one outside 1678 to 2261.
 pub(super) fn decode_file_time(seconds: i64, nanoseconds: u64) -> Option<u64> {
-    let time = (seconds.checked_mul(SECOND as i64)?).checked_add_unsigned(nanoseconds)?;
+    let time = seconds
+        .checked_mul(SECOND as i64)?
+        .checked_add_unsigned(nanoseconds)?;
     (nanoseconds < SECOND).then_some(time as u64)
 }
 

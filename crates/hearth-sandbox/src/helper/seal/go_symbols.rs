@@ -34,10 +34,8 @@ impl GoSymbolSection {
             Some(bytes)
         };
         let header = Elf::parse_header(&read_bytes(0, SIZEOF_EHDR)?).ok()?;
-        let (count, context) = (
-            header.e_shnum.into(),
-            Ctx::new(Container::Big, Endian::Little),
-        );
+        let count = header.e_shnum.into();
+        let context = Ctx::new(Container::Big, Endian::Little);
         let bytes = read_bytes(header.e_shoff, count * SIZEOF_SHDR)?;
         let sections = SectionHeader::parse_from(&bytes, 0, count, context).ok()?;
         let names = sections.get(usize::from(header.e_shstrndx))?;
@@ -46,7 +44,8 @@ impl GoSymbolSection {
             names.sh_size.min(MAX_SECTION_NAME_BYTES) as usize,
         )?;
         let find_section = |name: &str| {
-            (sections.iter())
+            sections
+                .iter()
                 .find(|section| get_string(&names, section.sh_name) == Some(name.as_bytes()))
         };
         // The first exists from Go 1.13.
@@ -73,7 +72,7 @@ impl GoSymbolSection {
     ) -> Option<Vec<(u64, T)>> {
         let section_address = entry_address.wrapping_add(self.entry_offset);
         let section = tracee.read_memory(section_address, self.byte_count);
-        let index = (section.as_chunks::<8>().0.iter()).position(|word| {
+        let index = section.as_chunks::<8>().0.iter().position(|word| {
             matches!(word[0], 0xf0 | 0xf1 | 0xfa | 0xfb) && word[1..] == TABLE_SIGNATURE
         })?;
         let table = &section[index * 8..];

@@ -120,7 +120,7 @@ pub(super) fn install_breakpoints(
     program: &Program,
     writer: &CodeWriter<'_>,
 ) -> Option<Vec<Breakpoint>> {
-    let functions = (program.get_go_symbols()?).find_functions(
+    let functions = program.get_go_symbols()?.find_functions(
         tracee,
         program.entry_address,
         classify_function,
@@ -138,7 +138,9 @@ pub(super) fn install_breakpoints(
         }
     }
     for breakpoint in &breakpoints {
-        (writer.write_code(breakpoint.jump.ip(), &[BREAKPOINT_INSTRUCTION])).ok()?;
+        writer
+            .write_code(breakpoint.jump.ip(), &[BREAKPOINT_INSTRUCTION])
+            .ok()?;
     }
     Some(breakpoints)
 }
@@ -154,7 +156,8 @@ fn decode_stack_check(code: &[u8], address: u64) -> Option<(Instruction, bool)> 
                 (Mnemonic::Lea, Register::R12 | Register::RAX) | (Mnemonic::Mov, Register::RCX)
             )
         });
-    let (comparison, jump) = (instructions.next()?, instructions.next()?);
+    let comparison = instructions.next()?;
+    let jump = instructions.next()?;
     match (
         comparison.mnemonic(),
         comparison.memory_base(),
@@ -226,7 +229,9 @@ pub(super) fn handle_breakpoint(
         function,
         jump,
         has_stack_arguments,
-    }) = (breakpoints.iter()).find(|each| each.jump.ip() + 1 == registers.rip)
+    }) = breakpoints
+        .iter()
+        .find(|each| each.jump.ip() + 1 == registers.rip)
     else {
         return Ok(false);
     };
@@ -246,9 +251,10 @@ pub(super) fn handle_breakpoint(
         rsp,
         ..
     } = registers;
-    let (goroutine, arguments) = match has_stack_arguments {
-        true => (rcx, tracee.read_words(rsp + 8).unwrap_or_default()),
-        false => (r14, [rax, rbx, rcx, rdi, rsi]),
+    let (goroutine, arguments) = if has_stack_arguments {
+        (rcx, tracee.read_words(rsp + 8).unwrap_or_default())
+    } else {
+        (r14, [rax, rbx, rcx, rdi, rsi])
     };
     process.revoke_readings();
     TimerCall {
@@ -277,10 +283,16 @@ impl TimerCall<'_> {
         let [first, second, third, _, fifth] = arguments;
         let now = read_clock(ClockId::Monotonic);
         // The thread has computed `when` from its latest reading, unless the goroutine was preempted.
-        let reading = (self.process.program.read_monotonic_reading(self.tracee)?).min(now);
+        let reading = self
+            .process
+            .program
+            .read_monotonic_reading(self.tracee)?
+            .min(now);
         let request_key = TimerKey::RequestedTimer { goroutine };
         let mut take_duration = |when: u64| {
-            (self.process.go_timers.remove(&request_key))
+            self.process
+                .go_timers
+                .remove(&request_key)
                 .map_or(when.saturating_sub(reading), |request| request.duration)
         };
         match function {
@@ -353,8 +365,10 @@ impl TimerCall<'_> {
                     TimerFunction::SetDeadline => (now + time, time),
                     _ => (time, time.saturating_sub(reading)),
                 };
-                let request =
-                    (self.process.go_timers).remove(&TimerKey::RequestedDeadline { goroutine });
+                let request = self
+                    .process
+                    .go_timers
+                    .remove(&TimerKey::RequestedDeadline { goroutine });
                 let timer = GoTimer {
                     monotonic_deadline: when,
                     ..request.unwrap_or_else(|| self.create_timer(when, duration))
@@ -445,7 +459,8 @@ impl TimerCall<'_> {
             self.finish_wait(timer, round_duration(timer.duration));
             return Some(());
         };
-        let (key, duration) = (TimerKey::Address(address), (skipped_count + 1) * period);
+        let key = TimerKey::Address(address);
+        let duration = (skipped_count + 1) * period;
         let next_timer = self.finish_tick(timer, period, duration);
         self.insert_timer(key, next_timer);
         Some(())
@@ -460,8 +475,11 @@ impl TimerCall<'_> {
             return Some(());
         }
         let due_keys = [argument, 0, 0]..=[argument, now, u64::MAX];
-        let ([_, when, address], (timer, period)) =
-            (self.process.go_callbacks.extract_if(due_keys, |_, _| true)).next()?;
+        let ([_, when, address], (timer, period)) = self
+            .process
+            .go_callbacks
+            .extract_if(due_keys, |_, _| true)
+            .next()?;
         if period == 0 {
             self.finish_wait(timer, round_duration(timer.duration));
             return Some(());
@@ -535,8 +553,9 @@ fn compute_tick_duration(period: u64, elapsed: u64, max_duration: u64) -> u64 {
 /// Rounding at most doubles a duration, so that the short sleeps of a polling loop stay short.
 fn round_duration(duration: u64) -> u64 {
     let unit = if duration > 90 * MILLISECOND { 10 } else { 1 };
-    match duration > MILLISECOND / 2 {
-        true => duration.next_multiple_of(unit * MILLISECOND),
-        false => duration,
+    if duration > MILLISECOND / 2 {
+        duration.next_multiple_of(unit * MILLISECOND)
+    } else {
+        duration
     }
 }

@@ -116,8 +116,11 @@ impl InputLocks {
 /// Returns `None` unless `descriptor` is on a read-only mount.
 fn identify_input(tracee: Tracee, descriptor: u64) -> Option<FileId> {
     let file = tracee.open_descriptor(descriptor)?;
-    let (status, flags) = (fstat(&file).ok()?, fstatvfs(&file).ok()?.f_flag);
-    (flags.contains(StatVfsMountFlags::RDONLY)).then_some((status.st_dev, status.st_ino))
+    let status = fstat(&file).ok()?;
+    let flags = fstatvfs(&file).ok()?.f_flag;
+    flags
+        .contains(StatVfsMountFlags::RDONLY)
+        .then_some((status.st_dev, status.st_ino))
 }
 
 /// `/proc/locks` would omit a lock whose creator has exited, as `flock 9` does.
@@ -126,7 +129,10 @@ fn is_locked_by_build(file: FileId) -> bool {
         let descriptors = std::fs::read_dir(format!("/proc/{id}/fd"));
         descriptors.into_iter().flatten().flatten().any(|entry| {
             let name = entry.file_name();
-            (entry.path().metadata()).is_ok_and(|status| (status.dev(), status.ino()) == file)
+            entry
+                .path()
+                .metadata()
+                .is_ok_and(|status| (status.dev(), status.ino()) == file)
                 && read_text(format!("/proc/{id}/fdinfo/{}", name.display())).contains(" FLOCK ")
         })
     })

@@ -66,7 +66,8 @@ impl MissingFiles {
     }
 
     fn list_paths(&self) -> impl Iterator<Item = &PathBuf> {
-        (self.lookups.iter())
+        self.lookups
+            .iter()
             .filter(|lookup| lookup.child_count >= self.min_child_count)
             .map(|lookup| &lookup.path)
     }
@@ -84,7 +85,8 @@ impl MissingFiles {
     }
 
     pub(super) fn discard_existing_paths(&mut self) {
-        (self.lookups).retain(|lookup| lookup.path.symlink_metadata().is_err());
+        self.lookups
+            .retain(|lookup| lookup.path.symlink_metadata().is_err());
     }
 
     pub(super) fn discard_lookups(&mut self) {
@@ -104,7 +106,7 @@ impl MissingFiles {
 
     /// Returns the earliest real change time of the missing files that exist now.
     pub(super) fn find_first_change_time(&self) -> Option<u64> {
-        (self.list_paths())
+        self.list_paths()
             .filter_map(|path| Some((path, path.symlink_metadata().ok()?)))
             // The stub does not report the creation of a link, which may be the process's own.
             .filter(|(path, metadata)| {

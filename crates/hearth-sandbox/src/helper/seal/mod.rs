@@ -187,8 +187,10 @@ impl<'a> Supervisor<'a> {
                     event
                 }
             };
-            let is_process =
-                (self.tasks.get(&tracee)).is_some_and(|task| task.process.borrow().id == tracee.0);
+            let is_process = self
+                .tasks
+                .get(&tracee)
+                .is_some_and(|task| task.process.borrow().id == tracee.0);
             let own_kills = &mut self.shared.own_kills;
             if let Some(signal) = own_kills.find_outside_signal(tracee, status, is_process) {
                 return Ok(Report::Signalled(signal));
@@ -256,7 +258,8 @@ impl<'a> Supervisor<'a> {
     }
 
     fn handle_stop(&mut self, tracee: Tracee, status: i32) -> io::Result<()> {
-        let (signal, event) = (libc::WSTOPSIG(status), status >> 16);
+        let signal = libc::WSTOPSIG(status);
+        let event = status >> 16;
         if event == libc::PTRACE_EVENT_EXEC {
             // A thread that executes a program takes over the id of its process.
             if let Some(task) = self
@@ -266,7 +269,8 @@ impl<'a> Supervisor<'a> {
                 self.tasks.insert(tracee, task);
             }
         }
-        (self.placement).place_thread(tracee, self.is_sequential(tracee));
+        self.placement
+            .place_thread(tracee, self.is_sequential(tracee));
         let Some(task) = self.tasks.get_mut(&tracee) else {
             self.unclaimed_tasks.insert(tracee);
             return Ok(());
@@ -274,7 +278,7 @@ impl<'a> Supervisor<'a> {
         if let Some(has_timeout) = self.shared.restarts.finish_call(tracee, status)? {
             Call::new(&mut self.shared, tracee, task)?.handle_restarted_exit(has_timeout);
         }
-        if (self.shared.restarts).handle_stop(tracee, status, |call| {
+        if self.shared.restarts.handle_stop(tracee, status, |call| {
             task.waits.measure_interrupted_wait(call)
         })? {
             return Ok(());
@@ -295,14 +299,22 @@ impl<'a> Supervisor<'a> {
             }
             libc::PTRACE_EVENT_STOP if signal != libc::SIGTRAP => {
                 task.count_interrupted_wait();
-                (task.process.borrow().address_space.borrow()).mark_interrupted_call(tracee)?;
+                task.process
+                    .borrow()
+                    .address_space
+                    .borrow()
+                    .mark_interrupted_call(tracee)?;
                 return tracee.stay_in_group_stop();
             }
             libc::PTRACE_EVENT_STOP => {}
             _ if signal == tracee::SYSCALL_STOP_SIGNAL => {
                 if Call::new(&mut self.shared, tracee, task)?.handle_exit()? {
                     let measure_wait = |call| task.waits.measure_interrupted_wait(call);
-                    if (self.shared.restarts).rewind_interrupted_call(tracee, measure_wait)? {
+                    if self
+                        .shared
+                        .restarts
+                        .rewind_interrupted_call(tracee, measure_wait)?
+                    {
                         return tracee.resume_until_call_exit();
                     }
                     task.count_interrupted_wait();
@@ -318,8 +330,15 @@ impl<'a> Supervisor<'a> {
                     self.shared.file_clock.get_time(),
                 )? => {}
             _ => {
-                (task.process.borrow().address_space.borrow()).mark_interrupted_call(tracee)?;
-                (task.process.borrow().address_space.borrow())
+                task.process
+                    .borrow()
+                    .address_space
+                    .borrow()
+                    .mark_interrupted_call(tracee)?;
+                task.process
+                    .borrow()
+                    .address_space
+                    .borrow()
                     .prepare_for_cancellation(tracee, signal)?;
                 if task.waits.has_uncounted_wait() && !is_signal_ignored(tracee, signal) {
                     task.count_interrupted_wait();
@@ -345,7 +364,8 @@ impl<'a> Supervisor<'a> {
 
     fn add_task(&mut self, tracee: Tracee, task: Task) {
         self.tasks.insert(tracee, task);
-        (self.placement).place_new_thread(tracee, self.is_sequential(tracee));
+        self.placement
+            .place_new_thread(tracee, self.is_sequential(tracee));
         if self.unclaimed_tasks.remove(&tracee) {
             // This fails only if the task was killed, and then its exit status follows.
             let _ = tracee.resume(0);

@@ -78,8 +78,9 @@ impl Call<'_, '_> {
             return None;
         }
         let copy_size = size_of::<libc::sock_fprog>() + size_of_val(&words[..]);
-        let (address, bytes) =
-            (self.tracee).read_below_stack(self.get_stack_pointer(), copy_size)?;
+        let (address, bytes) = self
+            .tracee
+            .read_below_stack(self.get_stack_pointer(), copy_size)?;
         self.replace_filter_argument(&words)?;
         Some(Disposition::RunUntilExit(Completion::RestoreMemory {
             address,

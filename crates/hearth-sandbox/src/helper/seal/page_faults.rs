@@ -37,11 +37,20 @@ impl Mapping {
     /// Returns `None` for a removed file of which the process has no descriptor.
     fn find_file_size(&self, tracee: Tracee) -> Option<u64> {
         let descriptors = std::fs::read_dir(format!("/proc/{}/fd", tracee.0)).ok()?;
-        let links = (descriptors.flatten().map(|entry| entry.path())).filter(|link| {
-            (link.read_link()).is_ok_and(|target| target.as_os_str() == &*self.path)
-        });
-        (std::iter::once(self.path.as_str().into()).chain(links))
-            .find_map(|path| (path.metadata().ok()).filter(|status| status.ino() == self.inode))
+        let links = descriptors
+            .flatten()
+            .map(|entry| entry.path())
+            .filter(|link| {
+                link.read_link()
+                    .is_ok_and(|target| target.as_os_str() == &*self.path)
+            });
+        std::iter::once(self.path.as_str().into())
+            .chain(links)
+            .find_map(|path| {
+                path.metadata()
+                    .ok()
+                    .filter(|status| status.ino() == self.inode)
+            })
             .map(|status| status.len())
     }
 
@@ -86,21 +95,27 @@ impl Mappings {
     }
 
     pub(super) fn is_in_initial_stack(&self, address: u64) -> bool {
-        (self.entries.iter())
+        self.entries
+            .iter()
             .any(|each| each.path == "[stack]" && each.addresses.contains(&address))
     }
 
     /// Call it after an access to `address` has failed.
     fn find_failed_page(&self, address: u64) -> Option<Report> {
-        let mapping = (self.entries.iter()).find(|each| each.addresses.contains(&address))?;
+        let mapping = self
+            .entries
+            .iter()
+            .find(|each| each.addresses.contains(&address))?;
         (mapping.inode != 0 && mapping.is_within_file(self.tracee, address))
             .then(|| mapping.create_report())
     }
 
     /// Looks for a page of a file that is unreadable now. `address` need not be valid.
     pub(super) fn probe_buffer(&self, address: u64, length: u64) -> Option<Report> {
-        let mut files =
-            (self.entries.iter()).filter(|each| each.inode != 0 && each.permissions.contains('r'));
+        let mut files = self
+            .entries
+            .iter()
+            .filter(|each| each.inode != 0 && each.permissions.contains('r'));
         files.find_map(|Mapping { addresses, .. }| {
             let start = addresses.start.max(address / PAGE_BYTES * PAGE_BYTES);
             let end = addresses.end.min(address.saturating_add(length));
@@ -149,7 +164,10 @@ impl Mappings {
 
 /// Call it at a stop for SIGBUS. The build itself causes one only beyond the end of a mapped file.
 pub(super) fn find_failed_page_fault(tracee: Tracee) -> Option<Report> {
-    let signal = (tracee.get_signal().ok()).filter(|signal| signal.si_code == libc::BUS_ADRERR)?;
+    let signal = tracee
+        .get_signal()
+        .ok()
+        .filter(|signal| signal.si_code == libc::BUS_ADRERR)?;
     // SAFETY: the union holds only integers.
     Mappings::read(tracee).find_failed_page(unsafe { signal.si_addr() } as u64)
 }

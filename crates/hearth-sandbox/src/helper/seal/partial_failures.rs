@@ -58,9 +58,10 @@ fn list_remaining_buffers(
         libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2 => (true, 'r'),
         _ => return None,
     };
-    let mut buffers = match is_vector {
-        true => read_buffer_vector(tracee, registers.rsi, registers.rdx)?,
-        false => vec![[registers.rsi, registers.rdx]],
+    let mut buffers = if is_vector {
+        read_buffer_vector(tracee, registers.rsi, registers.rdx)?
+    } else {
+        vec![[registers.rsi, registers.rdx]]
     };
     let mut end = 0u64;
     buffers.retain_mut(|[address, length]| {
@@ -89,12 +90,16 @@ fn find_failed_argument(tracee: Tracee, registers: &Registers) -> Option<Report>
     // These calls have further pointers, so only a buffer that still fails shows a fault of the disk.
     let message_buffers = match registers.orig_rax as c_long {
         libc::SYS_sendto | libc::SYS_recvfrom => Some(vec![[rsi, rdx]]),
-        libc::SYS_sendmsg | libc::SYS_recvmsg => (tracee.read_words(rsi))
+        libc::SYS_sendmsg | libc::SYS_recvmsg => tracee
+            .read_words(rsi)
             .and_then(|[_, _, address, count]| read_buffer_vector(tracee, address, count)),
         _ => None,
     };
     let arguments = [rdi, rsi, rdx, r10, r8].map(|address| [address, PAGE_BYTES]);
-    (message_buffers.into_iter().flatten().chain(arguments))
+    message_buffers
+        .into_iter()
+        .flatten()
+        .chain(arguments)
         .find_map(|[address, length]| mappings.probe_buffer(address, length))
 }
 
@@ -116,7 +121,8 @@ fn has_read_until(
     file: &OwnedFd,
     offset: u64,
 ) -> Option<bool> {
-    let (mut position, mut page) = (offset.checked_sub(registers.rax)?, Page([0; _]));
+    let mut position = offset.checked_sub(registers.rax)?;
+    let mut page = Page([0; _]);
     for [address, length] in list_remaining_buffers(tracee, registers, 0)?.0 {
         let length = length.min(offset - position);
         for start in (0..length).step_by(page.0.len()) {
@@ -169,7 +175,8 @@ fn complete_read(
             if uses_position {
                 seek(&file, SeekFrom::Current(count as i64)).ok()?;
             }
-            (offset, registers.rax) = (offset + count as u64, registers.rax + count as u64);
+            offset += count as u64;
+            registers.rax += count as u64;
             if count < buffer.len() {
                 return None;
             }
@@ -186,6 +193,8 @@ fn find_failed_write(tracee: Tracee, descriptor: u64, buffers: &[[u64; 2]]) -> O
         || has_file_size_limit(tracee);
     let mappings = (!has_own_cause).then(|| Mappings::read(tracee))?;
     mappings.find_failed_buffer(buffers, 'r').or_else(|| {
-        (mappings.are_buffers_readable(buffers)).then_some(Report::Exhausted(Resource::Disk))
+        mappings
+            .are_buffers_readable(buffers)
+            .then_some(Report::Exhausted(Resource::Disk))
     })
 }

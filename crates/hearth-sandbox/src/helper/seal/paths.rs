@@ -11,10 +11,13 @@ impl Call<'_, '_> {
     /// symbolic link leads to `/proc/self`.
     pub(super) fn read_path(&self, directory: u64, address: u64) -> Option<PathBuf> {
         let process_id = self.task.process.borrow().id;
-        let path = (self.tracee).read_path(process_id, directory as i32, address)?;
-        match self.shared.is_version_2 {
-            true => Some(path),
-            false => self.expand_self_link(&path).or(Some(path)),
+        let path = self
+            .tracee
+            .read_path(process_id, directory as i32, address)?;
+        if self.shared.is_version_2 {
+            Some(path)
+        } else {
+            self.expand_self_link(&path).or(Some(path))
         }
     }
 
@@ -33,7 +36,9 @@ impl Call<'_, '_> {
         };
         let path = self.read_path(directory, address)?;
         let has_last_name = |name: &&std::ffi::OsStr| {
-            (path.as_os_str().as_encoded_bytes()).ends_with(name.as_encoded_bytes())
+            path.as_os_str()
+                .as_encoded_bytes()
+                .ends_with(name.as_encoded_bytes())
         };
         // Linux follows a link before a trailing slash in any case.
         match path.file_name().filter(has_last_name) {

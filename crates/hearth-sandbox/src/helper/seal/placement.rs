@@ -71,9 +71,10 @@ impl Placement {
 
     /// Does the same for a new thread, which may have inherited either affinity.
     pub(super) fn place_new_thread(&mut self, tracee: Tracee, is_sequential: bool) {
-        match is_sequential {
-            true => self.place_thread(tracee, true),
-            false => set_affinity(tracee.0, &self.all_cpus),
+        if is_sequential {
+            self.place_thread(tracee, true)
+        } else {
+            set_affinity(tracee.0, &self.all_cpus)
         }
     }
 }

@@ -90,9 +90,10 @@ impl Task {
         let is_thread = clone_flags & libc::CLONE_THREAD != 0;
         let mut parent = self.process.borrow_mut();
         // Go moves a goroutine between threads, so its threads need one stream.
-        let random = match is_thread && parent.program.is_go() {
-            true => self.random.share(),
-            false => self.random.derive_child(is_thread),
+        let random = if is_thread && parent.program.is_go() {
+            self.random.share()
+        } else {
+            self.random.derive_child(is_thread)
         };
         let process = if is_thread {
             Rc::clone(&self.process)
@@ -158,7 +159,9 @@ impl Process {
         self.writer = WriterState::default();
         self.go_timers.clear();
         self.go_callbacks.clear();
-        (self.has_executed, self.has_forked, self.is_non_dumpable) = (true, false, false);
+        self.has_executed = true;
+        self.has_forked = false;
+        self.is_non_dumpable = false;
     }
 
     pub(super) fn list_ancestors(&self) -> impl Iterator<Item = Rc<RefCell<Self>>> + use<> {
@@ -205,7 +208,8 @@ impl Process {
     }
 
     pub(super) fn collect_failed_lookups(&mut self, tracee: Tracee) {
-        (self.missing_files).collect_lookups(tracee, self.id, &self.program);
+        self.missing_files
+            .collect_lookups(tracee, self.id, &self.program);
     }
 
     /// Call it at the entry of `exit_group`. A parent that waits for this process does not poll for its files.
@@ -250,7 +254,10 @@ impl Process {
 
     /// Returns `real_time`, or the earlier time at which a file appeared that the process had not found.
     fn start_own_watch(&mut self, real_time: u64) -> u64 {
-        let change_time = (self.missing_files.find_first_change_time()).unwrap_or(u64::MAX);
+        let change_time = self
+            .missing_files
+            .find_first_change_time()
+            .unwrap_or(u64::MAX);
         let real_time = real_time.min(change_time);
         if std::mem::take(&mut self.is_watch_inherited)
             || self.watch_start == 0
@@ -268,7 +275,9 @@ impl Process {
 
     fn set_watch_start(&mut self, real_time: u64) {
         self.watch_start = real_time;
-        (self.address_space.borrow_mut()).set_watch_start(Tracee(self.id), real_time);
+        self.address_space
+            .borrow_mut()
+            .set_watch_start(Tracee(self.id), real_time);
     }
 
     /// Handles evidence that another process did something while this one slept.
@@ -318,7 +327,7 @@ impl Process {
             let is_captured = reader.is_some();
             // Subshells in between continue with that time too.
             for ancestor in self.list_ancestors() {
-                let is_reader = (reader.as_ref()).map(|reader| Rc::ptr_eq(reader, &ancestor));
+                let is_reader = reader.as_ref().map(|reader| Rc::ptr_eq(reader, &ancestor));
                 let mut ancestor = ancestor.borrow_mut();
                 let is_last = is_reader.unwrap_or(ancestor.has_executed);
                 if is_last || !ancestor.has_executed {

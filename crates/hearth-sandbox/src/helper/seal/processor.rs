@@ -49,7 +49,8 @@ pub(super) fn emulate_instruction(tracee: Tracee, task: &mut Task) -> io::Result
     let mut registers = tracee.get_registers()?;
     let mut read_counter = |registers: &mut Registers| {
         task.cycle_count += CYCLES_PER_READING;
-        (registers.rax, registers.rdx) = (task.cycle_count & 0xffff_ffff, task.cycle_count >> 32);
+        registers.rax = task.cycle_count & 0xffff_ffff;
+        registers.rdx = task.cycle_count >> 32;
     };
     registers.rip += match tracee.read_memory(registers.rip, 3)[..] {
         [0x0f, 0xa2, ..] => {

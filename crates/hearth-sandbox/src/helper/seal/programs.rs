@@ -98,6 +98,8 @@ impl Program {
 fn announces_parallel_jobs(variable: &[u8]) -> bool {
     let variable = variable.strip_prefix(b"CARGO_").unwrap_or(variable);
     variable.strip_prefix(b"MAKEFLAGS=").is_some_and(|flags| {
-        (flags.split(|byte| *byte == b' ')).any(|flag| flag.starts_with(b"-j") && flag != b"-j1")
+        flags
+            .split(|byte| *byte == b' ')
+            .any(|flag| flag.starts_with(b"-j") && flag != b"-j1")
     })
 }

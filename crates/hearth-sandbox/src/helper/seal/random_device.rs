@@ -63,7 +63,8 @@ impl Call<'_, '_> {
         let mut stream = blake3::Hasher::new().update(&seed).finalize_xof();
         let token = Arc::clone(&self.shared.random_stream_token);
         std::thread::Builder::new().spawn(move || {
-            let (_token, mut chunk) = (token, [0; CHUNK_BYTES]);
+            let _token = token;
+            let mut chunk = [0; CHUNK_BYTES];
             loop {
                 stream.fill(&mut chunk);
                 if writer.write_all(&chunk).is_err() {
@@ -77,7 +78,8 @@ impl Call<'_, '_> {
 
 pub(super) fn is_connected_to_supervisor(file: &OwnedFd) -> bool {
     // `rustix` cannot represent the process id 0 of an unconnected socket.
-    let (mut process_id, mut length) = (0u32, size_of::<u32>() as u32);
+    let mut process_id = 0u32;
+    let mut length = size_of::<u32>() as u32;
     // SAFETY: the kernel writes at most `length` bytes, which are the first field of `ucred`.
     unsafe {
         libc::getsockopt(

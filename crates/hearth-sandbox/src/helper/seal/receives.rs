@@ -17,7 +17,9 @@ const HEADER_BYTES: u64 = size_of::<libc::msghdr>() as u64;
 const SIOCATMARK: libc::Ioctl = 0x8905;
 
 fn get_header_address(registers: &Registers) -> u64 {
-    (registers.rsp).wrapping_sub(RED_ZONE_BYTES + HEADER_BYTES + size_of::<libc::iovec>() as u64)
+    registers
+        .rsp
+        .wrapping_sub(RED_ZONE_BYTES + HEADER_BYTES + size_of::<libc::iovec>() as u64)
 }
 
 /// Converts such a `recvfrom` on a Unix socket. Returns `None` unless it has changed `registers`.

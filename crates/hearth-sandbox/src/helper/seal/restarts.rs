@@ -108,7 +108,9 @@ impl Restarts {
     /// Interrupts each repeated call that has expired. Returns the time until the next deadline.
     pub(super) fn interrupt_expired_calls(&mut self) -> Option<Timespec> {
         let timeouts = self.calls.iter().filter_map(|(tracee, call)| {
-            let timeout = (call.get_interruption_time()?).checked_duration_since(Instant::now());
+            let timeout = call
+                .get_interruption_time()?
+                .checked_duration_since(Instant::now());
             if timeout.is_none() {
                 // This fails only if the thread was killed, and then its exit status follows.
                 let _ = tracee.interrupt();
@@ -134,12 +136,13 @@ impl Restarts {
             && tracee.is_at_call_exit()?
         {
             self.timed_calls.finish_call(tracee)?;
-            match finish_receive(tracee)? {
-                true => self.completed_receives.insert(tracee),
-                false => self.completed_receives.remove(&tracee),
+            if finish_receive(tracee)? {
+                self.completed_receives.insert(tracee)
+            } else {
+                self.completed_receives.remove(&tracee)
             };
         }
-        let Some(call) = (self.calls.get_mut(&tracee)).filter(|call| {
+        let Some(call) = self.calls.get_mut(&tracee).filter(|call| {
             call.phase == Phase::Running && libc::WSTOPSIG(status) == SYSCALL_STOP_SIGNAL
         }) else {
             return Ok(None);
@@ -160,8 +163,9 @@ impl Restarts {
         {
             result = -deadline.timeout.expiry_error as u64;
         }
-        let is_interrupted =
-            (call.get_interruption_time()).is_some_and(|time| time <= Instant::now());
+        let is_interrupted = call
+            .get_interruption_time()
+            .is_some_and(|time| time <= Instant::now());
         if let Some(deadline) = &mut call.deadline
             && deadline.timeout.is_renewed_by_progress
             && result as i64 > 0
@@ -218,7 +222,8 @@ impl Restarts {
         status: i32,
         measure_wait: impl FnOnce(c_long) -> Duration,
     ) -> io::Result<bool> {
-        let (signal, event) = (libc::WSTOPSIG(status), status >> 16);
+        let signal = libc::WSTOPSIG(status);
+        let event = status >> 16;
         if signal == SYSCALL_STOP_SIGNAL || event == libc::PTRACE_EVENT_SECCOMP {
             let Some(call) = self.calls.get_mut(&tracee) else {
                 return Ok(false);
@@ -319,10 +324,12 @@ impl Restarts {
             return Ok(false);
         }
         let compute_deadline = |timeout: CallTimeout| {
-            let elapsed = match has_data && timeout.is_renewed_by_progress {
-                true => self.timed_calls.measure_sleep(tracee, registers.orig_rax),
-                false => (self.timed_calls.measure_wait(tracee, registers.orig_rax))
-                    .unwrap_or_else(|| measure_wait(number)),
+            let elapsed = if has_data && timeout.is_renewed_by_progress {
+                self.timed_calls.measure_sleep(tracee, registers.orig_rax)
+            } else {
+                self.timed_calls
+                    .measure_wait(tracee, registers.orig_rax)
+                    .unwrap_or_else(|| measure_wait(number))
             };
             let time = Instant::now() + timeout.duration.saturating_sub(elapsed);
             Deadline { time, timeout }

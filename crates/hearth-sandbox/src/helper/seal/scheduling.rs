@@ -19,9 +19,10 @@ impl Call<'_, '_> {
             libc::SYS_sched_getaffinity if length < mask.len() => -libc::EINVAL,
             libc::SYS_sched_getaffinity => {
                 let own_mask = self.task.cpu_mask.as_ref().filter(|_| is_caller);
-                match self.tracee.write_memory(address, own_mask.unwrap_or(&mask)) {
-                    true => mask.len() as i32,
-                    false => -libc::EFAULT,
+                if self.tracee.write_memory(address, own_mask.unwrap_or(&mask)) {
+                    mask.len() as i32
+                } else {
+                    -libc::EFAULT
                 }
             }
             _ => {

@@ -76,7 +76,8 @@ impl SenderQueries {
             .ok()?;
         let address = has_succeeded.then(|| get_signal_buffer_address(&registers))?;
         own_kills.record_unseen_start(Tracee(thread.read_process_id()?));
-        (own_kills.read_outside_signal(thread, tracer, address))
+        own_kills
+            .read_outside_signal(thread, tracer, address)
             .filter(|signal| !TRACING_SIGNALS.contains(signal))
     }
 }

@@ -31,9 +31,10 @@ impl SignalTargets {
     /// Call it at the stop of `parent` for a new task.
     pub(super) fn record_fork(&mut self, parent: Tracee) -> io::Result<()> {
         let child_id = parent.get_event_message()? as i32;
-        match parent.is_process() {
-            true => self.parent_threads.remove(&child_id),
-            false => self.parent_threads.insert(child_id, parent),
+        if parent.is_process() {
+            self.parent_threads.remove(&child_id)
+        } else {
+            self.parent_threads.insert(child_id, parent)
         };
         Ok(())
     }
@@ -42,7 +43,8 @@ impl SignalTargets {
     pub(super) fn requeue_signal(&mut self, thread: Tracee) {
         self.child_signals.remove(&thread);
         if let Some((process_id, signal)) = self.pending_signals.remove(&thread) {
-            let (number, details) = (signal.si_signo, &raw const signal);
+            let number = signal.si_signo;
+            let details = &raw const signal;
             // SAFETY: `details` is a valid `siginfo_t`. The call fails only if the process has exited.
             unsafe { libc::syscall(libc::SYS_rt_sigqueueinfo, process_id, number, details) };
         }
@@ -82,8 +84,9 @@ impl SignalTargets {
     /// `sigqueue` had sent it.
     pub(super) fn restore_record(&self, tracee: Tracee, address: u64) -> Option<()> {
         let code = restore_signal_code(tracee, address)?;
-        let mut record: [u8; size_of::<signalfd_siginfo>()] =
-            *(tracee.read_memory(address, size_of::<signalfd_siginfo>())).first_chunk()?;
+        let mut record: [u8; size_of::<signalfd_siginfo>()] = *tracee
+            .read_memory(address, size_of::<signalfd_siginfo>())
+            .first_chunk()?;
         let is_child_signal = record.starts_with(&libc::SIGCHLD.to_ne_bytes());
         let mut move_field = |source: usize, target: usize| {
             record.copy_within(source..source + 4, target);
@@ -105,9 +108,12 @@ impl SignalTargets {
             );
             // `ssi_ptr`, `ssi_utime` and `ssi_stime`.
             // SAFETY: the union holds only integers.
-            let words = (self.child_signals.get(&tracee)).map_or([0; 3], |signal| unsafe {
-                [0, signal.si_utime(), signal.si_stime()]
-            });
+            let words = self
+                .child_signals
+                .get(&tracee)
+                .map_or([0; 3], |signal| unsafe {
+                    [0, signal.si_utime(), signal.si_stime()]
+                });
             record[offset_of!(signalfd_siginfo, ssi_ptr)..][..size_of_val(&words)]
                 .copy_from_slice(words.map(i64::to_ne_bytes).as_flattened());
         }
@@ -128,7 +134,10 @@ impl SignalTargets {
         // SAFETY: the union holds only integers. A timer's id has the offset of `si_pid`.
         let source_id = unsafe { signal.si_pid() };
         let target = match (signal.si_signo, signal.si_code) {
-            (libc::SIGCHLD, 1..) => (self.parent_threads.get(&source_id).copied())
+            (libc::SIGCHLD, 1..) => self
+                .parent_threads
+                .get(&source_id)
+                .copied()
                 .filter(|thread| !thread.is_exiting())
                 .unwrap_or(Tracee(process_id)),
             // A failed write raises these in its own thread.

@@ -162,10 +162,13 @@ impl SignalWatch {
     }
 
     fn find_detached_kill(&mut self) -> Option<i32> {
-        (self.detached_processes.take_statuses().into_iter()).find_map(|(process, status)| {
-            self.own_kills.inspect_killed_task(process);
-            self.own_kills.find_outside_signal(process, status, true)
-        })
+        self.detached_processes
+            .take_statuses()
+            .into_iter()
+            .find_map(|(process, status)| {
+                self.own_kills.inspect_killed_task(process);
+                self.own_kills.find_outside_signal(process, status, true)
+            })
     }
 
     /// Records a `ptrace` request of `caller` that kills `target`, at once or when `caller` exits.
@@ -183,7 +186,8 @@ impl SignalWatch {
         // SAFETY: the structure holds only integers.
         let mut call: seccomp_notif = unsafe { std::mem::zeroed() };
         // This fails if a signal has interrupted the call, which then starts again.
-        (self.control_listener(libc::SECCOMP_IOCTL_NOTIF_RECV, &mut call)).ok()?;
+        self.control_listener(libc::SECCOMP_IOCTL_NOTIF_RECV, &mut call)
+            .ok()?;
         let [request, target, third, fourth, fifth, _] = call.data.args;
         let caller = Tracee(call.pid as i32);
         match c_long::from(call.data.nr) {
@@ -203,11 +207,8 @@ impl SignalWatch {
             }
             number if START_CALLS.contains(&number) => self.watch_new_process(caller),
             number => {
-                (self.own_kills).record_call(
-                    caller,
-                    number,
-                    [request, target, third, fourth, fifth],
-                );
+                self.own_kills
+                    .record_call(caller, number, [request, target, third, fourth, fifth]);
             }
         }
         self.continue_call(call.id);
@@ -250,7 +251,8 @@ impl SignalWatch {
     }
 
     fn control_listener<T>(&self, request: libc::Ioctl, argument: &mut T) -> io::Result<i64> {
-        let (listener, argument) = (self.listener.as_raw_fd(), std::ptr::from_mut(argument));
+        let listener = self.listener.as_raw_fd();
+        let argument = std::ptr::from_mut(argument);
         // SAFETY: each caller passes the structure that its request reads or writes.
         check_errno(unsafe { libc::ioctl(listener, request, argument) })
     }
@@ -258,7 +260,10 @@ impl SignalWatch {
     fn handle_status(&mut self, tracee: Tracee, status: i32) -> Option<Report> {
         let waiting_calls = self.pending_detaches.remove(&tracee);
         let is_process = !libc::WIFSTOPPED(status) && self.processes.remove(&tracee);
-        if let Some(signal) = (self.own_kills).find_outside_signal(tracee, status, is_process) {
+        if let Some(signal) = self
+            .own_kills
+            .find_outside_signal(tracee, status, is_process)
+        {
             return Some(Report::Signalled(signal));
         }
         if let Some(report) = self.call_results.find_host_fault(
@@ -287,12 +292,16 @@ impl SignalWatch {
             self.sender_queries.remove_thread(tracee);
             self.threaded_processes.remove(&tracee);
         }
-        (waiting_calls.into_iter().flatten()).for_each(|id| self.continue_call(id));
+        waiting_calls
+            .into_iter()
+            .flatten()
+            .for_each(|id| self.continue_call(id));
         None
     }
 
     fn handle_stop(&mut self, tracee: Tracee, status: i32, is_detaching: bool) -> io::Result<()> {
-        let (signal, event) = (libc::WSTOPSIG(status), status >> 16);
+        let signal = libc::WSTOPSIG(status);
+        let event = status >> 16;
         // A child can be killed before its first stop, and a parent before its own.
         let new_thread = match event {
             libc::PTRACE_EVENT_FORK | libc::PTRACE_EVENT_VFORK | libc::PTRACE_EVENT_CLONE => {
@@ -301,7 +310,8 @@ impl SignalWatch {
             libc::PTRACE_EVENT_STOP => Some(tracee),
             _ => None,
         };
-        (self.processes).extend(new_thread.filter(|thread| thread.is_process()));
+        self.processes
+            .extend(new_thread.filter(|thread| thread.is_process()));
         if event == libc::PTRACE_EVENT_CLONE {
             self.threaded_processes.insert(tracee);
         } else if event == libc::PTRACE_EVENT_EXEC {
@@ -354,7 +364,9 @@ impl SignalWatch {
         if self.has_socket_timeouts
             && let Some(timeout) = read_socket_timeout(tracee, &registers)
         {
-            (self.restarts.timed_calls).start_call(tracee, registers.orig_rax, timeout.duration)?;
+            self.restarts
+                .timed_calls
+                .start_call(tracee, registers.orig_rax, timeout.duration)?;
         }
         if registers.orig_rax as c_long == libc::SYS_flock {
             self.call_results
@@ -379,7 +391,9 @@ impl SignalWatch {
 /// A call that waited for the listener would fail with EINTR, which programs do not expect of it.
 fn restart_notified_call(tracee: Tracee) -> io::Result<()> {
     let mut registers = tracee.get_registers()?;
-    let mut calls = (SIGNAL_CALLS.iter().map(|(call, _)| *call))
+    let mut calls = SIGNAL_CALLS
+        .iter()
+        .map(|(call, _)| *call)
         .chain([libc::SYS_prctl, libc::SYS_ptrace])
         .chain(START_CALLS);
     if registers.rax as i64 == ERESTARTSYS && calls.any(|call| call == registers.orig_rax as i64) {

@@ -72,7 +72,8 @@ impl OwnKills {
     /// The parent's copy names the sender.
     fn record_inherited_signals(&mut self, process: Tracee) {
         if let [Some(pending_signals @ 1..)] = process.read_status_fields(["ShdPnd:\t"], 16) {
-            let signals = (process.list_queued_signals())
+            let signals = process
+                .list_queued_signals()
                 .fold(pending_signals, |signals, signal| {
                     signals & !(1 << (signal - 1))
                 });
@@ -87,10 +88,10 @@ impl OwnKills {
 
     fn take_inherited_signal(&mut self, tracee: Tracee, signal: i32) -> bool {
         let bit = 1u64.wrapping_shl((signal as u32).wrapping_sub(1));
-        (tracee
+        tracee
             .read_process_id()
-            .and_then(|id| self.inherited_signals.get_mut(&id)))
-        .is_some_and(|signals| std::mem::replace(signals, *signals & !bit) & bit != 0)
+            .and_then(|id| self.inherited_signals.get_mut(&id))
+            .is_some_and(|signals| std::mem::replace(signals, *signals & !bit) & bit != 0)
     }
 
     /// Call it at the entry of `timer_settime`.
@@ -112,11 +113,11 @@ impl OwnKills {
         } else {
             Duration::ZERO
         };
-        match is_armed {
-            true => self
-                .kill_timers
-                .insert((process_id, timer_id), Instant::now() + delay),
-            false => self.kill_timers.remove(&(process_id, timer_id)),
+        if is_armed {
+            self.kill_timers
+                .insert((process_id, timer_id), Instant::now() + delay)
+        } else {
+            self.kill_timers.remove(&(process_id, timer_id))
         };
         Some(())
     }
@@ -142,7 +143,8 @@ impl OwnKills {
             _ if !libc::WIFSTOPPED(status) => self.remove_thread(task),
             // Every thread begins with this stop.
             libc::PTRACE_EVENT_STOP if !task.is_process() => {
-                (self.thread_processes).extend(task.read_process_id().map(|id| (task, Tracee(id))));
+                self.thread_processes
+                    .extend(task.read_process_id().map(|id| (task, Tracee(id))));
             }
             libc::PTRACE_EVENT_STOP => self.record_inherited_signals(task),
             libc::PTRACE_EVENT_EXEC if self.is_replaced_thread(task) => {
@@ -169,7 +171,8 @@ impl OwnKills {
     /// then disappears without a wait status. For other calls than `waitid`, that id briefly names
     /// the dead main thread.
     fn is_replaced_thread(&self, main_thread: Tracee) -> bool {
-        (self.thread_processes.iter())
+        self.thread_processes
+            .iter()
             .any(|(thread, process)| *process == main_thread && !thread.is_waitable())
     }
 
@@ -181,7 +184,8 @@ impl OwnKills {
         arguments: [u64; 5],
     ) -> bool {
         let [first, second, _, fourth, _] = arguments.map(|argument| argument as i32);
-        let is_kill = (SIGNAL_CALLS.iter())
+        let is_kill = SIGNAL_CALLS
+            .iter()
             .any(|&(call, index)| call == number && arguments[index] as i32 == libc::SIGKILL);
         match number {
             libc::SYS_prctl if first == libc::PR_SET_PDEATHSIG => {
@@ -204,7 +208,8 @@ impl OwnKills {
             libc::SYS_kill if first == -1 => {
                 let caller_id = caller.read_process_id();
                 let ids = list_tasks("/proc").map(|process| process.0);
-                (self.process_ids).extend(ids.filter(|id| Some(*id) != caller_id));
+                self.process_ids
+                    .extend(ids.filter(|id| Some(*id) != caller_id));
             }
             libc::SYS_kill if first == 0 => self.record_group_kill(get_group(caller)),
             libc::SYS_kill if first < 0 => {
@@ -223,7 +228,10 @@ impl OwnKills {
     /// Records that the kernel kills the process of `thread` when one of `fatal_threads` exits.
     pub(super) fn record_fatal_threads(&mut self, thread: Tracee, fatal_threads: Vec<Tracee>) {
         if let Some(process_id) = thread.read_process_id() {
-            (self.fatal_threads.entry(process_id).or_default()).extend(fatal_threads);
+            self.fatal_threads
+                .entry(process_id)
+                .or_default()
+                .extend(fatal_threads);
         }
     }
 
@@ -238,7 +246,8 @@ impl OwnKills {
 
     /// Records whether the build has killed `task` without naming it.
     pub(super) fn inspect_killed_task(&mut self, task: Tracee) {
-        (self.group_kill_times).retain(|_, time| time.elapsed() < GROUP_KILL_DURATION);
+        self.group_kill_times
+            .retain(|_, time| time.elapsed() < GROUP_KILL_DURATION);
         let is_group_killed = match get_group(task) {
             Some(group) => self.group_kill_times.contains_key(&group),
             // A tracer of the build has reaped it.
@@ -300,12 +309,15 @@ fn find_descriptor_target(caller: Tracee, descriptor: i32) -> Tracee {
 /// Returns the parent thread of `task`. A `children` file can omit a child while another exits, and
 /// the result is then every thread of the parent.
 fn list_parent_threads(task: Tracee) -> Vec<Tracee> {
-    let [process_id, parent_id] =
-        (task.read_status_fields(["Tgid:\t", "PPid:\t"], 10)).map(Option::unwrap_or_default);
+    let [process_id, parent_id] = task
+        .read_status_fields(["Tgid:\t", "PPid:\t"], 10)
+        .map(Option::unwrap_or_default);
     let threads = Vec::from_iter(list_tasks(&format!("/proc/{parent_id}/task")));
     let parent = threads.iter().copied().find(|thread| {
         let children = read_text(format!("/proc/{parent_id}/task/{}/children", thread.0));
-        (children.split_whitespace()).any(|id| id.parse() == Ok(process_id))
+        children
+            .split_whitespace()
+            .any(|id| id.parse() == Ok(process_id))
     });
     parent.map_or(threads, |parent| vec![parent])
 }
@@ -318,7 +330,7 @@ pub(super) fn read_cpu_limit(process: Tracee) -> Option<i64> {
 /// Returns the soft and the hard value of the row `name` in `limits`. `None` stands for unlimited.
 pub(super) fn read_limits(process: Tracee, name: &str) -> [Option<i64>; 2] {
     let limits = read_text(format!("/proc/{}/limits", process.0));
-    let values = (limits.lines()).find_map(|line| line.strip_prefix(name));
+    let values = limits.lines().find_map(|line| line.strip_prefix(name));
     [0, 1].map(|index| values?.split_whitespace().nth(index)?.parse().ok())
 }
 

@@ -35,7 +35,9 @@ fn is_send(registers: &Registers) -> bool {
 
 pub(super) fn is_tcp_send(tracee: Tracee, registers: &Registers) -> bool {
     is_send(registers)
-        && (tracee.open_descriptor(registers.rdi)).is_some_and(|socket| is_tcp_socket(&socket))
+        && tracee
+            .open_descriptor(registers.rdi)
+            .is_some_and(|socket| is_tcp_socket(&socket))
 }
 
 /// Returns how the incomplete transfer in `registers` continues.
@@ -46,15 +48,17 @@ pub(super) fn select_next_step(tracee: Tracee, registers: &Registers) -> NextSte
     let is_sendfile = registers.orig_rax as c_long == libc::SYS_sendfile;
     if !is_tcp_socket(&socket) {
         // `poll` does not show that the peer of a Unix socket has called `shutdown(SHUT_RD)`.
-        return match is_sendfile && send(&socket, &[], SendFlags::NOSIGNAL) == Err(Errno::PIPE) {
-            true => NextStep::Return,
-            false => NextStep::Transfer,
+        return if is_sendfile && send(&socket, &[], SendFlags::NOSIGNAL) == Err(Errno::PIPE) {
+            NextStep::Return
+        } else {
+            NextStep::Transfer
         };
     }
     let is_receive = !is_sendfile && !is_send(registers);
-    let events = match is_receive {
-        true => PollFlags::IN | PollFlags::PRI,
-        false => PollFlags::OUT,
+    let events = if is_receive {
+        PollFlags::IN | PollFlags::PRI
+    } else {
+        PollFlags::OUT
     };
     let mut descriptors = [PollFd::new(&socket, events)];
     let is_ready = poll(&mut descriptors, Some(&Timespec::default())) != Ok(0);

@@ -67,7 +67,8 @@ fn read_timeout_option(
     descriptor: u64,
     direction: Timeout,
 ) -> Option<CallTimeout> {
-    let (number, flags) = (registers.orig_rax as c_long, get_message_flags(registers));
+    let number = registers.orig_rax as c_long;
+    let flags = get_message_flags(registers);
     let socket = tracee.open_descriptor(descriptor)?;
     let duration = socket_timeout(&socket, direction).ok()??;
     let is_unix_socket = socket_domain(&socket).ok()? == AddressFamily::UNIX;

@@ -33,7 +33,9 @@ impl Call<'_, '_> {
                 .unwrap_or_default();
             // A path can leave `/proc` through a link such as `cwd`.
             is_procfs_entry &= target.starts_with("/proc")
-                && (target.file_name()).is_some_and(|last| last.as_encoded_bytes() == name);
+                && target
+                    .file_name()
+                    .is_some_and(|last| last.as_encoded_bytes() == name);
             is_random_device = has_random_device_number(&target);
             // The stub does not announce a write to a path with this prefix.
             if path.starts_with(b"/pr") && flags & WRITE_FLAGS != 0 {

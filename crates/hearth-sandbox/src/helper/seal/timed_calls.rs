@@ -108,24 +108,29 @@ impl TimedCalls {
 
     /// Returns how long the call `number` had certainly slept at its end, and so made no progress.
     pub(super) fn measure_sleep(&self, tracee: Tracee, number: u64) -> Duration {
-        (self.find_call(tracee, number)).map_or(Duration::ZERO, |call| call.sleep_duration)
+        self.find_call(tracee, number)
+            .map_or(Duration::ZERO, |call| call.sleep_duration)
     }
 
     /// Returns whether the timeout explains a short count of the call `number`.
     pub(super) fn has_expired(&self, tracee: Tracee, number: u64) -> bool {
-        (self.find_call(tracee, number)).is_some_and(|call| call.has_expired)
+        self.find_call(tracee, number)
+            .is_some_and(|call| call.has_expired)
     }
 
     /// Call it after SIGCONT, which ends a traced thread's call whatever its mask. Returns whether
     /// the call `number` seemed to have expired.
     pub(super) fn clear_expiry(&mut self, tracee: Tracee, number: u64) -> bool {
-        (self.calls.get_mut(&tracee))
+        self.calls
+            .get_mut(&tracee)
             .is_some_and(|call| call.number == number && std::mem::take(&mut call.has_expired))
     }
 
     /// Returns whether only the tracer has blocked `signal`.
     pub(super) fn has_blocked_signal(&self, tracee: Tracee, signal: i32) -> bool {
-        (self.masks.get(&tracee)).is_some_and(|mask| mask.added_signals >> (signal - 1) & 1 == 1)
+        self.masks
+            .get(&tracee)
+            .is_some_and(|mask| mask.added_signals >> (signal - 1) & 1 == 1)
     }
 
     /// Interrupts each call that blocks a pending signal which is no longer ignored, and measures the
@@ -147,7 +152,9 @@ impl TimedCalls {
                     thread_pending,
                     process_pending,
                     switch_count,
-                ] = (tracee.read_status_fields(names, 16)).map(Option::unwrap_or_default);
+                ] = tracee
+                    .read_status_fields(names, 16)
+                    .map(Option::unwrap_or_default);
                 // The stop at the call's exit is a context switch too.
                 if let Some(call) = self.calls.get_mut(tracee)
                     && !tracee.is_stopped()

@@ -77,7 +77,10 @@ fn wait_for_event(id_type: libc::idtype_t, id: i32, flags: i32) -> io::Result<(i
 
 /// Returns the tasks that have an entry in `directory` of procfs.
 pub(super) fn list_tasks(directory: &str) -> impl Iterator<Item = Tracee> + use<> {
-    (std::fs::read_dir(directory).into_iter().flatten().flatten())
+    std::fs::read_dir(directory)
+        .into_iter()
+        .flatten()
+        .flatten()
         .filter_map(|entry| entry.file_name().to_str()?.parse().ok().map(Tracee))
 }
 
@@ -99,7 +102,7 @@ impl Tracee {
             | libc::PTRACE_O_TRACECLONE
             | libc::PTRACE_O_TRACESYSGOOD
             | libc::PTRACE_O_EXITKILL;
-        (self.send_request(libc::PTRACE_SEIZE as _, options))
+        self.send_request(libc::PTRACE_SEIZE as _, options)
             .context("ptrace (builds need kernel.yama.ptrace_scope below 3)")
     }
 
@@ -214,7 +217,8 @@ impl Tracee {
 
     /// Sends `signal`, whose code must be negative, to this thread alone.
     pub(super) fn queue_signal(self, process_id: i32, signal: &libc::siginfo_t) -> io::Result<()> {
-        let (call, pointer) = (libc::SYS_rt_tgsigqueueinfo, std::ptr::from_ref(signal));
+        let call = libc::SYS_rt_tgsigqueueinfo;
+        let pointer = std::ptr::from_ref(signal);
         // SAFETY: the call reads one such structure.
         check_errno(unsafe { libc::syscall(call, process_id, self.0, signal.si_signo, pointer) })
             .map(drop)
@@ -272,7 +276,8 @@ impl Tracee {
         names: [&str; COUNT],
         signal: i32,
     ) -> [Option<bool>; COUNT] {
-        (self.read_status_fields(names, 16)).map(|set| set.map(|set| set >> (signal - 1) & 1 == 1))
+        self.read_status_fields(names, 16)
+            .map(|set| set.map(|set| set >> (signal - 1) & 1 == 1))
     }
 
     pub(super) fn read_process_id(self) -> Option<i32> {
@@ -288,7 +293,8 @@ impl Tracee {
     /// Returns whether the thread has begun to exit, or is gone.
     pub(super) fn is_exiting(self) -> bool {
         let status = read_text(format!("/proc/{0}/task/{0}/stat", self.0));
-        let flags = (status.rsplit_once(") "))
+        let flags = status
+            .rsplit_once(") ")
             .and_then(|(_, fields)| fields.split(' ').nth(6)?.parse::<u32>().ok());
         flags.is_none_or(|flags| flags & libc::PF_EXITING as u32 != 0)
     }
@@ -470,27 +476,31 @@ pub(super) struct CodeWriter<'a> {
 impl CodeWriter<'_> {
     pub(super) fn write_code(&self, address: u64, code: &[u8]) -> io::Result<()> {
         let memory = self.memory.get_or_init(|| {
-            let (path, flags) = (
-                format!("{}/mem", self.tracee.0),
-                OFlags::RDWR | OFlags::CLOEXEC,
-            );
+            let path = format!("{}/mem", self.tracee.0);
+            let flags = OFlags::RDWR | OFlags::CLOEXEC;
             Some(
                 rustix::fs::openat(self.procfs, path, flags, Mode::empty())
                     .ok()?
                     .into(),
             )
         });
-        if (memory.as_ref()).is_some_and(|memory| memory.write_all_at(code, address).is_ok()) {
+        if memory
+            .as_ref()
+            .is_some_and(|memory| memory.write_all_at(code, address).is_ok())
+        {
             return Ok(());
         }
         // The file belongs to the host's root if the program is execute-only, and a kernel can be
         // configured to refuse such writes. Ptrace always works, one word at a time.
-        let (start, offset) = (address & !7, address as usize & 7);
-        let mut bytes = (self.tracee).read_memory(start, (offset + code.len()).next_multiple_of(8));
-        (bytes
+        let start = address & !7;
+        let offset = address as usize & 7;
+        let mut bytes = self
+            .tracee
+            .read_memory(start, (offset + code.len()).next_multiple_of(8));
+        bytes
             .get_mut(offset..offset + code.len())
-            .ok_or(Errno::FAULT)?)
-        .copy_from_slice(code);
+            .ok_or(Errno::FAULT)?
+            .copy_from_slice(code);
         for (address, word) in (start..).step_by(8).zip(decode_words(&bytes)) {
             // SAFETY: the address is the other process's, and the word is passed by value.
             check_errno(unsafe {

@@ -42,7 +42,8 @@ pub(super) fn has_transferred_data(tracee: Tracee, registers: &Registers) -> boo
 }
 
 fn is_stream_socket(tracee: Tracee, descriptor: u64) -> bool {
-    (tracee.open_descriptor(descriptor))
+    tracee
+        .open_descriptor(descriptor)
         .is_some_and(|socket| socket_type(socket) == Ok(SocketType::STREAM))
 }
 
@@ -52,7 +53,9 @@ pub(super) fn suppress_pipe_signal(tracee: Tracee, remainder: &mut Registers) {
         libc::SYS_sendto => remainder.r10 |= libc::MSG_NOSIGNAL as u64,
         libc::SYS_write if is_stream_socket(tracee, remainder.rdi) => {
             remainder.orig_rax = libc::SYS_sendto as u64;
-            (remainder.r10, remainder.r8, remainder.r9) = (libc::MSG_NOSIGNAL as u64, 0, 0);
+            remainder.r10 = libc::MSG_NOSIGNAL as u64;
+            remainder.r8 = 0;
+            remainder.r9 = 0;
         }
         _ => {}
     }
@@ -75,7 +78,9 @@ pub(super) fn is_endless_read(tracee: Tracee, registers: &Registers) -> bool {
 pub(super) fn open_regular_file(tracee: Tracee, descriptor: u64) -> Option<(OwnedFd, Stat)> {
     let file = tracee.open_descriptor(descriptor)?;
     let status = fstat(&file).ok()?;
-    (FileType::from_raw_mode(status.st_mode).is_file()).then_some((file, status))
+    FileType::from_raw_mode(status.st_mode)
+        .is_file()
+        .then_some((file, status))
 }
 
 /// Returns the regular file that the call in `registers` has read, and the offset at which it has
@@ -144,7 +149,8 @@ pub(super) fn is_blocking_stream(tracee: Tracee, descriptor: u64) -> bool {
 /// Where that would change a vector, the call becomes one for the remainder of a single buffer.
 pub(super) fn skip_transferred_bytes(tracee: Tracee, registers: &mut Registers) -> bool {
     const ENTRY_BYTES: u64 = size_of::<libc::iovec>() as u64;
-    let (number, mut byte_count) = (registers.orig_rax as c_long, registers.rax);
+    let number = registers.orig_rax as c_long;
+    let mut byte_count = registers.rax;
     let [_, _, vector_address, entry_count] = match number {
         libc::SYS_readv | libc::SYS_writev => [0, 0, registers.rsi, registers.rdx],
         libc::SYS_sendmsg | libc::SYS_recvmsg => {
@@ -190,8 +196,11 @@ pub(super) fn skip_transferred_bytes(tracee: Tracee, registers: &mut Registers) 
             _ => libc::SYS_recvfrom,
         } as u64;
         // The flags, and no address. `write` ignores these arguments.
-        (registers.r10, registers.r8, registers.r9) = (registers.rdx, 0, 0);
-        (registers.rsi, registers.rdx) = (address.wrapping_add(byte_count), length - byte_count);
+        registers.r10 = registers.rdx;
+        registers.r8 = 0;
+        registers.r9 = 0;
+        registers.rsi = address.wrapping_add(byte_count);
+        registers.rdx = length - byte_count;
         return true;
     }
     false

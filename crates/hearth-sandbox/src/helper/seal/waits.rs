@@ -179,10 +179,14 @@ impl Call<'_, '_> {
             .program
             .get_variable_address(LATEST_FILE_TIME_OFFSET);
         if let Some([file_time]) = self.tracee.read_words(address) {
-            (process.clock).observe_file_time(file_time.min(self.shared.file_clock.get_time()));
+            process
+                .clock
+                .observe_file_time(file_time.min(self.shared.file_clock.get_time()));
         }
         self.task.waits.apply_to_clock(&mut process.clock);
-        (process.clock).advance_own_time(process.timers.get_latest_expiry(monotonic_time));
+        process
+            .clock
+            .advance_own_time(process.timers.get_latest_expiry(monotonic_time));
         let had_only_read = process.clock.has_only_read();
         let time = process.clock.read_time(monotonic_time);
         if process.clock.has_only_read() && !had_only_read {
@@ -227,7 +231,11 @@ impl Call<'_, '_> {
             return None;
         }
         // The kernel is restarting the call after an ignored signal.
-        let restarted_wait = (self.task.waits.interruption_time.take())
+        let restarted_wait = self
+            .task
+            .waits
+            .interruption_time
+            .take()
             .and_then(|_| self.task.waits.find_interrupted_wait(self.number));
         let socket_timeout = (!self.shared.is_version_2)
             .then(|| self.read_socket_timeout())
@@ -317,9 +325,10 @@ impl Call<'_, '_> {
             }
         } else if wait.duration != 0 {
             if wait.is_sleep || wait.duration >= SECOND {
-                match wait.is_sleep {
-                    true => process.clock.finish_sleep(wait.start, wait.duration),
-                    false => waits.long_timeout = Some(wait),
+                if wait.is_sleep {
+                    process.clock.finish_sleep(wait.start, wait.duration)
+                } else {
+                    waits.long_timeout = Some(wait)
                 }
                 process.start_watch(self.tracee, wait.real_start_time);
             }
@@ -344,7 +353,8 @@ impl Call<'_, '_> {
             Some((interval, decode_time(seconds, fraction, unit)?))
         };
         let monotonic_time = read_clock(ClockId::Monotonic);
-        let (mut real_duration, mut wall_deadline) = (None, None);
+        let mut real_duration = None;
+        let mut wall_deadline = None;
         let alarm_key = (libc::SYS_alarm, 0);
         let (key, (interval, duration)) = match self.number {
             libc::SYS_alarm => (alarm_key, (0, u64::from(first as u32) * SECOND)),
@@ -361,7 +371,9 @@ impl Call<'_, '_> {
             }
         };
         let process = &mut *self.task.process.borrow_mut();
-        (process.clock).advance_own_time(process.timers.get_latest_expiry(monotonic_time));
+        process
+            .clock
+            .advance_own_time(process.timers.get_latest_expiry(monotonic_time));
         let timer = Timer {
             monotonic_deadline: monotonic_time + real_duration.unwrap_or(duration),
             logical_deadline: start_time + duration,
@@ -375,7 +387,9 @@ impl Call<'_, '_> {
         if let Some(WallDeadline { is_renewed: true }) = wall_deadline
             && let Some(start) = previous_timer.and_then(|timer| timer.wall_wait_start)
         {
-            (self.task.waits).add_deadline_wait(process, monotonic_time - start, true);
+            self.task
+                .waits
+                .add_deadline_wait(process, monotonic_time - start, true);
         }
         real_duration.map(|_| Disposition::RunUntilExit(Completion::RestoreArguments))
     }
@@ -400,8 +414,12 @@ impl Call<'_, '_> {
         let deadline = decode_time(*seconds, *nanoseconds, 1)?;
         if deadline < MIN_WALL_TIME {
             let now = read_clock(ClockId::Monotonic);
-            let reading =
-                (self.task.process.borrow().program).read_monotonic_reading(self.tracee)?;
+            let reading = self
+                .task
+                .process
+                .borrow()
+                .program
+                .read_monotonic_reading(self.tracee)?;
             let is_current = (self.task.waits.monotonic_end_time + 1..now).contains(&reading);
             let duration = deadline.saturating_sub(if is_current { reading } else { now });
             return Some(TranslatedDeadline {
@@ -410,14 +428,13 @@ impl Call<'_, '_> {
                 wall_deadline: None,
             });
         }
-        let (duration, now) = (
-            deadline.saturating_sub(start_time),
-            read_clock(ClockId::Realtime),
-        );
+        let duration = deadline.saturating_sub(start_time);
+        let now = read_clock(ClockId::Realtime);
         let waits = &mut self.task.waits;
         let is_repeated = waits.translated_deadline.0 == deadline;
         if !is_repeated {
-            (waits.translated_deadline, waits.deadline_wait_duration) = ((deadline, 0), 0);
+            waits.translated_deadline = (deadline, 0);
+            waits.deadline_wait_duration = 0;
         }
         // A program that rounds its readings computes an equal deadline from a later one.
         let is_renewed = is_repeated
@@ -430,7 +447,8 @@ impl Call<'_, '_> {
             waits.translation_time = start_time;
         }
         let real_deadline = waits.translated_deadline.1;
-        (*seconds, *nanoseconds) = (real_deadline / SECOND, real_deadline % SECOND);
+        *seconds = real_deadline / SECOND;
+        *nanoseconds = real_deadline % SECOND;
         self.replace_argument(index, &words)?;
         Some(TranslatedDeadline {
             duration: duration.next_multiple_of(MILLISECOND),

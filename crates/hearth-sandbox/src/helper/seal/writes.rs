@@ -58,7 +58,8 @@ impl WriterState {
     }
 
     pub(super) fn end_batch(&mut self) {
-        (self.batch_file_count, self.has_batch_edit) = (0, false);
+        self.batch_file_count = 0;
+        self.has_batch_edit = false;
     }
 }
 
@@ -148,7 +149,8 @@ impl Call<'_, '_> {
     }
 
     pub(super) fn get_descriptor_status(&self, descriptor: u64) -> Option<Stat> {
-        (self.tracee).get_descriptor_status(self.task.process.borrow().id, descriptor as i32)
+        self.tracee
+            .get_descriptor_status(self.task.process.borrow().id, descriptor as i32)
     }
 
     fn is_parallel_job(&self) -> bool {
@@ -191,7 +193,8 @@ impl Call<'_, '_> {
             .and_then(|parent| rustix::fs::stat(parent).ok());
         let stamp = status.map(|status| (status.st_ctime, status.st_ctime_nsec));
         let stamps = &mut self.task.process.borrow_mut().writer.directory_stamps;
-        (stamps.insert(hash_path(path), stamp))
+        stamps
+            .insert(hash_path(path), stamp)
             .is_some_and(|previous| previous == stamp || path.exists())
     }
 
@@ -275,7 +278,8 @@ impl Call<'_, '_> {
     }
 
     fn add_rewrite(&mut self, path: PathBuf, status: &Stat) {
-        let (clock, rewrites) = (&self.shared.file_clock, &mut self.shared.writes.rewrites);
+        let clock = &self.shared.file_clock;
+        let rewrites = &mut self.shared.writes.rewrites;
         let signature = get_signature(clock, status);
         if signature.1 == clock.get_time() / SECOND
             && !rewrites
@@ -356,7 +360,8 @@ impl Call<'_, '_> {
         }
         let status = match path_address {
             0 => self.get_descriptor_status(directory),
-            _ => (self.read_path(directory, path_address))
+            _ => self
+                .read_path(directory, path_address)
                 .and_then(|path| rustix::fs::stat(path).ok()),
         };
         let is_concurrent = self.is_concurrent_process();
@@ -378,9 +383,10 @@ impl Call<'_, '_> {
         let stored_time = self.shared.file_clock.encode_explicit_time(time)?;
         words[2..].copy_from_slice(&[stored_time / SECOND, stored_time % SECOND]);
         Ok(
-            match stored_time != time && self.replace_argument(2, &words).is_some() {
-                true => Disposition::RunUntilExit(Completion::RestoreArguments),
-                false => Disposition::Run,
+            if stored_time != time && self.replace_argument(2, &words).is_some() {
+                Disposition::RunUntilExit(Completion::RestoreArguments)
+            } else {
+                Disposition::Run
             },
         )
     }

@@ -25,7 +25,9 @@ pub(in crate::helper) struct DiskUsage {
 impl DiskUsage {
     /// Returns whether the headroom remains after normalization has allocated every byte of the output.
     pub(in crate::helper) fn can_allocate_output(self) -> std::io::Result<bool> {
-        let required_bytes = (self.unallocated_bytes).saturating_add(compute_headroom(self.bytes));
+        let required_bytes = self
+            .unallocated_bytes
+            .saturating_add(compute_headroom(self.bytes));
         Ok(FreeSpace::measure("/build".as_ref())?.bytes >= required_bytes)
     }
 }
@@ -109,8 +111,10 @@ impl DiskMeter {
             1 => status.st_size as u64,
             _ => allocated_bytes,
         };
-        self.current.unallocated_bytes =
-            (self.current.unallocated_bytes).saturating_add(bytes.saturating_sub(allocated_bytes));
+        self.current.unallocated_bytes = self
+            .current
+            .unallocated_bytes
+            .saturating_add(bytes.saturating_sub(allocated_bytes));
         self.current.bytes = self
             .current
             .bytes

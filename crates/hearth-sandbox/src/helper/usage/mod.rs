@@ -138,10 +138,14 @@ impl UsageMeter {
     }
 
     fn compute_slack(&self, resource: Resource, used: u64, free: u64) -> Result<u64, Report> {
-        let below_limit = (self.limits.get_limit(resource).checked_sub(used))
+        let below_limit = self
+            .limits
+            .get_limit(resource)
+            .checked_sub(used)
             .ok_or(Report::LimitExceeded(resource))?;
-        let above_headroom =
-            (free.checked_sub(compute_headroom(used))).ok_or(Report::Exhausted(resource))?;
+        let above_headroom = free
+            .checked_sub(compute_headroom(used))
+            .ok_or(Report::Exhausted(resource))?;
         Ok(below_limit.min(above_headroom))
     }
 

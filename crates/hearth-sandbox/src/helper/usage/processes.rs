@@ -33,7 +33,8 @@ impl ProcessUsage {
     pub(super) fn measure() -> io::Result<Self> {
         let mut usage = Self::default();
         let disk_device = stat("/build")?.st_dev;
-        let (mut open_files, mut mapped_files) = (UnnamedFiles::new(), UnnamedFiles::new());
+        let mut open_files = UnnamedFiles::new();
+        let mut mapped_files = UnnamedFiles::new();
         for process_id in list_numbers(Path::new("/proc")).filter(|id| *id != 1) {
             let directory = PathBuf::from(format!("/proc/{process_id}/task"));
             let thread_ids: Vec<_> = list_numbers(&directory).collect();
@@ -59,9 +60,10 @@ impl ProcessUsage {
         // The length of a mapping is only an estimate, which the size of an open file replaces.
         mapped_files.append(&mut open_files);
         for ((device, _), bytes) in mapped_files {
-            match device == disk_device {
-                true => usage.deleted_file_bytes += bytes,
-                false => usage.memory_file_bytes += bytes,
+            if device == disk_device {
+                usage.deleted_file_bytes += bytes
+            } else {
+                usage.memory_file_bytes += bytes
             }
         }
         Ok(usage)
@@ -69,7 +71,9 @@ impl ProcessUsage {
 
     /// Like `resident_bytes`, but counts each page once. It is much slower to read.
     pub(super) fn measure_proportional_bytes(&self) -> (u64, u64) {
-        let text: String = (self.threads.iter())
+        let text: String = self
+            .threads
+            .iter()
             .map(|thread| read_text(thread.join("smaps_rollup")))
             .collect();
         (
@@ -80,7 +84,10 @@ impl ProcessUsage {
 }
 
 fn list_numbers(directory: &Path) -> impl Iterator<Item = i32> + use<> {
-    (std::fs::read_dir(directory).into_iter().flatten().flatten())
+    std::fs::read_dir(directory)
+        .into_iter()
+        .flatten()
+        .flatten()
         .filter_map(|entry| entry.file_name().to_str()?.parse().ok())
 }
 
@@ -105,9 +112,10 @@ fn add_open_files(files: &mut UnnamedFiles, thread: &Path, process_id: i32, thre
 /// The `fd` directory of a non-dumpable process belongs to the host's root, but init's capabilities
 /// still let it duplicate a descriptor.
 fn stat_duplicate(process_id: i32, thread_id: i32, descriptor: i32) -> Result<Stat, Errno> {
-    let flags = match thread_id == process_id {
-        true => PidfdFlags::empty(),
-        false => PidfdFlags::from_bits_retain(libc::PIDFD_THREAD),
+    let flags = if thread_id == process_id {
+        PidfdFlags::empty()
+    } else {
+        PidfdFlags::from_bits_retain(libc::PIDFD_THREAD)
     };
     let thread = pidfd_open(Pid::from_raw(thread_id).ok_or(Errno::SRCH)?, flags)?;
     fstat(pidfd_getfd(thread, descriptor, PidfdGetfdFlags::empty())?)
@@ -137,14 +145,16 @@ fn parse_unnamed_mapping(line: &str, disk_device: u64) -> Option<((u64, u64), u6
         return None;
     }
     let parse_hex = |digits: &str| u64::from_str_radix(digits, 16).ok();
-    let ((start, end), (major, minor)) = (range.split_once('-')?, device.split_once(':')?);
+    let (start, end) = range.split_once('-')?;
+    let (major, minor) = device.split_once(':')?;
     // On Btrfs, `maps` shows the device of the file system, and `stat` that of the subvolume.
-    let device = match MEMORY_FILE_PREFIXES
+    let device = if MEMORY_FILE_PREFIXES
         .iter()
         .any(|prefix| path.starts_with(prefix))
     {
-        true => makedev(parse_hex(major)? as u32, parse_hex(minor)? as u32),
-        false => disk_device,
+        makedev(parse_hex(major)? as u32, parse_hex(minor)? as u32)
+    } else {
+        disk_device
     };
     let length = parse_hex(end)?.checked_sub(parse_hex(start)?)?;
     // The bound keeps the sum over all files from overflowing.

@@ -29,7 +29,9 @@ fn compare_with_host(flags: &[&str], first_seed: u32) {
         );
         let expected = String::from_utf8(output.stdout).unwrap();
         let actual = fixture.read_log(&format!("mkdir empty; cd empty; /src/differential {seed}"));
-        let index = (expected.lines().zip(actual.lines()))
+        let index = expected
+            .lines()
+            .zip(actual.lines())
             .take_while(|(expected, actual)| expected == actual)
             .count();
         (expected != actual).then(|| {

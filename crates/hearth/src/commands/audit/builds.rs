@@ -22,7 +22,9 @@ pub(super) async fn fetch_builds(
     log: &LogClient,
     graphs: &[VerifiedGraph],
 ) -> Result<Vec<PackageBuilds>, LogError> {
-    let keys: BTreeSet<_> = (graphs.iter().flat_map(|graph| &graph.packages))
+    let keys: BTreeSet<_> = graphs
+        .iter()
+        .flat_map(|graph| &graph.packages)
         .filter_map(|each| Some((each.recipe.get_domain()?, each.recipe.compute_path())))
         .collect();
     let mut counts = log.fetch_build_counts(&Vec::from_iter(keys)).await?;

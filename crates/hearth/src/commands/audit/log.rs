@@ -36,10 +36,8 @@ pub(super) fn run(
     context: &Context,
 ) -> anyhow::Result<()> {
     let network = network.connect(context)?;
-    let (directories, network_id) = (
-        context.get_directories()?,
-        network.genesis.compute_network_id(),
-    );
+    let directories = context.get_directories()?;
+    let network_id = network.genesis.compute_network_id();
     let known = read_verified_state(&directories, &network_id)
         .map_err(convert_client_error)?
         .checkpoint;
@@ -47,8 +45,9 @@ pub(super) fn run(
     let create_tracker =
         || State::open(&network.genesis, MemoryStore::default()).map(ActionTracker::new);
     let tracker = Arc::new(Mutex::new(resolves_releases.then(create_tracker)));
-    let (mut progress, mut position, shared_tracker) =
-        (context.create_progress_bar(), 0, tracker.clone());
+    let mut progress = context.create_progress_bar();
+    let mut position = 0;
+    let shared_tracker = tracker.clone();
     let visit = move |entries: Vec<Entry>, size| {
         let mut tracker = shared_tracker.lock();
         *tracker = tracker.take().map(|result| result?.apply_entries(&entries));

@@ -132,7 +132,10 @@ async fn fetch_installed_graph(
     mut query: Query,
 ) -> anyhow::Result<VerifiedGraph> {
     query.installed_variants = manifest.list_waived_variants();
-    let mut graph = (client.fetch_graph(query).await).map_err(convert_client_error)?;
+    let mut graph = client
+        .fetch_graph(query)
+        .await
+        .map_err(convert_client_error)?;
     manifest.mark_local_builds(&mut graph);
     Ok(graph)
 }
@@ -269,7 +272,8 @@ async fn audit_manifest(
     });
     findings.dedup_by_key(|finding| (finding.action, finding.output_name.clone()));
 
-    let (mut changed_packages, mut yanked_packages) = (BTreeMap::new(), BTreeMap::new());
+    let mut changed_packages = BTreeMap::new();
+    let mut yanked_packages = BTreeMap::new();
     for graph in &graphs {
         // A build dependency counts too, because it may be linked statically.
         for recipe in graph.packages.iter().map(|package| &package.recipe) {
@@ -333,7 +337,8 @@ fn format_finding(finding: &Finding) -> Vec<[String; 2]> {
             },
         ),
     ];
-    (findings.into_iter())
+    findings
+        .into_iter()
         .filter(|(operators, _)| !operators.is_empty())
         .map(|(operators, label)| {
             [
