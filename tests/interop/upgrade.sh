@@ -12,32 +12,32 @@ enter_namespaces
 export HEARTH_TRUST_FILE=network/trust.toml HEARTH_PUBLISHER_KEY_FILE=network/keys/publisher.key
 
 compare_checkpoints() {
-  local port
-  for port in 7401 7402 7403; do
-    wait_until curl -fsS -o current "http://127.0.0.1:$port/checkpoint"
-    diff <(head -n 3 checkpoint) <(head -n 3 current) || report_failure "replica $port derived other leaves"
+  local address
+  for address in $(list_addresses log); do
+    wait_until curl -fsS -o current "http://$address/checkpoint"
+    diff <(head -n 3 checkpoint) <(head -n 3 current) || report_failure "replica $address derived other leaves"
   done
 }
 
-# Checks what every fixture holds, and leaves the network of format version "$1" running. Its stable
+# Checks what every fixture holds, and leaves the network of fixture "$1" running. Its stable
 # release has "$2" yanked packages that its binary counted as installable.
 open_fixture() {
-  tar -xf "$tests_directory/fixtures/v$1.tar.xz"
+  tar -xf "$tests_directory/fixtures/$1.tar.xz"
   "$HEARTH" --home client fsck
-  [[ $("$HEARTH" --home client run hello) == *"version $1" ]] || report_failure "the installed program does not run"
+  [[ $("$HEARTH" --home client run hello) == *"version ${1:1:1}" ]] || report_failure "the installed program does not run"
   cp -r network/mirror-1/data static-mirror
   "$HEARTH" --home static init --trust-file network/trust.toml --channel stable
   "$HEARTH" --home static install hello --source static-mirror --no-mirrors
 
   # No node appends to an old log, but for the builders' records of an unfinished version 2 action.
   start_nodes log scheduler mirror
-  [ "$1" -eq 2 ] || start_nodes builder
+  [ "$1" = v2 ] || start_nodes builder
   "$HEARTH" --home client --json status --channel stable --wait --timeout 60 >status.json || true
   jq -e --slurpfile old progress.json --argjson yanked_count "$2" \
     '.progress | contains($old[0] | .installable_count -= $yanked_count | .yanked_count += $yanked_count)' status.json ||
     report_failure "the release's status changed: $(cat status.json)"
   compare_checkpoints
-  [ "$1" -eq 1 ] || start_nodes builder
+  [ "$1" = v1 ] || start_nodes builder
   "$HEARTH" --home new init --trust-file network/trust.toml --channel stable
   "$HEARTH" --home new install hello
   "$HEARTH" --home new diff timestamped
@@ -49,12 +49,12 @@ expect_refusal() {
   grep -q "$1" stderr.txt || report_failure "${*:2} does not say '$1': $(cat stderr.txt)"
 }
 
-check_version_1() {
+check_v1() {
   "$HEARTH" --home new install tool
   expect_refusal disputed "$HEARTH" --home new install clock
 }
 
-check_version_2() {
+check_v2() {
   expect_refusal yanked "$HEARTH" --home new install tool
   "$HEARTH" --home new install clock --build-locally
   # A drawn action finishes under its own rule. One without a draw waits for a new release.
@@ -66,11 +66,19 @@ check_version_2() {
   wait_until "$HEARTH" --home staging install waiting
 }
 
-check_version_3() {
+check_v3() {
   expect_refusal yanked "$HEARTH" --home new install tool
   "$HEARTH" --home new install clock --build-locally
   # The format is the latest, so only a changed recipe gets a new action.
   sed -i 's/version = "2"/version = "3"/; s/output_bytes = 100/output_bytes = 101/' recipes/all.toml
+}
+
+check_v3_rules2() {
+  check_v3
+  "$HEARTH" --home staging init --trust-file network/trust.toml --channel staging
+  "$HEARTH" --home staging install serial-1 serial-2
+  "$HEARTH" --json replica status | jq -e 'all(.. | .voter_ids? // empty; . == [1, 2, 4])' ||
+    report_failure "the replicas lost their membership"
 }
 
 read_action_id() {
@@ -81,7 +89,7 @@ publish_again() {
   local old_action
   old_action=$(read_action_id new)
   publish_recipes
-  if [ "$1" -eq 3 ]; then
+  if [[ $1 == v3* ]]; then
     # Its changed recipes give other bytes to the yanked version that the client has.
     expect_refusal 'did not upgrade tool: tool 0 is yanked' "$HEARTH" --home client upgrade
     "$HEARTH" --home client upgrade tool --allow-yanked
@@ -95,16 +103,16 @@ publish_again() {
   "$HEARTH" --home pinned install hello --release 1
   "$HEARTH" --home client audit --log
   stop_nodes
-  for index in 1 2 3; do
-    "$HEARTH" fsck log --config "network/log-$index/config.toml"
+  for config in network/log-*/config.toml; do
+    "$HEARTH" fsck log --config "$config"
   done
 }
 
-yanked_counts=([1]=0 [2]=1 [3]=0)
-for version in 1 2 3; do
-  mkdir "$HEARTH_TEST_DIRECTORY/v$version"
-  cd "$HEARTH_TEST_DIRECTORY/v$version"
-  open_fixture "$version" "${yanked_counts[version]}"
-  "check_version_$version"
-  publish_again "$version"
+declare -A yanked_counts=([v2]=1)
+for fixture in v1 v2 v3 v3-rules2; do
+  mkdir "$HEARTH_TEST_DIRECTORY/$fixture"
+  cd "$HEARTH_TEST_DIRECTORY/$fixture"
+  open_fixture "$fixture" "${yanked_counts[$fixture]:-0}"
+  "check_${fixture/-/_}"
+  publish_again "$fixture"
 done

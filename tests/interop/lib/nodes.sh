@@ -3,6 +3,10 @@
 
 node_pids=()
 
+list_addresses() {
+  sed -n 's/^listen = "\(.*\)"/\1/p' network/"$1"-*/config.toml
+}
+
 # Starts every node of the roles "$@", and waits until each one that listens is healthy.
 start_nodes() {
   local role config address
@@ -11,9 +15,9 @@ start_nodes() {
       "$HEARTH" node "$role" --config "$config" >>nodes.log 2>&1 &
       node_pids+=($!)
     done
-    while read -r address; do
+    for address in $(list_addresses "$role"); do
       wait_until curl -fsS "http://$address/health"
-    done < <(sed -n 's/^listen = "\(.*\)"/\1/p' network/"$role"-*/config.toml)
+    done
   done
 }
 
