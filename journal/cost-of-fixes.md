@@ -28,7 +28,7 @@ average of about 100 on 32 cores. Every output had the same id in all five. Time
 | Round | Code | Elapsed | User | System |
 |---|---|---|---|---|
 | 1 | 4ae497b, profile 2 | 1,295 | 1,432 | 457 |
-| 1 | profile 3 before [failed reads were detected](bugs/clock12-failed_read_is_signed.md) | 1,302 | 1,419 | 471 |
+| 1 | profile 3 before [failed reads were detected](bugs/sandbox/failed_read_is_signed.md) | 1,302 | 1,419 | 471 |
 | 1 | profile 3 | 1,338 | 1,427 | 492 |
 | 2 | 4ae497b, profile 2 | 1,473 | 1,432 | 445 |
 | 2 | profile 3 | 1,500 | 1,428 | 470 |

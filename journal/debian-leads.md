@@ -7,16 +7,16 @@ Independent model-run tests left these suspicions untried. The trials used a dev
 | A file name that `diff` quotes is skipped | Not reproduced: the patch's new file `"two words"` was installed |
 | `apt install` gives no warning without the log | Not reproduced: with every replica paused, both the method and the hook warned |
 | Dependents that embed a yanked patch are still offered | Reproduced: one that had copied the patched file was installed. A yank names one package, so yank the dependent too. Unchanged |
-| `publish --wait --timeout 4` overruns with the log paused | `bugs/debian14-wait_overruns_timeout.md` |
+| `publish --wait --timeout 4` overruns with the log paused | `bugs/publisher/wait_overruns_timeout.md` |
 | Only the first xz stream of a member is read | True by reading. Both decoders now read every stream; a unit test in deb.rs has a control member of several streams |
 | `build --json` prints the action id of domain 0 | Reproduced: `why` printed another id for a channel in its own domain. Unchanged: the id is that of the local build, which needs no network |
 | The method ignores `Acquire::http::Proxy` | Reproduced: the proxy got requests only with `http_proxy`, and `apt update` failed without it. Unchanged: that option often names a cache for Debian's archive alone |
-| `--lifetime-days` is ignored | `bugs/known-lifetime_option_ignored.md` |
-| An empty recipe drops a package | `bugs/power-power_loss_after_import_removes_package.md` |
-| A binary moves between sources | `bugs/clients7-moved_binary_keeps_patched_version.md` |
-| An earlier release's listing is not verified | `bugs/clients7-source_hides_earlier_build.md` |
-| A change of `--mirror` rebuilds everything | `bugs/clients7-mirror_change_rebuilds_every_source.md` |
-| A missing number sorts below 0 | `bugs/debian-missing_number_in_version.md` |
+| `--lifetime-days` is ignored | `bugs/publisher/lifetime_option_ignored.md` |
+| An empty recipe drops a package | `bugs/debian/power_loss_after_import_removes_package.md` |
+| A binary moves between sources | `bugs/debian/moved_binary_keeps_patched_version.md` |
+| An earlier release's listing is not verified | `bugs/debian/source_hides_earlier_build.md` |
+| A change of `--mirror` rebuilds everything | `bugs/debian/mirror_change_rebuilds_every_source.md` |
+| A missing number sorts below 0 | `bugs/debian/missing_number_in_version.md` |
 
 ## Why the three unchanged results break no promise
 
@@ -35,4 +35,4 @@ These conclusions come from reading the promises and the sections that they cite
 ## A documented limit that breaks D6
 
 With libdemo1 1.0-1+local1 installed, `apt-get install` exits 100 for a package of the archive that requires `libdemo1 (= 1.0-1)`.
-D6 says that exact dependencies hold. `bugs/debian14-patch_blocks_new_archive_dependent.md` has the attempts at a fix.
+D6 says that exact dependencies hold. `bugs/debian/patch_blocks_new_archive_dependent.md` has the attempts at a fix.

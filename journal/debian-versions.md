@@ -52,7 +52,7 @@ started by `argv[0]`, which apt sets to `/usr/lib/apt/methods/hearth` even if th
 With `lib:i386` and `game:i386` installed and `lib 1+~r1` offered, apt 2.6.1's `upgrade` kept `lib` back, and `dist-upgrade` removed
 both i386 packages. dpkg has no way to accept unequal versions. Revising the archive's i386 file too would claim a build that
 nobody made, so the method reads dpkg's status and withholds such a binary, from the index and again at each download. That left
-the library unpatched; `bugs/known-i386_library_misses_patch.md` has the correction.
+the library unpatched; `bugs/debian/i386_library_misses_patch.md` has the correction.
 
 ## A changelog version above the security update
 
@@ -60,5 +60,5 @@ Showing a patched `1.2-3+local1` as `1.2-3+~rN` would let every security update 
 silently remove a patch whose author chose a version to prevent that, `Breaks: sibling (<< 1.2-3+local1)` would make the siblings
 uninstallable, and a machine that has `+local1` from f65d1ca would never get its correction. Without an entry, the update wins.
 
-That choice outlived the patch: every later version was raised above it, on every machine. `bugs/known-local_version_hides_security_update.md`
-has the correction. `bugs/debian4-patched_version_hides_security_update.md` then let the update replace the patch itself.
+That choice outlived the patch: every later version was raised above it, on every machine. `bugs/debian/local_version_hides_security_update.md`
+has the correction. `bugs/debian/patched_version_hides_security_update.md` then let the update replace the patch itself.

@@ -26,7 +26,7 @@ Eight are no weaker, apart from the justified differences below. Two are incompl
 
 | Test | Verdict | Reason | Ran |
 |---|---|---|---|
-| log10/removed_founders_continue_fork (9f9e7f7) | **Weaker** (1) | It still detects its bug, and the old assertion was racy, since the mark needs a read barrier. But one failed `/health` request now suffices for the third founder. With 20 s more, all three stopped in 9 of 9 runs. | Yes |
+| log/removed_founders_continue_fork (9f9e7f7) | **Weaker** (1) | It still detects its bug, and the old assertion was racy, since the mark needs a read barrier. But one failed `/health` request now suffices for the third founder. With 20 s more, all three stopped in 9 of 9 runs. | Yes |
 | scheduler/inconclusive_named_output_hidden | **Weaker** (2) | It exits 0 without its trigger. 29ac67d still reaches that; the change to repeats reportedly removes it. `inconclusive_named_output_is_a_blocker` checks `status`, but not `disputes`. | Before the change |
 | `builders_are_asked_although_a_peer_claims_an_upload` | **Slightly weaker** (3) | Without notices, it required that builders are asked within 15 s. The test for that case now checks only after 75 s. | Yes |
 | Liveness with `--extended-faults` (94b39a0) | **Changed workload** (4) | On the same seeds, a quarter of the permanently broken machines became cut links, and the new draw shifts the later ones. | No |
@@ -38,7 +38,7 @@ Eight are no weaker, apart from the justified differences below. Two are incompl
 | `newer_source_replaces_a_patch_of_the_same_upstream_release` | Valid replacement | The inverted row's rule moved to `yields_to_updates`, which is tested both ways. | Yes |
 | `bypasses_each_kind_of_bad_source_and_reports_it` | As strict | An overtaken source passed before too, as `Failure::Slow`. | Only its earlier version |
 | `log_pipe_is_read_without_blocking` | As strict | The same assertions, on the process that now reads the pipe. | Yes |
-| clients2/go_build_changes_later_dates, three Go scripts | Stricter; equal | It compares nanoseconds. `UnixNano()/1e6` gives the same values. | No |
+| sandbox/go_build_changes_later_dates, three Go scripts | Stricter; equal | It compares nanoseconds. `UnixNano()/1e6` gives the same values. | No |
 | scheduler/policy_change_during_escalation | Unchanged | It took 50 of its 100 s on 29ac67d. It reportedly takes 83 s now, and failed once under load. | Before the change |
 | Planner scenarios under the latest rules | As strict | No assertion was removed, but they no longer cover the earlier rules. | Before the change |
 
@@ -64,21 +64,21 @@ with a `Promise:` line, ran on eddde62. Each of those six broke its promise on s
 
 | Test | Verdict | Evidence |
 |---|---|---|
-| mirror12/slow_upload_is_not_rebuilt | Was weaker; restored in 02671a0 | An upload that never finished passed. The timeout is now 440 s instead of the first 280 s, since one builder needs 375 s. Four runs passed in 253 to 298 s. |
+| mirror/slow_upload_is_not_rebuilt | Was weaker; restored in 02671a0 | An upload that never finished passed. The timeout is now 440 s instead of the first 280 s, since one builder needs 375 s. Four runs passed in 253 to 298 s. |
 | `ignored_signal_extends_no_socket_timeout` | Was weaker; restored | 7368101 dropped `writev` with SIGWINCH. Read only. |
 | ef55aaa, d347f48 | Covered | Each new test failed with its fix reverted. |
 | `liveness --extended-faults`, planner scenarios (05fb7e6, 879b96c) | Restored | The first workload has its draws again. CI runs both workloads and all scenarios under both versions of the rules. Read only. |
-| known/disputed_output_lost | Valid replacement | Like the original, it fails on 8aa4b1e, where its control passes, and passes on f65d1ca. The original now fails without its fault too. |
+| mirror/disputed_output_lost | Valid replacement | Like the original, it fails on 8aa4b1e, where its control passes, and passes on f65d1ca. The original now fails without its fault too. |
 | scheduler/inconclusive_named_output_hidden (100bd6c) | Restored | It fails on 4ae497b, and passes now. |
 | `one_of_two_responders_cannot_falsify_unfinished_counts` | Valid replacement | It still rejects the forged count, and no client can choose between two responders. The split into `waiting` and `building` can be forged again since b27bf63, which is listed as open. Read only. |
 | loss_model.rs | As strict | It exempts commits before the first contact. At a15b31a its six earlier tests also passed without that, given their earlier condition on acceptances. |
-| core2/missed_replacement_blocks_election | Valid replacement | It fails with the exchange of amendments disabled. Its set-up does not work on 4ae497b. |
-| core2/two_restored_founders_fork_grown_log, sandbox13/partly_failed_read_is_signed | As strict | Each fails on a binary without its fix, and passes with it. |
+| log/missed_replacement_blocks_election | Valid replacement | It fails with the exchange of amendments disabled. Its set-up does not work on 4ae497b. |
+| log/two_restored_founders_fork_grown_log, sandbox/partly_failed_read_is_signed | As strict | Each fails on a binary without its fix, and passes with it. |
 | `one_full_upgrade_installs_compatible_files_and_every_i386_rebuild` | As strict | A new case shifts its draws. The earlier draws pass too. |
 | `short_counts_and_faults_that_the_build_causes_are_part_of_its_result` | As strict | It accepts a second behavior of the kernel, and requires the same of the sandbox. Read only. |
 | The other changes | As strict, or stricter | They move code, add cases, or turn expected failures into required tests. Read only. |
 
-power/builder_power_loss_loses_accepted_output once failed its set-up under load. bugs/power-builder_power_loss_loses_accepted_output.md has the likely causes.
+scheduler/builder_power_loss_loses_accepted_output once failed its set-up under load. bugs/scheduler/builder_power_loss_loses_accepted_output.md has the likely causes.
 
 ## Runs of the baselines
 
@@ -130,12 +130,12 @@ No assertion was removed or relaxed in a passing test. All but the first row wer
 
 | Test | Verdict |
 |---|---|
-| log4/restart_after_accepted_loss_keeps_epoch, log4/empty_disk_forgets_accepted_epoch | Valid replacements. Both fail on 4ae497b with their original symptoms. |
-| core14/one_way_cut_blocks_comparison (a102946) | **Weaker.** If the new replica has become the leader, the set-up's append now succeeds. The script then stops a follower, and needs no election. It should check which replica leads before it stops one. |
-| clock14/go_timers_depend_on_load | A valid expected failure. But it was the only script that starved Go's tickers, which is the test that the journal names for the fix of skipped ticks. |
-| mirror14/fsck_reports_requested_output | The same assertions. It no longer requests the output during the first scan, which failed its set-up. |
-| core16/recovery_waits_for_unprobed_retired_replica, log14/crash_keeps_abandoned_index | The same assertions, with another set-up. |
-| core16/accepted_loss_keeps_retired_voters, core16/acceptance_omits_wiped_added_replica | Stricter: a refusal no longer passes. |
+| log/restart_after_accepted_loss_keeps_epoch, log/empty_disk_forgets_accepted_epoch | Valid replacements. Both fail on 4ae497b with their original symptoms. |
+| log/one_way_cut_blocks_comparison (a102946) | **Weaker.** If the new replica has become the leader, the set-up's append now succeeds. The script then stops a follower, and needs no election. It should check which replica leads before it stops one. |
+| sandbox/go_timers_depend_on_load | A valid expected failure. But it was the only script that starved Go's tickers, which is the test that the journal names for the fix of skipped ticks. |
+| mirror/fsck_reports_requested_output | The same assertions. It no longer requests the output during the first scan, which failed its set-up. |
+| log/recovery_waits_for_unprobed_retired_replica, log/crash_keeps_abandoned_index | The same assertions, with another set-up. |
+| log/accepted_loss_keeps_retired_voters, log/acceptance_omits_wiped_added_replica | Stricter: a refusal no longer passes. |
 | The Rust tests | They follow changed signatures, or add cases and assertions. |
 
 ### Repairs after that review
@@ -146,9 +146,9 @@ Another model-run change made these, to tests only.
 |---|---|---|
 | tests/simulate | One binary runs all 21 passing tests under version 0 and under the latest rules with five replicas. | All pass with the same limits, except the 22 runs below. The longest test, which sets the duration on 32 cores, took 210 s of CPU against 203 s under version 0, on an overloaded machine. |
 | `a_hopeless_action_takes_at_most_22_runs_with_five_replicas` | New, beside the expected failure for 20. | 22 runs on 400 operators with or without noise, and 21 on 100 with noise. |
-| `a_hung_recipe_holds_few_slots_and_none_once_it_is_removed` | Restored as an expected failure, since [it was not wrong](bugs/log17-removed_hung_recipe_keeps_idle_slots.md). | 6 runs under both versions. |
-| core14/one_way_cut_blocks_comparison | Before the crash it rejects connections to the first leader, and waits until the new replica follows it. The new replica cannot win a vote until that leader is dead. | 40 of 40 passed, and so did 40 of a temporary copy that first made the new replica lead. Half ran on two busy CPUs. Both fail on the parent of cfe5dbe, which lacks the fix. |
-| log17/go_timers_on_starved_cpu | The starved script of b87366fb. It passed once in 99 s, but its busy processes end after 60 s, so they now start with the build and not with the compiler. | In one of six runs, a reset ticker counted 400 ms. That fits the open bug of a tick that expires before `Stop`; the cause was not traced. |
+| `a_hung_recipe_holds_few_slots_and_none_once_it_is_removed` | Restored as an expected failure, since [it was not wrong](bugs/scheduler/removed_hung_recipe_keeps_idle_slots.md). | 6 runs under both versions. |
+| log/one_way_cut_blocks_comparison | Before the crash it rejects connections to the first leader, and waits until the new replica follows it. The new replica cannot win a vote until that leader is dead. | 40 of 40 passed, and so did 40 of a temporary copy that first made the new replica lead. Half ran on two busy CPUs. Both fail on the parent of cfe5dbe, which lacks the fix. |
+| sandbox/go_timers_on_starved_cpu | The starved script of b87366fb. It passed once in 99 s, but its busy processes end after 60 s, so they now start with the build and not with the compiler. | In one of six runs, a reset ticker counted 400 ms. That fits the open bug of a tick that expires before `Stop`; the cause was not traced. |
 
 ## Review of the repairs
 
@@ -159,7 +159,7 @@ It ran existing binaries: the scripts on those of fed18c6, and the Rust tests as
 018b15c ends `concurrent_seek_extends_no_read_of_equal_blocks` after 3 s, where it always made 5,000 reads. No baseline has that test.
 A temporary copy that counted them made all 5,000 in 12 of 12 runs on an overloaded machine, but only 80 to 95 in six runs on two CPUs
 beside twelve busy processes. Without the fix it failed in all 18 runs: at the first read when starved, and otherwise by read 153.
-clients17/concurrent_seek_extends_read_of_equal_blocks still makes 20,000 reads, but CI does not require it.
+sandbox/concurrent_seek_extends_read_of_equal_blocks still makes 20,000 reads, but CI does not require it.
 The 3 s limit was removed after this review. The test makes all 5,000 reads again, and took 1.4 to 9.3 s in ten runs on an overloaded machine.
 
 | Test | Verdict | Evidence |
@@ -167,10 +167,10 @@ The 3 s limit was removed after this review. The test makes all 5,000 reads agai
 | tests/simulate | Restored | All 45 pass, two as expected failures. Every case runs under both versions of the rules, and only the next row's limit differs. |
 | The runs of a hopeless action | Bounded again; the bug is open | Under the latest rules, the passing limit on 400 operators is 22. f65d1ca's 20 is an expected failure. 2df6c76 bounded only each level there. |
 | `a_hung_recipe_holds_few_slots_and_none_once_it_is_removed` | Restored; the bug is open | It has the steps and assertions of 2df6c76, and fails as expected with 6 runs. The looser test passes beside it. |
-| core14/one_way_cut_blocks_comparison | Restored | It requires that the new replica does not lead after the crash, so an election is needed within the same 45 s. One run passed. A build of cfe5dbe's parent timed out, so its failure there was not repeated. |
-| log17/go_timers_on_starved_cpu | Restored | It has the load and the expected durations of b87366fb, and only the compiler is no longer starved. One run passed, which does not outweigh the failure above. It fails on 4ae497b, but so does the script without load. |
-| mirror14/fsck_reports_requested_output | The same assertions | One run passed. It also passes on 4ae497b, so this review did not see it detect its bug. Whether that release has the bug was not established. |
-| power/builder_power_loss_loses_accepted_output | As strict | The same limits and assertions. One run passed, and on f65d1ca it fails with an accepted output that no mirror serves. |
-| planner12/liveness_seeds_miss_bound | Stricter | It adds a seed. Read only. |
+| log/one_way_cut_blocks_comparison | Restored | It requires that the new replica does not lead after the crash, so an election is needed within the same 45 s. One run passed. A build of cfe5dbe's parent timed out, so its failure there was not repeated. |
+| sandbox/go_timers_on_starved_cpu | Restored | It has the load and the expected durations of b87366fb, and only the compiler is no longer starved. One run passed, which does not outweigh the failure above. It fails on 4ae497b, but so does the script without load. |
+| mirror/fsck_reports_requested_output | The same assertions | One run passed. It also passes on 4ae497b, so this review did not see it detect its bug. Whether that release has the bug was not established. |
+| scheduler/builder_power_loss_loses_accepted_output | As strict | The same limits and assertions. One run passed, and on f65d1ca it fails with an accepted output that no mirror serves. |
+| scheduler/liveness_seeds_miss_bound | Stricter | It adds a seed. Read only. |
 | `an_override_never_applies_to_a_later_outage` | The same assertions | Its set-up now locks the override's file, since 10e6674 ignores an override whose command has ended. Read only. |
 | The other changes | As strict | They change comments, share a set-up or add cases. Read only. |

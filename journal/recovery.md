@@ -69,7 +69,7 @@ Cutting the log at the first bad checksum is right after a power loss, and silen
 acknowledged entries after a bit flip. "A valid frame follows" does not separate the two, because a
 torn group commit can have holes. Each frame therefore records how many entries were durable when it
 was written. A flip in the last batch still looked torn, until a second flush recorded the count
-([bugs/log4-corruption_after_crash_taken_as_torn.md](bugs/log4-corruption_after_crash_taken_as_torn.md)).
+([bugs/log/corruption_after_crash_taken_as_torn.md](bugs/log/corruption_after_crash_taken_as_torn.md)).
 
 ## A deadlock in replacement
 

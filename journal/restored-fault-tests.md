@@ -34,7 +34,7 @@ three mirrors back. 19 s later, `install --no-mirrors --release 17`, through a s
 stable has no release with sequence 17, as of an unknown time". The release had been acknowledged before the faults. With
 `--no-mirrors` the client cannot confirm a source's claim, and docs/evidence.md gives such an answer its usual exit status. The checker
 allows that for a missing package, and not for a missing release. So the run depends on whether a pinned install meets a lagging
-source. The client now exits 4; see bugs/client12-lagging_source_makes_release_invalid.md.
+source. The client now exits 4; see bugs/client/lagging_source_makes_release_invalid.md.
 
 ## Tests for earlier fixes
 

@@ -24,17 +24,17 @@ needs more dissenters than the log. It corrected two things:
 
 - `Draw::needs_repeats` had its own copy of the condition for repeats. The log would have ignored an abandonment, and the
   action would have waited for ever.
-- The design counted repeated runs on every roster, for `scheduler/one_absent_operator_blocks_dispute`. That also needs
+- The design counted repeated runs on every roster, for `governance/one_absent_operator_blocks_dispute`. That also needs
   bundles to select repeats per operator, confirmations to count them in the same way, and the planner to ask for a bounded
   number without abandoning the level. It was left for version 2.
 
 ## Version 2
 
-It fixes `bugs/scheduler-one_absent_operator_blocks_dispute.md` and `bugs/governance-dishonest_leader_multiplies_risk.md`. An independent model-run
+It fixes `bugs/governance/one_absent_operator_blocks_dispute.md` and `bugs/governance/dishonest_leader_multiplies_risk.md`. An independent model-run
 review read the design before it was built, and found the dispute proofs and the union bound sound. It required these changes and tests:
 
 - Twenty single serial repeats would almost surely make a mostly reproducible package local during a reboot. They now use the confirmed builds of
-  `bugs/known-mostly_reproducible_ends_local.md`.
+  `bugs/governance/mostly_reproducible_ends_local.md`.
 - The first version of those builds added a field to the task, which builders of 4ae497b could not decode.
 - No client may accept an unbound output, an action without a draw clause must collect its 41 votes, and an upgraded idle log must seed a pending schedule.
 

@@ -424,7 +424,7 @@ async fn a_slow_leader_hands_over() {
     group.assert_commands(&["a"]).await;
 }
 
-/// An expected failure: journal/bugs/log-majority_outage_waits_for_all.md proves that no safe rule resumes.
+/// An expected failure: journal/bugs/log/majority_outage_waits_for_all.md proves that no safe rule resumes.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the log waits for an answer from replica 4")]
 async fn four_of_five_replicas_resume_after_an_outage_without_an_operator() {

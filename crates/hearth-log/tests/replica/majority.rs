@@ -166,7 +166,7 @@ async fn a_bare_majority_agrees_although_its_building_counts_never_overlap() {
     cluster.stop().await;
 }
 
-/// An open bug; see journal/bugs/governance-one_replica_falsifies_reports.md.
+/// An open bug; see journal/bugs/governance/one_replica_falsifies_reports.md.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the forged progress is shown")]
 async fn one_replica_cannot_falsify_the_progress_bar() {

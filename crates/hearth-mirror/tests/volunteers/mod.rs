@@ -534,7 +534,7 @@ async fn a_cache_refuses_beyond_its_slots_and_its_monthly_limit_even_after_a_res
     );
 }
 
-/// journal/bugs/mirror12-starved_builders_demote_caches.md
+/// journal/bugs/mirror/starved_builders_demote_caches.md
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "a healthy cache was demoted")]
 async fn a_reader_that_is_starved_of_cpu_demotes_no_cache() {

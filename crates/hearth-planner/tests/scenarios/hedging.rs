@@ -80,7 +80,7 @@ fn create_network_with_removed_hung_recipe() -> Network {
     network
 }
 
-/// An open bug: journal/bugs/log17-removed_hung_recipe_keeps_idle_slots.md.
+/// An open bug: journal/bugs/scheduler/removed_hung_recipe_keeps_idle_slots.md.
 #[test]
 #[should_panic(expected = "a removed recipe still has runs")]
 fn a_hung_recipe_holds_few_slots_and_none_once_it_is_removed() {
@@ -336,7 +336,7 @@ fn a_planner_whose_node_was_down_does_not_restart_the_last_run() {
     assert_last_run_survives_failover_after_outage(true);
 }
 
-/// An open bug: journal/bugs/core14-restarted_standby_restarts_first_build.md.
+/// An open bug: journal/bugs/scheduler/restarted_standby_restarts_first_build.md.
 #[test]
 #[should_panic(expected = "a run was restarted")]
 fn a_planner_with_an_empty_data_directory_does_not_restart_the_last_run() {
@@ -435,7 +435,7 @@ fn a_late_success_restarts_no_run_of_a_recipe_that_a_dependency_made_slower() {
     assert_eq!(network.count_started("program"), 3);
 }
 
-/// An open bug: journal/bugs/core18-late_success_restarts_healthy_runs.md.
+/// An open bug: journal/bugs/scheduler/late_success_restarts_healthy_runs.md.
 #[test]
 #[should_panic(expected = "a run was restarted")]
 fn a_failover_restarts_no_run_of_a_recipe_that_a_dependency_made_slower() {

@@ -1,4 +1,4 @@
-//! Expected failures. journal/bugs/clock12-open_sandbox_bugs.md says why each bug stays.
+//! Expected failures. journal/bugs/sandbox/open_sandbox_bugs.md says why each bug stays.
 
 use hearth_core::SandboxProfile;
 use hearth_sandbox::Outcome;

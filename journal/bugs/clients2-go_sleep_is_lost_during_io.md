@@ -1,11 +1,0 @@
-# A Go sleep took no logical time during I/O
-
-Found by an independent model-run test of Go programs in the sandbox. `time.Sleep(3 * time.Second)` advanced the wall clock by 0 ms.
-
-**Cause.** Pipe events ended every `epoll_pwait` before its timeout.
-
-**Fix.** See clients2-go_computation_advances_clock.md.
-
-**Cost.** The same.
-
-**Tests.** The scripts `clients2/go_sleep_is_lost_during_io` and `clients2/go_timers_advance_clock`.

@@ -1,54 +1,0 @@
-# Sandbox bugs that stay open
-
-The Rust tests are in crates/hearth-sandbox/tests/builds/open_bugs.rs, and the scripts in tests/bugs. Each is expected to fail.
-
-## Concurrent sleeps of thousands of goroutines add up
-
-`clock8/go_concurrent_sleeps_add_up`. A sleep that begins after another's expiry may have waited for it, as in a pool of workers, or may only be late.
-Goroutines synchronize in memory, so both show the same breakpoints, and no rule for the start time is right for both.
-
-A timer may be late, so one attempt postponed expiries instead. A breakpoint in `runtime.runtimer` set its `now` to 0 after 128 sleeps without an expiry,
-until none had begun for 0.1 ms times their number, or 250 ms. The script passed once. At a load average of about 100 on 32 cores it gave 1, 2 and 4 tenths
-of a second with Go 1.19, and 1, 10 and 13 with Go 1.17. The end of a burst was a guess from real time, and late timers can make a program's own timeouts expire,
-so the attempt was removed.
-
-## A reading in a predicate loop shows the deadline early
-
-`clock12/predicate_loop_reads_deadline_early`. Take two loops that read `time`, wait until that plus 3, and are woken every 0.5 s. One keeps its first deadline, and
-the other computes a new one at some wakeup. While the readings are equal, their calls are equal. The first loop needs a later reading after a bounded time, and the
-second may have just computed its deadline then. Only readings that follow the real duration of waits avoid this, and they would put the machine's speed into every date.
-
-## Processes that an `isolated` build traces
-
-A thread has one tracer, and only that sees its signals, forks and results. A seccomp notification comes before a call and shows no result, a pidfd shows only an exit
-status, and tracepoints need privileges. [Delivered signals and untraced descendants are now seen](clock14-traced_process_hides_signals.md).
-Results are not. Making the build's tracer stop its tracee at every call would deadlock whenever that tracer waits for anything but the tracee. What remains is to emulate `ptrace` and `wait`
-for the build, which was not attempted, or to refuse `ptrace`, for which the profile exists.
-
-## Version 2 misses a failed read if sealed, and every result of a threaded `isolated` process
-
-Its actions must rebuild to the same bytes. Its stub changes the processor's flags and patches instructions that only end like a call site, so passing reads through it would change
-what some programs compute. Stopping an `isolated` build at every call lets any thread dequeue a signal, and version 3's repair of that also removes the EINTR that version 2 has after an
-ignored signal. A stop at the exit of every read has the same effect on signals. A sealed build of version 2 does now stop for `sigwait`, and for reads after `signalfd`, so an outside signal voids it
-(`dequeued_outside_signal_voids_a_sealed_run_of_version_2`).
-
-An `isolated` process [without threads now stops at every call](clock14-isolated_version_2_sees_no_result.md). The same was tried for threads, with the mode `handler-thread` of the tests' signals.c, which checks
-that the expected thread takes each signal. At a load average above 100, it failed 4 of 10 runs without those stops and 10 of 10 with them. So they change what old actions compute, and were removed.
-
-## The check of runtime needs ignores data files and imports
-
-Whether a program opens a file is undecidable: `use Answer` can be optional, or be served by the user's machine, and a path in a data file can be a mere record. Counting every mention would
-fail correct packages, such as those with debug data or recorded compiler flags, and the failure would be signed.
-
-## A failed page in a call that the supervisor does not see
-
-`clock14/failed_page_of_untrapped_call_is_signed`. Nearly every call takes a pointer, and returns EFAULT if that leads to an unreadable page of a mapped file. The kernel counts no such
-failure, and a seccomp filter sees no result, so only the stub or a stop can show it. [The fix](sandbox13-partly_failed_read_is_signed.md) covers every call that has one of those. The stub cannot make the others:
-its marker takes half of the sixth argument, and it moves the stack pointer, on which `clone`, `vfork` and `rt_sigreturn` depend. What remains is two stops for every call, as in `isolated`, which was not built.
-
-## An event loop puts real time into the wall clock
-
-`clock14/event_loop_changes_wall_clock`, and with Node.js `clients14/node_timers_change_wall_clock`, from an independent model-run test. libuv keeps its timers in memory, on the monotonic clock, and passes only the
-remaining time to the kernel. A timer of 20 ms and one of 13 ms, started 7 ms apart, can give the same calls, and a timer that is already due gives no wait at all. So no rule on system calls recovers the duration.
-A logical monotonic clock would, but every runtime's scheduler and watchdog reads it, and each of their races would then reach the wall clock. Breakpoints, as for Go, would have to be written for each
-event loop. Neither was built.

@@ -1,3 +1,0 @@
-# A builder's power loss erased an output whose record was logged
-
-An independent model-run test of power losses and disk faults found it with tests/bugs/power/builder_power_loss_loses_waived_variant.py. [power-builder_power_loss_loses_accepted_output.md](power-builder_power_loss_loses_accepted_output.md) has the cause, the fix and the test.

@@ -1,1 +1,0 @@
-../charter3/lib.py

@@ -1,8 +1,0 @@
-#!/bin/bash
-# Promise: X4, X5. Trigger: a script checks for a background job's file, waits for the job, runs `sleep 2` and reads the file.
-# Expected: the sleep reaches later dates and file times whether the job was fast or slow.
-# Seen: after a slow job, the failed lookup makes the sleep count as polling. CONTROL=1 makes the job fast in every build.
-# shellcheck source=/dev/null
-. "$(dirname "$0")/lib.sh"
-compare_job_speeds 'echo >result' '[ -f result ] || wait; sleep 2; cat result' \
-  'echo >result' 'until [ -f result ]; do :; done; sleep 2; cat result'

@@ -1,0 +1,11 @@
+#!/bin/bash
+# Promise: D6, and a patch is held back "while the new version would remove an installed binary" in docs/debian.md.
+# Trigger: the installed `plugin` 1 requires libdemo1 (= 1.0-1), and the channel publishes 1.0-1+local1. The archive's
+# compatible `plugin` 2 also requires the channel's `extra`, which is not installed and has the pin priority -1.
+# Expected: `apt-get full-upgrade` removes nothing. Seen: it removes `plugin`, and `apt-get update` gives no warning.
+# CONTROL=1 omits the pin.
+# shellcheck source=/dev/null disable=SC2154
+. "$(dirname "$0")/../lib/debian_rebuilt_dependents.sh"
+install_exact_dependent
+is_control || printf 'Package: extra\nPin: version *\nPin-Priority: -1\n' >"$apt_root/etc/apt/preferences.d/extra"
+check_patch_keeps_binary plugin 'libdemo1 (>= 1.0), extra'

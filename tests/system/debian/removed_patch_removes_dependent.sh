@@ -1,0 +1,40 @@
+#!/bin/bash
+# Promise: D4 and D6 (exact dependencies hold, and apt removes nothing while a dependent has no current build).
+# Trigger: a machine has libdemo1 1.0-1+local1 and `application`, which requires that exact version. The next release removes
+# the patch, and `application` fails to build in it.
+# Expected: the library is held back, or `application` returns to its build of release 1.
+# Seen: the library is raised to 1.0-1+local1+~r3, and `apt-get full-upgrade` removes `application`.
+# CONTROL=1 lets `application` build.
+# shellcheck source=/dev/null disable=SC2154,SC2016
+. "$(dirname "$0")/../lib/debian_dropped_patches.sh"
+set_up_demo 'libdemo1\nArchitecture: any' 'tool\nArchitecture: any\nDepends: libdemo1 (= ${binary:Version})'
+create_source application 1.0-1 'application\nArchitecture: any\nDepends: ${shlibs:Depends}'
+sed -i '1a Build-Depends: libdemo1' sources/application/debian/control
+cat >sources/application/build.sh <<'BUILD'
+echo "shlibs:Depends=libdemo1 (= $(dpkg-query -W -f '${Version}' libdemo1 || echo 1.0-1))" >debian/substvars
+BUILD
+upload_source main application
+sign_suite main
+import_sources demo application
+publish_collection
+echo patched >b/files/libdemo1/content
+add_changelog_entry b demo 1.0-1+local1
+write_patch demo
+import_sources demo application
+publish_collection
+create_apt_root
+update_apt_lists
+install_packages application tool
+[ "$(read_content libdemo1)" = patched ] || report_setup_error "apt installed libdemo1 $(get_installed_version libdemo1)"
+rm collection/patches/demo.patch
+if ! is_control; then
+  unpack_source archive/pool/main/application_1.0-1.dsc
+  echo 'exit 1' >>b/build.sh
+  write_patch application
+fi
+import_sources demo application
+hearth -q publish collection --channel staging --wait --timeout 200 >publish.log 2>&1 || report_setup_error "publish failed: $(cat publish.log)"
+upgrade_packages
+cat update.log upgrade.log
+[ -n "$(get_installed_version application)" ] || report_failure "apt-get full-upgrade removed application for libdemo1 $(get_installed_version libdemo1)"
+report_pass "application stays, with libdemo1 $(get_installed_version libdemo1)"

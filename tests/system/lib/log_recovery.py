@@ -1,0 +1,118 @@
+"""Helpers for amendments, backups, partitions and abandoned logs."""
+
+import re
+import shutil
+import signal
+import subprocess
+import time
+
+import log_replicas as log
+
+FIRST_GROUP_ID = 20000
+
+
+def add_publisher_key(devnet):
+    key = re.search("[0-9a-f]{64}", devnet.run_hearth("key", "generate", devnet.work_directory / "other.key").stdout)[0]
+    charter, proposal = devnet.work_directory / "charter.toml", devnet.work_directory / "proposal"
+    home = ("--home", devnet.work_directory / "new_home")
+    charter.write_text(devnet.run_hearth(*home, "network", "show").stdout.replace("staging = [", f'staging = ["{key}", '))
+    devnet.run_hearth(*home, "network", "propose", charter, "--output", proposal)
+    devnet.run_hearth(*home, "proposal", "sign", proposal, "--key", devnet.directory / "keys/publisher.key")
+    devnet.run_hearth(*home, "proposal", "submit", proposal)
+
+
+def redeploy_founders(founders):
+    for replica in founders:
+        shutil.rmtree(replica.data_directory)
+        (replica.directory / "founding").touch()
+    log.start_replicas(founders)
+
+
+def replace_replica(devnet, old):
+    new, keys = devnet.create_replica()
+    new.start_process()
+    devnet.submit_replacement(old, new, keys)
+    devnet.wait_for_voters()
+    devnet.wait_for_health()
+    return new
+
+
+def acknowledges_append(replicas, publisher, version, timeout_seconds):
+    submission = publisher.sign_advisory("stable", "package", version, True)
+    return bool(log.wait_until(lambda: any(log.append_submissions(each, [submission], 3)[1] for each in replicas), timeout_seconds))
+
+
+def is_forked(replica):
+    return (replica.data_directory / "forked").exists()
+
+
+def abandon_log(devnet, founders, added, publisher):
+    """Pauses `added`, resumes `founders` from empty disks, and has them acknowledge a yank."""
+    for replica in added:
+        replica.process.send_signal(signal.SIGSTOP)
+    log.stop_replicas(founders)
+    for replica in founders:
+        shutil.rmtree(replica.data_directory)
+    log.start_replicas(founders)
+    devnet.run_hearth("replica", "declare-lost", "--accept-data-loss", "--data-directory", founders[0].data_directory)
+    log.append_advisory(founders, publisher, "after-the-loss")
+    devnet.replicas = list(founders)
+    devnet.wait_for_health()
+    # The founders exchange commit statements every second.
+    time.sleep(3)
+
+
+def serves_yank(replica):
+    return replica.is_healthy() and b"after-the-loss" in log.send_request(replica.url + "/v1/entries?start=0")[1]
+
+
+def enable_partitions():
+    """Gives each replica that starts later its own group id, by which nftables identifies its packets."""
+    start_process = log.Node.start_process
+    log.Node.start_process = lambda node: start_process(node, ("setpriv", "--keep-groups", f"--regid={FIRST_GROUP_ID + node.replica_id}"))
+
+
+def set_partitions(*pairs):
+    """Atomically replaces all partitions by one between the two lists of replicas in each of `pairs`."""
+    rules = "add table inet partition; add chain inet partition output { type filter hook output priority 0; }; flush table inet partition\n"
+    for senders, receivers in (*pairs, *map(reversed, pairs)):
+        for sender in senders:
+            for receiver in receivers:
+                port = receiver.url.rpartition(":")[2]
+                rules += f"add rule inet partition output meta skgid {FIRST_GROUP_ID + sender.replica_id} tcp dport {port} reject with tcp reset\n"
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+
+
+def back_up_replica(devnet, replica):
+    replica.stop_process(signal.SIGTERM)
+    shutil.copytree(replica.data_directory, replica.directory / "backup")
+    replica.start_process()
+    devnet.wait_for_health()
+
+
+def restore_backup(replica):
+    shutil.rmtree(replica.data_directory)
+    shutil.copytree(replica.directory / "backup", replica.data_directory)
+
+
+def serves_version(replica, version):
+    return replica.is_healthy() and version.encode() in log.send_request(replica.url + "/v1/entries?start=0")[1]
+
+
+def declare_retired_replica(devnet, founders, new, publisher):
+    """Finishes the replacement of the last of `founders` by `new`, which the second one misses. The first is restored from its backup.
+    Those two then declare the retired founder lost while `new` is paused. Returns the result for `run_case`."""
+    restored, lagging, retired = founders
+    log.require(log.wait_until(lambda: new.get_status().get("voter_ids") == [restored.replica_id, lagging.replica_id, new.replica_id], 60), "the replacement did not finish")
+    retired.stop_process()
+    log.append_advisory([restored, new], publisher, "first-log")
+    new.process.send_signal(signal.SIGSTOP)
+    restored.stop_process()
+    if not log.IS_CONTROL:
+        restore_backup(restored)
+    log.start_replicas([restored, lagging])
+    devnet.run_hearth("replica", "declare-lost", retired.replica_id, "--data-directory", restored.data_directory, check=False)
+    has_forked = acknowledges_append([restored, lagging], publisher, "second-log", 15)
+    new.process.send_signal(signal.SIGCONT)
+    has_ended = log.wait_until(lambda: is_forked(restored) or is_forked(lagging) or serves_version(restored, "first-log"), 30)
+    return not has_forked, f"the founders acknowledged a yank without replica 4: {has_forked}; at its return they stopped or joined it: {bool(has_ended)}"

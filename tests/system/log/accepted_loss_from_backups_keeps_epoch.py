@@ -1,0 +1,48 @@
+#!/usr/bin/env python3
+# Promise: O7, L1; docs/recovery.md: after `--accept-data-loss` "the log resumes in a new epoch", and "a replica that returns
+#   with the abandoned history therefore cannot outrank it".
+# Trigger: all five replicas stop. Replicas 1 to 3 are restored from backups, and 4 and 5 are unavailable, so the operator runs
+#   `declare-lost 4 5 --accept-data-loss`. The log acknowledges a yank. Later all five restart with intact disks.
+# Expected: every replica serves the yank, and the same leaves.
+# Got: no epoch starts. The abandoned log of 4 and 5 ends in a higher term, and replaces the acknowledged yank.
+# CONTROL=1 also empties the disk of replica 3, so that the replicas count a lost majority themselves.
+import shutil
+import time
+
+from log_devnet import IS_CONTROL, Publisher, run_case
+from log_replicas import append_advisory, start_log, start_replicas, stop_replicas
+
+
+def check_promise(devnet):
+    replicas = start_log(devnet)
+    publisher, restored = Publisher(devnet), replicas[:3]
+    stop_replicas(replicas)
+    for replica in restored:
+        shutil.copytree(replica.data_directory, replica.directory / "backup")
+    for index in range(3):
+        start_replicas(replicas)
+        devnet.wait_for_health()
+        append_advisory(replicas, publisher, f"abandoned-{index}")
+        time.sleep(0.5)
+        stop_replicas(replicas)
+    for replica in restored:
+        shutil.rmtree(replica.data_directory)
+        if not (IS_CONTROL and replica is restored[2]):
+            (replica.directory / "backup").rename(replica.data_directory)
+    start_replicas(restored)
+    devnet.run_hearth("replica", "declare-lost", 4, 5, "--accept-data-loss", "--data-directory", restored[0].data_directory)
+    devnet.wait_for_health(restored)
+    index = append_advisory(restored, publisher, "after-the-loss")
+    term = restored[0].get_status()["term"]
+    stop_replicas(restored)
+    start_replicas(replicas[3:])
+    start_replicas(restored)
+    devnet.wait_for_health()
+    holder_ids = [each.replica_id for each in replicas if any(b"after-the-loss" in leaf for leaf in each.read_leaves())]
+    archive_count = sum(len(list(each.data_directory.glob("raft/abandoned-*"))) for each in replicas)
+    return len(holder_ids) == 5, (
+        f"the log resumed in term {term}; replicas {holder_ids} serve the yank acknowledged as leaf {index}; {archive_count} archives"
+    )
+
+
+run_case(check_promise)

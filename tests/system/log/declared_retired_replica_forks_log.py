@@ -1,0 +1,26 @@
+#!/usr/bin/env python3
+# Promise: B2, L1, O6.
+# Trigger: founder 3 is replaced by replica 4 just after founder 2 is paused. Founder 1 is restored from a backup that precedes this. Founders
+#   1 and 2 start while replica 4 is paused, and the operator follows their advice to declare the retired founder 3 lost.
+# Expected: they acknowledge nothing, because the log that they hold lacks an acknowledged yank.
+# Got: they acknowledge a yank in a second log, until replica 4 makes contact.
+# CONTROL=1 keeps the disk of founder 1.
+import signal
+
+import log_replicas as log
+from log_recovery import back_up_replica, declare_retired_replica
+
+
+def check_promise(devnet):
+    founders, publisher = list(log.start_grown_log(devnet, 3)), log.Publisher(devnet)
+    back_up_replica(devnet, founders[0])
+    founders[1:] = sorted(founders[1:], key=lambda each: each is devnet.find_leader())
+    new, keys = devnet.create_replica()
+    new.start_process()
+    # The leader refuses the amendment once a request to the paused founder has timed out.
+    devnet.submit_offered_replacement(founders[2], new, keys, before_submission=lambda: founders[1].process.send_signal(signal.SIGSTOP))
+    founders[1].stop_process()
+    return declare_retired_replica(devnet, founders, new, publisher)
+
+
+log.run_case(check_promise)

@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+# CI: required
+# Promise: O7, L1.
+# Trigger: replica 1 loses its disk, 2 to 4 are restored from backups, and 5 is unavailable. With 1 to 3 up, the operator runs
+#   `declare-lost 5 --accept-data-loss`. Replicas 2 and 3 are restored again, so only replica 1 has saved it. Then 1 to 4 restart.
+# Expected: the log resumes in a new epoch.
+# Got: the saved declaration resumes it in the old epoch, which the abandoned log of replica 5 can outrank.
+# CONTROL=1 restores replica 1 too.
+import shutil
+import time
+
+from log_devnet import IS_CONTROL, Publisher, require, run_case, wait_until
+from log_replicas import append_advisory, start_log, start_replicas, stop_replicas
+
+
+def check_promise(devnet):
+    replicas, publisher = start_log(devnet), Publisher(devnet)
+    stop_replicas(replicas)
+    # No replica can distinguish the other disks from restored ones.
+    if not IS_CONTROL:
+        shutil.rmtree(replicas[0].data_directory)
+    for replica in replicas[1:3]:
+        shutil.copytree(replica.data_directory, replica.directory / "backup")
+    start_replicas(replicas[:3])
+    devnet.run_hearth("replica", "declare-lost", 5, "--accept-data-loss", "--data-directory", replicas[0].data_directory)
+    require(wait_until((replicas[0].data_directory / "raft/absences").exists, 30), "the declaration was not saved")
+    time.sleep(0.5)
+    stop_replicas(replicas[:3])
+    for replica in replicas[1:3]:
+        shutil.rmtree(replica.data_directory)
+        (replica.directory / "backup").rename(replica.data_directory)
+    start_replicas(replicas[:4])
+    append_advisory(replicas[:4], publisher, "after-the-loss")
+    term = max(replica.get_status()["term"] for replica in replicas[:4])
+    return term > 2**32, f"the log resumed in term {term}"
+
+
+run_case(check_promise)
