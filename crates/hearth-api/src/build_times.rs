@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hearth_core::{Job, Recipe, Scheduler};
+use hearth_io::HttpClient;
 use hearth_io::wire::{encode, fetch_borsh};
 
 /// `POST`: at most [`MAX_BUILD_TIME_COUNT`] `(TrustDomain, PackageName)`s to one `Option<u32>` each: the seconds
@@ -16,7 +17,7 @@ const SCHEDULER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Returns the expected seconds of one build of each of `recipes`. That is
 /// [`Recipe::estimate_build_seconds`] unless one of `schedulers` has measured the package's command.
 pub async fn fetch_build_seconds(
-    http: &reqwest::Client,
+    http: &HttpClient,
     schedulers: &[Scheduler],
     recipes: &[&Recipe],
 ) -> Vec<u64> {

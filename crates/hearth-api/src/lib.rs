@@ -13,7 +13,6 @@ pub mod mirror;
 pub mod scheduler;
 pub mod status;
 
-mod backoff;
 mod confirmation;
 mod follower;
 mod log_client;
@@ -23,9 +22,9 @@ mod release_report;
 mod replica_set;
 mod trust_file;
 
-pub use backoff::Backoff;
 pub use confirmation::create_confirmation;
 pub use follower::{LogFollower, LogPage, open_follower_state, open_state, record_applied_leaves};
+pub use hearth_io::Backoff;
 pub use log_client::{LogClient, LogError, UrlOverrides};
 pub use regressions::list_regressions;
 pub use release_report::{UnknownName, report_lost, report_package, report_release};

@@ -6,6 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use hearth_core::{NetworkId, Replica, Signable, Signed, hash_in_domain};
+use hearth_io::HttpClient;
 use hearth_io::wire::{encode, fetch_borsh};
 use hearth_tlog::Hash;
 
@@ -44,7 +45,7 @@ impl Signable for RelayResponse {
 
 /// Returns the response of `leader` to a query, if the replica at `follower_url` relays it.
 pub async fn fetch_relayed_response(
-    http: &reqwest::Client,
+    http: &HttpClient,
     network: &NetworkId,
     follower_url: &str,
     leader: &Replica,

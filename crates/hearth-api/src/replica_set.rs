@@ -17,10 +17,10 @@ use bytes::Bytes;
 use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use hearth_io::RequestError;
 use hearth_io::wire::{check_status, fetch_bytes, read_body_with_progress};
+use hearth_io::{HttpClient, RequestBuilder, RequestError};
 use parking_lot::Mutex;
-use reqwest::{RequestBuilder, StatusCode};
+use reqwest::StatusCode;
 use tokio::time::{Instant, sleep_until};
 
 use crate::log::{LEADER_HEADER, MAX_BODY_BYTES, STATUS_PATH, UNREACHABLE_HEADER};
@@ -145,7 +145,7 @@ impl ReplicaSet {
     /// leaves `preferred_index` at the one that succeeded. `endpoints` has each replica's id and URL.
     pub(crate) async fn send<T>(
         &self,
-        http: &reqwest::Client,
+        http: &HttpClient,
         endpoints: Vec<(u64, String)>,
         preferred_index: &AtomicUsize,
         options: CallOptions,
@@ -333,7 +333,7 @@ impl ReplicaSet {
 }
 
 /// Returns `id` unless the replica answers a request that waits in none of its queues.
-async fn probe_replica(http: &reqwest::Client, id: u64, url: &str) -> Option<u64> {
+async fn probe_replica(http: &HttpClient, id: u64, url: &str) -> Option<u64> {
     let request = http.get([url, STATUS_PATH].concat()).timeout(PROBE_TIMEOUT);
     fetch_bytes(request, MAX_BODY_BYTES)
         .await

@@ -14,6 +14,7 @@ use hearth_core::{
     Record, Schedule, SecretKey, Seed, Signed, Submission,
 };
 use hearth_devnet::{Devnet, DevnetOperator, DevnetOptions};
+use hearth_io::HttpClient;
 use hearth_io::wire::fetch_bytes;
 use serde::de::DeserializeOwned;
 
@@ -46,7 +47,7 @@ pub(crate) fn create_operator(
     })
 }
 
-pub(crate) fn create_publisher(devnet: &Devnet, http: &reqwest::Client) -> Publisher {
+pub(crate) fn create_publisher(devnet: &Devnet, http: &HttpClient) -> Publisher {
     let genesis = devnet.genesis.clone();
     let key = devnet.publisher_key.clone();
     Publisher::new(http.clone(), genesis, key, UrlOverrides::default())
@@ -58,7 +59,7 @@ pub(crate) fn create_builder(
     key: SecretKey,
     slot_count: u32,
     url_overrides: UrlOverrides,
-    cache_proxy: Option<reqwest::Proxy>,
+    cache_proxy: Option<hearth_io::ProxyRule>,
     max_output_bytes: u64,
 ) -> Result<Builder> {
     let options = BuilderOptions {
@@ -91,7 +92,7 @@ pub(crate) fn sign_output(
 
 /// Returns the JSON status at `url`, or `None` if the node gives none within `timeout`.
 pub(crate) async fn fetch_status<T: DeserializeOwned>(
-    http: &reqwest::Client,
+    http: &HttpClient,
     url: String,
     timeout: Duration,
 ) -> Option<T> {

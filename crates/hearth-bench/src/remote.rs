@@ -13,7 +13,7 @@ use axum::{Json, Router};
 use hearth_api::{LogClient, UrlOverrides, format_trust_file};
 use hearth_devnet::{Devnet, Role};
 use hearth_io::wire::fetch_bytes;
-use hearth_io::{CancellationToken, ClientOptions, Listener, build_client};
+use hearth_io::{CancellationToken, ClientOptions, HttpClient, Listener, build_client};
 use serde::{Deserialize, Serialize};
 
 use crate::host::retry_request;
@@ -86,7 +86,7 @@ impl RemoteOptions {
     pub(crate) async fn start_nodes(
         &self,
         devnet: &mut Devnet,
-        http: &reqwest::Client,
+        http: &HttpClient,
         router: Router,
     ) -> Result<String> {
         let router = self.relocate_nodes(devnet, http)?.merge(router);
@@ -106,7 +106,7 @@ impl RemoteOptions {
 
     /// Moves the nodes of a network that has not started to their addresses, and returns the
     /// routes that serve their files.
-    fn relocate_nodes(&self, devnet: &mut Devnet, http: &reqwest::Client) -> Result<Router> {
+    fn relocate_nodes(&self, devnet: &mut Devnet, http: &HttpClient) -> Result<Router> {
         let mut placements = Vec::new();
         for role in [Role::Log, Role::Scheduler, Role::Mirror] {
             let nodes = devnet

@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use hearth_blob::{BlobDirectory, Durability, Tree, get_blob_path};
 use hearth_core::BlobRef;
 use hearth_devnet::{Devnet, DevnetOptions};
-use hearth_io::{ClientOptions, build_client};
+use hearth_io::{ClientOptions, HttpClient, build_client};
 use hearth_transfer::{
     BATCH_PATH, Destination, Fetcher, MAX_BATCH_LENGTH, Source, format_batch_query,
 };
@@ -156,7 +156,7 @@ impl ServeCommand {
 
     async fn measure_rate(
         &self,
-        http: &reqwest::Client,
+        http: &HttpClient,
         server: &ServerProcess,
         requests: &Arc<[Request]>,
     ) -> Result<u64> {

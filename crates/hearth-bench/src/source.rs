@@ -17,7 +17,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hearth_core::BlobId;
-use hearth_io::{CancellationToken, ClientOptions, HttpError, Listener, build_client};
+use hearth_io::{CancellationToken, ClientOptions, HttpClient, HttpError, Listener, build_client};
 use parking_lot::Mutex;
 use tokio_util::sync::DropGuard;
 
@@ -41,7 +41,7 @@ pub struct ScriptedSource {
 struct Proxy {
     script: Source,
     upstream_url: String,
-    http: reqwest::Client,
+    http: HttpClient,
     fault_count: AtomicU64,
     injector: FaultInjector,
 }

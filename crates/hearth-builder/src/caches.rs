@@ -123,7 +123,7 @@ impl Builder {
         scheduler_index: usize,
         path: &str,
         body: T,
-    ) -> reqwest::RequestBuilder {
+    ) -> hearth_io::RequestBuilder {
         let charter = self.get_charter();
         let schedulers = &charter.services.schedulers;
         let scheduler = schedulers.get(scheduler_index % schedulers.len().max(1));

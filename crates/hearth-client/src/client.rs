@@ -7,7 +7,7 @@ use std::time::Duration;
 use hearth_api::{LogClient, format_trust_file, read_trust_file};
 use hearth_core::{Charter, KeyIndex};
 use hearth_evidence::{FetchError, GraphFetcher, Preview, Recency};
-use hearth_io::{ClientOptions, SourceLocation, build_client};
+use hearth_io::{ClientOptions, HttpClient, SourceLocation, build_client};
 use hearth_transfer::run_blocking;
 use hearth_verify::{Detail, Freshness, Policy, Query, VerifiedGraph, Verifier};
 use rand::seq::SliceRandom;
@@ -30,7 +30,7 @@ pub struct Client {
     pub(crate) genesis: Charter,
     pub(crate) settings: Settings,
     policy: Policy,
-    pub(crate) http: reqwest::Client,
+    pub(crate) http: HttpClient,
 }
 
 impl Client {
@@ -97,6 +97,11 @@ impl Client {
         Self { policy, ..self }
     }
 
+    #[must_use]
+    pub fn with_http(self, http: HttpClient) -> Self {
+        Self { http, ..self }
+    }
+
     pub fn get_directories(&self) -> &Directories {
         &self.directories
     }
@@ -118,7 +123,7 @@ impl Client {
         &self.policy
     }
 
-    pub fn get_http(&self) -> &reqwest::Client {
+    pub fn get_http(&self) -> &HttpClient {
         &self.http
     }
 

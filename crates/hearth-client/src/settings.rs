@@ -21,7 +21,7 @@ pub struct Settings {
     pub policy: String,
     /// URLs or directories of mirrors, caches and peers, in order of preference.
     #[serde(default)]
-    pub sources: Vec<String>,
+    pub sources: Vec<SourceLocation>,
     /// Whether the mirrors that the charter lists follow `sources`.
     #[serde(default = "get_true")]
     pub use_mirrors: bool,
@@ -81,20 +81,29 @@ impl Settings {
         load_toml(&Self::get_path(directories))
     }
 
-    /// Returns `sources` with each directory made absolute and each URL without a trailing slash.
+    /// Returns `sources` with each directory made absolute.
     pub(crate) fn list_locations(&self, directories: &Directories) -> Vec<SourceLocation> {
-        let resolve_location = |text: &String| match SourceLocation::parse(text) {
+        let resolve_location = |source: &SourceLocation| match source {
             SourceLocation::Directory(path) => {
                 SourceLocation::Directory(directories.config.join(path))
             }
-            url => url,
+            url => url.clone(),
         };
         self.sources.iter().map(resolve_location).collect()
     }
 
+    /// A file with the credentials or the query of a source is readable only by its owner.
     pub(crate) fn write(&self, directories: &Directories) -> std::io::Result<()> {
-        let text = toml::to_string_pretty(self).map_err(std::io::Error::other)?;
-        hearth_io::fs::write_user_file(&Self::get_path(directories), text.as_bytes())
+        let mut table = toml::Table::try_from(self).map_err(std::io::Error::other)?;
+        let sources = Vec::from_iter(self.sources.iter().map(SourceLocation::expose_secrets));
+        table.insert("sources".into(), sources.into());
+        let text = toml::to_string_pretty(&table).map_err(std::io::Error::other)?;
+        let path = Self::get_path(directories);
+        if self.sources.iter().any(SourceLocation::has_secrets) {
+            hearth_io::fs::write_private_user_file(&path, text.as_bytes())
+        } else {
+            hearth_io::fs::write_user_file(&path, text.as_bytes())
+        }
     }
 }
 

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_api::LogClient;
 use hearth_core::{Charter, NetworkId};
+use hearth_io::HttpClient;
 use hearth_io::fs::{DirectoryLock, ignore_not_found, write_durable};
 use hearth_verify::{ClientState, ForkProof};
 
@@ -120,7 +121,7 @@ pub fn read_verified_state(
 /// `directories`, and stores later ones there. It ignores the state file, which outlives an
 /// amendment that the log has lost.
 pub fn create_log_client(
-    http: reqwest::Client,
+    http: HttpClient,
     genesis: &Charter,
     directories: &Directories,
 ) -> LogClient {

@@ -15,6 +15,7 @@ use hearth_core::{
     OperatorName, PackageName, Platform, PublicKey, Release, SecretKey, Signed, Submission,
     TrieLink, TrustDomain,
 };
+use hearth_io::HttpClient;
 use hearth_transfer::{UploadAuthorization, UploadError, Uploader};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -129,7 +130,7 @@ pub struct Publication {
 /// Signs releases for one network.
 #[derive(Debug, Clone)]
 pub struct Publisher {
-    http: reqwest::Client,
+    http: HttpClient,
     log: LogClient,
     overrides: UrlOverrides,
     genesis: Charter,
@@ -149,7 +150,7 @@ struct ChannelHead {
 
 impl Publisher {
     pub fn new(
-        http: reqwest::Client,
+        http: HttpClient,
         genesis: Charter,
         key: SecretKey,
         overrides: UrlOverrides,

@@ -10,12 +10,10 @@ use hearth_blob::{BlobError, MAX_BLOB_BYTES, hash_path, write_nar};
 use hearth_core::BlobRef;
 use hearth_io::fs::PendingFile;
 use hearth_io::key_file::contains_private_key;
-use hearth_io::{ClientOptions, build_client};
+use hearth_io::{ClientOptions, Download, HttpClient, HttpUrl, RequestError, build_client};
 use hearth_transfer::{Content, Fetcher};
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
-
-const MAX_REDIRECT_COUNT: usize = 10;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Deserialize)]
 #[serde(try_from = "String")]
@@ -245,18 +243,15 @@ impl DownloadCache {
         Ok(Some(source))
     }
 
-    pub(crate) fn create_http_client() -> Result<reqwest::Client, SourceError> {
-        let options = ClientOptions {
-            max_redirects: MAX_REDIRECT_COUNT,
-            ..ClientOptions::default()
-        };
-        build_client(&options).map_err(|error| SourceError::Download(format!("{error:#}")))
+    pub(crate) fn create_http_client() -> Result<HttpClient, SourceError> {
+        build_client(&ClientOptions::default())
+            .map_err(|error| SourceError::Download(format!("{error:#}")))
     }
 
     /// Resolves `origin`, downloading it first if it is a URL.
     pub(crate) async fn download_source(
         &self,
-        http: &reqwest::Client,
+        http: &HttpClient,
         origin: &SourceOrigin,
         on_bytes: impl Fn(u64),
     ) -> Result<Source, SourceError> {
@@ -293,25 +288,23 @@ impl DownloadCache {
     /// Downloads `url` into the cache, unless its SHA-256 differs from `sha256`.
     async fn download_file(
         &self,
-        http: &reqwest::Client,
+        http: &HttpClient,
         url: &str,
         sha256: Sha256Digest,
         on_bytes: impl Fn(u64),
     ) -> Result<(), SourceError> {
-        let convert_error = |error: reqwest::Error| {
-            SourceError::Download(format!("{:#}", anyhow::Error::from(error.without_url())))
+        let convert_error = |error: RequestError| {
+            SourceError::Download(format!("{:#}", anyhow::Error::from(error)))
         };
-        let response = http
-            .get(url)
-            .send()
-            .await
-            .and_then(reqwest::Response::error_for_status);
-        let mut response = response.map_err(convert_error)?;
+        let url = url
+            .parse::<HttpUrl>()
+            .map_err(|error| SourceError::Download(error.to_string()))?;
+        let mut download = Download::new(http, &url);
         fs_err::create_dir_all(&self.directory)?;
         let mut file = PendingFile::create_in(&self.directory)?;
         let mut hasher = Sha256::new();
         let mut size = 0;
-        while let Some(chunk) = response.chunk().await.map_err(convert_error)? {
+        while let Some(chunk) = download.read_chunk().await.map_err(convert_error)? {
             size += chunk.len() as u64;
             if size > MAX_BLOB_BYTES {
                 return Err(BlobError::InvalidSize(size).into());

@@ -8,7 +8,7 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use hearth_core::PublicKey;
 use hearth_io::wire::{check_status, read_body_with_progress};
-use hearth_io::{ClientOptions, RequestError};
+use hearth_io::{ClientOptions, HttpClient, RequestError};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -51,7 +51,7 @@ struct Failure {
 
 pub(crate) struct Transport {
     pub config: Config,
-    client: reqwest::Client,
+    client: HttpClient,
     store: Arc<Store>,
     progress: watch::Receiver<Progress>,
     /// The membership of the most advanced log that a peer has reported, with that log's end.

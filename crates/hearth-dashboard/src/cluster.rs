@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use hearth_api::log::{ReplicaStatus, STATUS_PATH};
 use hearth_api::status::{NODE_STATUS_PATH, NodeStatus};
+use hearth_io::HttpClient;
 use hearth_io::wire::fetch_bytes;
 
 use crate::server::Dashboard;
@@ -69,7 +70,7 @@ pub(crate) async fn poll_nodes(dashboard: &Dashboard) -> std::convert::Infallibl
 
 /// Also returns the number of online operators, if the node is the planner.
 async fn describe_node(
-    http: &reqwest::Client,
+    http: &HttpClient,
     role: Role,
     url: &str,
 ) -> anyhow::Result<(String, Option<u64>)> {

@@ -9,7 +9,8 @@ use hearth_api::LogClient;
 use hearth_api::status::StatusClient;
 use hearth_core::{ChannelName, Charter};
 use hearth_io::{
-    CancellationToken, ClientOptions, Listener, Registry, build_client, create_monitoring_router,
+    CancellationToken, ClientOptions, HttpClient, Listener, Registry, build_client,
+    create_monitoring_router,
 };
 use hearth_state::YankFinder;
 use hearth_transfer::{Fetcher, Source};
@@ -40,7 +41,7 @@ pub(crate) struct Dashboard {
     pub(crate) timelines: Mutex<HashMap<ChannelName, Timeline>>,
     pub(crate) reports: Reports,
     pub(crate) nodes: RwLock<Vec<NodeHealth>>,
-    pub(crate) http: reqwest::Client,
+    pub(crate) http: HttpClient,
     pub(crate) log: LogClient,
     pub(crate) fetcher: Fetcher,
     pub(crate) downloads: Semaphore,

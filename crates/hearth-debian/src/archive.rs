@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
 use hearth_client::get_unix_seconds;
-use hearth_io::{ClientOptions, WithHint, build_client};
+use hearth_io::{ClientOptions, Download, HttpClient, HttpUrl, WithHint, build_client};
 use sha2::{Digest, Sha256};
 
 use crate::ARCHITECTURE;
@@ -16,13 +16,12 @@ use crate::index::{ArchiveFile, Stanza, SuiteIndex};
 const MAX_RELEASE_BYTES: u64 = 16 << 20;
 /// The limit of a download, and of an index after decompression.
 const MAX_FILE_BYTES: u64 = 1 << 30;
-const MAX_REDIRECT_COUNT: usize = 10;
 /// The forms of a date that apt accepts, without the weekday and the zone.
 const DATE_FORMATS: [&str; 3] = ["%d %b %Y %T", "%d-%b-%y %T", "%b %d %T %Y"];
 
 /// The component `main` of several suites.
 pub struct Archive {
-    http: reqwest::Client,
+    http: HttpClient,
     pub(crate) suites: Vec<Suite>,
 }
 
@@ -88,10 +87,7 @@ impl Archive {
         suite_names: &[String],
         keyring: &Path,
     ) -> anyhow::Result<Self> {
-        let http = build_client(&ClientOptions {
-            max_redirects: MAX_REDIRECT_COUNT,
-            ..ClientOptions::default()
-        })?;
+        let http = build_client(&ClientOptions::default())?;
         let mirror_urls = mirror_urls
             .iter()
             .map(|url| url.trim().trim_end_matches('/'));
@@ -215,24 +211,10 @@ async fn find_first_success<C, T>(
     bail!(messages.join("\n"))
 }
 
-async fn download_url(
-    http: &reqwest::Client,
-    url: &str,
-    max_bytes: u64,
-) -> anyhow::Result<Vec<u8>> {
-    let download = async {
-        let mut response = http.get(url).send().await?.error_for_status()?;
-        let mut bytes = Vec::new();
-        while let Some(chunk) = response.chunk().await? {
-            bytes.extend_from_slice(&chunk);
-            ensure!(
-                bytes.len() as u64 <= max_bytes,
-                "the response exceeds {max_bytes} bytes"
-            );
-        }
-        Ok(bytes)
-    };
-    download
+async fn download_url(http: &HttpClient, url: &str, max_bytes: u64) -> anyhow::Result<Vec<u8>> {
+    let url: HttpUrl = url.parse()?;
+    Download::new(http, &url)
+        .read_to_end(max_bytes as usize)
         .await
         .with_context(|| format!("cannot download {url}"))
 }

@@ -333,9 +333,10 @@ impl ReleaseReader<'_> {
             // A client without mirrors asks no replica.
             let settings = client.get_settings_mut();
             if std::mem::take(&mut settings.use_mirrors) {
+                let urls = self.head.charter.services.mirror_urls.iter();
                 settings
                     .sources
-                    .extend(self.head.charter.services.mirror_urls.iter().cloned());
+                    .extend(urls.map(|url| SourceLocation::parse(url)));
             }
         }
         let graph = client

@@ -10,6 +10,7 @@ use hearth_core::{
     Charter, Delegation, MultiSigned, NetworkId, Operator, OperatorId, OperatorName, Platform,
     PublicKey, Roster, RosterUpdate, SecretKey, Signed, Submission,
 };
+use hearth_io::HttpClient;
 use hearth_io::wire::fetch_bytes;
 
 use crate::manifest::{PUBLISHER_KEY_PATH, TRUST_FILE_NAME};
@@ -41,7 +42,7 @@ pub struct Devnet {
     /// The operators of the builder processes, indexed by [`OperatorId`].
     pub operators: Vec<DevnetOperator>,
     pub log: LogClient,
-    pub(crate) http: reqwest::Client,
+    pub(crate) http: HttpClient,
 }
 
 impl Devnet {

@@ -149,7 +149,7 @@ fn select_roots(recipes: &[Recipe], action_count: usize, seed: usize) -> Vec<Pac
 
 async fn serve_router(router: Router) -> SourceLocation {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let source = SourceLocation::Http(format!("http://{}", listener.local_addr().unwrap()));
+    let source = SourceLocation::parse(&format!("http://{}", listener.local_addr().unwrap()));
     tokio::spawn(async {
         axum::serve(
             axum::serve::ListenerExt::tap_io(listener, |stream| _ = stream.set_nodelay(true)),

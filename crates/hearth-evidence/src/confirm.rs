@@ -8,6 +8,7 @@ use hearth_api::Backoff;
 use hearth_api::log::{CONFIRM_PATH, MAX_BODY_BYTES};
 use hearth_api::relay::{RELAY_DELAY, fetch_relayed_response};
 use hearth_core::{Charter, NetworkId, Platform, Signed};
+use hearth_io::HttpClient;
 use hearth_io::wire::{encode, fetch_bytes};
 use hearth_verify::{Confirmation, ConfirmationRequest, Confirmations, VerifiedGraph};
 use reqwest::StatusCode;
@@ -21,7 +22,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
 
 /// Whether the log confirms within `timeout` that `graph` lacks no yank, roster or charter.
 pub async fn confirm_yanks(
-    http: &reqwest::Client,
+    http: &HttpClient,
     network: NetworkId,
     graph: &VerifiedGraph,
     timeout: Duration,
@@ -52,7 +53,7 @@ pub async fn confirm_yanks(
 /// Collects responses until `is_sufficient` holds. Returns `None` unless a majority of the replicas
 /// of `charter` answers within `timeout`.
 pub(crate) async fn fetch_confirmations(
-    http: &reqwest::Client,
+    http: &HttpClient,
     network: NetworkId,
     charter: &Charter,
     request: ConfirmationRequest,
@@ -117,7 +118,7 @@ pub(crate) async fn fetch_confirmations(
 }
 
 async fn fetch_confirmation(
-    http: &reqwest::Client,
+    http: &HttpClient,
     url: &str,
     body: &[u8],
 ) -> Option<Signed<Confirmation>> {

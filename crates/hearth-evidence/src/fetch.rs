@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
 use hearth_core::Charter;
-use hearth_io::SourceLocation;
+use hearth_io::{HttpClient, SourceLocation};
 use hearth_verify::{
     ClientState, ClosurePackage, Confirmation, ConfirmationRequest, Confirmations, CosignedTime,
     Detail, EvidenceError, ForkProof, Freshness, MAX_CONFIRMED_PACKAGE_COUNT, PackageReport,
@@ -58,7 +58,7 @@ pub struct Preview {
 
 /// Answers one query.
 pub struct GraphFetcher<'a> {
-    http: &'a reqwest::Client,
+    http: &'a HttpClient,
     verifier: Arc<Verifier>,
     /// The newest verified charter, or `None` if the log is not to be asked.
     charter: Option<Charter>,
@@ -91,7 +91,7 @@ enum NextStep {
 
 /// Returns the answer of `sources` alone, as of its checkpoint's time.
 pub async fn fetch_graph(
-    http: &reqwest::Client,
+    http: &HttpClient,
     sources: &[SourceLocation],
     verifier: Arc<Verifier>,
     on_preview: impl Fn(Preview) + Send + Sync + 'static,
@@ -104,11 +104,7 @@ pub async fn fetch_graph(
 impl<'a> GraphFetcher<'a> {
     /// The replicas of `charter`, or of a newer one, confirm the answer. Without a charter, it is
     /// as of the sources' checkpoint.
-    pub fn new(
-        http: &'a reqwest::Client,
-        verifier: Arc<Verifier>,
-        charter: Option<Charter>,
-    ) -> Self {
+    pub fn new(http: &'a HttpClient, verifier: Arc<Verifier>, charter: Option<Charter>) -> Self {
         Self {
             http,
             verifier,

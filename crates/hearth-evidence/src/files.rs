@@ -8,10 +8,10 @@ use bytes::{Bytes, BytesMut};
 use fs_err::os::unix::fs::FileExt;
 use futures::{StreamExt, TryStreamExt};
 use hearth_io::wire::check_status;
-use hearth_io::{CancellationToken, RequestError};
+use hearth_io::{CancellationToken, HttpClient, HttpUrl, Redirects, RequestBuilder, RequestError};
 use hearth_verify::MAX_BUNDLE_BYTES;
 use parking_lot::Mutex;
-use reqwest::{RequestBuilder, StatusCode, header};
+use reqwest::{StatusCode, header};
 use tokio::sync::Semaphore;
 
 use crate::ReadError;
@@ -128,6 +128,7 @@ impl ByteCounter {
         max_bytes: impl FnOnce(StatusCode) -> usize,
         needs_more: fn(&[u8]) -> bool,
     ) -> Result<(StatusCode, Bytes), RequestError> {
+        let request = request.redirects(Redirects::SameOrigin);
         let mut response = check_status(request.send().await?).await?;
         let max_bytes = max_bytes(response.status());
         let declared_size = response.content_length().unwrap_or(0).min(max_bytes as u64);
@@ -157,9 +158,9 @@ impl ByteCounter {
 
 /// Use it from a blocking thread only.
 pub(crate) struct HttpFiles {
-    pub(crate) http: reqwest::Client,
-    /// The URL of the evidence directory, without a trailing slash.
-    pub(crate) url: String,
+    pub(crate) http: HttpClient,
+    /// The URL of the evidence directory.
+    pub(crate) url: HttpUrl,
     pub(crate) runtime: tokio::runtime::Handle,
     pub(crate) received_bytes: ByteCounter,
     /// Ends the blocking thread once nobody awaits its result.
@@ -184,7 +185,7 @@ impl HttpFiles {
         let header_value = format!("bytes={}-{}", range.start, range.end - 1);
         let request = self
             .http
-            .get(format!("{}/{file}", self.url))
+            .get(self.url.join(&file.to_string()))
             .header(header::RANGE, header_value);
         let length = (range.end - range.start) as usize;
         let get_max_bytes = |status| match status {
@@ -213,7 +214,7 @@ impl FileSource for HttpFiles {
     fn read_head(&self) -> Result<Bytes, ReadError> {
         let request = self
             .http
-            .get(format!("{}/{}", self.url, FileName::Head))
+            .get(self.url.join(&FileName::Head.to_string()))
             .header(header::CACHE_CONTROL, "no-cache");
         self.block_on(async {
             Ok(self

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use hearth_io::SourceLocation;
+use hearth_io::{HttpClient, SourceLocation};
 use tokio::time::{Instant, sleep_until};
 
 use crate::ReadError;
@@ -47,7 +47,7 @@ type AttemptResult<R> = (usize, Result<<R as Request>::Response, ReadError>);
 
 /// Sends one request to the sources in order, to more of them at once while none makes progress.
 pub(crate) struct Race<'a, R: Request> {
-    http: &'a reqwest::Client,
+    http: &'a HttpClient,
     sources: Vec<&'a SourceLocation>,
     request: Arc<R>,
     started_count: usize,
@@ -67,11 +67,7 @@ pub(crate) struct Race<'a, R: Request> {
 }
 
 impl<'a, R: Request> Race<'a, R> {
-    pub(crate) fn new(
-        http: &'a reqwest::Client,
-        sources: Vec<&'a SourceLocation>,
-        request: R,
-    ) -> Self {
+    pub(crate) fn new(http: &'a HttpClient, sources: Vec<&'a SourceLocation>, request: R) -> Self {
         Self {
             http,
             sources,
@@ -241,7 +237,7 @@ mod tests {
         let sources = listeners.each_ref().map(|listener| {
             SourceLocation::parse(&format!("http://{}", listener.local_addr().unwrap()))
         });
-        let http = reqwest::Client::new();
+        let http = hearth_io::build_client(&Default::default()).unwrap();
         let mut race = Race::new(&http, sources.iter().collect(), create_request());
         let started_at = Instant::now();
         while let Some((_, result)) = race.receive_response().await {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{ChannelName, Package, PackageName, Platform, TrieLink};
-use hearth_io::SourceLocation;
+use hearth_io::{HttpClient, SourceLocation};
 
 use crate::fetch::describe_failure;
 use crate::race::Race;
@@ -36,7 +36,7 @@ pub struct PackageSummary {
 /// Returns the first answer to `request` that has a match, so no single source decides that there is
 /// none. It is not verified; an install verifies the package that it names.
 pub async fn search_packages(
-    http: &reqwest::Client,
+    http: &HttpClient,
     sources: &[SourceLocation],
     request: SearchRequest,
 ) -> Result<Vec<PackageSummary>, FetchError> {

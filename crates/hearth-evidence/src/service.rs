@@ -15,8 +15,8 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use hearth_api::log::{CheckpointQuery, MAX_WAIT_MS};
 use hearth_core::{ChannelName, Charter, decode, encode};
-use hearth_io::HttpError;
 use hearth_io::load::RequestQueue;
+use hearth_io::{HttpClient, HttpError};
 use hearth_tlog::SignedCheckpoint;
 use hearth_verify::{BundleRequest, MAX_BUNDLE_BYTES};
 use parking_lot::Mutex;
@@ -300,7 +300,7 @@ async fn serve_size(
 /// Returns the log size up to which the Hearth mirror at `url` serves evidence, once that reaches
 /// `min_size` or `wait` has passed.
 pub async fn fetch_served_size(
-    http: &reqwest::Client,
+    http: &HttpClient,
     url: &str,
     min_size: u64,
     wait: Duration,

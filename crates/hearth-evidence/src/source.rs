@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{decode, encode};
-use hearth_io::{CancellationToken, SourceLocation};
+use hearth_io::{CancellationToken, HttpClient, HttpUrl, SourceLocation};
 use hearth_verify::{Bundle, BundleRequest, MAX_BUNDLE_BYTES};
 use reqwest::StatusCode;
 
@@ -71,9 +71,9 @@ fn is_truncated<T: BorshDeserialize>(prefix: &[u8]) -> bool {
 }
 
 /// Tells a source with a long queue from a stalled one, by a request that needs no assembly.
-async fn probe_source<T>(url: &str, http: &reqwest::Client, received_bytes: &ByteCounter) -> T {
+async fn probe_source<T>(url: &HttpUrl, http: &HttpClient, received_bytes: &ByteCounter) -> T {
     tokio::time::sleep(PROBE_DELAY).await;
-    let probe = http.head(format!("{url}/{EVIDENCE_DIRECTORY}/{}", FileName::Head));
+    let probe = http.head(url.join(&format!("{EVIDENCE_DIRECTORY}/{}", FileName::Head)));
     if received_bytes.get_sample().byte_count == 0 && probe.send().await.is_ok() {
         received_bytes.mark_responsive();
     }
@@ -83,7 +83,7 @@ async fn probe_source<T>(url: &str, http: &reqwest::Client, received_bytes: &Byt
 /// Has no timeout of its own. Dropping the future ends its requests.
 pub(crate) async fn send_request<R: Request>(
     source: &SourceLocation,
-    http: &reqwest::Client,
+    http: &HttpClient,
     request: Arc<R>,
     received_bytes: ByteCounter,
 ) -> Result<R::Response, ReadError> {
@@ -92,8 +92,11 @@ pub(crate) async fn send_request<R: Request>(
             return read_files(DirectoryFiles(path.join(EVIDENCE_DIRECTORY)), request).await;
         }
         SourceLocation::Http(url) => url,
+        SourceLocation::Invalid(_) => {
+            return Err(std::io::Error::other("no request was sent").into());
+        }
     };
-    let post = http.post([url, R::PATH].concat()).body(encode(&*request));
+    let post = http.post(url.join(R::PATH)).body(encode(&*request));
     let needs_more = is_truncated::<Result<R::Response, LookupError>>;
     let result = tokio::select! {
         result = received_bytes.read_response(post, |_| R::MAX_RESPONSE_BYTES, needs_more) => result,
@@ -120,7 +123,7 @@ pub(crate) async fn send_request<R: Request>(
     let _guard = cancellation.clone().drop_guard();
     let files = HttpFiles {
         http: http.clone(),
-        url: format!("{url}/{EVIDENCE_DIRECTORY}"),
+        url: url.join(EVIDENCE_DIRECTORY),
         runtime: tokio::runtime::Handle::current(),
         received_bytes,
         cancellation,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{ChannelName, Package, PackageName, Platform, Release, TrieProof};
-use hearth_io::SourceLocation;
+use hearth_io::{HttpClient, SourceLocation};
 use tokio::time::{Instant, timeout_at};
 
 use crate::fetch::describe_failure;
@@ -55,7 +55,7 @@ impl Snapshot {
 
 /// The state of one search.
 struct Search<'a> {
-    http: &'a reqwest::Client,
+    http: &'a HttpClient,
     release: &'a Release,
     platform: &'a Platform,
     /// In lower case.
@@ -67,7 +67,7 @@ struct Search<'a> {
 /// Returns the packages of the verified `release` whose name or description contains `text`, by name.
 /// The result is complete if one source that answers is honest.
 pub async fn search_release(
-    http: &reqwest::Client,
+    http: &HttpClient,
     sources: &[SourceLocation],
     release: &Release,
     platform: &Platform,

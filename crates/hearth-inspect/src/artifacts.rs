@@ -10,6 +10,7 @@ use hearth_api::mirror::{MAX_SIGNED_RUN_LOG_BYTES, RUN_LOGS_PATH, RunLog, comput
 use hearth_blob::{Tree, TreeDifference, diff_trees};
 use hearth_core::{ActionId, BlobRef, NetworkId, PublicKey, Signed, decode};
 use hearth_io::wire::fetch_bytes;
+use hearth_io::{HttpClient, HttpUrl, Redirects};
 use hearth_transfer::{FetchError, Fetcher, run_blocking};
 
 /// The largest build log that is fetched.
@@ -46,16 +47,17 @@ pub async fn fetch_log(fetcher: &Fetcher, log: BlobRef) -> Result<String, Artifa
 /// Returns the log that the builder key `key` signed for its successful run of `action`, if any of
 /// the mirrors at `urls` has it. Escape it before display.
 pub async fn fetch_run_log(
-    http: &reqwest::Client,
-    urls: &[String],
+    http: &HttpClient,
+    urls: &[HttpUrl],
     network: &NetworkId,
     action: ActionId,
     key: PublicKey,
 ) -> Option<String> {
     let id = compute_run_log_id(&action, &key);
-    let fetch_from = async |url: &String| {
+    let fetch_from = async |url: &HttpUrl| {
         let request = http
-            .get(format!("{url}{RUN_LOGS_PATH}/{id}"))
+            .get(url.join(&format!("{RUN_LOGS_PATH}/{id}")))
+            .redirects(Redirects::SameOrigin)
             .timeout(RUN_LOG_TIMEOUT);
         let signed: Signed<RunLog> =
             decode(&fetch_bytes(request, MAX_SIGNED_RUN_LOG_BYTES).await.ok()?).ok()?;

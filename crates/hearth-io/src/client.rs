@@ -1,98 +1,235 @@
-//! The one constructor of HTTP clients.
+//! The HTTP/1.1 client of every role.
 
+use std::fmt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use reqwest::{NoProxy, Proxy};
+use parking_lot::Mutex;
+use reqwest::{Method, Request, Response, header};
+use tokio::time::Instant;
+use url::{Origin, Url};
+
+use crate::pools::Pools;
+use crate::proxy::Proxies;
+use crate::request::RequestUrl;
+use crate::retry::MAX_WAIT;
+use crate::{Netrc, ProxyRule, RequestBuilder};
 
 /// Environment variable that names a PEM file of extra CA certificates.
 const CA_FILE_VARIABLE: &str = "HEARTH_CA_FILE";
+/// Environment variable that takes precedence over [`ClientOptions::network_timeout`].
+const NETWORK_TIMEOUT_VARIABLE: &str = "HEARTH_NETWORK_TIMEOUT";
 /// Below the listener's idle timeout, so that a pooled connection is not closed while in use.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
-const LOOPBACK_HOSTS: &str = "localhost,127.0.0.0/8,::1";
+/// A request without a timeout of its own has timed out if its caller drops it after this long.
+const MIN_CALLER_TIMEOUT: Duration = Duration::from_millis(900);
 
 #[derive(Debug, Clone)]
 pub struct ClientOptions {
     /// CA certificates trusted besides the system's. Defaults to `$HEARTH_CA_FILE`.
-    pub ca_file: Option<PathBuf>,
+    pub ca_files: Vec<PathBuf>,
+    /// For requests without credentials of their own. Defaults to [`Netrc::read_default`].
+    pub netrc: Netrc,
+    /// The first rule that matches a request takes precedence over the environment's proxies.
+    pub proxy_rules: Vec<ProxyRule>,
     pub connect_timeout: Duration,
     /// Longest silence in a response; above the longest long poll. Set a total timeout per request.
     /// It also runs while the request body is sent, so large bodies are sent in chunks.
     pub read_timeout: Duration,
-    /// Zero by default: an untrusted node must not steer requests to other hosts.
-    pub max_redirects: usize,
+    /// See [`HttpClient::get_network_timeout`].
+    pub network_timeout: Option<Duration>,
     /// How long an unused connection is kept, and how many for each server.
     pub idle_timeout: Duration,
     pub max_idle_connections: usize,
-    /// Takes precedence over the environment's proxies.
-    pub proxy: Option<Proxy>,
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
         Self {
-            ca_file: std::env::var_os(CA_FILE_VARIABLE)
+            ca_files: std::env::var_os(CA_FILE_VARIABLE)
+                .into_iter()
                 .filter(|path| !path.is_empty())
-                .map(PathBuf::from),
+                .map(PathBuf::from)
+                .collect(),
+            netrc: Netrc::read_default(),
+            proxy_rules: Vec::new(),
             connect_timeout: Duration::from_secs(5),
             read_timeout: Duration::from_secs(90),
-            max_redirects: 0,
+            network_timeout: None,
             idle_timeout: POOL_IDLE_TIMEOUT,
             max_idle_connections: usize::MAX,
-            proxy: None,
         }
     }
 }
 
-fn read_variable(name: &str) -> Option<String> {
-    [name.to_owned(), name.to_uppercase()]
-        .iter()
-        .find_map(|name| std::env::var(name).ok().filter(|value| !value.is_empty()))
+/// Reads a network timeout: a number of seconds, or a duration such as `2min`.
+pub fn parse_network_timeout(text: &str) -> Result<Duration, String> {
+    let text = text.trim();
+    text.parse()
+        .map(Duration::from_secs)
+        .or_else(|_| humantime::parse_duration(text))
+        .ok()
+        .filter(|timeout| (Duration::from_secs(1)..=MAX_WAIT).contains(timeout))
+        .ok_or_else(|| {
+            format!("invalid timeout {text:?}: expected 1 s to 24 h, such as \"60s\" or \"5min\"")
+        })
 }
 
-/// Builds an HTTP/1.1 client with its own connection pool. It honors `http_proxy`, `https_proxy`,
-/// `all_proxy` and `no_proxy`, with HTTP or SOCKS proxies, and never proxies loopback.
-pub fn build_client(options: &ClientOptions) -> anyhow::Result<reqwest::Client> {
-    let redirect_policy = match options.max_redirects {
-        0 => reqwest::redirect::Policy::none(),
-        count => reqwest::redirect::Policy::limited(count),
-    };
-    let mut builder = reqwest::Client::builder()
-        .tls_backend_preconfigured(crate::tls::create_client_config(
-            options.ca_file.as_deref(),
-        )?)
+/// Clones share their connections. After a timeout, later requests use new ones.
+#[derive(Clone)]
+pub struct HttpClient(Arc<Shared>);
+
+struct Shared {
+    options: ClientOptions,
+    tls: rustls::ClientConfig,
+    proxies: Proxies,
+    /// Creates requests, and sends none.
+    request_factory: reqwest::Client,
+    pools: Mutex<Pools<reqwest::Client>>,
+}
+
+/// Builds a client with its own connections.
+pub fn build_client(options: &ClientOptions) -> anyhow::Result<HttpClient> {
+    let mut options = options.clone();
+    if let Ok(text) = std::env::var(NETWORK_TIMEOUT_VARIABLE)
+        && !text.is_empty()
+    {
+        let timeout = parse_network_timeout(&text)
+            .map_err(|message| anyhow::anyhow!("${NETWORK_TIMEOUT_VARIABLE}: {message}"))?;
+        options.network_timeout = Some(timeout);
+    }
+    let tls = crate::tls::create_client_config(&options.ca_files)?;
+    Ok(HttpClient(Arc::new(Shared {
+        request_factory: create_pool(&options, &tls, &[])
+            .context("cannot create the HTTP client")?,
+        proxies: Proxies::new(&options.proxy_rules)?,
+        pools: Mutex::new(Pools::new()),
+        options,
+        tls,
+    })))
+}
+
+fn create_pool(
+    options: &ClientOptions,
+    tls: &rustls::ClientConfig,
+    proxies: &[reqwest::Proxy],
+) -> reqwest::Result<reqwest::Client> {
+    let builder = reqwest::Client::builder()
+        .tls_backend_preconfigured(tls.clone())
         .user_agent(concat!("hearth/", env!("CARGO_PKG_VERSION")))
-        .dns_resolver(std::sync::Arc::new(crate::resolver::SharedResolver))
+        .dns_resolver(Arc::new(crate::resolver::SharedResolver))
         .connect_timeout(options.connect_timeout)
-        .read_timeout(options.read_timeout)
+        .read_timeout(
+            options
+                .read_timeout
+                .max(options.network_timeout.unwrap_or_default()),
+        )
         .pool_idle_timeout(options.idle_timeout)
         .pool_max_idle_per_host(options.max_idle_connections)
         .tcp_nodelay(true)
-        .redirect(redirect_policy)
+        .redirect(reqwest::redirect::Policy::none())
         .no_proxy();
-    if let Some(proxy) = &options.proxy {
-        builder = builder.proxy(proxy.clone());
+    proxies
+        .iter()
+        .cloned()
+        .fold(builder, reqwest::ClientBuilder::proxy)
+        .build()
+}
+
+impl HttpClient {
+    pub fn request(&self, method: Method, url: impl RequestUrl) -> RequestBuilder {
+        let builder = self.0.request_factory.request(method, url.get_text());
+        RequestBuilder::new(self.clone(), builder)
     }
-    let exclusions = format!(
-        "{LOOPBACK_HOSTS},{}",
-        read_variable("no_proxy").unwrap_or_default()
-    );
-    type ProxyConstructor = fn(String) -> reqwest::Result<Proxy>;
-    let variables: [(&str, ProxyConstructor); 3] = [
-        ("http_proxy", Proxy::http),
-        ("https_proxy", Proxy::https),
-        ("all_proxy", Proxy::all),
-    ];
-    for (name, create_proxy) in variables {
-        if let Some(url) = read_variable(name) {
-            // GNOME exports this scheme, for which GLib tries SOCKS5 first.
-            let url = url
-                .strip_prefix("socks://")
-                .map_or(url.clone(), |rest| format!("socks5h://{rest}"));
-            let proxy = create_proxy(url).with_context(|| format!("${name} is not a valid URL"))?;
-            builder = builder.proxy(proxy.no_proxy(NoProxy::from_string(&exclusions)));
+
+    pub fn get(&self, url: impl RequestUrl) -> RequestBuilder {
+        self.request(Method::GET, url)
+    }
+
+    pub fn head(&self, url: impl RequestUrl) -> RequestBuilder {
+        self.request(Method::HEAD, url)
+    }
+
+    pub fn patch(&self, url: impl RequestUrl) -> RequestBuilder {
+        self.request(Method::PATCH, url)
+    }
+
+    pub fn post(&self, url: impl RequestUrl) -> RequestBuilder {
+        self.request(Method::POST, url)
+    }
+
+    pub fn put(&self, url: impl RequestUrl) -> RequestBuilder {
+        self.request(Method::PUT, url)
+    }
+
+    /// Returns how long the user lets a download make no progress, unless that is the default.
+    pub fn get_network_timeout(&self) -> Option<Duration> {
+        self.0.options.network_timeout
+    }
+
+    /// Makes later requests use new connections, except to a server that has just responded. Call it
+    /// before a hedge, and when a response body stalls.
+    pub fn report_stall(&self) {
+        self.0.pools.lock().record_stall();
+    }
+
+    /// Sends `request` once, and waits for the head of its response.
+    pub(crate) async fn execute(&self, mut request: Request) -> reqwest::Result<Response> {
+        if !request.headers().contains_key(header::AUTHORIZATION)
+            && let Some(value) = self.0.options.netrc.find_authorization(request.url())
+        {
+            request.headers_mut().insert(header::AUTHORIZATION, value);
+        }
+        let origin = request.url().origin();
+        let (pool_id, client) = self.select_pool(&origin, request.url())?;
+        let mut watch = TimeoutWatch {
+            pools: &self.0.pools,
+            origin: &origin,
+            pool_id,
+            deadline: Some(Instant::now() + *request.timeout().unwrap_or(&MIN_CALLER_TIMEOUT)),
+        };
+        let result = client.execute(request).await;
+        watch.deadline = None;
+        match &result {
+            Ok(_) => self.0.pools.lock().record_response(&origin, pool_id),
+            Err(error) if error.is_timeout() => {
+                self.0.pools.lock().record_timeout(&origin, pool_id)
+            }
+            Err(_) => {}
+        }
+        result
+    }
+
+    fn select_pool(&self, origin: &Origin, url: &Url) -> reqwest::Result<(u64, reqwest::Client)> {
+        let shared = &*self.0;
+        let create_client = || {
+            let proxies = shared.proxies.select_proxies(url);
+            create_pool(&shared.options, &shared.tls, proxies)
+        };
+        shared.pools.lock().select_pool(origin, create_client)
+    }
+}
+
+impl fmt::Debug for HttpClient {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.options.fmt(formatter)
+    }
+}
+
+/// Records a timeout if it is dropped after `deadline`.
+struct TimeoutWatch<'a> {
+    pools: &'a Mutex<Pools<reqwest::Client>>,
+    origin: &'a Origin,
+    pool_id: u64,
+    deadline: Option<Instant>,
+}
+
+impl Drop for TimeoutWatch<'_> {
+    fn drop(&mut self) {
+        if self.deadline.is_some_and(|time| time <= Instant::now()) {
+            self.pools.lock().record_timeout(self.origin, self.pool_id);
         }
     }
-    builder.build().context("cannot create the HTTP client")
 }

@@ -163,17 +163,31 @@ pub fn write_user_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     file.commit(&destination)
 }
 
+/// [`write_user_file`] for contents that only the file's owner may read.
+pub fn write_private_user_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let (file, destination) = stage_with_mask(path, contents, 0o700)?;
+    file.commit(&destination)
+}
+
 /// Does the part of [`write_user_file`] that needs space. Returns the file and its destination.
 pub fn stage_user_file(path: &Path, contents: &[u8]) -> io::Result<(PendingFile, PathBuf)> {
+    stage_with_mask(path, contents, 0o777)
+}
+
+/// The file has no permission outside `mask`.
+fn stage_with_mask(path: &Path, contents: &[u8], mask: u32) -> io::Result<(PendingFile, PathBuf)> {
     if ignore_not_found(fs_err::symlink_metadata(path))?.is_none() {
         create_directory(get_parent(path))?;
-        return Ok((stage_file(path, contents, PUBLIC_MODE)?, path.to_owned()));
+        return Ok((
+            stage_file(path, contents, PUBLIC_MODE & mask)?,
+            path.to_owned(),
+        ));
     }
     let target = fs_err::canonicalize(path).map_err(|error| {
         io::Error::new(error.kind(), format!("cannot follow the symlink: {error}"))
     })?;
     let metadata = fs_err::metadata(&target)?;
-    let mode = metadata.mode() & 0o777;
+    let mode = metadata.mode() & mask;
     let pending = stage_file(&target, contents, mode)?;
     let file = pending.as_file();
     // Only a member may set the group, and only root the owner.

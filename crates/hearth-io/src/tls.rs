@@ -50,16 +50,14 @@ pub(crate) fn create_acceptor(config: &TlsConfig) -> anyhow::Result<TlsAcceptor>
     Ok(Arc::new(server).into())
 }
 
-pub(crate) fn create_client_config(ca_file: Option<&Path>) -> anyhow::Result<rustls::ClientConfig> {
+pub(crate) fn create_client_config(ca_files: &[PathBuf]) -> anyhow::Result<rustls::ClientConfig> {
     let mut extra_roots = RootCertStore::empty();
-    for certificate in ca_file
-        .map(read_certificates)
-        .transpose()?
-        .unwrap_or_default()
-    {
-        extra_roots
-            .add(certificate)
-            .context("invalid CA certificate")?;
+    for path in ca_files {
+        for certificate in read_certificates(path)? {
+            extra_roots
+                .add(certificate)
+                .with_context(|| format!("invalid CA certificate in {}", path.display()))?;
+        }
     }
     let provider = Arc::new(aws_lc_rs::default_provider());
     let verifier = LazyVerifier {

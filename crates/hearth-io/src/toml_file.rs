@@ -97,7 +97,7 @@ impl TomlFile {
 
     pub fn parse<T: DeserializeOwned>(&self) -> Result<T, Diagnostic> {
         toml::from_str(&self.text).map_err(|error| {
-            let message = error.message().trim();
+            let message = &crate::redact_credentials(error.message().trim());
             let span = error.span().unwrap_or(0..0);
             let rest = self.text.get(span.start..).unwrap_or_default();
             let hint = match rest.chars().next() {

@@ -2,12 +2,17 @@
 
 use std::cell::RefCell;
 use std::fmt::Display;
+use std::time::Duration;
 
 use axum::extract::{FromRequest, Request};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+
+use crate::RequestBuilder;
+use crate::http_url::redact_url;
+use crate::request::{get_redirect_target, redact_error};
 
 const MAX_ERROR_BYTES: usize = 4096;
 const MAX_PREALLOCATED_BYTES: usize = 1 << 20;
@@ -40,6 +45,8 @@ pub fn encode_compressed(value: &impl BorshSerialize) -> Vec<u8> {
 pub struct HttpError {
     pub status: StatusCode,
     pub message: String,
+    /// The `Retry-After` header of a received response.
+    pub retry_after: Option<Duration>,
 }
 
 impl HttpError {
@@ -47,6 +54,7 @@ impl HttpError {
         Self {
             status,
             message: format!("{message:#}"),
+            retry_after: None,
         }
     }
 
@@ -115,16 +123,22 @@ impl<T: BorshSerialize> IntoResponse for Borsh<T> {
 pub enum RequestError {
     /// The server may or may not have processed the request.
     #[error(transparent)]
-    Transport(#[from] reqwest::Error),
+    Transport(reqwest::Error),
     #[error(transparent)]
     Status(#[from] HttpError),
     /// The server may or may not have processed the request.
     #[error("no complete response within {0:.1?}")]
-    TimedOut(std::time::Duration),
+    TimedOut(Duration),
     #[error("response exceeds the limit of {max_bytes} bytes")]
     TooLarge { max_bytes: usize },
     #[error("malformed response body")]
     Malformed(#[source] std::io::Error),
+}
+
+impl From<reqwest::Error> for RequestError {
+    fn from(error: reqwest::Error) -> Self {
+        Self::Transport(redact_error(error))
+    }
 }
 
 impl RequestError {
@@ -171,30 +185,53 @@ pub async fn check_status(response: reqwest::Response) -> Result<reqwest::Respon
     if status.is_success() {
         return Ok(response);
     }
+    let retry_after = crate::parse_retry_after(response.headers());
+    let redirect = describe_redirect(&response);
+    let is_page = response
+        .headers()
+        .get(header::CONTENT_TYPE)
+        .is_some_and(|value| value.as_bytes().starts_with(b"text/html"));
+    // A node sets that header. Another server may quote a query that holds a signature.
+    let is_hidden = is_page
+        || (response.url().query().is_some()
+            && !response
+                .headers()
+                .contains_key(header::X_CONTENT_TYPE_OPTIONS));
     let body = read_body(response, MAX_ERROR_BYTES)
         .await
         .unwrap_or_default();
-    let message = match String::from_utf8_lossy(&body).trim() {
-        "" => status
+    let text = String::from_utf8_lossy(&body);
+    let message = match redirect {
+        Some(message) => message,
+        None if is_hidden || text.trim().is_empty() => status
             .canonical_reason()
             .unwrap_or("request failed")
             .to_owned(),
-        text => crate::hint::escape_control_characters(text),
+        None => crate::hint::escape_control_characters(text.trim()),
     };
-    Err(HttpError { status, message }.into())
+    Err(HttpError {
+        status,
+        message,
+        retry_after,
+    }
+    .into())
+}
+
+/// Names the location of a redirect that was not followed.
+pub fn describe_redirect(response: &reqwest::Response) -> Option<String> {
+    let mut target = get_redirect_target(response)?;
+    redact_url(&mut target);
+    Some(format!("redirected to {target}"))
 }
 
 /// Sends `request` and returns the body of a successful response.
-pub async fn fetch_bytes(
-    request: reqwest::RequestBuilder,
-    max_bytes: usize,
-) -> Result<Bytes, RequestError> {
+pub async fn fetch_bytes(request: RequestBuilder, max_bytes: usize) -> Result<Bytes, RequestError> {
     read_body(check_status(request.send().await?).await?, max_bytes).await
 }
 
 /// Sends `request` and decodes the body of a successful response. Use [`encode`] for the request body.
 pub async fn fetch_borsh<T: BorshDeserialize>(
-    request: reqwest::RequestBuilder,
+    request: RequestBuilder,
     max_bytes: usize,
 ) -> Result<T, RequestError> {
     borsh::from_slice(&fetch_bytes(request, max_bytes).await?).map_err(RequestError::Malformed)

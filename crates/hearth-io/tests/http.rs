@@ -5,8 +5,8 @@ use axum::Router;
 use axum::routing::{get, post};
 use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
 use hearth_io::{
-    Borsh, CancellationToken, ClientOptions, Listener, Registry, RequestError, ServerLimits,
-    TlsConfig, build_client, create_monitoring_router,
+    Borsh, CancellationToken, ClientOptions, Listener, Registry, RequestError, Retryable,
+    ServerLimits, TlsConfig, build_client, create_monitoring_router,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -42,11 +42,9 @@ fn start_server(tls: Option<&TlsConfig>) -> SocketAddr {
 async fn bodies_are_limited_in_both_directions() {
     let address = start_server(None);
     let client = build_client(&ClientOptions::default()).unwrap();
-    let echo = |body, max_bytes| {
+    let echo = |body: Vec<u8>, max_bytes| {
         fetch_borsh::<Vec<u8>>(
-            client
-                .post(format!("http://{address}/echo"))
-                .body::<Vec<u8>>(body),
+            client.post(format!("http://{address}/echo")).body(body),
             max_bytes,
         )
     };
@@ -113,14 +111,16 @@ async fn tls_requires_a_trusted_certificate() {
     std::fs::write(&tls.certificate_file, generated.cert.pem()).unwrap();
     std::fs::write(&tls.key_file, generated.signing_key.serialize_pem()).unwrap();
     let url = format!("https://{}/metrics", start_server(Some(&tls)));
-    for ca_file in [None, Some(tls.certificate_file)] {
-        let is_trusted = ca_file.is_some();
+    for ca_files in [vec![], vec![tls.certificate_file]] {
+        let is_trusted = !ca_files.is_empty();
         let client = build_client(&ClientOptions {
-            ca_file,
+            ca_files,
             ..ClientOptions::default()
         })
         .unwrap();
-        assert_eq!(fetch_bytes(client.get(&url), 100).await.is_ok(), is_trusted);
+        let result = fetch_bytes(client.get(&url), 100).await;
+        assert_eq!(result.is_ok(), is_trusted);
+        assert!(!result.is_err_and(|error| error.is_transient()));
     }
 }
 

@@ -16,7 +16,7 @@ use futures::future::join_all;
 use hearth_api::mirror::{PRIMARY_BLOBS_PATH, WITHIN_BUDGET_PATH};
 use hearth_core::{BlobId, BlobRef};
 use hearth_io::wire::{encode, fetch_borsh};
-use hearth_io::{Borsh, HttpError};
+use hearth_io::{Borsh, HttpClient, HttpError};
 use hearth_transfer::{Destination, FetchOptions, Fetcher, Source};
 use tokio::time::timeout;
 
@@ -79,11 +79,7 @@ pub(crate) async fn check_budget(
 }
 
 /// Returns those of `blobs` that the mirror at `url` confirms, and whether it answered in time.
-async fn query_copies(
-    http: reqwest::Client,
-    url: String,
-    blobs: Vec<BlobRef>,
-) -> (Vec<BlobRef>, bool) {
+async fn query_copies(http: HttpClient, url: String, blobs: Vec<BlobRef>) -> (Vec<BlobRef>, bool) {
     let ids = Vec::from_iter(blobs.iter().map(|blob| blob.id));
     let request = http.post([&url, PRIMARY_BLOBS_PATH].concat());
     let request = request.timeout(QUERY_TIMEOUT).body(encode(&ids));
@@ -95,11 +91,7 @@ async fn query_copies(
 }
 
 /// Returns those of `blobs` that the mirror at `url` serves intact, and whether it answered in time.
-async fn verify_copies(
-    http: reqwest::Client,
-    url: String,
-    blobs: Vec<BlobRef>,
-) -> (Vec<BlobRef>, bool) {
+async fn verify_copies(http: HttpClient, url: String, blobs: Vec<BlobRef>) -> (Vec<BlobRef>, bool) {
     let options = FetchOptions {
         retry_window: Duration::ZERO,
         ..FetchOptions::default()
@@ -170,7 +162,7 @@ impl Mirror {
         &self,
         copies: Copies,
         failed_urls: &mut HashSet<String>,
-        check: fn(reqwest::Client, String, Vec<BlobRef>) -> F,
+        check: fn(HttpClient, String, Vec<BlobRef>) -> F,
     ) -> Copies {
         let mut queries = HashMap::<_, Vec<_>>::new();
         for (blob, urls) in copies {

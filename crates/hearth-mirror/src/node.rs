@@ -13,7 +13,8 @@ use hearth_core::{BlobId, Charter, NetworkId};
 use hearth_evidence::EvidenceService;
 use hearth_io::fs::DirectoryLock;
 use hearth_io::{
-    CancellationToken, ClientOptions, Listener, Registry, build_client, create_monitoring_router,
+    CancellationToken, ClientOptions, HttpClient, Listener, Registry, build_client,
+    create_monitoring_router,
 };
 use hearth_transfer::server::{BLOB_ROUTE, BlobServer};
 use hearth_transfer::{FetchOptions, Fetcher, Source, SourceRole, WaitCounter};
@@ -75,7 +76,7 @@ pub struct Mirror {
     pub(crate) sweep_requested: Notify,
     /// Announces each blob once it is stored.
     pub(crate) insertions: broadcast::Sender<BlobId>,
-    pub(crate) http: reqwest::Client,
+    pub(crate) http: HttpClient,
     /// Asks the other mirrors.
     pub(crate) output_fetcher: Fetcher,
     /// Asks the log's replicas, and then the other mirrors.

@@ -144,16 +144,17 @@ async fn caches_that_list_each_other_end_a_request_after_one_cycle() {
     let (url, _root) = start_cache_on(listener, vec![other_url, mirror_url]);
     let http = build_client(&Default::default()).unwrap();
     let blob_url = format!("{url}/{}", get_blob_path(BlobId([0; 32])));
-    for request in [
-        http.get(&blob_url).header("hearth-size", 100),
-        http.get(&blob_url),
-        http.get(format!("{url}/evidence/head")),
-    ] {
+    let create_requests: [&dyn Fn() -> hearth_io::RequestBuilder; 3] = [
+        &|| http.get(&blob_url).header("hearth-size", 100),
+        &|| http.get(&blob_url),
+        &|| http.get(format!("{url}/evidence/head")),
+    ];
+    for create_request in create_requests {
         // A cache answers 202 after 2 s, which a loaded machine may need.
         let mut status = StatusCode::ACCEPTED;
         for _ in 0..4 {
             if status == StatusCode::ACCEPTED {
-                status = request.try_clone().unwrap().send().await.unwrap().status();
+                status = create_request().send().await.unwrap().status();
             }
         }
         assert_eq!(status, StatusCode::NOT_FOUND);

@@ -8,7 +8,7 @@ use anyhow::Context;
 use hearth_api::{LogClient, open_follower_state, read_trust_file};
 use hearth_core::{Charter, NetworkId, SecretKey};
 use hearth_io::fs::{DirectoryLock, create_directory};
-use hearth_io::{CancellationToken, ClientOptions, Listener, build_client};
+use hearth_io::{CancellationToken, ClientOptions, HttpClient, Listener, build_client};
 use hearth_planner::{Replication, TICK_INTERVAL_MS};
 use hearth_state::StoreError;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -30,7 +30,7 @@ pub(crate) struct Node {
     pub genesis: Charter,
     pub network: NetworkId,
     pub key: SecretKey,
-    pub http: reqwest::Client,
+    pub http: HttpClient,
     pub log: LogClient,
     pub metrics: Arc<Metrics>,
     pub closures: parking_lot::Mutex<BuilderClosures>,

@@ -306,7 +306,11 @@ mod tests {
         Signed::new(&node.network, &SecretKey::generate(), poll)
     }
 
-    async fn assert_poll_is_forbidden(client: &reqwest::Client, url: &str, poll: &Signed<Poll>) {
+    async fn assert_poll_is_forbidden(
+        client: &hearth_io::HttpClient,
+        url: &str,
+        poll: &Signed<Poll>,
+    ) {
         let request = client.post([url, POLL_PATH].concat()).body(encode(poll));
         let error = fetch_bytes(request, 1024).await.unwrap_err();
         assert_eq!(error.get_status(), Some(StatusCode::FORBIDDEN), "{error:?}");

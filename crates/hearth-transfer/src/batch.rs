@@ -54,7 +54,9 @@ pub(crate) fn parse_batch_query(query: &str) -> Option<Vec<BlobRef>> {
             size,
         })
     };
-    let blobs: Vec<_> = query
+    // A source's own query follows the list.
+    let list = query.split('&').next()?;
+    let blobs: Vec<_> = list
         .split(',')
         .take(MAX_BATCH_LENGTH + 1)
         .map(parse_blob)
@@ -169,10 +171,15 @@ async fn receive_entries(
     entries: &mut Vec<Bytes>,
 ) -> Result<(), Failure> {
     let query = format_batch_query(jobs.iter().map(|job| job.blob));
-    let request = context.engine.http.get(format!(
-        "{}{BATCH_PATH}?{query}",
-        lease.state.get_location()
-    ));
+    let url = lease
+        .state
+        .get_location()
+        .get_url()
+        .ok_or(Failure::Missing)?;
+    let request = context
+        .engine
+        .http
+        .get(url.join(&format!("{BATCH_PATH}?{query}")));
     let request = jobs.iter().fold(request, |request, job| {
         request.headers(context.engine.get_blob_headers(job.blob))
     });

@@ -15,7 +15,7 @@ use hearth_blob::{
     BlobError, FRAME_BYTES, FrameIndex, NarReader, PartialNar, TreeReader, VerifiedFrame, hash_path,
 };
 use hearth_core::{BlobId, BlobRef};
-use reqwest::RequestBuilder;
+use hearth_io::RequestBuilder;
 use tokio::time::Instant;
 
 use crate::Failure;

@@ -11,7 +11,7 @@ use hearth_blob::{
     BlobDirectory, BlobError, MAX_BLOB_BYTES, MAX_REPEATED_FRAME_COUNT, VerifiedFrame,
 };
 use hearth_core::BlobRef;
-use hearth_io::{CancellationToken, SourceLocation};
+use hearth_io::{CancellationToken, HttpClient, SourceLocation};
 use parking_lot::{Mutex, RwLock};
 use reqwest::header::HeaderMap;
 use tokio::sync::Semaphore;
@@ -68,7 +68,7 @@ impl Default for FetchOptions {
 /// The state that the clones of a [`Fetcher`] share.
 #[derive(Debug)]
 pub(crate) struct Engine {
-    pub(crate) http: reqwest::Client,
+    pub(crate) http: HttpClient,
     pub(crate) options: FetchOptions,
     /// Set if the only source is a volunteer's cache.
     pub(crate) cache_request: Option<CacheRequestOptions>,
@@ -91,7 +91,7 @@ pub(crate) struct Engine {
 }
 
 impl Engine {
-    pub(crate) fn new(http: reqwest::Client, sources: Vec<Source>, options: FetchOptions) -> Self {
+    pub(crate) fn new(http: HttpClient, sources: Vec<Source>, options: FetchOptions) -> Self {
         let empty_list = SourceList::with_preference(options.prefers_upload_target);
         Self {
             http,
@@ -211,7 +211,7 @@ pub struct Fetcher {
 }
 
 impl Fetcher {
-    pub fn new(http: reqwest::Client, sources: Vec<Source>) -> Self {
+    pub fn new(http: HttpClient, sources: Vec<Source>) -> Self {
         Self::with_options(http, sources, FetchOptions::default())
     }
 
@@ -223,11 +223,7 @@ impl Fetcher {
         };
     }
 
-    pub fn with_options(
-        http: reqwest::Client,
-        sources: Vec<Source>,
-        options: FetchOptions,
-    ) -> Self {
+    pub fn with_options(http: HttpClient, sources: Vec<Source>, options: FetchOptions) -> Self {
         let engine = Arc::new(Engine::new(http, sources, options));
         Self { engine }
     }

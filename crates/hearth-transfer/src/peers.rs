@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use hearth_io::wire::{check_status, encode, fetch_bytes, read_body};
-use hearth_io::{AddressScope, RequestError, resolve_url};
+use hearth_io::{AddressScope, HttpClient, RequestError, resolve_url};
 
 use crate::{Source, SourceRole};
 
@@ -21,7 +21,7 @@ const MAX_RESPONSE_BYTES: usize = 1024;
 
 /// Tells the mirror at `mirror_url` that this machine serves blobs over HTTP on `port`.
 pub async fn announce_peer(
-    http: &reqwest::Client,
+    http: &HttpClient,
     mirror_url: &str,
     port: u16,
 ) -> Result<(), RequestError> {
@@ -36,7 +36,7 @@ pub async fn announce_peer(
 /// Asks the mirror at `mirror_url` for peers. A mirror is not trusted, so it can name only
 /// addresses that are no more private than its own.
 pub async fn fetch_peer_hints(
-    http: &reqwest::Client,
+    http: &HttpClient,
     mirror_url: &str,
 ) -> Result<Vec<Source>, RequestError> {
     let request = http

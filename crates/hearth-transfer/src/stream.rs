@@ -10,9 +10,10 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use hearth_blob::{FRAME_BYTES, FrameBuffer, get_blob_path, get_max_stored_size};
 use hearth_core::BlobRef;
-use hearth_io::SourceLocation;
+use hearth_io::wire::describe_redirect;
+use hearth_io::{Redirects, RequestBuilder, SourceLocation};
 use parking_lot::Mutex;
-use reqwest::{RequestBuilder, Response, StatusCode, header};
+use reqwest::{Response, StatusCode, header};
 use tokio::time::Instant;
 
 use crate::cache_order::PLACEMENT_HEADER;
@@ -74,6 +75,7 @@ impl RequestContext {
                 .header(PLACEMENT_HEADER, &options.placements)
                 .header(reqwest::header::AUTHORIZATION, &options.authorization);
         }
+        let request = request.redirects(Redirects::SameOrigin);
         let started_at = Instant::now();
         let response = tokio::time::timeout(self.stall_timeout, request.send())
             .await
@@ -124,7 +126,7 @@ impl ByteStream {
         let max_size = get_max_stored_size(blob.size);
         match source.get_location() {
             SourceLocation::Http(url) => {
-                let url = format!("{url}/{}", get_blob_path(blob.id));
+                let url = url.join(&get_blob_path(blob.id));
                 let mut request = context.engine.http.get(url).header(SIZE_HEADER, blob.size);
                 request = request.headers(context.engine.get_blob_headers(blob));
                 let range_text = range
@@ -150,6 +152,7 @@ impl ByteStream {
                 }
                 Ok(stream)
             }
+            SourceLocation::Invalid(_) => Err(Failure::Unavailable("no request was sent".into())),
             SourceLocation::Directory(root) => {
                 let path = root.join(get_blob_path(blob.id));
                 let open_file = run_blocking(move || {
@@ -189,7 +192,11 @@ impl ByteStream {
                     "its file is shorter than its header states (HTTP {status})"
                 )));
             }
-            _ => return Err(Failure::Unavailable(format!("HTTP {status}"))),
+            _ => {
+                let cause =
+                    describe_redirect(&response).unwrap_or_else(|| format!("HTTP {status}"));
+                return Err(Failure::Unavailable(cause));
+            }
         }
         check_size(response.content_length().unwrap_or(0), max_size)?;
         let is_partial = status == StatusCode::PARTIAL_CONTENT;

@@ -8,7 +8,7 @@ use hearth_api::log::{LogState, Rejection};
 use hearth_api::{LogClient, LogError, UrlOverrides, read_trust_file};
 use hearth_client::{Client, Directories, Settings, create_log_client};
 use hearth_core::{ChannelName, Charter};
-use hearth_io::{ClientOptions, build_client};
+use hearth_io::{ClientOptions, HttpClient, build_client};
 
 use crate::client::{convert_client_error, open_client, override_policy};
 use crate::context::Context;
@@ -32,7 +32,7 @@ pub(crate) struct NetworkArguments {
 
 pub(crate) struct Network {
     pub(crate) genesis: Charter,
-    pub(crate) http: reqwest::Client,
+    pub(crate) http: HttpClient,
     pub(crate) log: LogClient,
 }
 

@@ -46,19 +46,14 @@ enum PeerMethod {
 impl SourceArguments {
     /// Replaces the sources of `settings`, if any are given.
     pub(crate) fn apply_to(&self, settings: &mut Settings) -> anyhow::Result<()> {
-        let resolve_source = |text: &String| match SourceLocation::parse(text) {
-            SourceLocation::Http(url)
-                if reqwest::Url::parse(&url)
-                    .is_ok_and(|url| matches!(url.scheme(), "http" | "https")) =>
-            {
-                Ok(url)
+        let resolve_source = |text: &String| match text.parse() {
+            Ok(SourceLocation::Directory(path)) if path.is_dir() => {
+                Ok(SourceLocation::Directory(std::path::absolute(path)?))
             }
-            SourceLocation::Directory(path) if path.is_dir() => {
-                Ok(std::path::absolute(path)?.display().to_string())
-            }
-            _ => Err(ExitStatus::InvalidInput.wrap_error(anyhow!(
-                "source {text:?} is neither an http:// or https:// URL nor a directory"
-            ))),
+            Ok(SourceLocation::Directory(path)) => Err(ExitStatus::InvalidInput.wrap_error(
+                anyhow!("source {path:?} is neither an http:// or https:// URL nor a directory"),
+            )),
+            result => result.map_err(|error| ExitStatus::InvalidInput.wrap_error(anyhow!(error))),
         };
         if !self.sources.is_empty() {
             settings.sources = self

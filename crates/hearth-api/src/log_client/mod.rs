@@ -18,11 +18,11 @@ use hearth_core::{
     ActionId, Charter, CharterError, DecodeError, Entry, Object, ObjectId, Roster, RosterError,
     Submission, TrieLink,
 };
-use hearth_io::RequestError;
+use hearth_io::RequestBuilder;
 use hearth_io::wire::{encode, fetch_bytes};
+use hearth_io::{HttpClient, RequestError};
 use hearth_tlog::{Frontier, SignedCheckpoint};
 use parking_lot::Mutex;
-use reqwest::RequestBuilder;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::Instant;
@@ -118,13 +118,13 @@ struct Replicas {
 /// Clones share the connection pool, the charter and the knowledge of the leader.
 #[derive(Debug, Clone)]
 pub struct LogClient {
-    http: reqwest::Client,
+    http: HttpClient,
     replicas: Arc<Replicas>,
     timeout: Duration,
 }
 
 impl LogClient {
-    pub fn new(http: reqwest::Client, genesis: &Charter, overrides: UrlOverrides) -> Self {
+    pub fn new(http: HttpClient, genesis: &Charter, overrides: UrlOverrides) -> Self {
         let genesis = Arc::new(genesis.clone());
         let replicas = Replicas {
             network: genesis.compute_network_id(),

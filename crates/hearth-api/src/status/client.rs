@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hearth_core::{ChannelName, Charter, NetworkId, Release, Replica, Signed};
+use hearth_io::HttpClient;
 use hearth_io::wire::fetch_bytes;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -31,7 +32,7 @@ const MAX_UNCONFIRMED_POLL_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub struct StatusClient {
-    http: reqwest::Client,
+    http: HttpClient,
     log: LogClient,
     network: NetworkId,
     scheduler_index: AtomicUsize,
@@ -40,7 +41,7 @@ pub struct StatusClient {
 }
 
 impl StatusClient {
-    pub fn new(http: reqwest::Client, genesis: &Charter, charter: &Charter) -> Self {
+    pub fn new(http: HttpClient, genesis: &Charter, charter: &Charter) -> Self {
         let log = LogClient::new(http.clone(), genesis, UrlOverrides::default());
         log.update_replicas(charter);
         Self {

@@ -13,6 +13,7 @@ use hearth_core::{
     NetworkId, Object, ObjectBatch, ObjectId, Package, Release, SecretKey, Signed, Submission,
     TrieLeaf, build_trie,
 };
+use hearth_io::HttpClient;
 use hearth_state::Progress;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -35,7 +36,7 @@ impl Channel {
     /// `release` is in the log, and holds `packages`.
     pub(super) fn new(
         devnet: &hearth_devnet::Devnet,
-        http: &reqwest::Client,
+        http: &HttpClient,
         release: Release,
         packages: &[Arc<Package>],
     ) -> Result<Self> {

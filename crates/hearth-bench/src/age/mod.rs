@@ -13,6 +13,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use hearth_collection::{Collection, PublishOptions};
 use hearth_devnet::{Devnet, DevnetOptions, Role};
+use hearth_io::HttpClient;
 use serde::Serialize;
 use tokio::task::JoinSet;
 
@@ -71,7 +72,7 @@ struct AgeReport {
 /// A network of real nodes, builders included.
 struct AgingNetwork {
     devnet: Devnet,
-    http: reqwest::Client,
+    http: HttpClient,
     changes: Arc<ChangeGenerator>,
     channels: Vec<Channel>,
     probe_count: u64,

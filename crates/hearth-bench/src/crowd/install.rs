@@ -51,8 +51,7 @@ pub(super) async fn install_profile(plan: InstallPlan<'_>) -> Result<InstallResu
     let evidence_sources: Vec<_> = plan
         .source_urls
         .iter()
-        .cloned()
-        .map(SourceLocation::Http)
+        .map(|url| SourceLocation::parse(url))
         .collect();
     let fetch_hints = async {
         for url in plan.source_urls.iter().filter(|_| plan.uses_hints) {

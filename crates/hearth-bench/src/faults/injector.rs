@@ -12,6 +12,7 @@ use futures::future::join_all;
 use hearth_api::LogClient;
 use hearth_api::log::{ReplicaStatus, STATUS_PATH};
 use hearth_devnet::{Devnet, Node, Role, Signal};
+use hearth_io::HttpClient;
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -35,7 +36,7 @@ pub(super) struct Injector {
     pub links: Links,
     pub fleet: Arc<Fleet>,
     pub recorder: Arc<Recorder>,
-    pub http: reqwest::Client,
+    pub http: HttpClient,
     pub log: LogClient,
     /// Replicas whose disks were damaged and that have not been seen recovered since.
     pub damaged_replicas: Mutex<BTreeSet<usize>>,

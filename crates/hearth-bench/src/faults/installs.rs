@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use hearth_blob::{PREAMBLE_BYTES, encode_nar, get_blob_path, hash_path};
 use hearth_client::{Client, ClientError, Directories, InstallOptions, Settings, Store};
 use hearth_core::{BlobRef, PackageName};
+use hearth_io::SourceLocation;
 use hearth_transfer::{Fetcher, Source, run_blocking};
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -83,7 +84,10 @@ impl Load {
     ) -> Result<Client> {
         let directories = Directories::under(&self.directory.join(format!("client-{client}")));
         let settings = Settings {
-            sources,
+            sources: sources
+                .iter()
+                .map(|text| SourceLocation::parse(text))
+                .collect(),
             use_mirrors,
             ..Settings::new(self.channel.clone())
         };

@@ -17,6 +17,7 @@ use hearth_collection::{PublishOptions, Publisher};
 use hearth_core::{
     ActionId, Binding, BlobRef, ChannelName, Charter, Entry, Record, SecretKey, Signed, Submission,
 };
+use hearth_io::HttpClient;
 use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
 use hearth_tlog::{SignedCheckpoint, hash_leaf};
 use parking_lot::Mutex;
@@ -51,7 +52,7 @@ pub(super) struct Observations {
 pub(super) struct Load {
     pub genesis: Charter,
     pub channel: ChannelName,
-    pub http: reqwest::Client,
+    pub http: HttpClient,
     pub truth: Arc<Truth>,
     pub recorder: Arc<Recorder>,
     pub colluder_keys: Vec<SecretKey>,
@@ -74,7 +75,7 @@ fn choose_recent(actions: &[ActionId]) -> Option<ActionId> {
 }
 
 impl Load {
-    fn create_get(&self, replica: usize, path: &str) -> reqwest::RequestBuilder {
+    fn create_get(&self, replica: usize, path: &str) -> hearth_io::RequestBuilder {
         self.http
             .get([&self.genesis.replicas[replica].url, path].concat())
             .timeout(REQUEST_TIMEOUT)

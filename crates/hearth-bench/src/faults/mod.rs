@@ -27,7 +27,7 @@ use futures::future::join_all;
 use hearth_api::UrlOverrides;
 use hearth_collection::Publisher;
 use hearth_devnet::{Devnet, DevnetOptions, Role};
-use hearth_io::{ClientOptions, build_client};
+use hearth_io::{ClientOptions, HttpClient, build_client};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -191,7 +191,7 @@ impl FaultsCommand {
     async fn start_network(
         &self,
         directory: &Path,
-        http: &reqwest::Client,
+        http: &HttpClient,
     ) -> Result<(Devnet, Links, UrlOverrides)> {
         let mut devnet = Devnet::create(DevnetOptions {
             replica_count: self.remote.count_nodes(Role::Log, 5),

@@ -16,6 +16,7 @@ use anyhow::{Context, Result};
 use hearth_api::UrlOverrides;
 use hearth_core::Charter;
 use hearth_io::wire::{encode, fetch_borsh};
+use hearth_io::{HttpClient, ProxyRule};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -85,7 +86,7 @@ impl MirrorLinks {
 
 /// Posts the pending reservations to the driver's `url` in batches.
 pub(super) async fn forward_reservations(
-    http: reqwest::Client,
+    http: HttpClient,
     url: String,
     mut receiver: mpsc::UnboundedReceiver<PendingReservation>,
 ) -> Result<()> {
@@ -158,7 +159,7 @@ impl TrafficShaper {
         self: &Arc<Self>,
         charter: &Charter,
         tasks: &mut JoinSet<Result<()>>,
-    ) -> Result<(UrlOverrides, reqwest::Proxy)> {
+    ) -> Result<(UrlOverrides, ProxyRule)> {
         let mut start_proxy = |node_url: Option<&String>, peer| {
             let listener = self.bind_listener()?;
             let proxy_url = format!("http://{}", listener.local_addr()?);
@@ -183,7 +184,10 @@ impl TrafficShaper {
                 .0
                 .insert(url.clone(), start_proxy(Some(url), peer)?);
         }
-        let cache_proxy = reqwest::Proxy::all(start_proxy(None, Peer::Cache)?)?;
+        let cache_proxy = ProxyRule {
+            proxy_url: Some(start_proxy(None, Peer::Cache)?),
+            ..ProxyRule::default()
+        };
         Ok((overrides, cache_proxy))
     }
 

@@ -18,6 +18,7 @@ use hearth_core::{
     Submission, resolve_action,
 };
 use hearth_devnet::{Devnet, DevnetOptions, Role};
+use hearth_io::HttpClient;
 use hearth_io::wire::{encode, fetch_borsh};
 use hearth_transfer::{UploadAuthorization, Uploader};
 use hearth_verify::DrawRule;
@@ -46,7 +47,7 @@ pub(super) struct Network {
 
 pub(crate) struct Witnesses {
     pub(crate) devnet: Devnet,
-    http: reqwest::Client,
+    http: HttpClient,
     scheduler_key: SecretKey,
     /// Both are indexed by operator id.
     root_keys: Vec<PublicKey>,

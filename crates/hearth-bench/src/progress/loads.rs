@@ -22,9 +22,9 @@ use hearth_core::{
 use hearth_devnet::Devnet;
 use hearth_evidence::BUNDLE_PATH;
 use hearth_io::wire::{encode, fetch_borsh};
-use hearth_io::{ClientOptions, build_client};
+use hearth_io::{ClientOptions, HttpClient, RequestBuilder, build_client};
 use hearth_verify::{ClientState, ConfirmationRequest, Policy, Query, Verifier};
-use reqwest::{RequestBuilder, StatusCode};
+use reqwest::StatusCode;
 use serde::Serialize;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -85,7 +85,7 @@ impl Targets {
     /// Returns once a scheduler lists a cache.
     pub(super) async fn new(
         devnet: &Devnet,
-        http: &reqwest::Client,
+        http: &HttpClient,
         rebuild: Release,
         package_count: u32,
         blob: BlobRef,
@@ -134,7 +134,7 @@ pub(super) struct Clients {
     pub(super) load: Load,
     targets: Arc<Targets>,
     url: String,
-    http: reqwest::Client,
+    http: HttpClient,
     log_size: AtomicU64,
     request_count: AtomicUsize,
     answer_count: AtomicU64,

@@ -15,6 +15,7 @@ use hearth_api::status::{NODE_STATUS_PATH, NodeStatus, ReleaseQuery, StatusClien
 use hearth_collection::{PublishOptions, Publisher, load_collection};
 use hearth_core::{Charter, Release};
 use hearth_devnet::{Devnet, Role};
+use hearth_io::HttpClient;
 pub use overload::OverloadCommand;
 pub use single_faults::SingleFaultsCommand;
 
@@ -129,14 +130,14 @@ async fn wait_until_installable(observer: &StatusClient, release: &Release) -> R
 }
 
 /// Returns a client that asks only the mirror at `url`.
-fn create_observer(http: &reqwest::Client, genesis: &Charter, url: &str) -> StatusClient {
+fn create_observer(http: &HttpClient, genesis: &Charter, url: &str) -> StatusClient {
     let mut charter = genesis.clone();
     charter.services.mirror_urls = vec![url.to_owned()];
     StatusClient::new(http.clone(), genesis, &charter)
 }
 
 /// Returns the indexes of the nodes of `role`, with the log's leader or the planner first.
-async fn list_nodes(devnet: &Devnet, http: &reqwest::Client, role: Role) -> Result<Vec<usize>> {
+async fn list_nodes(devnet: &Devnet, http: &HttpClient, role: Role) -> Result<Vec<usize>> {
     let is_active = async |index: usize| {
         let url = devnet.nodes[index].url.as_deref().unwrap_or_default();
         match role {

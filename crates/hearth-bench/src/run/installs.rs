@@ -10,7 +10,7 @@ use hearth_blob::hash_path;
 use hearth_client::{Client, ClientError, Directories, InstallOptions, Settings, Store};
 use hearth_core::{BlobRef, ChannelName, Charter, Content, OutputName};
 use hearth_executor::synthetic::SyntheticInput;
-use hearth_io::remove_tree;
+use hearth_io::{SourceLocation, remove_tree};
 use hearth_state::PackageStatus;
 use hearth_transfer::run_blocking;
 use parking_lot::Mutex;
@@ -256,7 +256,7 @@ impl Installer {
         let mut sources: Vec<_> = self
             .sources
             .iter()
-            .map(|source| source.url.clone())
+            .map(|source| SourceLocation::parse(&source.url))
             .collect();
         rand::seq::SliceRandom::shuffle(&mut sources[..], &mut rand::rng());
         let settings = Settings {

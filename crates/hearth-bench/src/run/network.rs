@@ -11,6 +11,7 @@ use hearth_api::log::{ReplicaStatus, STATUS_PATH};
 use hearth_api::status::{NODE_STATUS_PATH, NodeStatus};
 use hearth_core::Charter;
 use hearth_devnet::{Devnet, Role, Signal};
+use hearth_io::HttpClient;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -35,13 +36,13 @@ pub(super) struct Usage {
 
 pub(super) struct Network {
     pub(super) genesis: Charter,
-    pub(super) http: reqwest::Client,
+    pub(super) http: HttpClient,
     devnet: Mutex<Devnet>,
     hosts: Mutex<Vec<Child>>,
 }
 
 impl Network {
-    pub(super) fn new(http: reqwest::Client, devnet: Devnet) -> Self {
+    pub(super) fn new(http: HttpClient, devnet: Devnet) -> Self {
         Self {
             genesis: devnet.genesis.clone(),
             http,

@@ -11,6 +11,7 @@ use hearth_core::{
     ActionId, Binding, BlobId, BlobRef, Charter, ClosureId, Content, DerivationId, Entry, Level,
     OutputName, Package, Signature,
 };
+use hearth_io::HttpClient;
 use hearth_state::{ActionStatus, Derivation, Event, MemoryStore, PackageStatus, Progress, State};
 use hearth_transfer::rank_mirrors;
 use parking_lot::Mutex;
@@ -263,13 +264,13 @@ impl Observations {
 
 pub(super) struct Observer {
     pub(super) observations: Mutex<Observations>,
-    http: reqwest::Client,
+    http: HttpClient,
     mirror_urls: Vec<String>,
     probe_permits: Semaphore,
 }
 
 impl Observer {
-    pub(super) fn new(http: reqwest::Client, genesis: &Charter) -> Result<Self> {
+    pub(super) fn new(http: HttpClient, genesis: &Charter) -> Result<Self> {
         Ok(Self {
             observations: Mutex::new(Observations {
                 state: State::open(genesis, MemoryStore::default())?,

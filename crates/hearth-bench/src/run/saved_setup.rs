@@ -9,6 +9,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use hearth_api::{LogClient, UrlOverrides, read_trust_file};
 use hearth_devnet::Devnet;
+use hearth_io::HttpClient;
 use hearth_io::key_file::read_key_file;
 
 const HASH_FILE_NAME: &str = "setup-hash";
@@ -26,7 +27,7 @@ pub(super) fn restore_setup(
     setup_hash: [u8; 32],
     work_directory: &Path,
     devnet: &mut Devnet,
-    http: &reqwest::Client,
+    http: &HttpClient,
 ) -> Result<()> {
     ensure!(
         fs_err::read(setup_directory.join(HASH_FILE_NAME))? == setup_hash,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hearth_api::{LogClient, UrlOverrides};
 use hearth_core::{Charter, NetworkId, Platform, Resources, SandboxProfile, SecretKey};
-use hearth_io::{CancellationToken, ClientOptions, build_client};
+use hearth_io::{CancellationToken, ClientOptions, HttpClient, ProxyRule, build_client};
 use hearth_transfer::{
     FetchOptions, Fetcher, ReaderRole, Source, SourceRole, Uploader, VolunteerFetcher,
     VolunteerList,
@@ -70,7 +70,7 @@ pub struct Shared {
     /// Those of `options`, and those whose probe passed after the start.
     pub(crate) profiles: RwLock<Vec<SandboxProfile>>,
     pub(crate) network: NetworkId,
-    pub(crate) http: reqwest::Client,
+    pub(crate) http: HttpClient,
     pub(crate) log: LogClient,
     pub(crate) records: RecordQueue,
     pub(crate) fetcher: VolunteerFetcher,
@@ -98,15 +98,12 @@ impl Deref for Builder {
 
 impl Builder {
     /// `cache_proxy` replaces the environment's proxies for volunteers' caches.
-    pub fn new(
-        options: BuilderOptions,
-        cache_proxy: Option<reqwest::Proxy>,
-    ) -> anyhow::Result<Self> {
+    pub fn new(options: BuilderOptions, cache_proxy: Option<ProxyRule>) -> anyhow::Result<Self> {
         let http = build_client(&ClientOptions::default())?;
         let cache_http = build_client(&ClientOptions {
             idle_timeout: CACHE_IDLE_TIMEOUT,
             max_idle_connections: 1,
-            proxy: cache_proxy,
+            proxy_rules: Vec::from_iter(cache_proxy),
             ..ClientOptions::default()
         })?;
         let genesis = &options.genesis;

@@ -124,7 +124,9 @@ pub(super) async fn show_run_log(
             html! { dt { "Operator" } dd { (render_operator_link(state, record.operator)) } },
         ))
     })?;
-    let urls = &dashboard.get_charter().services.mirror_urls;
+    let charter = dashboard.get_charter();
+    let urls = charter.services.mirror_urls.iter();
+    let urls = &Vec::from_iter(urls.filter_map(|url| url.parse().ok()));
     let download = async {
         fetch_run_log(&dashboard.http, urls, &network, action, key).await.ok_or_else(|| {
             PageError::not_found("no mirror that answers has this log: mirrors keep the log of a successful build while they have space")

@@ -51,7 +51,7 @@ pub(super) fn drop_privileges(client: &Client, user: &str) -> anyhow::Result<Opt
     let settings = client.get_settings();
     let mut warning = None;
     for source in &settings.sources {
-        let SourceLocation::Directory(path) = SourceLocation::parse(source) else {
+        let SourceLocation::Directory(path) = source else {
             continue;
         };
         let path = client.get_directories().config.join(path);

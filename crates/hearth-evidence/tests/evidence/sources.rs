@@ -11,7 +11,9 @@ use hearth_api::{LogClient, UrlOverrides};
 use hearth_core::{DrawPolicy, OperatorId};
 use hearth_evidence::fixture::{TestLog, get_channel};
 use hearth_evidence::*;
-use hearth_io::{Borsh, CancellationToken, ClientOptions, SourceLocation, build_client};
+use hearth_io::{
+    Borsh, CancellationToken, ClientOptions, HttpClient, SourceLocation, build_client,
+};
 use hearth_verify::Policy;
 use tempfile::TempDir;
 use tokio::sync::watch;
@@ -25,7 +27,7 @@ pub(crate) async fn serve_router(router: Router) -> SourceLocation {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(async { axum::serve(listener, router).await });
-    SourceLocation::Http(url)
+    SourceLocation::parse(&url)
 }
 
 pub(crate) fn write_mirror(log: &TestLog) -> TempDir {
@@ -34,7 +36,7 @@ pub(crate) fn write_mirror(log: &TestLog) -> TempDir {
     directory
 }
 
-pub(crate) fn create_client() -> reqwest::Client {
+pub(crate) fn create_client() -> HttpClient {
     build_client(&ClientOptions::default()).unwrap()
 }
 

@@ -20,7 +20,7 @@ use hearth_api::log::{KNOWN_AMENDMENTS_PATH, MAX_BODY_BYTES};
 use hearth_consensus::Member;
 use hearth_core::{Amendment, Charter, CharterChange, MultiSigned, PublicKey, Replica, Submission};
 use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
-use hearth_io::{ClientOptions, HttpError, build_client};
+use hearth_io::{ClientOptions, HttpClient, HttpError, build_client};
 use hearth_transfer::run_blocking;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -66,7 +66,7 @@ pub(super) struct Discovery {
     genesis: Charter,
     /// The key of a replica that started without an id.
     joining_key: OnceLock<PublicKey>,
-    pub http: reqwest::Client,
+    pub http: HttpClient,
     url_overrides: UrlOverrides,
     chain: Mutex<Arc<Chain>>,
     /// The amendments of the index, which every other chain must extend.

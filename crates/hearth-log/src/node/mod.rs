@@ -41,7 +41,7 @@ use hearth_api::heartbeat::HeartbeatTable;
 use hearth_blob::BlobDirectory;
 use hearth_consensus::{Consensus, Role};
 use hearth_core::{Charter, NetworkId};
-use hearth_io::CancellationToken;
+use hearth_io::{CancellationToken, HttpClient};
 use hearth_tlog::SignedCheckpoint;
 pub use lifecycle::run;
 use parking_lot::{Mutex, RwLock};
@@ -63,7 +63,7 @@ struct Node {
     options: Options,
     cosigners: Vec<cosigners::Cosigner>,
     consensus: Consensus,
-    http: reqwest::Client,
+    http: HttpClient,
     url_overrides: hearth_api::UrlOverrides,
     blobs: BlobDirectory,
     allowances: allowances::Allowances,

@@ -16,7 +16,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hearth_api::LogClient;
 use hearth_evidence::{BUNDLE_PATH, EVIDENCE_DIRECTORY, PACKAGES_PATH, SEARCH_PATH};
-use hearth_io::{HttpError, SourceLocation};
+use hearth_io::{HttpClient, HttpError, HttpUrl, Redirects};
 use hearth_transfer::Source;
 use tokio::time::timeout;
 
@@ -30,8 +30,8 @@ const HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// The cache's upstream HTTP servers.
 #[derive(Clone)]
 pub(super) struct Upstream {
-    pub(super) http: reqwest::Client,
-    urls: Arc<parking_lot::RwLock<Arc<[String]>>>,
+    pub(super) http: HttpClient,
+    urls: Arc<parking_lot::RwLock<Arc<[HttpUrl]>>>,
     /// Follows the mirrors of the trust file, if there is one.
     log: Option<LogClient>,
     /// The server that last answered a `GET`, and a `POST`. A client reads the files of one snapshot
@@ -40,7 +40,7 @@ pub(super) struct Upstream {
 }
 
 impl Upstream {
-    pub(super) fn new(http: reqwest::Client, log: Option<LogClient>) -> Self {
+    pub(super) fn new(http: HttpClient, log: Option<LogClient>) -> Self {
         Self {
             http,
             urls: Arc::default(),
@@ -49,15 +49,14 @@ impl Upstream {
         }
     }
 
-    pub(super) fn get_urls(&self) -> Arc<[String]> {
+    pub(super) fn get_urls(&self) -> Arc<[HttpUrl]> {
         self.urls.read().clone()
     }
 
     pub(super) fn set_sources(&self, sources: &[Source]) {
         *self.urls.write() = sources
             .iter()
-            .filter(|source| matches!(source.location, SourceLocation::Http(_)))
-            .map(|source| source.location.to_string())
+            .filter_map(|source| source.location.get_url().cloned())
             .collect();
     }
 
@@ -96,10 +95,11 @@ async fn forward_request(
     let first_index = preferred_index.load(Relaxed).min(urls.len());
     let url_count = urls.len();
     let send_request = |index: usize| {
-        let url = [&urls[index], path].concat();
+        let url = urls[index].join(path);
         let mut request = upstream
             .http
             .request(method.clone(), url)
+            .redirects(Redirects::SameOrigin)
             .headers(get_upstream_headers())
             .body(body.clone());
         if let Some(range) = headers.get(header::RANGE) {

@@ -290,6 +290,7 @@ impl Mirror {
         if self.repairs.lock().is_at_former_mirror(blob.id) {
             urls.extend_from_slice(&self.placement.read().former_urls);
         }
+        let urls = Vec::from_iter(urls.iter().filter_map(|url| url.parse().ok()));
         let requests = urls
             .iter()
             .map(|url| fetch_blob_ref(&self.http, url, blob.id, Default::default()));

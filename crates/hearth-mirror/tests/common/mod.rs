@@ -15,7 +15,7 @@ use hearth_core::{
     SecretKey, Signable, Signed,
 };
 use hearth_evidence::fixture::{TestLog, create_recipe, derive_key};
-use hearth_io::{Borsh, CancellationToken, ClientOptions, Listener, build_client};
+use hearth_io::{Borsh, CancellationToken, ClientOptions, HttpClient, Listener, build_client};
 use hearth_mirror::{Config, Mirror};
 use hearth_transfer::UploadAuthorization;
 use parking_lot::Mutex;
@@ -29,7 +29,7 @@ type Log = watch::Sender<TestLog>;
 
 pub(crate) struct Network {
     pub(crate) charter: Charter,
-    pub(crate) http: reqwest::Client,
+    pub(crate) http: HttpClient,
     /// What the log's only replica serves.
     pub(crate) log_blobs: BlobDirectory,
     pub(crate) directories: Vec<BlobDirectory>,

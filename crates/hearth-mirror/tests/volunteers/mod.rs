@@ -17,7 +17,7 @@ use futures::{StreamExt, stream};
 use hearth_api::caches::{AccessKey, CACHE_PROBE_PATH, CacheEntry};
 use hearth_blob::{BlobDirectory, Durability, Tree, get_blob_path, hash_path};
 use hearth_core::{BlobRef, OperatorId, PublicKey, SecretKey};
-use hearth_io::{CancellationToken, Listener, build_client};
+use hearth_io::{CancellationToken, HttpClient, Listener, build_client};
 use hearth_mirror::cache::{VolunteerCache, VolunteerLimits};
 use hearth_transfer::server::BlobServer;
 use hearth_transfer::*;
@@ -99,7 +99,7 @@ fn start_server(router: Router) -> (Arc<Server>, std::net::SocketAddr) {
 struct Fleet {
     root: tempfile::TempDir,
     blobs: BlobDirectory,
-    http: reqwest::Client,
+    http: HttpClient,
     mirror: Arc<Server>,
     mirror_url: String,
     entries: Vec<CacheEntry>,
@@ -543,21 +543,21 @@ async fn a_reader_that_is_starved_of_cpu_demotes_no_cache() {
     let mut reader = fleet.create_reader(9);
     fleet.fetch_blob(&reader, blob).await;
     // The reader's only thread stops for 1.1 s after its first request's timeout has started.
-    let pause = Arc::new(std::sync::Once::new());
-    let starve_reader = tower::util::MapRequestLayer::new(move |destination| {
-        pause.call_once(|| std::thread::sleep(Duration::from_millis(1100)));
-        destination
-    });
-    let http = reqwest::Client::builder()
-        .no_proxy()
-        .connector_layer(starve_reader);
-    reader.list = VolunteerList::new(http.build().unwrap());
+    let starve_reader = async {
+        // The tasks that start the request run meanwhile, and the runtime polls no socket.
+        for _ in 0..5 {
+            tokio::spawn(async {}).await.unwrap();
+        }
+        std::thread::sleep(Duration::from_millis(1100));
+    };
+    reader.list = VolunteerList::new(build_client(&Default::default()).unwrap());
     let operator = OperatorId(9);
     let key = PublicKey([255; 32]);
     reader
         .list
         .set_entries(&fleet.list_entries(operator), &key, operator);
     let run_reader = async {
+        tokio::spawn(starve_reader);
         fleet.fetch_blob(&reader, blob).await;
         *fleet.mirror.fault.lock() = Fault::Answers(StatusCode::NOT_FOUND);
         fleet.fetch_blobs(&reader, &[(blob, PLACEMENT)], None).await

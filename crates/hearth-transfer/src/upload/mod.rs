@@ -14,8 +14,8 @@ use futures::stream::FuturesUnordered;
 use hearth_api::Backoff;
 use hearth_blob::{BlobError, get_blob_path};
 use hearth_core::{BlobId, BlobRef, Charter};
-use hearth_io::RequestError;
 use hearth_io::wire::check_status;
+use hearth_io::{HttpClient, RequestError};
 use reqwest::{StatusCode, header};
 use tokio::time::Instant;
 
@@ -59,7 +59,7 @@ pub enum UploadError {
 /// Clones share connections, flow control and the list of demoted mirrors.
 #[derive(Debug, Clone)]
 pub struct Uploader {
-    http: reqwest::Client,
+    http: HttpClient,
     /// The mirrors' URLs in the charter, in the order of `mirrors`.
     charter_urls: Arc<[String]>,
     mirrors: Arc<Link>,
@@ -68,11 +68,7 @@ pub struct Uploader {
 
 impl Uploader {
     /// `resolve_url` maps a URL in `charter` to the one to dial.
-    pub fn new(
-        http: reqwest::Client,
-        charter: &Charter,
-        resolve_url: impl Fn(&str) -> String,
-    ) -> Self {
+    pub fn new(http: HttpClient, charter: &Charter, resolve_url: impl Fn(&str) -> String) -> Self {
         let mirror_urls = &charter.services.mirror_urls;
         let replica_urls = charter
             .replicas

@@ -8,9 +8,9 @@ use hearth_api::Backoff;
 use hearth_blob::{FRAME_BYTES, get_blob_path};
 use hearth_core::BlobRef;
 use hearth_io::wire::{fetch_borsh, fetch_bytes};
-use hearth_io::{HttpError, RequestError};
+use hearth_io::{HttpClient, HttpError, RequestBuilder, RequestError};
 use parking_lot::Mutex;
-use reqwest::{Method, RequestBuilder, StatusCode, header};
+use reqwest::{Method, StatusCode, header};
 use tokio::time::Instant;
 
 use super::content::EncodedBlob;
@@ -75,7 +75,7 @@ impl From<SendError> for Failure {
 
 /// One blob, ready to be sent to any server.
 pub(super) struct Upload {
-    pub(super) http: reqwest::Client,
+    pub(super) http: HttpClient,
     pub(super) blob: BlobRef,
     pub(super) authorization_header: String,
     pub(super) encoded: EncodedBlob,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use hearth_io::HttpClient;
 use tokio::time::Instant;
 
 use super::health::VolunteerState;
@@ -48,7 +49,7 @@ impl Drop for CacheRequestOptions {
 
 #[derive(Debug, Clone)]
 pub(super) struct CacheClient {
-    pub(super) http: reqwest::Client,
+    pub(super) http: HttpClient,
     /// The machine's requests to all caches, which share its link.
     pub(super) request_count: Arc<AtomicU32>,
     pub(super) unreported_bytes: Arc<AtomicU64>,

@@ -14,6 +14,7 @@ use futures::stream::FuturesUnordered;
 use hearth_api::caches::CacheEntry;
 use hearth_blob::MAX_BLOB_BYTES;
 use hearth_core::{BlobRef, OperatorId, PublicKey};
+use hearth_io::HttpClient;
 use parking_lot::RwLock;
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
@@ -66,13 +67,13 @@ struct CacheSet {
 #[derive(Debug, Clone)]
 pub struct VolunteerList {
     caches: Arc<RwLock<Option<Arc<CacheSet>>>>,
-    http: reqwest::Client,
+    http: HttpClient,
     request_count: Arc<AtomicU32>,
 }
 
 impl VolunteerList {
     /// Returns an empty list, whose caches will be asked with `http`.
-    pub fn new(http: reqwest::Client) -> Self {
+    pub fn new(http: HttpClient) -> Self {
         Self {
             caches: Arc::default(),
             http,

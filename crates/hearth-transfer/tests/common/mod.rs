@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hearth_blob::{BlobDirectory, Durability, Tree};
 use hearth_core::BlobRef;
-use hearth_io::{CancellationToken, ClientOptions, Listener, build_client};
+use hearth_io::{CancellationToken, ClientOptions, HttpClient, Listener, build_client};
 use hearth_transfer::server::BlobServer;
 use hearth_transfer::{BATCH_PATH, FetchOptions, Fetcher, Source};
 
@@ -154,7 +154,7 @@ impl Fixture {
     }
 }
 
-pub(crate) fn create_http_client() -> reqwest::Client {
+pub(crate) fn create_http_client() -> HttpClient {
     build_client(&ClientOptions::default()).unwrap()
 }
 

@@ -2,7 +2,6 @@ use anyhow::anyhow;
 use hearth_api::status::{ReleaseQuery, StatusClient};
 use hearth_core::{ActionId, OperatorName, Outcome, PackageName};
 use hearth_inspect::{fetch_log, fetch_run_log};
-use hearth_io::SourceLocation;
 use hearth_verify::RecordReport;
 use serde::Serialize;
 
@@ -156,8 +155,7 @@ async fn fetch_record_log(
         .map_err(convert_client_error)?;
     let urls: Vec<_> = sources
         .iter()
-        .filter(|source| matches!(source, SourceLocation::Http(_)))
-        .map(ToString::to_string)
+        .filter_map(|source| source.get_url().cloned())
         .collect();
     let network = client.get_genesis().compute_network_id();
     if let Some(action) = package.action

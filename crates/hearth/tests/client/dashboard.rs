@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use hearth_blob::Tree;
 use hearth_core::{BlobRef, Level, Outcome, Record, Signed, Submission};
 use hearth_devnet::Role;
+use hearth_io::HttpClient;
 
 use crate::build::{ROOT_RECIPE, format_command, write_root};
 use crate::harness::{TestNetwork, format_recipe, list_sample_recipes};
@@ -17,7 +18,7 @@ const UNIQUE: &str = "nondeterminism_probability = 1.0\nnondeterminism_kind = 'u
 struct Dashboard {
     process: Child,
     url: String,
-    http: reqwest::Client,
+    http: HttpClient,
     runtime: tokio::runtime::Handle,
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hearth_api::log::{ReplicaStatus, STATUS_PATH};
 use hearth_api::{LogClient, format_trust_file};
-use hearth_io::{CancellationToken, ClientOptions, build_client};
+use hearth_io::{CancellationToken, ClientOptions, HttpClient, build_client};
 use hearth_log::{Config, Options};
 use hearth_tlog::SignedCheckpoint;
 use tokio::task::JoinHandle;
@@ -36,7 +36,7 @@ type RunningReplica = (CancellationToken, JoinHandle<anyhow::Result<()>>);
 pub(crate) struct Cluster {
     pub network: Network,
     pub log: LogClient,
-    pub http: reqwest::Client,
+    pub http: HttpClient,
     /// Twice as many as the genesis replicas, for replacements.
     pub urls: Vec<String>,
     pub options: Options,
