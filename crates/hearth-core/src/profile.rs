@@ -10,8 +10,9 @@ use crate::Level;
 
 /// Identifies everything about a profile that no parameter states: the mounts, the default
 /// environment, the identity and the system call rules. Raise it when any of them changes, and keep
-/// the behavior of the earlier versions: their actions must rebuild to the same bytes.
-pub const SANDBOX_VERSION: u32 = 3;
+/// the behavior of the earlier versions behind [`crate::SandboxFeatures`]: their actions must rebuild to
+/// the same bytes.
+pub const SANDBOX_VERSION: u32 = 4;
 /// The earliest version that this binary executes.
 const MIN_SANDBOX_VERSION: u32 = 2;
 pub const MAX_CPU_COUNT: u32 = 1024;
@@ -94,11 +95,6 @@ impl SandboxProfile {
             | Self::Sealed(parameters)
             | Self::Serial(parameters) => parameters.version,
         }
-    }
-
-    /// Returns whether the sandbox must reproduce version 2, with the defects that docs/sandbox.md lists.
-    pub fn is_version_2(&self) -> bool {
-        self.get_version() == 2
     }
 
     /// Returns `None` for `isolated`, the only profile without a supervisor.
@@ -219,9 +215,9 @@ mod tests {
     }
 
     #[test]
-    fn versions_2_and_3_are_offered_and_executable() {
+    fn versions_2_to_4_are_offered_and_executable() {
         let offers = SandboxProfile::list_executable();
-        for (version, is_supported) in [(2, true), (3, true), (4, false)] {
+        for (version, is_supported) in [(2, true), (3, true), (4, true), (5, false)] {
             let isolated = SandboxProfile::Isolated { version };
             for profile in [isolated.to_root_profile(), isolated.to_serial(), isolated] {
                 assert_eq!(profile.get_version(), version);

@@ -116,7 +116,8 @@ pub(crate) fn resolve_build(
         for (index, script) in job.root_scripts.iter().enumerate() {
             let inputs = select_inputs(&|output, kind| {
                 *output == root
-                    || output.package == job.root && !job.profile.is_version_2()
+                    || output.package == job.root
+                        && job.profile.get_features().shows_root_outputs_to_layers
                     || u8::try_from(index).map(DependencyKind::Root) == Ok(kind)
             });
             let profile = job.profile.to_root_profile().to_level(build.level);

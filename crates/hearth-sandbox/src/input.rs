@@ -70,7 +70,7 @@ impl Input {
         path: &str,
         profile: &SandboxProfile,
     ) -> io::Result<Option<PathBuf>> {
-        if profile.is_version_2() || !self.has_directory("")? {
+        if !profile.get_features().follows_input_links || !self.has_directory("")? {
             return Ok(self.has_directory(path)?.then(|| path.into()));
         }
         let prefix = Path::new("/pkg").join(&self.name);

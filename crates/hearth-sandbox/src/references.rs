@@ -54,7 +54,10 @@ pub(crate) fn list_missing_dependencies(
         );
     }
     let mut lib64_libraries = HashMap::<_, &Input>::new();
-    for input in inputs.iter().filter(|_| !build.profile.is_version_2()) {
+    for input in inputs
+        .iter()
+        .filter(|_| build.profile.get_features().checks_indirect_needs)
+    {
         for name in input.list_directory("lib64", build.profile)?.into_keys() {
             let provider = lib64_libraries.entry(name).or_insert(input);
             if input.is_runtime() {
@@ -183,7 +186,9 @@ impl Checker<'_> {
         let elf = match parse_elf(&content, &origin) {
             Ok(elf) => elf,
             // Version 2 has no such limits, so its file stays unchecked.
-            Err(ElfError::Oversized(excess)) if !self.build.profile.is_version_2() => {
+            Err(ElfError::Oversized(excess))
+                if self.build.profile.get_features().checks_indirect_needs =>
+            {
                 return Ok([excess].into());
             }
             Err(_) => return Ok(needs),
@@ -304,7 +309,11 @@ impl Checker<'_> {
         let suffix = path
             .strip_prefix(Path::new("/pkg").join(LINK_PACKAGE))
             .ok()?;
-        (!self.build.profile.is_version_2()).then(|| suffix.to_owned())
+        self.build
+            .profile
+            .get_features()
+            .checks_indirect_needs
+            .then(|| suffix.to_owned())
     }
 
     /// Returns the path in an input to which `path`, in the directory of links, leads.

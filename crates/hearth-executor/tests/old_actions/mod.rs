@@ -14,12 +14,14 @@ fn is_package_supported(text: &str) -> bool {
     !text.starts_with("serial-") || processors.contains(" cpuid_fault")
 }
 
-/// Returns one line for each pinned package, with its name and the id of its output.
-async fn build_old_actions(
+/// Builds each package that has a line in `expected`, and compares the id of its output.
+async fn check_old_actions(
     format: RecipeFormat,
     profile_version: u32,
     is_alternative: bool,
-) -> Vec<String> {
+    expected: &str,
+) {
+    let expected = Vec::from_iter(expected.lines().filter(|line| is_package_supported(line)));
     let mut fixture = Fixture::new();
     let directory = fixture.directory.path().join("collection");
     let status = Command::new("tests/old_actions/prepare.sh")
@@ -49,7 +51,8 @@ async fn build_old_actions(
             fixture.bind_outputs(&recipe, &[]);
             continue;
         }
-        if !is_package_supported(recipe.name.as_str()) {
+        let prefix = format!("{} ", recipe.name);
+        if !is_alternative && !expected.iter().any(|line| line.starts_with(&prefix)) {
             continue;
         }
         let mut task = fixture.create_task(&recipe);
@@ -71,14 +74,9 @@ async fn build_old_actions(
         lines.push(format!("{} {output}", recipe.name));
     }
     lines.sort();
-    lines
-}
-
-fn compare_outputs(actual: &[String], expected: &str) {
-    let expected = expected.lines().filter(|line| is_package_supported(line));
-    assert_eq!(actual.len(), expected.clone().count());
+    assert_eq!(lines.len(), expected.len());
     let differences = Vec::from_iter(
-        actual
+        lines
             .iter()
             .zip(expected)
             .filter(|(actual, expected)| actual != expected),
@@ -90,14 +88,11 @@ fn compare_outputs(actual: &[String], expected: &str) {
 }
 
 #[tokio::test]
-async fn actions_of_version_3_keep_their_outputs() {
+async fn actions_of_c4c34014_keep_their_outputs() {
     let format = RecipeFormat::V3 {
         domain: TrustDomain::default(),
     };
-    compare_outputs(
-        &build_old_actions(format, 3, false).await,
-        include_str!("version-3.txt"),
-    );
+    check_old_actions(format, 3, false, include_str!("c4c34014.txt")).await;
 }
 
 #[tokio::test]
@@ -105,18 +100,12 @@ async fn actions_of_4ae497b_keep_their_outputs() {
     let format = RecipeFormat::V3 {
         domain: TrustDomain::default(),
     };
-    compare_outputs(
-        &build_old_actions(format, 2, false).await,
-        include_str!("4ae497b.txt"),
-    );
+    check_old_actions(format, 2, false, include_str!("4ae497b.txt")).await;
 }
 
 #[tokio::test]
 async fn actions_of_f65d1ca_keep_their_outputs() {
-    compare_outputs(
-        &build_old_actions(RecipeFormat::V2, 2, false).await,
-        include_str!("f65d1ca.txt"),
-    );
+    check_old_actions(RecipeFormat::V2, 2, false, include_str!("f65d1ca.txt")).await;
 }
 
 #[tokio::test]
@@ -124,8 +113,11 @@ async fn alternative_of_format_2_has_the_root_layers_of_4ae497b() {
     let expected = include_str!("4ae497b.txt")
         .lines()
         .filter(|line| line.starts_with("layer-") || line.starts_with("root-"));
-    assert_eq!(
-        build_old_actions(RecipeFormat::V2, 2, true).await,
-        Vec::from_iter(expected)
-    );
+    check_old_actions(
+        RecipeFormat::V2,
+        2,
+        true,
+        &Vec::from_iter(expected).join("\n"),
+    )
+    .await;
 }

@@ -5,7 +5,7 @@ set -euo pipefail
 fixtures=$(dirname "$0") root=$1/root
 mkdir -p "$root/bin"
 cp "$fixtures/recipes.toml" "$1"
-for name in sh cat chmod cp ln mkdir rm sleep stat touch; do
+for name in sh cat chmod cp ln mkdir mkfifo rm sleep stat touch; do
   path=$(type -P "$name")
   cp "$path" "$root/bin"
   ldd "$path" | grep -o '/[^ ]*' | xargs cp -Lu --parents -t "$root"

@@ -86,7 +86,13 @@ fn describe_requirements(requirements: &Requirements) -> String {
     let amounts = amounts.iter().filter(|amount| amount.0 > 0);
     let mut needs = Vec::from_iter(amounts.map(|(count, unit)| format!("{count} {unit}")));
     let profiles = requirements.profiles.iter();
-    needs.extend(profiles.map(|profile| format!("the {} profile", profile.get_name())));
+    needs.extend(profiles.map(|profile| {
+        format!(
+            "version {} of the {} profile",
+            profile.get_version(),
+            profile.get_name()
+        )
+    }));
     needs.join(" and ")
 }
 

@@ -840,7 +840,7 @@ fn only_current_builders_of_a_small_roster_confirm_their_serial_outputs() {
         network.builders[0]
             .poll
             .profiles
-            .retain(SandboxProfile::is_version_2);
+            .retain(|profile| profile.get_version() == 2);
         network.publish("stable", [create_package("library", &[])]);
         network.wait_for_status("stable", "library", Installable, 15_000);
         network.final_lease_builders.sort_unstable();

@@ -11,8 +11,8 @@ use libc::{EAFNOSUPPORT, ENOSYS, EOPNOTSUPP, EPERM, c_long, sock_filter};
 use super::resources::FIXED_LIMITS;
 use super::seal::signal_watch::START_CALLS;
 use super::seal::{
-    EMULATED_CALLS, MASK_CALLS, MILLISECOND_TIMEOUTS, POINTER_TIMEOUTS, SIGNAL_CALLS,
-    TIMEOUT_OPTIONS, TIMESTAMP_OPTIONS, TIMESTAMP_REQUESTS, is_stub_call,
+    EMULATED_CALLS, MASK_CALLS, MILLISECOND_TIMEOUTS, NEW_TIMEOUT_OPTIONS, POINTER_TIMEOUTS,
+    SIGNAL_CALLS, TIMEOUT_OPTIONS, TIMESTAMP_OPTIONS, TIMESTAMP_REQUESTS, is_stub_call,
 };
 use crate::error::{Context, check_errno};
 
@@ -152,8 +152,11 @@ pub(super) fn compile_filter(profile: &SandboxProfile) -> Vec<sock_filter> {
     if is_sealed {
         actions.extend(TIMESTAMP_REQUESTS.map(|(request, _)| (request, TRACE)));
     }
-    if !profile.is_version_2() {
-        actions.extend(is_sealed.then_some((libc::FIONBIO as u32, TRACE)));
+    let features = profile.get_features();
+    if is_sealed && features.emulates_random_calls {
+        actions.push((libc::FIONBIO as u32, TRACE));
+    }
+    if features.rejects_extent_requests {
         actions.extend(UNSUPPORTED_REQUESTS.map(|request| (request, fail_with(EOPNOTSUPP))));
     }
     let mut body = vec![load_word(ARGUMENTS + 8)];
@@ -176,7 +179,7 @@ pub(super) fn compile_notification_filter(
     filter.add_rule(&[libc::SYS_mmap], mmap_rule);
     let notify = libc::SECCOMP_RET_USER_NOTIF;
     filter.add_unconditional(&[libc::SYS_ptrace], notify);
-    if !profile.is_version_2() {
+    if profile.get_features().traces_detached_descendants {
         filter.add_unconditional(&START_CALLS, notify);
     }
     let mut add_rule = |call, index, values: &[u32]| {
@@ -221,10 +224,9 @@ impl Filter {
             create_instruction(BPF_JMP | BPF_JEQ | BPF_X, 0, 0, 1),
             return_action(ALLOW),
         ];
+        let features = profile.get_features();
         let calls = 0..c_long::from(FIRST_UNKNOWN_CALL);
-        let stub_calls: Vec<_> = calls
-            .filter(|call| is_stub_call(*call, profile.is_version_2()))
-            .collect();
+        let stub_calls: Vec<_> = calls.filter(|call| is_stub_call(*call, features)).collect();
         self.add_rule(
             &stub_calls,
             [&allow_marked_call[..], &[return_action(TRACE)]].concat(),
@@ -236,24 +238,33 @@ impl Filter {
             libc::SYS_signalfd4,
         ];
         self.add_unconditional(&signal_calls, TRACE);
-        if !profile.is_version_2() {
-            // The kernel does not restart these.
-            self.add_unconditional(&[libc::SYS_semop, libc::SYS_semtimedop], TRACE);
+        if features.pins_file_times {
             self.add_unconditional(
                 &[libc::SYS_futimesat, libc::SYS_utime, libc::SYS_utimes],
                 TRACE,
             );
+        }
+        if features.restores_signal_rules {
+            // The kernel does not restart these.
+            self.add_unconditional(&[libc::SYS_semop, libc::SYS_semtimedop], TRACE);
             // An ignored signal must neither shorten a transfer nor extend a socket's timeout.
             let no_wait = [libc::MSG_DONTWAIT as u32];
             self.add_conditional(libc::SYS_sendmsg, 2, BPF_JSET, &no_wait, ALLOW, TRACE);
-            for call in [libc::SYS_recvfrom, libc::SYS_sendmmsg, libc::SYS_sendto] {
-                self.add_conditional(call, 3, BPF_JSET, &no_wait, ALLOW, TRACE);
+            self.add_conditional(libc::SYS_sendto, 3, BPF_JSET, &no_wait, ALLOW, TRACE);
+            if features.times_all_socket_calls {
+                for call in [libc::SYS_recvfrom, libc::SYS_sendmmsg] {
+                    self.add_conditional(call, 3, BPF_JSET, &no_wait, ALLOW, TRACE);
+                }
+                self.add_unconditional(
+                    &[libc::SYS_accept, libc::SYS_accept4, libc::SYS_connect],
+                    TRACE,
+                );
+            } else {
+                let wait_all = [libc::MSG_WAITALL as u32];
+                self.add_conditional(libc::SYS_recvfrom, 3, BPF_JSET, &wait_all, TRACE, ALLOW);
             }
-            self.add_unconditional(
-                &[libc::SYS_accept, libc::SYS_accept4, libc::SYS_connect],
-                TRACE,
-            );
-            self.add_unconditional(&[libc::SYS_seccomp], TRACE);
+        }
+        if features.emulates_random_calls {
             // A random stream must stay blocking.
             let mut body = vec![
                 load_word(ARGUMENTS + 8),
@@ -268,9 +279,9 @@ impl Filter {
                 ALLOW,
             ));
             self.add_rule(&[libc::SYS_fcntl], body);
-            if matches!(profile, SandboxProfile::Serial(_)) {
-                self.add_unconditional(&MASK_CALLS, TRACE);
-            }
+        }
+        if features.preserves_fault_mask && matches!(profile, SandboxProfile::Serial(_)) {
+            self.add_unconditional(&MASK_CALLS, TRACE);
         }
         // A wait without a timeout cannot advance the clock.
         for &(call, index) in POINTER_TIMEOUTS {
@@ -289,11 +300,12 @@ impl Filter {
         }
         for &(call, index) in MILLISECOND_TIMEOUTS {
             // The kernel restarts an interrupted `poll`, and the supervisor the others.
-            let untraced_timeouts: &[u32] = if call == libc::SYS_poll || profile.is_version_2() {
-                &[0, u32::MAX]
-            } else {
-                &[0]
-            };
+            let untraced_timeouts: &[u32] =
+                if call == libc::SYS_poll || !features.restores_signal_rules {
+                    &[0, u32::MAX]
+                } else {
+                    &[0]
+                };
             self.add_conditional(call, index as u32, BPF_JEQ, untraced_timeouts, ALLOW, TRACE);
         }
         let mut socket_options = TIMESTAMP_OPTIONS.map(|(option, _)| option as i32).to_vec();
@@ -302,9 +314,17 @@ impl Filter {
             libc::PR_SET_DUMPABLE,
             libc::PR_SET_PDEATHSIG,
         ];
-        if !profile.is_version_2() {
+        if features.counts_socket_timeouts {
             socket_options.extend(TIMEOUT_OPTIONS);
+        }
+        if features.times_all_socket_calls {
+            socket_options.extend(NEW_TIMEOUT_OPTIONS);
+        }
+        if features.has_checking_stub {
             process_options.push(libc::PR_SET_SECCOMP);
+            self.add_unconditional(&[libc::SYS_seccomp], TRACE);
+        }
+        if features.records_failed_lookups {
             self.add_unconditional(&[libc::SYS_exit_group], TRACE);
         }
         for (call, index, values) in [

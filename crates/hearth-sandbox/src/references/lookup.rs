@@ -57,7 +57,7 @@ impl Checker<'_> {
         let Some((input, relative_path)) = self.split_path(path) else {
             return Ok(None);
         };
-        if !self.build.profile.is_version_2() {
+        if self.build.profile.get_features().follows_input_links {
             return self.resolve_file(&normalize_path(path));
         }
         Ok(input

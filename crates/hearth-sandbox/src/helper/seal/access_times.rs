@@ -46,7 +46,7 @@ impl Call<'_, '_> {
     pub(super) fn set_file_times(&mut self) -> io::Result<Disposition> {
         let words = self.tracee.read_words(self.get_arguments()[2]);
         let disposition = self.set_modification_time()?;
-        if let Some(mut words) = words.filter(|_| !self.shared.is_version_2)
+        if let Some(mut words) = words.filter(|_| self.shared.features.pins_file_times)
             && let Some(times) = self.compute_file_times(words)
         {
             let time = self.shared.file_clock.encode_file_times(times)?;

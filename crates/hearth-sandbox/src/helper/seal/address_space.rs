@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 
+use hearth_core::SandboxFeatures;
 use iced_x86::{Decoder, DecoderError, DecoderOptions};
 
 use super::Shared;
@@ -27,7 +28,7 @@ const THREADED_READ_CODE: &[u8] = b"\x48\x8b\x74\x24\x10\x41\x89\xc0\x8b\x7c\x24
 const CONTEXT_BYTES: usize = 32;
 /// The code before a return address that is decoded to find the boundaries of its instructions.
 const DECODED_BYTES: usize = 128;
-/// The red zone, and the four words that the stub of version 3 pushes at its entry.
+/// The red zone, and the four words that the stub pushes at its entry.
 const STUB_FRAME_BYTES: u64 = 160;
 /// SIGCANCEL of glibc and of musl.
 const CANCELLATION_SIGNALS: [i32; 2] = [32, 33];
@@ -48,20 +49,20 @@ impl CallSite {
     /// Returns the instructions before the `syscall` that a jump can replace.
     fn get_displaced_code(&self, program: &Program) -> Option<&[u8]> {
         let code = self.context.strip_suffix(&SYSCALL_INSTRUCTION)?;
-        let is_version_2 = matches!(program.stub_variant, StubVariant::Version2);
+
         let length = match *code {
             // mov eax, NUMBER
             [.., 0xb8, low, high, 0, 0] => {
                 let call = u16::from_le_bytes([low, high]).into();
                 let is_runtime_wait = classify_call(call)? == CallClass::RuntimeWait;
-                (is_stub_call(call, is_version_2) || is_runtime_wait && program.is_go())
+                (is_stub_call(call, program.features) || is_runtime_wait && program.is_go())
                     .then_some(5)?
             }
             // mov edi, AT_FDCWD
             [.., 0xbf, 0x9c, 0xff, 0xff, 0xff] => 5,
             // mov rsi, rcx; mov rdi, rbx: the function through which Go makes most calls.
             [.., 0x48, 0x89, 0xce, 0x48, 0x89, 0xdf] if program.is_go() => 6,
-            _ if is_version_2 => return None,
+            _ if !program.features.has_read_stub => return None,
             // glibc's `read`. From 2.36: cmp byte [rip + N], 0; je; xor eax, eax
             [.., 0x80, 0x3d, _, _, _, _, 0, 0x74, _, 0x31, 0xc0] => 11,
             // Before: mov eax, fs:[0x18]; test eax, eax; jne
@@ -95,7 +96,7 @@ pub(super) struct CallSiteCache(HashMap<Vec<u8>, Vec<CallSite>>);
 pub(super) struct AddressSpace {
     stub_address: u64,
     stub_variant: StubVariant,
-    is_version_2: bool,
+    features: SandboxFeatures,
     /// Unused space for trampolines: near the libraries, and near a static executable.
     trampoline_ranges: [Range<u64>; 2],
     /// The address of each instruction of a trampoline, and the equivalent one in the program.
@@ -122,7 +123,9 @@ impl AddressSpace {
         let low_address = program.stub_variant.get_private_address() + LOW_TRAMPOLINES_OFFSET;
         // The sixth word is `e_shoff`, and the section headers end the kernel's image.
         let vdso_bytes = match tracee.read_words::<6>(stub_address) {
-            Some([.., offset]) if offset >= PAGE_BYTES && !shared.is_version_2 => 2 * PAGE_BYTES,
+            Some([.., offset]) if offset >= PAGE_BYTES && shared.features.has_checking_stub => {
+                2 * PAGE_BYTES
+            }
             _ => PAGE_BYTES,
         };
         let writer = tracee.open_code(&shared.mounts.procfs);
@@ -133,7 +136,7 @@ impl AddressSpace {
         let mut address_space = Self {
             stub_address,
             stub_variant: program.stub_variant,
-            is_version_2: shared.is_version_2,
+            features: shared.features,
             trampoline_ranges: [
                 stub_address + image.bytes.len() as u64..stub_address + vdso_bytes,
                 low_address..low_address + PAGE_BYTES,
@@ -198,13 +201,16 @@ impl AddressSpace {
     pub(super) fn mark_interrupted_call(&self, tracee: Tracee) -> io::Result<()> {
         const ERESTARTSYS: i64 = 512;
         let mut registers = tracee.get_registers()?;
-        if self.is_version_2 || !self.is_in_stub(registers.rip) || registers.rcx != registers.rip {
+        if !self.features.restores_signal_rules
+            || !self.is_in_stub(registers.rip)
+            || registers.rcx != registers.rip
+        {
             return Ok(());
         }
         registers.rcx = 0;
         // A C library cancels a thread only if its handler finds it at the library's own `syscall`.
         if registers.rax as i64 == -ERESTARTSYS
-            && is_stub_call(registers.orig_rax as i64, false)
+            && is_stub_call(registers.orig_rax as i64, self.features)
             && let Some([_, r9, rip, eflags]) = tracee.read_words(registers.rsp)
         {
             let rsp = registers.rsp + STUB_FRAME_BYTES;
@@ -222,7 +228,10 @@ impl AddressSpace {
     /// Moves a thread that `signal` may cancel out of the code that has no unwind data: back to the
     /// program's own call, or to its end.
     pub(super) fn prepare_for_cancellation(&self, tracee: Tracee, signal: i32) -> io::Result<()> {
-        if self.is_version_2 || !self.has_stub() || !CANCELLATION_SIGNALS.contains(&signal) {
+        if !self.features.has_read_stub
+            || !self.has_stub()
+            || !CANCELLATION_SIGNALS.contains(&signal)
+        {
             return Ok(());
         }
         let mut registers = tracee.get_registers()?;
@@ -307,7 +316,10 @@ impl AddressSpace {
                 continue;
             }
             // A static executable can keep constants among its code, so only a trap shows a site there.
-            if !self.is_version_2 && mapping.contains(&program.entry_address) && !program.is_go() {
+            if self.features.verifies_call_sites
+                && mapping.contains(&program.entry_address)
+                && !program.is_go()
+            {
                 continue;
             }
             let length = (mapping.end - mapping.start).min(MAX_SCANNED_BYTES);
@@ -350,7 +362,8 @@ impl AddressSpace {
         sites.retain(|site| {
             let mapped_site = read_call_site(tracee, site.return_address);
             if mapped_site.as_ref() == Some(site)
-                && (self.is_version_2 || site.has_whole_instructions(tracee, program))
+                && (!self.features.verifies_call_sites
+                    || site.has_whole_instructions(tracee, program))
             {
                 // A site that cannot be patched keeps trapping, which is slower but equivalent.
                 self.patch_site(program, writer, site);

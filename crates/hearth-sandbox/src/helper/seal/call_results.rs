@@ -12,7 +12,7 @@ use super::page_faults::find_failed_page_fault;
 use super::partial_failures::check_partial_result;
 use super::signal_target::{SignalTargets, restore_signal_code};
 use super::signals::OwnKills;
-use super::stub::{get_output_descriptor_index, is_stub_call};
+use super::stub::{get_output_descriptor_index, is_file_call};
 use super::tracee::{RED_ZONE_BYTES, Registers, SYSCALL_STOP_SIGNAL, Tracee};
 use crate::Resource;
 use crate::host::FreeSpace;
@@ -77,7 +77,7 @@ own_kills.read_outside_signal(tracee, tracee, registers.rsi).map(Report::Signall
                     ))
                 })
             }
-            _ if (has_error(libc::ENOSPC) || has_error(libc::EDQUOT)) && is_stub_call(number, false) => {
+            _ if (has_error(libc::ENOSPC) || has_error(libc::EDQUOT)) && is_file_call(number) => {
                 let output_type = get_output_descriptor_index(number).and_then(|index| {
                     get_file_type(tracee, arguments[index])
                 });

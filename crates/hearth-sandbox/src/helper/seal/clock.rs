@@ -32,7 +32,7 @@ pub(super) struct WaitStart {
 
 #[derive(Clone, Default)]
 pub(super) struct ProcessClock {
-    pub is_version_2: bool,
+    pub detects_stalls_between_short_waits: bool,
     /// The process dates files with its readings, in no fixed order. Rounding their times up again would
     /// move the file clock by an amount that depends on that order.
     pub has_exact_file_times: bool,
@@ -171,7 +171,10 @@ impl ProcessClock {
         if time > self.own_time {
             let duration = time - std::mem::replace(&mut self.own_time, time);
             self.short_wait_time += duration.min(SECOND);
-            if self.is_version_2 || duration >= MIN_COUNTED_WAIT || self.short_wait_time >= SECOND {
+            if !self.detects_stalls_between_short_waits
+                || duration >= MIN_COUNTED_WAIT
+                || self.short_wait_time >= SECOND
+            {
                 self.read_count = 0;
                 self.short_wait_time = 0;
             }
@@ -243,9 +246,9 @@ mod tests {
 
     #[test]
     fn only_version_2_lets_a_short_sleep_hide_a_stall() {
-        for is_version_2 in [false, true] {
+        for detects_stalls_between_short_waits in [false, true] {
             let mut clock = ProcessClock {
-                is_version_2,
+                detects_stalls_between_short_waits,
                 ..ProcessClock::default()
             };
             let deadline = clock.read_time(0) + 2 * SECOND;
@@ -253,7 +256,7 @@ mod tests {
                 clock.finish_sleep(clock.start_wait(0), MICROSECOND);
                 clock.read_time(index * 10 * MILLISECOND) >= deadline
             });
-            assert_eq!(has_ended, !is_version_2);
+            assert_eq!(has_ended, detects_stalls_between_short_waits);
         }
     }
 

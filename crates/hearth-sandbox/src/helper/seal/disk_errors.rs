@@ -13,7 +13,7 @@ use goblin::elf64::header::SIZEOF_EHDR;
 use libc::c_long;
 use rustix::fs::{FileType, Mode, OFlags, PROC_SUPER_MAGIC, fstat, fstatfs};
 
-use super::stub::{get_output_descriptor_index, is_stub_call};
+use super::stub::{get_output_descriptor_index, is_file_call};
 use super::tracee::Tracee;
 use crate::protocol::Report;
 
@@ -58,7 +58,7 @@ pub(super) fn find_failed_file_call(
             .chain(get_output_descriptor_index(number))
             .any(|index| is_kernel_file(tracee, arguments[index])),
     };
-    (uses_only_disk && is_stub_call(number, false))
+    (uses_only_disk && is_file_call(number))
         .then(|| Report::Disturbed(format!("system call {number} failed with a disk error")))
 }
 

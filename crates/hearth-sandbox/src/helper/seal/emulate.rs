@@ -15,7 +15,7 @@ use super::process::Task;
 use super::receives::convert_receive;
 use super::restarts::{CallTimeout, INTERRUPTED_RESULT};
 use super::scheduling::is_process_absent;
-use super::socket_timeouts::{TIMEOUT_OPTIONS, read_socket_timeout, sets_socket_timeout};
+use super::socket_timeouts::{is_timeout_option, read_socket_timeout, sets_socket_timeout};
 use super::stub::{self, NOTIFICATION_CALL, is_stub_call};
 use super::tracee::{Registers, Tracee, encode_words, rewind_call};
 use super::transfers::has_transferred_data;
@@ -133,8 +133,8 @@ impl<'a, 'b> Call<'a, 'b> {
         }
         let program = &process.program;
         let address = self.registers.rip;
-        let needs_stub = is_stub_call(self.number, self.shared.is_version_2)
-            && !address_space.is_in_stub(address);
+        let needs_stub =
+            is_stub_call(self.number, self.shared.features) && !address_space.is_in_stub(address);
         if needs_stub {
             address_space.add_call_site(&mut self.shared.call_sites, tracee, program, address);
         }
@@ -150,7 +150,8 @@ impl<'a, 'b> Call<'a, 'b> {
             return self.open_file();
         }
         let disposition = self.decide_disposition()?;
-        if matches!(disposition, Disposition::RunUntilExit(_))
+        if self.shared.features.times_all_socket_calls
+            && matches!(disposition, Disposition::RunUntilExit(_))
             && let Some(timeout) = self.read_socket_timeout()
         {
             let timed_calls = &mut self.shared.restarts.timed_calls;
@@ -235,10 +236,10 @@ impl<'a, 'b> Call<'a, 'b> {
     }
 
     pub(super) fn read_socket_timeout(&self) -> Option<CallTimeout> {
-        self.shared
-            .file_clock
-            .has_socket_timeouts()
-            .then(|| read_socket_timeout(self.tracee, &self.registers))?
+        let features = self.shared.features;
+        let may_have_timeout =
+            !features.times_all_socket_calls || self.shared.file_clock.has_socket_timeouts();
+        may_have_timeout.then(|| read_socket_timeout(self.tracee, &self.registers, features))?
     }
 
     pub(super) fn get_arguments(&self) -> [u64; 5] {
@@ -326,7 +327,8 @@ impl<'a, 'b> Call<'a, 'b> {
             }
             libc::SYS_utimensat => self.set_file_times()?,
             libc::SYS_getrandom
-                if third as u32 > MAX_GETRANDOM_FLAGS && !self.shared.is_version_2 =>
+                if third as u32 > MAX_GETRANDOM_FLAGS
+                    && self.shared.features.emulates_random_calls =>
             {
                 fail_with(libc::EINVAL)
             }
@@ -337,7 +339,7 @@ impl<'a, 'b> Call<'a, 'b> {
             libc::SYS_getdents64 => {
                 let (process_id, capacity) = (self.task.process.borrow().id, third as u32 as usize);
                 let records = match OpenDirectory::duplicate(tracee, process_id, first as i32)? {
-                    Some(directory) if self.shared.is_version_2 => self
+                    Some(directory) if !self.shared.features.has_stable_directory_offsets => self
                         .shared
                         .directories
                         .read_entries(directory, capacity)?
@@ -406,12 +408,15 @@ impl<'a, 'b> Call<'a, 'b> {
                 }
                 Disposition::Run
             }
-            libc::SYS_setsockopt if TIMEOUT_OPTIONS.contains(&(third as i32)) => {
-                if sets_socket_timeout(&self.registers) {
+            libc::SYS_setsockopt if sets_socket_timeout(&self.registers) => {
+                if self.shared.features.times_all_socket_calls {
                     self.shared.file_clock.announce_socket_timeouts();
+                    Disposition::Run
+                } else {
+                    self.install_socket_filter().unwrap_or(Disposition::Run)
                 }
-                Disposition::Run
             }
+            libc::SYS_setsockopt if is_timeout_option(third) => Disposition::Run,
             libc::SYS_signalfd | libc::SYS_signalfd4 => {
                 self.install_socket_filter().unwrap_or(Disposition::Run)
             }
@@ -440,7 +445,10 @@ impl<'a, 'b> Call<'a, 'b> {
                 self.start_transfer()
             }
             libc::SYS_recvfrom | libc::SYS_sendmsg | libc::SYS_sendto => self.start_transfer(),
-            number if !self.shared.is_version_2 && stub::get_length_argument(number).is_some() => {
+            number
+                if self.shared.features.has_checking_stub
+                    && stub::get_length_argument(number).is_some() =>
+            {
                 self.start_transfer()
             }
             libc::SYS_fcntl => self.keep_random_stream_blocking(),
@@ -465,7 +473,7 @@ impl<'a, 'b> Call<'a, 'b> {
             | libc::SYS_epoll_pwait
             | libc::SYS_semop
             | libc::SYS_semtimedop
-                if !self.shared.is_version_2 =>
+                if self.shared.features.restores_signal_rules =>
             {
                 self.start_wait()
                     .unwrap_or(Disposition::RunUntilExit(Completion::RestoreArguments))
@@ -476,7 +484,7 @@ impl<'a, 'b> Call<'a, 'b> {
 
     fn start_transfer(&mut self) -> Disposition {
         let wait = self.start_wait();
-        if self.shared.is_version_2 {
+        if !self.shared.features.restores_signal_rules {
             return wait.unwrap_or(Disposition::Run);
         }
         convert_receive(self.tracee, &mut self.registers);
@@ -522,7 +530,7 @@ impl<'a, 'b> Call<'a, 'b> {
                 let message = format!(
                     "{} occupies both addresses that the supervisor can use, {:#x} and {:#x}; link it with -pie, or use the isolated profile",
                     self.task.process.borrow().program.path.escape_ascii(),
-                    stub::StubVariant::Relocated.get_private_address(),
+                    stub::RELOCATED_PRIVATE_ADDRESS,
                     stub::DEFAULT_REGIONS.start
                 );
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));

@@ -59,12 +59,16 @@ pub(super) fn handle_exec(
     let entry_address = stack
         .find_auxiliary_entry(libc::AT_ENTRY)
         .unwrap_or_default();
-    let stub_variant = match shared.is_version_2 {
-        true => StubVariant::Version2,
-        false if occupies_default_regions(tracee, entry_address) => StubVariant::Relocated,
-        false => StubVariant::Version3,
-    };
-    let program = Program::new(read_link("exe"), entry_address, &environment, stub_variant);
+    let stub_variant = StubVariant::select(shared.features, || {
+        occupies_default_regions(tracee, entry_address)
+    });
+    let program = Program::new(
+        read_link("exe"),
+        entry_address,
+        &environment,
+        shared.features,
+        stub_variant,
+    );
     process.start_program(program, shared.file_clock.get_time());
 
     let random_address = stack

@@ -56,13 +56,13 @@ pub(super) struct FileClock {
     data: &'static mut SharedData,
     /// An anonymous file, which shows the stamp that the kernel assigns now.
     stamp_file: OwnedFd,
-    is_version_2: bool,
+    pins_file_times: bool,
     /// The index in `data.steps` of each access and modification time that have a token.
     token_indexes: HashMap<FileTimes, usize>,
 }
 
 impl FileClock {
-    pub(super) fn new(epoch: u64, procfs: impl AsFd, is_version_2: bool) -> io::Result<Self> {
+    pub(super) fn new(epoch: u64, procfs: impl AsFd, pins_file_times: bool) -> io::Result<Self> {
         // A process can attach a System V segment without a path and without a free descriptor.
         // SAFETY: the segment is as large as `SharedData`, for which zero bytes are valid, and is
         // never detached. Its mode lets only the supervisor's capabilities attach it for writing.
@@ -76,11 +76,11 @@ impl FileClock {
             (id, &mut *address.cast::<SharedData>())
         };
         data.epoch = epoch;
-        data.earliest_kernel_time = if is_version_2 {
-            read_clock(ClockId::Realtime) - MAX_SETUP_TIME
-        } else {
+        data.earliest_kernel_time = if pins_file_times {
             // `/build` is the first of the writable directories to be created.
             get_real_modification_time(&rustix::fs::stat("/build")?)
+        } else {
+            read_clock(ClockId::Realtime) - MAX_SETUP_TIME
         };
         data.first_time_token = (data.earliest_kernel_time / SECOND - 1) * SECOND + 1;
         let device = rustix::fs::fstat(procfs)?.st_dev;
@@ -95,7 +95,7 @@ impl FileClock {
             segment_id,
             data,
             stamp_file: rustix::fs::memfd_create("stamp", MemfdFlags::CLOEXEC)?,
-            is_version_2,
+            pins_file_times,
             token_indexes: HashMap::new(),
         };
         clock.add_step(epoch * SECOND)?;
@@ -215,7 +215,7 @@ impl FileClock {
     /// Returns the modification time that the build sees for a file that it has changed.
     pub(super) fn get_modification_time(&self, status: &Stat) -> u64 {
         let time = get_real_modification_time(status);
-        if status.st_mtime < 0 && !self.is_version_2 {
+        if status.st_mtime < 0 && self.pins_file_times {
             return decode_file_time(status.st_mtime, status.st_mtime_nsec).unwrap_or(time);
         }
         if !self.has_kernel_stamp(status) {
@@ -241,20 +241,19 @@ impl FileClock {
         self.data
             .steps
             .get(index as usize)
-            .filter(|_| !self.is_version_2)
+            .filter(|_| self.pins_file_times)
     }
 
     /// Returns the value to store so that a file shows the explicit `logical_time`.
     pub(super) fn encode_explicit_time(&mut self, logical_time: u64) -> io::Result<u64> {
-        if self.is_version_2 {
-            Ok(self.get_stored_time(logical_time))
-        } else {
-            self.encode_file_times(FileTimes {
-                access_time: logical_time,
-                modification_time: logical_time,
-                is_implicit: false,
-            })
+        if !self.pins_file_times {
+            return Ok(self.get_stored_time(logical_time));
         }
+        self.encode_file_times(FileTimes {
+            access_time: logical_time,
+            modification_time: logical_time,
+            is_implicit: false,
+        })
     }
 
     /// Returns the modification time to store so that a file shows both explicit times.

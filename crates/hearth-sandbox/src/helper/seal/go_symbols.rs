@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use goblin::container::{Container, Ctx, Endian};
 use goblin::elf::{Elf, SectionHeader};
 use goblin::elf64::{header::SIZEOF_EHDR, section_header::SIZEOF_SHDR};
+use hearth_core::SandboxFeatures;
 
 use super::tracee::{Tracee, decode_words};
 
@@ -27,7 +28,7 @@ pub(super) struct GoSymbolSection {
 
 impl GoSymbolSection {
     /// Returns `None` unless Go's linker has produced `executable`.
-    pub(super) fn find_in_file(executable: &File) -> Option<Self> {
+    pub(super) fn find_in_file(executable: &File, features: SandboxFeatures) -> Option<Self> {
         let read_bytes = |offset, length| {
             let mut bytes = vec![0; length];
             executable.read_exact_at(&mut bytes, offset).ok()?;
@@ -49,7 +50,9 @@ impl GoSymbolSection {
                 .find(|section| get_string(&names, section.sh_name) == Some(name.as_bytes()))
         };
         // The first exists from Go 1.13.
-        find_section(".go.buildinfo").or_else(|| find_section(".noptrdata"))?;
+        find_section(".go.buildinfo").or_else(|| {
+            find_section(".noptrdata").filter(|_| features.counts_go_timer_callbacks)
+        })?;
         // An external linker merges the second into the third.
         let section = [".gopclntab", ".data.rel.ro.gopclntab", ".data.rel.ro"]
             .into_iter()

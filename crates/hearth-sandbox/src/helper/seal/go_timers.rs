@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 
+use hearth_core::SandboxFeatures;
 use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, Register};
 use rustix::time::ClockId;
 
@@ -82,9 +83,11 @@ fn classify_function(name: &[u8]) -> Option<TimerFunction> {
 /// Returns those of a program's `functions` that need a breakpoint, or `None` if none runs timers.
 fn select_functions(
     functions: &[(u64, TimerFunction)],
+    features: SandboxFeatures,
 ) -> Option<impl Iterator<Item = (u64, TimerFunction)>> {
     let has_function = |function| functions.iter().any(|each| each.1 == function);
-    let has_goroutine = has_function(TimerFunction::ServeTimers);
+    let has_goroutine =
+        features.counts_go_timer_callbacks && has_function(TimerFunction::ServeTimers);
     let has_absolute_deadlines = has_goroutine && !has_function(TimerFunction::Modify);
     let selected = functions.iter().filter_map(move |&(address, function)| {
         let function = match function {
@@ -96,6 +99,9 @@ fn select_functions(
                 return None;
             }
             TimerFunction::ServeTimers | TimerFunction::Modify => return None,
+            function if function.is_optional() && !features.ignores_go_timer_lateness => {
+                return None;
+            }
             function => function,
         };
         Some((address, function))
@@ -126,7 +132,7 @@ pub(super) fn install_breakpoints(
         classify_function,
     )?;
     let mut breakpoints = Vec::new();
-    for (address, function) in select_functions(&functions)? {
+    for (address, function) in select_functions(&functions, program.features)? {
         match decode_stack_check(&tracee.read_memory(address, 32), address) {
             Some((jump, has_stack_arguments)) => breakpoints.push(Breakpoint {
                 function,
@@ -498,7 +504,11 @@ impl TimerCall<'_> {
         let own_time = self.create_timer(0, period).start.own_time;
         let elapsed = own_time.saturating_sub(timer.start.own_time);
         let max_duration = timer.skipped_duration + real_duration;
-        let duration = compute_tick_duration(period, elapsed, max_duration);
+        let duration = if self.process.program.features.ignores_go_timer_lateness {
+            compute_tick_duration(period, elapsed, max_duration)
+        } else {
+            real_duration
+        };
         self.finish_wait(timer, duration);
         let mut next_timer = self.create_timer(timer.monotonic_deadline + real_duration, period);
         next_timer.start.own_time = timer.start.own_time + duration;

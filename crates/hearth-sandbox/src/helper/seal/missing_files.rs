@@ -11,7 +11,6 @@ use super::file_clock::to_nanoseconds;
 use super::programs::Program;
 use super::stub::{
     MISSING_PATH_BYTES, MISSING_PATH_COUNT_OFFSET, MISSING_PATH_SLOT_COUNT, MISSING_PATHS_OFFSET,
-    StubVariant,
 };
 use super::tracee::Tracee;
 
@@ -123,7 +122,7 @@ impl MissingFiles {
 
 /// Returns the number of paths that the stub has recorded, and resets it.
 fn take_path_count(tracee: Tracee, program: &Program) -> usize {
-    if matches!(program.stub_variant, StubVariant::Version2) {
+    if !program.features.records_failed_lookups {
         return 0;
     }
     let address = program.get_variable_address(MISSING_PATH_COUNT_OFFSET);

@@ -55,7 +55,7 @@ use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use hearth_core::{SandboxProfile, SealParameters};
+use hearth_core::{SandboxFeatures, SandboxProfile, SealParameters};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::Stat;
 use rustix::process::Pid;
@@ -75,7 +75,7 @@ use self::random::RandomStream;
 use self::restarts::{Restarts, is_signal_ignored};
 use self::signals::OwnKills;
 pub(super) use self::signals::SIGNAL_CALLS;
-pub(super) use self::socket_timeouts::TIMEOUT_OPTIONS;
+pub(super) use self::socket_timeouts::{NEW_TIMEOUT_OPTIONS, TIMEOUT_OPTIONS};
 pub(super) use self::stub::is_stub_call;
 pub(super) use self::timestamps::{TIMESTAMP_OPTIONS, TIMESTAMP_REQUESTS};
 use self::tracee::{Registers, Tracee};
@@ -94,7 +94,7 @@ const MAX_PIPELINE_LENGTH: usize = 3;
 struct Shared<'a> {
     parameters: &'a SealParameters,
     is_serial: bool,
-    is_version_2: bool,
+    features: SandboxFeatures,
     mounts: SupervisorMounts,
     file_clock: FileClock,
     writes: WriteHistory,
@@ -142,15 +142,18 @@ impl<'a> Supervisor<'a> {
             processor::restrict_to_one_cpu(shell_pid)?;
         }
         let process = Rc::new(RefCell::new(Process::new(shell.0)));
-        let is_version_2 = request.profile.is_version_2();
-        process.borrow_mut().clock.is_version_2 = is_version_2;
+        let features = request.profile.get_features();
+        process
+            .borrow_mut()
+            .clock
+            .detects_stalls_between_short_waits = features.detects_stalls_between_short_waits;
         let task = Task::new(process, RandomStream::from_seed(parameters.seed));
         let shared = Shared {
             parameters,
             is_serial,
-            is_version_2,
+            features,
             listings: DirectoryListings::default(),
-            file_clock: FileClock::new(parameters.epoch, &mounts.procfs, is_version_2)?,
+            file_clock: FileClock::new(parameters.epoch, &mounts.procfs, features.pins_file_times)?,
             mounts,
             writes: WriteHistory::default(),
             has_socket_timestamps: false,
@@ -159,7 +162,7 @@ impl<'a> Supervisor<'a> {
             has_moved_lower_directory: false,
             own_kills: OwnKills::default(),
             call_results: CallResults::default(),
-            restarts: Restarts::new(&request.profile),
+            restarts: Restarts::new(features),
             directories: DirectorySnapshots::default(),
             call_sites: CallSiteCache::default(),
             random_stream_token: Arc::default(),
@@ -231,7 +234,7 @@ impl<'a> Supervisor<'a> {
 
     /// Queues every available status. `waitid` prefers newer tasks, which on one CPU starve the others.
     fn collect_statuses(&mut self) {
-        if !self.shared.is_version_2 {
+        if self.shared.features.has_fair_stop_order {
             // The error is ECHILD, after the last task has exited.
             while let Ok(Some(event)) = self.shared.own_kills.poll_task() {
                 self.shared.deferred_statuses.push_back(event);
@@ -283,7 +286,7 @@ impl<'a> Supervisor<'a> {
         })? {
             return Ok(());
         }
-        let has_fault_mask = self.shared.is_serial && !self.shared.is_version_2;
+        let has_fault_mask = self.shared.is_serial && self.shared.features.preserves_fault_mask;
         if has_fault_mask && task.fault_mask.handle_stop(tracee, status)? {
             return Ok(());
         }

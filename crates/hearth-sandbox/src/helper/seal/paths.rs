@@ -14,10 +14,10 @@ impl Call<'_, '_> {
         let path = self
             .tracee
             .read_path(process_id, directory as i32, address)?;
-        if self.shared.is_version_2 {
-            Some(path)
-        } else {
+        if self.shared.features.resolves_opened_paths {
             self.expand_self_link(&path).or(Some(path))
+        } else {
+            Some(path)
         }
     }
 

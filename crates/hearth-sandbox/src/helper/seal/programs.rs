@@ -4,6 +4,7 @@ use std::cell::OnceCell;
 use std::fs::File;
 use std::io::Read;
 
+use hearth_core::SandboxFeatures;
 use rustix::fs::{Mode, OFlags};
 
 use super::go_symbols::GoSymbolSection;
@@ -24,6 +25,7 @@ pub(super) struct Program {
     pub is_shell: bool,
     /// The environment announces a job server, as those of `make -j` and Cargo do.
     pub is_parallel_job: bool,
+    pub features: SandboxFeatures,
     pub stub_variant: StubVariant,
     is_go: OnceCell<bool>,
     go_symbols: OnceCell<Option<GoSymbolSection>>,
@@ -36,6 +38,7 @@ impl Program {
         path: Vec<u8>,
         entry_address: u64,
         environment: &[&[u8]],
+        features: SandboxFeatures,
         stub_variant: StubVariant,
     ) -> Self {
         let name = path.rsplit(|byte| *byte == b'/').next().unwrap_or_default();
@@ -43,6 +46,7 @@ impl Program {
             entry_address,
             is_shell: SHELLS.iter().any(|shell| shell.as_bytes() == name),
             is_parallel_job: environment.iter().copied().any(announces_parallel_jobs),
+            features,
             stub_variant,
             path,
             ..Self::default()
@@ -71,9 +75,12 @@ impl Program {
     }
 
     pub(super) fn get_go_symbols(&self) -> Option<&GoSymbolSection> {
-        let find_symbols = || match self.stub_variant {
-            StubVariant::Version2 => None,
-            _ => GoSymbolSection::find_in_file(&self.open_executable()?),
+        let find_symbols = || {
+            let executable = self
+                .features
+                .counts_go_timers
+                .then(|| self.open_executable())??;
+            GoSymbolSection::find_in_file(&executable, self.features)
         };
         self.go_symbols.get_or_init(find_symbols).as_ref()
     }

@@ -27,7 +27,8 @@ impl Call<'_, '_> {
             libc::SYS_socket,
             &[libc::AF_UNIX as u64, socket_type as u64, 0],
         );
-        let is_drained = flags & libc::O_ACCMODE != libc::O_RDONLY && !self.shared.is_version_2;
+        let is_drained =
+            flags & libc::O_ACCMODE != libc::O_RDONLY && self.shared.features.emulates_random_calls;
         Disposition::RunUntilExit(Completion::ConnectRandomStream { is_drained })
     }
 

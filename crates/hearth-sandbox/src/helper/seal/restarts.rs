@@ -10,7 +10,7 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::time::{Duration, Instant};
 
-use hearth_core::SandboxProfile;
+use hearth_core::SandboxFeatures;
 use libc::c_long;
 use rustix::time::Timespec;
 
@@ -73,13 +73,18 @@ struct Restart {
 
 impl Restart {
     /// Returns the time at which the tracer must end the call.
-    fn get_interruption_time(&self) -> Option<Instant> {
-        Some(self.deadline.filter(|_| self.phase == Phase::Running)?.time)
+    fn get_interruption_time(&self, features: SandboxFeatures) -> Option<Instant> {
+        let deadline = self.deadline.filter(|_| self.phase == Phase::Running)?;
+        // Only `TimedCalls` shows when progress has renewed a timeout.
+        let is_known = features.times_all_socket_calls
+            || !deadline.timeout.is_renewed_by_progress
+            || self.registers.rax == INTERRUPTED_RESULT;
+        is_known.then_some(deadline.time)
     }
 }
 
 pub(super) struct Restarts {
-    is_enabled: bool,
+    features: SandboxFeatures,
     calls: HashMap<Tracee, Restart>,
     /// The threads whose latest call is a receive that is complete, whatever its length.
     completed_receives: HashSet<Tracee>,
@@ -88,9 +93,9 @@ pub(super) struct Restarts {
 }
 
 impl Restarts {
-    pub(super) fn new(profile: &SandboxProfile) -> Self {
+    pub(super) fn new(features: SandboxFeatures) -> Self {
         Self {
-            is_enabled: !profile.is_version_2(),
+            features,
             calls: HashMap::new(),
             completed_receives: HashSet::new(),
             signal_targets: SignalTargets::default(),
@@ -109,7 +114,7 @@ impl Restarts {
     pub(super) fn interrupt_expired_calls(&mut self) -> Option<Timespec> {
         let timeouts = self.calls.iter().filter_map(|(tracee, call)| {
             let timeout = call
-                .get_interruption_time()?
+                .get_interruption_time(self.features)?
                 .checked_duration_since(Instant::now());
             if timeout.is_none() {
                 // This fails only if the thread was killed, and then its exit status follows.
@@ -131,7 +136,7 @@ impl Restarts {
             // Another thread may have taken over the id.
             self.remove_thread(tracee);
         }
-        if self.is_enabled
+        if self.features.restores_signal_rules
             && libc::WSTOPSIG(status) == SYSCALL_STOP_SIGNAL
             && tracee.is_at_call_exit()?
         {
@@ -152,8 +157,10 @@ impl Restarts {
         if is_socket_ready {
             result = 0;
         }
+        let is_exact = self.features.continues_transfers_exactly;
         let is_remainder = call.registers.rax != INTERRUPTED_RESULT;
-        call.has_spurious_pipe_signal = is_remainder
+        call.has_spurious_pipe_signal = is_exact
+            && is_remainder
             && (call.registers.orig_rax as c_long, result)
                 == (libc::SYS_sendfile, -libc::EPIPE as u64);
         // A repeated `connect` fails with EALREADY where the first fails with EINPROGRESS.
@@ -164,7 +171,7 @@ impl Restarts {
             result = -deadline.timeout.expiry_error as u64;
         }
         let is_interrupted = call
-            .get_interruption_time()
+            .get_interruption_time(self.features)
             .is_some_and(|time| time <= Instant::now());
         if let Some(deadline) = &mut call.deadline
             && deadline.timeout.is_renewed_by_progress
@@ -181,7 +188,10 @@ impl Restarts {
         call.registers.rax = match call.registers.rax {
             INTERRUPTED_RESULT => result,
             // The reset has arrived just after `select_next_step`, and no later call can report it.
-            _ if result == -libc::ECONNRESET as u64 && is_tcp_send(tracee, &call.registers) => {
+            _ if is_exact
+                && result == -libc::ECONNRESET as u64
+                && is_tcp_send(tracee, &call.registers) =>
+            {
                 result
             }
             written_bytes => written_bytes + (result as i64).max(0) as u64,
@@ -193,7 +203,7 @@ impl Restarts {
                     || result == INTERRUPTED_RESULT
                     || RESTART_RESULTS.contains(&(result as i64)))
                     && has_transferred_data(tracee, &call.registers)
-                    && is_transfer_interrupted(tracee, &call.registers))
+                    && is_transfer_interrupted(tracee, &call.registers, self.features))
         {
             call.buffer_end = Some(call.registers.rax);
         }
@@ -265,7 +275,7 @@ impl Restarts {
             && call.has_spurious_pipe_signal
         {
             call.has_spurious_pipe_signal = false;
-        } else if event == 0 && self.is_enabled {
+        } else if event == 0 && self.features.restores_signal_rules {
             let is_forwarded = self
                 .signal_targets
                 .forward_signal(tracee, &self.timed_calls)?;
@@ -298,10 +308,13 @@ impl Restarts {
         tracee: Tracee,
         measure_wait: impl FnOnce(c_long) -> Duration,
     ) -> io::Result<bool> {
+        let features = self.features;
         let is_interrupted = |registers: &Registers| {
-            registers.rax == INTERRUPTED_RESULT || is_transfer_interrupted(tracee, registers)
+            registers.rax == INTERRUPTED_RESULT
+                || is_transfer_interrupted(tracee, registers, features)
         };
-        Ok(self.is_enabled && self.rewind_call_if(tracee, is_interrupted, measure_wait)?)
+        Ok(self.features.restores_signal_rules
+            && self.rewind_call_if(tracee, is_interrupted, measure_wait)?)
     }
 
     /// Repeats the thread's call if it can have ended early and `is_spurious` holds for its registers.
@@ -336,12 +349,14 @@ impl Restarts {
         };
         let deadline = match previous {
             Some(call) => call.deadline,
-            None => match read_timeout(tracee, &registers) {
+            None => match read_timeout(tracee, &registers, self.features) {
                 None if !has_data => return Ok(false),
                 timeout => timeout.flatten().map(compute_deadline),
             },
         };
-        let is_final = has_data && has_expired(&self.timed_calls, tracee, &registers, deadline);
+        let is_final = has_data
+            && (previous.is_some() || self.features.times_all_socket_calls)
+            && has_expired(&self.timed_calls, tracee, &registers, deadline);
         Ok(!is_final && self.repeat_call(tracee, registers, deadline)?)
     }
 
@@ -362,7 +377,7 @@ impl Restarts {
         let buffer_end =
             (remainder.orig_rax != registers.orig_rax).then(|| registers.rax + remainder.rdx);
         let mut poll_call = None;
-        if registers.rax != INTERRUPTED_RESULT {
+        if self.features.continues_transfers_exactly && registers.rax != INTERRUPTED_RESULT {
             suppress_pipe_signal(tracee, &mut remainder);
             poll_call = match select_next_step(tracee, &registers) {
                 NextStep::Return => return Ok(false),
@@ -401,12 +416,17 @@ fn has_expired(
 
 /// Returns whether the transfer in `registers` is incomplete, and only a signal or its timeout can have
 /// ended it.
-fn is_transfer_interrupted(tracee: Tracee, registers: &Registers) -> bool {
+fn is_transfer_interrupted(
+    tracee: Tracee,
+    registers: &Registers,
+    features: SandboxFeatures,
+) -> bool {
     get_message_flags(registers) & libc::MSG_DONTWAIT == 0
         && skip_transferred_bytes(tracee, &mut { *registers })
         && (is_endless_read(tracee, registers)
             || is_blocking_stream(tracee, registers.rdi)
             || is_file_copy(tracee, registers))
+        && (features.times_all_socket_calls || read_timeout(tracee, registers, features).is_none())
 }
 
 /// Returns whether the call in `registers` has received data from a socket.
@@ -432,7 +452,11 @@ pub(super) fn is_signal_ignored(tracee: Tracee, signal: i32) -> bool {
 }
 
 /// Returns the optional timeout of the call in `registers`, or `None` if the call is no wait.
-fn read_timeout(tracee: Tracee, registers: &Registers) -> Option<Option<CallTimeout>> {
+fn read_timeout(
+    tracee: Tracee,
+    registers: &Registers,
+    features: SandboxFeatures,
+) -> Option<Option<CallTimeout>> {
     let read_duration = |address| {
         let [seconds, nanoseconds] = tracee.read_words(address)?;
         decode_time(seconds, nanoseconds, 1).map(Duration::from_nanos)
@@ -445,7 +469,7 @@ fn read_timeout(tracee: Tracee, registers: &Registers) -> Option<Option<CallTime
         libc::SYS_semop => return Some(None),
         libc::SYS_rt_sigtimedwait => (read_duration(registers.rdx), libc::EAGAIN),
         libc::SYS_semtimedop => (read_duration(registers.r10), libc::EAGAIN),
-        _ => return read_socket_timeout(tracee, registers).map(Some),
+        _ => return read_socket_timeout(tracee, registers, features).map(Some),
     };
     Some(duration.map(|duration| CallTimeout {
         duration,

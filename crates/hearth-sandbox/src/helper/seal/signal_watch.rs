@@ -10,7 +10,7 @@ use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
-use hearth_core::SandboxProfile;
+use hearth_core::{SandboxFeatures, SandboxProfile};
 use libc::{c_long, seccomp_notif};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::Pid;
@@ -78,7 +78,7 @@ pub(in crate::helper) struct SignalWatch {
     child_signals: OwnedFd,
     own_kills: OwnKills,
     restarts: Restarts,
-    is_version_2: bool,
+    features: SandboxFeatures,
     /// Version 2 stops none of their calls: a thread that leaves a stop dequeues the signals of others.
     threaded_processes: HashSet<Tracee>,
     has_socket_timeouts: bool,
@@ -112,8 +112,8 @@ impl SignalWatch {
             listener: listener.context("take the seccomp listener")?,
             child_signals,
             own_kills: OwnKills::default(),
-            restarts: Restarts::new(profile),
-            is_version_2: profile.is_version_2(),
+            restarts: Restarts::new(profile.get_features()),
+            features: profile.get_features(),
             threaded_processes: HashSet::new(),
             has_socket_timeouts: false,
             call_results: CallResults::default(),
@@ -235,7 +235,7 @@ impl SignalWatch {
     }
 
     fn is_tracing_calls(&self, tracee: Tracee) -> bool {
-        !self.is_version_2
+        self.features.restores_signal_rules
             || self.processes.contains(&tracee) && !self.threaded_processes.contains(&tracee)
     }
 
@@ -360,9 +360,10 @@ impl SignalWatch {
     fn handle_call_entry(&mut self, tracee: Tracee) -> io::Result<()> {
         self.call_start_times.insert(tracee, Instant::now());
         let mut registers = tracee.get_registers()?;
-        self.has_socket_timeouts |= !self.is_version_2 && sets_socket_timeout(&registers);
+        self.has_socket_timeouts |=
+            self.features.times_all_socket_calls && sets_socket_timeout(&registers);
         if self.has_socket_timeouts
-            && let Some(timeout) = read_socket_timeout(tracee, &registers)
+            && let Some(timeout) = read_socket_timeout(tracee, &registers, self.features)
         {
             self.restarts
                 .timed_calls
@@ -380,7 +381,8 @@ impl SignalWatch {
                 registers.rdx,
             );
         } else if add_signal_buffer(&mut registers)
-            || !self.is_version_2 && convert_receive(tracee, &mut registers).is_some()
+            || self.features.restores_signal_rules
+                && convert_receive(tracee, &mut registers).is_some()
         {
             tracee.set_registers(&registers)?;
         }

@@ -4,6 +4,7 @@
 //! each descriptor for it. A process that creates a `signalfd` gets a further seccomp filter, which its
 //! descendants inherit.
 
+use hearth_core::SandboxFeatures;
 use libc::{BPF_JEQ, c_long};
 use rustix::fs::{OFlags, fcntl_getfl};
 use rustix::net::AddressFamily;
@@ -14,13 +15,27 @@ use super::restarts::CallTimeout;
 use super::tracee::{Registers, Tracee};
 use crate::helper::filter::{ALLOW, NUMBER, encode_instruction, jump_if, load_word, return_action};
 
-/// The last two are `SO_RCVTIMEO_NEW` and `SO_SNDTIMEO_NEW`.
-pub(in crate::helper) const TIMEOUT_OPTIONS: [i32; 4] =
-    [libc::SO_RCVTIMEO, libc::SO_SNDTIMEO, 66, 67];
+pub(in crate::helper) const TIMEOUT_OPTIONS: [i32; 2] = [libc::SO_RCVTIMEO, libc::SO_SNDTIMEO];
+/// `SO_RCVTIMEO_NEW` and `SO_SNDTIMEO_NEW`.
+pub(in crate::helper) const NEW_TIMEOUT_OPTIONS: [i32; 2] = [66, 67];
+const READ_CALLS: [c_long; 2] = [libc::SYS_read, libc::SYS_readv];
+/// Without `times_all_socket_calls`, the further filter also traps these, in a process that sets a timeout.
+const SOCKET_CALLS: [c_long; 4] = [
+    libc::SYS_accept,
+    libc::SYS_accept4,
+    libc::SYS_connect,
+    libc::SYS_recvfrom,
+];
+
+pub(super) fn is_timeout_option(option: u64) -> bool {
+    [TIMEOUT_OPTIONS, NEW_TIMEOUT_OPTIONS]
+        .as_flattened()
+        .contains(&(option as i32))
+}
 
 pub(super) fn sets_socket_timeout(registers: &Registers) -> bool {
     (registers.orig_rax as c_long, registers.rsi as i32) == (libc::SYS_setsockopt, libc::SOL_SOCKET)
-        && TIMEOUT_OPTIONS.contains(&(registers.rdx as i32))
+        && is_timeout_option(registers.rdx)
 }
 
 pub(super) fn get_message_flags(registers: &Registers) -> i32 {
@@ -34,10 +49,22 @@ pub(super) fn get_message_flags(registers: &Registers) -> i32 {
 }
 
 /// Returns `None` unless the call in `registers` can block on a socket that has a timeout.
-pub(super) fn read_socket_timeout(tracee: Tracee, registers: &Registers) -> Option<CallTimeout> {
+pub(super) fn read_socket_timeout(
+    tracee: Tracee,
+    registers: &Registers,
+    features: SandboxFeatures,
+) -> Option<CallTimeout> {
     let read_option =
         |descriptor, direction| read_timeout_option(tracee, registers, descriptor, direction);
     match registers.orig_rax as c_long {
+        libc::SYS_preadv2 | libc::SYS_pwritev2 | libc::SYS_sendmmsg | libc::SYS_splice
+            if !features.times_all_socket_calls =>
+        {
+            None
+        }
+        libc::SYS_sendfile if !features.times_all_socket_calls => {
+            read_option(registers.rdi, Timeout::Send)
+        }
         libc::SYS_accept
         | libc::SYS_accept4
         | libc::SYS_read
@@ -94,7 +121,10 @@ impl Call<'_, '_> {
             return None;
         }
         let mut filter = vec![load_word(NUMBER)];
-        for call in [libc::SYS_read, libc::SYS_readv] {
+        let socket_calls = SOCKET_CALLS
+            .into_iter()
+            .filter(|_| !self.shared.features.times_all_socket_calls);
+        for call in READ_CALLS.into_iter().chain(socket_calls) {
             filter.extend([
                 jump_if(BPF_JEQ, call as u32, 0, 1),
                 return_action(libc::SECCOMP_RET_TRACE),

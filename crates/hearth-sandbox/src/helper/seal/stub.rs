@@ -12,6 +12,7 @@ use std::mem::offset_of;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use hearth_core::SandboxFeatures;
 use libc::c_long;
 
 use super::clock::READ_DURATION;
@@ -25,7 +26,7 @@ pub(super) const SECTOR_BYTES: u64 = 512;
 const PRIVATE_ADDRESS: u64 = 0x7800_0000;
 /// Below the address at which linkers put an executable. Only the first page of `SharedData` follows
 /// here, and the kernel chooses the address of the whole.
-const RELOCATED_PRIVATE_ADDRESS: u64 = 0x10_0000;
+pub(super) const RELOCATED_PRIVATE_ADDRESS: u64 = 0x10_0000;
 pub(super) const LOW_TRAMPOLINES_OFFSET: u64 = PAGE_BYTES;
 const SHARED_OFFSET: u64 = 2 * PAGE_BYTES;
 pub(super) const DEFAULT_REGIONS: Range<u64> =
@@ -227,13 +228,13 @@ pub(super) fn get_output_descriptor_index(call: c_long) -> Option<usize> {
     }
 }
 
+pub(super) fn is_file_call(call: c_long) -> bool {
+    classify_call(call).is_some_and(|class| class != CallClass::RuntimeWait)
+}
+
 /// Returns whether every program must make `call` through the stub.
-pub(in crate::helper) fn is_stub_call(call: c_long, is_version_2: bool) -> bool {
-    match classify_call(call) {
-        None | Some(CallClass::RuntimeWait) => false,
-        Some(CallClass::Read) => !is_version_2,
-        Some(_) => true,
-    }
+pub(in crate::helper) fn is_stub_call(call: c_long, features: SandboxFeatures) -> bool {
+    is_file_call(call) && (features.has_read_stub || classify_call(call) != Some(CallClass::Read))
 }
 
 const fn get_shared_offset(offset: usize) -> u64 {
@@ -274,6 +275,8 @@ macro_rules! assemble_stub {
             read = const libc::SYS_read,
             readv = const libc::SYS_readv,
             splice = const libc::SYS_splice,
+            write = const libc::SYS_write,
+            writev = const libc::SYS_writev,
             lseek = const libc::SYS_lseek,
             getsockopt = const libc::SYS_getsockopt,
             receive_timeout = const libc::SO_RCVTIMEO,
@@ -374,32 +377,52 @@ macro_rules! assemble_stub {
     };
 }
 
-assemble_stub!(2, 2, PRIVATE_ADDRESS, get_version_2_image);
-assemble_stub!(3, 3, PRIVATE_ADDRESS, get_version_3_image);
-assemble_stub!(0, 3, RELOCATED_PRIVATE_ADDRESS, get_relocated_image);
+assemble_stub!(20, 2, PRIVATE_ADDRESS, get_version_2_image);
+assemble_stub!(30, 3, PRIVATE_ADDRESS, get_version_3_image);
+assemble_stub!(
+    31,
+    3,
+    RELOCATED_PRIVATE_ADDRESS,
+    get_relocated_version_3_image
+);
+assemble_stub!(40, 4, PRIVATE_ADDRESS, get_version_4_image);
+assemble_stub!(
+    41,
+    4,
+    RELOCATED_PRIVATE_ADDRESS,
+    get_relocated_version_4_image
+);
 
 #[derive(Clone, Copy, Default)]
-pub(super) enum StubVariant {
-    Version2,
-    #[default]
-    Version3,
-    /// Version 3 for a program that is loaded over [`DEFAULT_REGIONS`].
-    Relocated,
+pub(super) struct StubVariant {
+    features: SandboxFeatures,
+    is_relocated: bool,
 }
 
 impl StubVariant {
+    /// `has_conflict` returns whether the program is loaded over [`DEFAULT_REGIONS`].
+    pub(super) fn select(features: SandboxFeatures, has_conflict: impl FnOnce() -> bool) -> Self {
+        Self {
+            features,
+            is_relocated: features.has_read_stub && has_conflict(),
+        }
+    }
+
     pub(super) fn get_image(self) -> StubImage {
-        match self {
-            Self::Version2 => get_version_2_image(),
-            Self::Version3 => get_version_3_image(),
-            Self::Relocated => get_relocated_image(),
+        match (self.features.has_checking_stub, self.is_relocated) {
+            _ if !self.features.has_read_stub => get_version_2_image(),
+            (false, false) => get_version_3_image(),
+            (false, true) => get_relocated_version_3_image(),
+            (true, false) => get_version_4_image(),
+            (true, true) => get_relocated_version_4_image(),
         }
     }
 
     pub(super) fn get_private_address(self) -> u64 {
-        match self {
-            Self::Version2 | Self::Version3 => PRIVATE_ADDRESS,
-            Self::Relocated => RELOCATED_PRIVATE_ADDRESS,
+        if self.is_relocated {
+            RELOCATED_PRIVATE_ADDRESS
+        } else {
+            PRIVATE_ADDRESS
         }
     }
 }

@@ -313,7 +313,7 @@ hearth_stub_{image}_bootstrap:
 .endif
     syscall
     hearth_check_mapping {einval}
-.if {version} >= 3
+.if {version} >= 4
     test ebx, ebx
     jz 2f
     mov [{has_own_filter}], bl
@@ -425,10 +425,16 @@ hearth_stub_{image}_entry:
     cmp rax, {call_count}
     jae .L{image}_hearth_unmarked_call
     movzx ecx, byte ptr [{call_classes} + rax]
-.if {version} >= 3
+.if {version} >= 4
     mov r11d, {receive_timeout}
     cmp ecx, {class_read}
     je .L{image}_hearth_run_transfer
+.elseif {version} == 3
+    cmp ecx, {class_read}
+    jne 2f
+    hearth_marked_syscall
+    jmp .L{image}_hearth_check_space
+2:
 .endif
     cmp ecx, {class_stat_at}
     je .L{image}_hearth_stat_at
@@ -523,7 +529,7 @@ hearth_stub_{image}_entry:
 .L{image}_hearth_announce_write:
     hearth_notify_about_call {event_write}
 .L{image}_hearth_run_write:
-.if {version} >= 3
+.if {version} >= 4
     mov r11d, {send_timeout}
 .L{image}_hearth_run_transfer:                  // the supervisor times a call on a socket that has the option r11d
     mov eax, [rsp]
@@ -545,7 +551,7 @@ hearth_stub_{image}_entry:
 .endif
 .L{image}_hearth_run_marked_call:
     hearth_marked_syscall
-.if {version} >= 3
+.if {version} >= 4
     // A disk error, or a signal that another thread has dequeued, ends the call without a stop.
     cmp byte ptr [{has_own_filter}], 0
     jne .L{image}_hearth_check_space
@@ -613,6 +619,37 @@ hearth_stub_{image}_entry:
 6:
     mov ecx, [rsp - 64]
     hearth_report_result
+.elseif {version} == 3
+    // A signal that another thread has dequeued ends the call without a stop, so the stub reports that.
+    jrcxz .L{image}_hearth_check_space  // the supervisor clears rcx if this thread has seen a signal
+    cmp eax, -{eintr}
+    je 4f
+    test eax, eax
+    jle .L{image}_hearth_check_space
+    mov ecx, [rsp]
+    mov r11, rdx                        // the requested length
+    cmp ecx, {write}
+    je 3f
+    mov r11, r10
+    cmp ecx, {sendfile}
+    je 3f
+    cmp ecx, {writev}
+    jne .L{image}_hearth_check_space
+    xor r11d, r11d
+    imul ecx, edx, 16
+2:
+    add r11, [rsi + rcx - 8]
+    sub ecx, 16
+    jnz 2b
+3:
+    cmp rax, r11
+    je .L{image}_hearth_check_space
+4:
+    shl rax, 32
+    mov r9d, [rsp]
+    lea r9, [r9 + rax + ({event_short_write} << 16)]
+    mov eax, {notification_call}
+    syscall                             // returns the result of the whole call
 .endif
 .L{image}_hearth_check_space:
     cmp rax, -{enospc}
@@ -623,7 +660,7 @@ hearth_stub_{image}_entry:
     hearth_notify_about_call {event_no_space}
     mov rax, -{enospc}                  // the supervisor returns only for "/dev/full"
 .L{image}_hearth_return:
-.if {version} >= 3
+.if {version} >= 4
     hearth_record_missing_path
     cmp dword ptr [rsp], {chdir}        // the recorded paths can be relative
     jne 2f
@@ -636,6 +673,8 @@ hearth_stub_{image}_entry:
     mov ecx, {event_final_result} << 16
     hearth_report_result
 2:
+.endif
+.if {version} >= 3
     cmp rax, -{disk_error_0}
     je 2f
     cmp rax, -{disk_error_1}

@@ -22,7 +22,7 @@ impl Call<'_, '_> {
         let flags = self.get_arguments()[path_index + 1] as i32;
         let mut is_procfs_entry = path.starts_with(b"/proc/");
         let is_random_device;
-        if self.shared.is_version_2 {
+        if !self.shared.features.resolves_opened_paths {
             is_random_device = !is_procfs_entry && matches!(name, b"random" | b"urandom");
         } else {
             let arguments = self.get_arguments();

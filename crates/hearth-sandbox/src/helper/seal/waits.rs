@@ -237,7 +237,10 @@ impl Call<'_, '_> {
             .interruption_time
             .take()
             .and_then(|_| self.task.waits.find_interrupted_wait(self.number));
-        let socket_timeout = (!self.shared.is_version_2)
+        let socket_timeout = self
+            .shared
+            .features
+            .counts_socket_timeouts
             .then(|| self.read_socket_timeout())
             .flatten();
         let (is_sleep, is_absolute, expiry_error) = match self.number {
@@ -313,7 +316,7 @@ impl Call<'_, '_> {
         if RESTART_RESULTS.contains(&result) || result == -i64::from(libc::EINTR) {
             waits.interrupted_wait = Some(wait);
             let time = wait.start.own_time + wait.duration.min(real_duration);
-            if self.shared.is_version_2 {
+            if !self.shared.features.restores_signal_rules {
                 waits.advance_end_time(&mut process, time);
             } else if !wait.is_socket_call {
                 // A program repeats a socket call with the whole timeout, and expects no sum.
@@ -438,7 +441,7 @@ impl Call<'_, '_> {
         }
         // A program that rounds its readings computes an equal deadline from a later one.
         let is_renewed = is_repeated
-            && !self.shared.is_version_2
+            && self.shared.features.renews_repeated_deadlines
             && waits.translation_time != start_time
             && deadline.is_multiple_of(MILLISECOND);
         if !is_repeated || is_renewed {
