@@ -104,7 +104,8 @@ pub fn quote_shell_word(text: &OsStr) -> Vec<u8> {
     [b"'", &parts.join(&b"'\\''"[..])[..], b"'"].concat()
 }
 
-/// Makes each of `names` in `directory` a hard link to one new script, replacing it atomically.
+/// Replaces each of `names` in `directory` atomically with `script`. They are hard links to as few
+/// files as the file system allows.
 pub(crate) fn write_launchers(
     directory: &Path,
     names: &[OsString],
@@ -116,22 +117,30 @@ pub(crate) fn write_launchers(
     let [original, link] = [".launcher", ".link"].map(|name| directory.with_file_name(name));
     remove_tree(&original)?;
     remove_tree(&link)?;
-    let mut options = fs_err::OpenOptions::new();
-    let mut file = options
+    for name in names {
+        let path = directory.join(name);
+        if !original.exists() {
+            write_script(&original, script)?;
+        }
+        match std::fs::hard_link(&original, &link) {
+            Ok(()) => fs_err::rename(&link, path)?,
+            // The file has reached the limit of links, or the file system has none.
+            Err(_) => fs_err::rename(&original, path)?,
+        }
+    }
+    remove_tree(&original)?;
+    sync_directory(directory)
+}
+
+/// Closes the file, because a script that is open for writing cannot be executed.
+fn write_script(path: &Path, script: &[u8]) -> io::Result<()> {
+    let mut file = fs_err::OpenOptions::new()
         .write(true)
         .create_new(true)
         .mode(0o555)
-        .open(&original)?;
+        .open(path)?;
     file.write_all(script)?;
-    file.sync_all()?;
-    // A script that is open for writing cannot be executed.
-    drop(file);
-    for name in names {
-        fs_err::hard_link(&original, &link)?;
-        fs_err::rename(&link, directory.join(name))?;
-    }
-    fs_err::remove_file(&original)?;
-    sync_directory(directory)
+    file.sync_all()
 }
 
 #[cfg(test)]

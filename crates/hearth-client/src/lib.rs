@@ -28,6 +28,7 @@ mod report;
 mod restore;
 mod settings;
 mod share;
+mod staging;
 mod state;
 mod store;
 mod sync;

@@ -8,7 +8,9 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use hearth_core::PackageName;
-use hearth_io::fs::{create_directory, ignore_not_found, replace_symlink, sync_directory};
+use hearth_io::fs::{
+    create_directory, ignore_not_found, replace_symlink, sync_directory, try_lock_file,
+};
 use hearth_io::remove_tree;
 use serde::{Deserialize, Serialize};
 
@@ -160,6 +162,8 @@ impl Profile {
     }
 
     pub fn read_current(&self) -> Result<Generation, ClientError> {
+        // Opening the directory makes an NFS client discard entries that another machine has replaced.
+        let _ = std::fs::File::open(&self.directory);
         let link = self.get_current_path();
         let Some(target) = ignore_not_found(fs_err::read_link(&link))? else {
             return Ok(Generation::default());
@@ -304,15 +308,15 @@ impl Profile {
     /// Durably deletes a generation, unless it is pinned. Returns whether it did.
     pub(crate) fn remove_generation(&self, _: &StoreWriter, number: u64) -> io::Result<bool> {
         let path = self.get_generation_path(number);
-        let file = ignore_not_found(fs_err::File::open(path.join(MANIFEST_FILE_NAME)))?;
-        match file.as_ref().map(|file| file.file().try_lock()) {
-            Some(Err(std::fs::TryLockError::WouldBlock)) => return Ok(false),
-            Some(Err(std::fs::TryLockError::Error(error))) => return Err(error),
-            Some(Ok(())) | None => {}
-        }
+        let lock = match try_lock_file(&path.join(MANIFEST_FILE_NAME)) {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => return Ok(false),
+            result => ignore_not_found(result)?,
+        };
         let temporary = self.directory.join(TEMPORARY_NAME);
         remove_tree(&temporary)?;
         move_or_remove(&path, &temporary)?;
+        // NFS cannot remove a directory with an open file.
+        drop(lock);
         sync_directory(&self.directory)?;
         remove_tree(&temporary)?;
         Ok(true)

@@ -27,10 +27,10 @@ use crate::flush::{is_syncfs_short, sync_trees};
 use crate::removal::{
     is_tombstone, list_live_names, move_or_remove, remove_tombstone, remove_tombstones,
 };
+use crate::staging::StagingDirectory;
 use crate::{Manifest, TreeId};
 
 const WRITEBACK_INTERVAL: Duration = Duration::from_millis(50);
-const STAGING_DIRECTORY_NAME: &str = "staging";
 
 /// Read access to a store. It needs no lock, because a named tree never changes.
 #[derive(Debug, Clone)]
@@ -104,12 +104,11 @@ impl Store {
             }
             result => result,
         }?;
-        let staging_path = self.data_directory.join(STAGING_DIRECTORY_NAME);
         create_directory(&self.get_directory())?;
-        fs_err::create_dir_all(&staging_path)?;
         Ok(StoreWriter {
             store: self.clone(),
-            staging: fs_err::File::open(staging_path)?,
+            store_file: fs_err::File::open(self.get_directory())?,
+            staging: StagingDirectory::acquire(&self.data_directory)?,
             _lock: lock,
         })
     }
@@ -137,13 +136,15 @@ pub(crate) struct StoreWriter {
     store: Store,
     /// Opened before any write. `syncfs` reports each writeback error since a descriptor was
     /// opened, but tells a later descriptor only of errors that nobody else has seen.
-    staging: fs_err::File,
+    store_file: fs_err::File,
+    /// Dropped before the lock.
+    staging: StagingDirectory,
     _lock: DirectoryLock,
 }
 
 impl StoreWriter {
     pub(crate) fn get_staging_directory(&self) -> PathBuf {
-        self.store.data_directory.join(STAGING_DIRECTORY_NAME)
+        self.staging.get_path().to_owned()
     }
 
     pub(crate) fn get_staging_path(&self, id: impl Into<TreeId>) -> PathBuf {
@@ -228,7 +229,7 @@ impl StoreWriter {
     pub(crate) fn sync_staged(&self, ids: &[TreeId], total_bytes: u64) -> io::Result<()> {
         let paths = ids.iter().map(|id| self.get_staging_path(*id));
         // The usual cause of a failure is a full disk, which needs the space.
-        sync_trees(paths, total_bytes, &self.staging).inspect_err(|_| drop(self.clear_staging()))
+        sync_trees(paths, total_bytes, &self.store_file).inspect_err(|_| drop(self.clear_staging()))
     }
 
     /// Moves trees that [`Self::sync_staged`] has flushed into the store, durably.

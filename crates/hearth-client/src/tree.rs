@@ -5,7 +5,7 @@ use std::path::Path;
 use std::{fmt, io};
 
 use hearth_core::{BlobId, hash_in_domain};
-use hearth_io::fs::ignore_not_found;
+use hearth_io::fs::{ignore_not_found, link_or_copy};
 
 use crate::Store;
 
@@ -80,7 +80,7 @@ impl Store {
                         .map_err(io::Error::other)?,
                 );
                 if !entry.file_type().is_dir() {
-                    fs_err::hard_link(entry.path(), path)?;
+                    link_or_copy(entry.path(), &path)?;
                     continue;
                 }
                 // A symlink of another part at this path makes `create_dir` fail, so none is followed.

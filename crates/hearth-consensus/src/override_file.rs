@@ -10,7 +10,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use hearth_io::fs::{TEMPORARY_PREFIX, ignore_not_found, write_atomic};
+use hearth_io::fs::{TEMPORARY_PREFIX, ignore_not_found, try_lock_file, write_atomic};
 use serde::{Deserialize, Serialize};
 
 const FILE_NAME: &str = "recovery-override.toml";
@@ -75,7 +75,7 @@ pub fn submit_recovery_override(
     }
 }
 
-fn acquire_writer_lock(directory: &Path) -> anyhow::Result<fs_err::File> {
+fn acquire_writer_lock(directory: &Path) -> anyhow::Result<File> {
     let path = directory.join(LOCK_FILE_NAME);
     match fs_err::File::create_new(&path) {
         // The next writer may be another user.
@@ -83,14 +83,12 @@ fn acquire_writer_lock(directory: &Path) -> anyhow::Result<fs_err::File> {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
         Err(error) => return Err(error.into()),
     }
-    let file = fs_err::File::open(path)?;
-    match file.file().try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => bail!(
+    match try_lock_file(&path) {
+        Err(error) if error.kind() == io::ErrorKind::ResourceBusy => bail!(
             "another declaration for {} is in progress, so nothing was declared",
             directory.display()
         ),
-        Err(TryLockError::Error(error)) => Err(error.into()),
+        result => Ok(result?),
     }
 }
 

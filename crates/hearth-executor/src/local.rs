@@ -11,7 +11,6 @@
 //! Several processes may share the directory. Nothing is synced, so a tree is hashed before use.
 
 use std::collections::{HashMap, HashSet};
-use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -20,7 +19,7 @@ use anyhow::Context as _;
 use hearth_api::scheduler::Task;
 use hearth_blob::{Tree, hash_path, unpack_nar};
 use hearth_core::{ActionId, BlobRef, Job, Level, OutputName, Outputs, PackageName};
-use hearth_io::fs::ignore_not_found;
+use hearth_io::fs::{DirectoryLock, ignore_not_found};
 use hearth_io::remove_tree;
 use hearth_sandbox::normalize_tree;
 use hearth_transfer::{Content, Destination, Fetcher};
@@ -50,7 +49,7 @@ pub struct LocalStore {
     directory: PathBuf,
     scratch_directory: PathBuf,
     derived: DerivedCache,
-    _scratch_lock: File,
+    scratch_lock: Option<DirectoryLock>,
     verified_trees: Mutex<HashMap<BlobRef, VerifiedTree>>,
     /// Keeps parallel builds from each copying the same toolchain.
     copy_lock: Mutex<()>,
@@ -73,12 +72,10 @@ impl LocalStore {
             fs_err::create_dir_all(directory.join(name))?;
         }
         // This lock keeps another process from removing a directory that is not locked yet.
-        let parent_lock = File::open(directory.join("scratch"))?;
-        parent_lock.lock()?;
+        let _parent_lock = DirectoryLock::acquire_blocking(&directory.join("scratch"))?;
         remove_unlocked_entries(&directory.join("scratch"))?;
         let scratch_directory = tempfile::tempdir_in(directory.join("scratch"))?.keep();
-        let scratch_lock = File::open(&scratch_directory)?;
-        scratch_lock.lock()?;
+        let scratch_lock = DirectoryLock::try_acquire(&scratch_directory)?;
         Ok(Self {
             derived: DerivedCache::open(
                 directory.join("derived"),
@@ -87,7 +84,7 @@ impl LocalStore {
             )?,
             directory,
             scratch_directory,
-            _scratch_lock: scratch_lock,
+            scratch_lock: Some(scratch_lock),
             verified_trees: Mutex::default(),
             copy_lock: Mutex::default(),
         })
@@ -393,7 +390,7 @@ impl LocalStore {
 fn remove_unlocked_entries(directory: &Path) -> io::Result<()> {
     for entry in fs_err::read_dir(directory)? {
         let path = entry?.path();
-        if File::open(&path).is_ok_and(|file| file.try_lock().is_ok()) {
+        if path.is_dir() && DirectoryLock::try_acquire(&path).is_ok() {
             remove_tree(&path)?;
         }
     }
@@ -402,6 +399,7 @@ fn remove_unlocked_entries(directory: &Path) -> io::Result<()> {
 
 impl Drop for LocalStore {
     fn drop(&mut self) {
+        self.scratch_lock = None;
         // The next process to open the store retries.
         let _ = remove_tree(&self.scratch_directory);
     }

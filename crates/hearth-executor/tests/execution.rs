@@ -517,6 +517,7 @@ fn builds_leave_no_temporary_files() {
         std::fs::read_dir(path)
             .unwrap()
             .map(|entry| entry.unwrap().path())
+            .filter(|path| !path.ends_with(hearth_io::fs::LOCK_FILE_NAME))
     };
     let scratch_directories = list_entries(&fixture.directory.path().join("store/scratch"));
     assert_eq!(

@@ -3,18 +3,19 @@
 //! After a failed fsync the kernel may have dropped the dirty pages, so callers must stop writing
 //! to that file instead of retrying.
 
-use std::fs::{Permissions, TryLockError};
+mod lock;
+
+use std::fs::Permissions;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use tempfile::NamedTempFile;
 
+pub use self::lock::{DirectoryLock, LOCK_FILE_NAME, try_lock_file};
+
 /// Name prefix of the temporary files that a crash can leave beside a destination.
 pub const TEMPORARY_PREFIX: &str = ".tmp-";
-const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
-const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const PUBLIC_MODE: u32 = 0o644;
 const SECRET_MODE: u32 = 0o600;
 /// Values of `f_type` in statfs(2).
@@ -269,58 +270,20 @@ pub fn remove_temporary_files(directory: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Exclusive use of a directory, released on drop or process exit.
-#[derive(Debug)]
-pub struct DirectoryLock(std::fs::File);
-
-impl DirectoryLock {
-    /// Like [`Self::try_acquire`], but blocks for up to 5 s. A killed process holds its lock until
-    /// the kernel has released its memory, which can be after its successor has started.
-    pub fn acquire(directory: &Path) -> io::Result<Self> {
-        let deadline = Instant::now() + LOCK_TIMEOUT;
-        loop {
-            match Self::try_acquire(directory) {
-                Err(error)
-                    if error.kind() == io::ErrorKind::ResourceBusy && Instant::now() < deadline =>
-                {
-                    std::thread::sleep(LOCK_RETRY_INTERVAL);
-                }
-                result => return result,
-            }
-        }
+/// Creates `destination` as a hard link to the file or symlink `source`. Where the file system refuses
+/// the link, as at its limit of links per file, it writes a copy with the same mode and time.
+pub fn link_or_copy(source: &Path, destination: &Path) -> io::Result<()> {
+    if std::fs::hard_link(source, destination).is_ok() {
+        return Ok(());
     }
-
-    /// Creates `directory` if needed. Fails with `ResourceBusy` if another process holds the lock.
-    pub fn try_acquire(directory: &Path) -> io::Result<Self> {
-        let file = open_directory(directory)?;
-        match file.try_lock() {
-            Ok(()) => Ok(Self(file)),
-            Err(TryLockError::Error(error)) => Err(add_path(directory)(error)),
-            Err(TryLockError::WouldBlock) => {
-                let message = format!("{} is in use by another process", directory.display());
-                Err(io::Error::new(io::ErrorKind::ResourceBusy, message))
-            }
-        }
+    let metadata = fs_err::symlink_metadata(source)?;
+    if metadata.is_symlink() {
+        return fs_err::os::unix::fs::symlink(fs_err::read_link(source)?, destination);
     }
-
-    /// Like [`Self::acquire`], but blocks until the lock is free.
-    pub fn acquire_blocking(directory: &Path) -> io::Result<Self> {
-        let file = open_directory(directory)?;
-        file.lock().map_err(add_path(directory))?;
-        Ok(Self(file))
-    }
-}
-
-impl Drop for DirectoryLock {
-    fn drop(&mut self) {
-        // A child between fork and exec shares the descriptor, so closing alone may not unlock.
-        let _ = self.0.unlock();
-    }
-}
-
-fn open_directory(directory: &Path) -> io::Result<std::fs::File> {
-    create_directory(directory)?;
-    Ok(fs_err::File::open(directory)?.into_parts().0)
+    let mut file = fs_err::File::create_new(destination)?;
+    io::copy(&mut fs_err::File::open(source)?, &mut file)?;
+    file.set_permissions(metadata.permissions())?;
+    file.file().set_modified(metadata.modified()?)
 }
 
 /// Raises the soft limit on open files to the hard limit, and returns the limit in effect.

@@ -10,13 +10,16 @@ const READ_RANDOM_BYTES: &str = "head -c 32 /dev/urandom > $out/random";
 
 /// Copies `sh`, `head` and their libraries into the source of the package `root`.
 pub(crate) fn write_root(workspace: &Workspace) {
-    let programs = ["/bin/sh", "/usr/bin/head"];
+    write_root_with(workspace, &["/bin/sh", "/usr/bin/head"]);
+}
+
+pub(crate) fn write_root_with(workspace: &Workspace, programs: &[&str]) {
     let libraries =
         String::from_utf8(Command::new("ldd").args(programs).output().unwrap().stdout).unwrap();
     let paths = libraries
         .split_whitespace()
         .filter(|word| word.starts_with('/') && !word.ends_with(':'));
-    for path in paths.chain(programs) {
+    for path in paths.chain(programs.iter().copied()) {
         let copy = workspace.get_path(&format!("recipes/sources/root{path}"));
         std::fs::create_dir_all(copy.parent().unwrap()).unwrap();
         std::fs::copy(path, copy).unwrap();

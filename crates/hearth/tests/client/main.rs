@@ -10,6 +10,7 @@ mod history;
 mod inspect;
 mod install;
 mod local_builds;
+mod nfs;
 mod offline;
 mod project;
 mod publish;
