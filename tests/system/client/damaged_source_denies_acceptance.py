@@ -16,11 +16,11 @@ def check_case(network):
     damaged = f"{network.work_directory}/damaged"
     subprocess.run(["cp", "-a", network.get_data_directory("mirror-0"), damaged])
     head = open(f"{damaged}/evidence/head", "rb").read()
-    require_condition(key in head, "the head has no entry of the action")
+    require(key in head, "the head has no entry of the action")
     if not IS_CONTROL:
         open(f"{damaged}/evidence/head", "wb").write(head.replace(key, bytes([key[0] ^ 1]) + key[1:], 1))
     result = network.run_hearth("--home", network.create_home("--no-mirrors", "--source", damaged), "install", "tool")
-    return result.returncode in (0, 4), f"install: exit status {result.returncode}: {join_output(result)}"
+    return result.returncode in (0, 4), f"install: exit status {result.returncode}: {format_output(result)}"
 
 
 run_case(check_case)

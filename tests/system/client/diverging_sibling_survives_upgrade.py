@@ -40,7 +40,7 @@ def check_case(network):
         for arguments in (["upgrade"], ["audit"], ["export", "tool"]):
             result = run_client(*arguments, "--profile", profile)
             if result.returncode != 0:
-                return False, f"{arguments[0]} of profile {profile}: exit status {result.returncode}: {join_output(result)}"
+                return False, f"{arguments[0]} of profile {profile}: exit status {result.returncode}: {format_output(result)}"
         exported_id = json.loads(result.stdout)["subject"][0]["digest"]["blake3"]
         if list_outputs(profile) != expected_outputs or exported_id != expected_outputs["tool", "out"]:
             return False, f"profile {profile} changed, or export describes another output"

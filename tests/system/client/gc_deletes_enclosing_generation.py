@@ -22,7 +22,7 @@ def check_case(network):
     network.run_hearth("install", "data", "--profile", profile, must_succeed=True)
     with subprocess.Popen(["sh", "-c", f'eval "$(hearth env)"; eval "$(hearth env --profile {profile})"; reader'],
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as reader:
-        require_condition(reader.stdout.readline() == "intact\n", "the program does not see /pkg/data")
+        require(reader.stdout.readline() == "intact\n", "the program does not see /pkg/data")
         network.run_hearth("remove", "data", "--profile", profile, must_succeed=True)
         subprocess.run(["unshare", "--pid", "--fork", "--mount-proc", "hearth", "gc", "--keep", "0"], check=True)
         output = reader.communicate("\n", 20)[0].strip()

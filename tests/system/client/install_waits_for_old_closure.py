@@ -21,14 +21,14 @@ def check_case(network):
     os.mkdir(source)
     subprocess.run(["cp", "-a", network.get_data_directory("mirror-0") + "/evidence", source])
     network.publish_release(format_synthetic_package("tool", 2, 4_000_000))
-    require_condition(IS_CONTROL or wait_until(lambda: not network.list_holders(blob_id), 20), "the old output was not evicted")
+    require(IS_CONTROL or wait_until(lambda: not network.list_holders(blob_id), 20), "the old output was not evicted")
     for name in network.list_nodes("builder"):
         network.stop_node(name)
     time.sleep(32)
     home, start_time = network.create_home("--source", source), time.monotonic()
     result = network.run_hearth("--home", home, "install", "tool", timeout_seconds=150)
     duration = time.monotonic() - start_time
-    return result.returncode == 0 and duration < 30, f"install: exit status {result.returncode} after {duration:.1f} s: {join_output(result)}"
+    return result.returncode == 0 and duration < 30, f"install: exit status {result.returncode} after {duration:.1f} s: {format_output(result)}"
 
 
 run_case(check_case)

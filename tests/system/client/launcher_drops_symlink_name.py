@@ -17,11 +17,11 @@ def check_case(network):
     network.publish_release('[[package]]\nname = "bash"\nversion = "1"\nimport = { path = "sources/bash" }\n')
     network.run_hearth("install", "bash", must_succeed=True)
     launcher = subprocess.check_output(["sh", "-c", 'eval "$(hearth env)"; command -v bash'], text=True).strip()
-    require_condition(launcher.startswith(network.work_directory), f"{launcher} is no launcher")
+    require(launcher.startswith(network.work_directory), f"{launcher} is no launcher")
     path = f"{os.path.dirname(launcher) if IS_CONTROL else network.work_directory}/rbash"
     if not IS_CONTROL:
         os.symlink(launcher, path)
-    output = join_output(subprocess.run([path, "-c", "echo $0; shopt restricted_shell"], capture_output=True, text=True))
+    output = format_output(subprocess.run([path, "-c", "echo $0; shopt restricted_shell"], capture_output=True, text=True))
     return output.endswith(" on"), f"through the symlink rbash: {output}"
 
 

@@ -15,7 +15,7 @@ def check_case(network):
     network.write_root_package("stat")
     network.compile_program("stamp", STAMP_SOURCE)
     network.publish_release(format_command_package("tool", 1, "stat -f -c %T . >$out/file-system; stamp >$out/manual", 'outputs = { doc = ["manual"] }'))
-    require_condition(wait_until(lambda: "built_locally" in network.run_hearth("--json", "why", "tool:doc").stdout, 90, 1), "doc is not local")
+    require(wait_until(lambda: "built_locally" in network.run_hearth("--json", "why", "tool:doc").stdout, 90, 1), "doc is not local")
     time.sleep(3)
     home = f"{network.work_directory}/client"
     os.mkdir(home)
@@ -24,7 +24,7 @@ def check_case(network):
         network.mounts.append(home)
     network.run_hearth("--home", home, "init", "--trust-file", network.trust_file, "--channel", "stable", must_succeed=True)
     result = network.run_hearth("-q", "--home", home, "install", "tool", "tool:doc", "--build-locally")
-    return result.returncode == 0, f"install: exit status {result.returncode}: {join_output(result)}"
+    return result.returncode == 0, f"install: exit status {result.returncode}: {format_output(result)}"
 
 
 run_case(check_case)

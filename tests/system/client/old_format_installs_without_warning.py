@@ -21,7 +21,7 @@ def check_case(network):
     results = [network.run_hearth("--home", home, *arguments) for arguments in (["install", "tool"], ["why", "tool"], ["audit"])]
     text = "".join(result.stdout + result.stderr for result in results)
     print(text)
-    require_condition(results[0].returncode in (0, 3), join_output(results[0]))
+    require(results[0].returncode in (0, 3), format_output(results[0]))
     has_notice = results[0].returncode == 3 or bool(re.search(r"warning|format|weaker|per draw|trust domain", text, re.I))
     return IS_CONTROL or has_notice, f"install, why and audit exited {[result.returncode for result in results]}; notice of an older format: {has_notice}"
 

@@ -16,16 +16,16 @@ def check_case(network):
     network.run_hearth("yank", "tool", 1, "--channel", "stable", "--message", "deletes files", must_succeed=True)
 
     def is_marked():
-        return "yanked" in join_output(network.run_hearth("list", must_succeed=True))
+        return "yanked" in format_output(network.run_hearth("list", must_succeed=True))
 
-    require_condition(wait_until(lambda: network.run_hearth("upgrade") and is_marked(), 30, 1), "the old client did not see the yank")
+    require(wait_until(lambda: network.run_hearth("upgrade") and is_marked(), 30, 1), "the old client did not see the yank")
     network.binary = "hearth"
-    require_condition(is_marked(), "the new client does not read the old yank")
+    require(is_marked(), "the new client does not read the old yank")
     other_directory = f"{network.work_directory}/other"
     network.run_hearth("devnet", "--directory", other_directory, "up", "--operators", 3, must_succeed=True)
-    log_message(join_output(network.run_hearth("why", "hello", "--trust-file", network.trust_file if IS_CONTROL else f"{other_directory}/trust.toml", "--channel", "stable")))
+    log_message(format_output(network.run_hearth("why", "hello", "--trust-file", network.trust_file if IS_CONTROL else f"{other_directory}/trust.toml", "--channel", "stable")))
     network.run_hearth("devnet", "--directory", other_directory, "down")
-    return is_marked(), f"list after the query: {join_output(network.run_hearth('list'))}"
+    return is_marked(), f"list after the query: {format_output(network.run_hearth('list'))}"
 
 
 run_case(check_case)

@@ -14,7 +14,7 @@ CLIENT_GROUP_ID = 54321
 def check_case(network):
     network.start_network("--operators", 3)
     network.publish_release(format_synthetic_package("tool", "1.0"), channel="staging")
-    with HTTP.open(network.urls["log-0"] + "/v1/state") as response:
+    with OPENER.open(network.urls["log-0"] + "/v1/state") as response:
         old_state = response.read()
         log_message("Cache-Control of /v1/state:", response.headers["Cache-Control"])
     network.publish_release(format_synthetic_package("tool", "1.1"), channel="staging")
@@ -27,7 +27,7 @@ def check_case(network):
 
     def run_through_proxy(*arguments):
         result = subprocess.run(["hearth", *arguments], capture_output=True, text=True, group=CLIENT_GROUP_ID, timeout=90)
-        log_message(*arguments, "->", result.returncode, join_output(result))
+        log_message(*arguments, "->", result.returncode, format_output(result))
         return result
 
     faults = []

@@ -21,7 +21,7 @@ def check_case(network):
     home = network.create_home("--source", start_proxy(network.urls["mirror-0"], edit_request))
     result = network.run_hearth("--home", home, "--json", "search", "tool")
     if result.returncode in (3, 4):
-        return True, f"search refused: {join_output(result)}"
+        return True, f"search refused: {format_output(result)}"
     listing = sorted((package["name"], package["version"]) for package in json.loads(result.stdout))
     return listing == [("tool", "1.0"), ("tool-docs", "1.0")], f"search of stable: exit status {result.returncode}: {listing}; stderr {result.stderr!r}"
 

@@ -27,7 +27,7 @@ def check_case(network):
     # No checkpoint from before the yank is current after 30 s.
     time.sleep(35)
     location = find_leaf_location(network.get_data_directory("mirror-0") + "/evidence/leaves", MESSAGE)
-    require_condition(location, "the mirror lacks the advisory")
+    require(location, "the mirror lacks the advisory")
 
     def edit_response(path, body):
         index = body.find(location) - 8
@@ -41,8 +41,8 @@ def check_case(network):
         result = network.run_hearth("--home", network.create_home("--source", url), "install", "tool")
         if result.returncode == 0:
             break
-    require_condition(result.returncode in (0, 3, 4), join_output(result))
-    return result.returncode != 0, f"install of the yanked version: exit status {result.returncode}: {join_output(result)}"
+    require(result.returncode in (0, 3, 4), format_output(result))
+    return result.returncode != 0, f"install of the yanked version: exit status {result.returncode}: {format_output(result)}"
 
 
 run_case(check_case)

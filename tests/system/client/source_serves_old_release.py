@@ -23,7 +23,7 @@ def check_case(network):
     home = network.create_home("--source", start_proxy(network.urls["mirror-0"], edit_request))
     result = network.run_hearth("--home", home, "install", "tool")
     is_old = re.search(r"tool\s+1\.0", network.run_hearth("--home", home, "list").stdout)
-    return not is_old, f"latest version 1.1; install: exit status {result.returncode}: {join_output(result)}"
+    return not is_old, f"latest version 1.1; install: exit status {result.returncode}: {format_output(result)}"
 
 
 run_case(check_case)

@@ -13,7 +13,7 @@ import shutil
 import time
 from pathlib import Path
 
-from operator_network import IS_CONTROL, Network, create_backup, create_package, exit_with, restore_backup, summarize_result, wait_for_health
+from operator_network import IS_CONTROL, Network, create_backup, create_package, exit_with, restore_backup, summarize_result, wait_for_health, wait_until
 
 network = Network(mirror_count=1, operator_count=3)
 network.publish([create_package("tool")])
@@ -39,6 +39,7 @@ for name in others:
 for name in retired + others:
     restore_backup(name)
 network.start_nodes(*retired, wait=False)
+assert wait_until(lambda: all(map(network.fetch_replica_status, retired)), 60), "the retired replicas do not listen"
 time.sleep(2)
 network.run("replica", "declare-lost", 1, "--data-directory", "network/log-2/data")
 assert wait_for_health(network, retired), "the retired replicas did not resume"

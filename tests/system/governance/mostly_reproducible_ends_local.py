@@ -12,7 +12,7 @@ def check_case(network):
     network.start_network("--operators", 20 if IS_CONTROL else 5, "--slots", 2)
     fields = ', nondeterminism_kind = "unique", nondeterminism_probability = 0.3'
     network.publish_release("".join(format_synthetic_package(f"package-{index}", 1, job_fields=fields) for index in range(300)), timeout_seconds=200)
-    return network.get_status()["progress"]["needs_local_build_count"] == 0, join_output(network.run_hearth("status"))
+    return network.get_status()["progress"]["needs_local_build_count"] == 0, format_output(network.run_hearth("status"))
 
 
 run_case(check_case)

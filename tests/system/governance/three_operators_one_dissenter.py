@@ -17,8 +17,8 @@ def check_case(network):
     network.publish_release(format_command_package("tool", 1, "stat -f -c %T . >$out/file-system"), must_succeed=False, timeout_seconds=240)
     log_message(network.run_hearth("why", "tool").stdout)
     result = network.install_in_new_home("tool", "--build-locally")
-    require_condition(result.returncode != 2, join_output(result))
-    return result.returncode == 0, f"install: exit status {result.returncode}: {join_output(result)}"
+    require(result.returncode != 2, format_output(result))
+    return result.returncode == 0, f"install: exit status {result.returncode}: {format_output(result)}"
 
 
 run_case(check_case)

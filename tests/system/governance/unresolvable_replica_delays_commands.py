@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Tier: timed
 # CI: required
 """Promise: O1 (five replicas survive two failures).
 Trigger: the name servers do not answer for the host name of one replica of five. The resolver has glibc's default

@@ -82,15 +82,15 @@ def create_last_copies(network, evicting_mirrors):
     network.write_root_package("head", "stat")
     network.publish_release(format_host_dependent_recipes(1), "--strict")
     sequence, blob_ids = network.get_latest_sequence(), network.install_in_new_home(*TOOL_NAMES).blob_ids
-    base.require_condition(len(blob_ids) == len(TOOL_NAMES), "the first release did not install")
+    base.require(len(blob_ids) == len(TOOL_NAMES), "the first release did not install")
     is_replicated = base.wait_until(lambda: all(len(network.list_holders(blob_id)) == 3 for blob_id in blob_ids), 30)
-    base.require_condition(is_replicated, "an output has fewer than 3 copies")
+    base.require(is_replicated, "an output has fewer than 3 copies")
     network.publish_release(format_host_dependent_recipes(2), "--strict")
     # The current version keeps two copies.
     max_count = 2 if network.binary == "hearth" else 1
     is_evicted = base.wait_until(
         lambda: all(len(set(network.list_holders(blob_id)) & set(evicting_mirrors)) <= max_count for blob_id in blob_ids), 30)
-    base.require_condition(is_evicted, "the redundant copies were not evicted")
+    base.require(is_evicted, "the redundant copies were not evicted")
     time.sleep(3)
     for name in builders:
         subprocess.run(["mount", "-o", "remount,size=5g", network.get_data_directory(name)], check=True)

@@ -21,7 +21,7 @@ def delete_outputs(network, blob_ids):
     for name in reversed(names):
         network.start_node(name)
     for name in network.list_nodes("mirror"):
-        base.require_condition(base.wait_until(lambda name=name: network.get_evidence_size(name) > 0, 30), f"{name} did not start")
+        base.require(base.wait_until(lambda name=name: network.get_evidence_size(name) > 0, 30), f"{name} did not start")
 
 
 def get_package(network, name, channel):

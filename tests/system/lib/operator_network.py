@@ -1,18 +1,22 @@
 """Founds and operates a network of separate processes with the commands of docs/operators.md."""
-import atexit, json, os, re, shutil, signal, subprocess, sys, tempfile, time, tomllib, traceback
-import urllib.error, urllib.request
+import atexit, json, os, re, shutil, signal, subprocess, sys, tempfile, time, tomllib, traceback, urllib.error, urllib.request  # noqa: F401
 from pathlib import Path
 
+import harness
+from harness import IS_CONTROL, copy_root_programs, print_node_logs, send_request  # noqa: F401
+
 HEARTH = shutil.which("hearth")
-IS_CONTROL = bool(os.environ.get("CONTROL"))
 
 
 def exit_with(status, message):
+    if status:
+        print_node_logs(Path("network").glob("*.log"))
     print(message, flush=True)
     sys.exit(status)
 
 
 def report_setup_error(kind, error, trace):
+    print_node_logs(Path("network").glob("*.log"))
     traceback.print_exception(kind, error, trace)
     print(f"set-up error: {str(error).splitlines()[0] if str(error) else kind}", flush=True)
     atexit._run_exitfuncs()
@@ -23,24 +27,11 @@ sys.excepthook = report_setup_error
 
 
 def wait_until(predicate, timeout=30, interval=0.2):
-    """Returns the first true value of predicate, or None after timeout seconds."""
-    deadline = time.monotonic() + timeout
-    while not (value := predicate()):
-        if time.monotonic() > deadline:
-            return None
-        time.sleep(interval)
-    return value
+    return harness.wait_until(predicate, timeout, interval)
 
 
 def fetch_url(url, timeout=3):
-    """Returns the HTTP status and the body. The status is 0 after a transport error."""
-    try:
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=timeout) as response:
-            return response.status, response.read()
-    except urllib.error.HTTPError as error:
-        return error.code, error.read()
-    except OSError as error:
-        return 0, str(error).encode()
+    return send_request(url, timeout_seconds=timeout)
 
 
 def format_toml(value, is_root=True):
@@ -58,14 +49,7 @@ def create_package(name, version="1", synthetic=None, **fields):
 
 def create_root_package(*programs):
     """Returns the package `root`: the host's shell and `programs`, with their shared libraries."""
-    directory = Path("recipes/sources/root")
-    (directory / "bin").mkdir(parents=True)
-    for program in ("sh", *programs):
-        path = shutil.which(program)
-        shutil.copy(path, directory / "bin")
-        for library in re.findall(r"/\S+", subprocess.check_output(["ldd", path], text=True)):
-            (directory / library[1:]).parent.mkdir(parents=True, exist_ok=True)
-            shutil.copy(library, directory / library[1:])
+    copy_root_programs("recipes", ("sh", *programs))
     return {"name": "root", "version": "1", "import": {"path": "sources/root"}}
 
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Tier: timed
 # CI: required
 # Promise: V9 (`[checkpoint]`), B6 (a rebuild must not stall other work).
 # Trigger: two of five replicas are 200 ms away, the log grows without a pause, and the policy has `min_replicas = 4`.

@@ -26,7 +26,7 @@ def check_case(network):
             network.run_hearth("proposal", "sign", proposal_file, "--key", os.path.join(f"{network.directory}/nodes/{name}", key_file))
         result = network.run_hearth("proposal", "submit", proposal_file)
     published = network.publish_release(format_synthetic_package("tool", 1), must_succeed=False, timeout_seconds=60)
-    return published.returncode == 0, f"amendment: exit status {result.returncode}; publish --wait: exit status {published.returncode}: {join_output(published)}"
+    return published.returncode == 0, f"amendment: exit status {result.returncode}; publish --wait: exit status {published.returncode}: {format_output(published)}"
 
 
 run_case(check_case)

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Tier: timed
 # Promise: L11 ("A one-way partition cannot prevent an election"), O8.
 # Trigger: of three replicas, a follower cannot connect to the machine that replaces the other follower, which can connect to it.
 #   It is cut off during that replacement, and returns when the leader crashes.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Tier: timed
 # Promises: L15, O1; docs/log.md#attestations requires only that a command reaches a majority of the replicas.
 # Trigger: the partition of ../log/partial_partition_refuses_sources.py. The leader is cut from the client and from two followers.
 #   It still has a majority, and the client reaches four of five replicas.

@@ -35,11 +35,11 @@ def check_case(network):
     for index in range(4):
         open(f"{network.collection}/sources/tool/data", "w").write(str(index))
         result = subprocess.run(["hearth", "-q", "publish", network.collection, "--channel", "stable"], capture_output=True, text=True, group=FIRST_GROUP_ID + 5)
-        log_message(result.returncode, join_output(result), "leader:", find_leader())
+        log_message(result.returncode, format_output(result), "leader:", find_leader())
         failures += [result] if result.returncode else []
         if failures:
             break
-    return not failures, f"the leader was {leader} and is {find_leader()}; " + (f"publish: exit status {result.returncode}: {join_output(result)}")
+    return not failures, f"the leader was {leader} and is {find_leader()}; " + (f"publish: exit status {result.returncode}: {format_output(result)}")
 
 
 run_case(check_case)

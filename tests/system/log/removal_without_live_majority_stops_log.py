@@ -14,10 +14,11 @@ import time
 import tomllib
 from pathlib import Path
 
-from operator_network import IS_CONTROL, Network, exit_with, format_toml, summarize_result
+from operator_network import IS_CONTROL, Network, exit_with, format_toml, summarize_result, wait_until
 
 network = Network(mirror_count=1)
-lost_id, healthy_id = [each for each in (1, 2, 3) if each != network.fetch_replica_status("log-1")["leader_id"]]
+leader_id = wait_until(lambda: network.fetch_replica_status("log-1").get("leader_id"), 60)
+lost_id, healthy_id = [each for each in (1, 2, 3) if each != leader_id]
 charter = tomllib.loads(network.run("network", "show").stdout)
 charter["replicas"] = [each for each in charter["replicas"] if each["id"] != (lost_id if IS_CONTROL else healthy_id)]
 Path("charter.toml").write_text(format_toml(charter))

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Tier: timed
 # CI: required
 # Promise: A1, S14; docs/log.md: "A leader that does not answer is asked through a follower".
 # Trigger: of three replicas, one follower is down, and only the other follower can connect to the leader.

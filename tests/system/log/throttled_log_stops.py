@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# Open bug: intermittent, because the longest stop depends on the phases of the pauses
+# Tier: timed
 # Promise: B6 (no stall), L9 (overload gives 429 and only delays), L8 (the log is cosigned every 4 s).
 # Trigger: during a rebuild, each replica runs for a third of each PERIOD (3 s) and is paused for the rest, as under a CPU
 #   quota. The replicas' periods are not synchronized. CONTROL=1 gives the same share with a period of 0.1 s.

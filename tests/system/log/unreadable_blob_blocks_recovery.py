@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Tier: timed
 # CI: required
 # Promise: O6 ("A replica with an empty, restored or corrupt disk recovers with its key file"), L10, O1.
 # Trigger: the content of one source becomes unreadable on replica 1, the leader: strace makes its positioned reads of
@@ -7,9 +8,10 @@
 # Got: it asks only replica 1, fails, and starts its recovery again, without end. Replica 1 neither exits nor
 #   replaces its copy.
 # CONTROL=1 injects no error.
+import contextlib
 import shutil
 import subprocess
-import time
+from pathlib import Path
 
 from log_devnet import IS_CONTROL, require, run_case, wait_until
 
@@ -19,6 +21,11 @@ SOURCE_BYTES = 2 << 20
 def find_source(replica):
     paths = replica.data_directory.glob("blobs/*/[0-9a-f]*")
     return next((path for path in paths if path.stat().st_size >= SOURCE_BYTES), None)
+
+
+def is_traced(pid):
+    with contextlib.suppress(OSError):
+        return all("TracerPid:\t0\n" not in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status"))
 
 
 def check_promise(devnet):
@@ -44,8 +51,7 @@ def check_promise(devnet):
         calls = "pread64,preadv,preadv2"
         options = ["-f", "-qq", "-o", "/dev/null", "-P", find_source(first), "-e", f"trace={calls}", "-e", f"inject={calls}:error=EIO"]
         tracer = subprocess.Popen(["strace", *options, "-p", str(first.pid)])
-        time.sleep(2)
-        require(tracer.poll() is None or not first.is_running(), "strace cannot attach to replica 1")
+        require(wait_until(lambda: is_traced(first.pid) or not first.is_running(), 30), f"strace ({tracer.poll()}) did not attach to replica 1")
     last.start_process()
 
     def check_recovery():

@@ -15,7 +15,7 @@ def check_case(network):
     network.start_network("--operators", 3)
     network.publish_release(format_synthetic_package("tool", 1, 20_000_000))
     (blob_id,) = network.install_in_new_home("tool").blob_ids
-    require_condition(wait_until(lambda: len(network.list_holders(blob_id)) == 3, 20), "the output has fewer than 3 copies")
+    require(wait_until(lambda: len(network.list_holders(blob_id)) == 3, 20), "the output has fewer than 3 copies")
     blob = open(network.get_blob_path("mirror-0", blob_id), "rb").read()
 
     def write_body(path, body, connection):
@@ -36,7 +36,7 @@ def check_case(network):
     start_time = time.monotonic()
     result = network.run_hearth("-q", "--home", home, "install", "tool", timeout_seconds=150)
     duration = time.monotonic() - start_time
-    return duration <= 20, f"install: exit status {result.returncode} after {duration:.1f} s: {join_output(result)}"
+    return duration <= 20, f"install: exit status {result.returncode} after {duration:.1f} s: {format_output(result)}"
 
 
 run_case(check_case)

@@ -20,7 +20,7 @@ def check_case(network):
     names = [f"library-{index}" for index in range(100)]
     network.publish_release("".join(format_synthetic_package(name, "1") for name in names)
                             + format_synthetic_package("application", "1", 1000, f"runtime_dependencies = {json.dumps(names)}"))
-    require_condition(network.install_in_new_home("application").returncode == 0, "an install without the cache failed")
+    require(network.install_in_new_home("application").returncode == 0, "an install without the cache failed")
     install_package = lambda: network.install_in_new_home("application", "--source", network.urls[cache], "--no-mirrors")
     wait_until(lambda: install_package().returncode == 0, 30, 5)
     result = install_package()

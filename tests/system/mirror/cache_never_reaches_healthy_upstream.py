@@ -12,12 +12,12 @@ def check_case(network):
     network.start_network()
     network.publish_release(format_synthetic_package("library", "1"))
     (blob_id,) = network.install_in_new_home("library").blob_ids
-    require_condition(wait_until(lambda: len(network.list_holders(blob_id)) == 3, 20), "the output has fewer than 3 copies")
+    require(wait_until(lambda: len(network.list_holders(blob_id)) == 3, 20), "the output has fewer than 3 copies")
     cache = network.add_node("cache", 9200, trust_file=network.trust_file)
     network.wait_for_health([cache])
     for name in ["mirror-1", "mirror-2" if IS_CONTROL else "mirror-0"]:
         os.kill(network.pids[name], signal.SIGSTOP)
-    require_condition(network.install_in_new_home("library").returncode == 0, "an install without the cache failed")
+    require(network.install_in_new_home("library").returncode == 0, "an install without the cache failed")
     statuses = []
     while len(statuses) < 6 and 0 not in statuses:
         result = network.install_in_new_home("library", "--source", network.urls[cache], "--no-mirrors")

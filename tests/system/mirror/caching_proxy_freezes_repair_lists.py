@@ -22,7 +22,7 @@ def check_case(network):
         f"{'' if IS_CONTROL else 'proxy_cache_valid 200 1h;'} {servers} }}")
     network.start_process("proxy", ["nginx", "-p", directory, "-e", f"{directory}/error.log", "-c", f"{directory}/nginx.conf"])
     urls = [f"http://127.0.0.1:{9400 + index}" for index in range(3)]
-    require_condition(wait_until(lambda: send_request(urls[0] + "/health")[0] == 200, 10), "nginx did not start")
+    require(wait_until(lambda: send_request(urls[0] + "/health")[0] == 200, 10), "nginx did not start")
     network.amend_mirror_urls(urls)
     for name, url in zip(mirrors, urls):
         network.restart_nodes([name], url=url, max_bound_bytes=3_000_000)
@@ -31,7 +31,7 @@ def check_case(network):
     network.publish_release(format_synthetic_package("library", "1", 2_000_000))
     (blob_id,) = network.install_in_new_home("library").blob_ids
     network.publish_release(format_synthetic_package("library", "2", 2_000_000))
-    require_condition(wait_until(lambda: not network.list_holders(blob_id), 20), "version 1 was not evicted")
+    require(wait_until(lambda: not network.list_holders(blob_id), 20), "version 1 was not evicted")
     # The proxies have dropped the old blob too. Each builder has read each mirror's list.
     for path in glob.glob(f"{directory}/cache/*"):
         if os.path.getsize(path) > 1_000_000:

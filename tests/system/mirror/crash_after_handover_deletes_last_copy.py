@@ -27,12 +27,12 @@ def check_case(network):
         network.amend_mirror_urls([network.urls[primary], network.urls[third]])
         paths = [network.get_blob_path(other, blob_id) for blob_id in blob_ids]
         is_deleted = base.wait_until(lambda paths=paths: not any(map(os.path.exists, paths)), 30, 0.005)
-        base.require_condition(is_deleted, "the removed mirror kept its copies")
+        base.require(is_deleted, "the removed mirror kept its copies")
         time.sleep(3 if base.IS_CONTROL else 0)
         network.stop_node(primary)
         # The restarted mirror cannot copy a deleted file again.
         network.stop_node(third)
-        base.require_condition(blob_ids <= network.list_blob_ids(primary), f"{primary} lacks an output before its restart")
+        base.require(blob_ids <= network.list_blob_ids(primary), f"{primary} lacks an output before its restart")
         network.start_node(primary)
         time.sleep(2 + attempt * 0.137 % 1)
         missing_ids = blob_ids - network.list_blob_ids(primary)

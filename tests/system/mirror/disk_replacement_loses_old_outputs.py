@@ -34,7 +34,7 @@ def check_case(network):
     network.write_root_package("head", "stat")
     network.publish_release(format_recipes(1, 2_000_000), "--strict")
     sequence, blob_ids = network.get_latest_sequence(), network.install_in_new_home(*history.TOOL_NAMES).blob_ids
-    base.require_condition(len(blob_ids) == len(history.TOOL_NAMES), "the first release did not install")
+    base.require(len(blob_ids) == len(history.TOOL_NAMES), "the first release did not install")
     for name in builders:
         subprocess.run(["mount", "-o", "remount,size=5g", network.get_data_directory(name)], check=True)
     history.restart_network(network, "hearth")
@@ -44,7 +44,7 @@ def check_case(network):
     def count_copies():
         return [len(network.list_holders(blob_id)) for blob_id in sorted(blob_ids)]
 
-    base.require_condition(set(count_copies()) == {3}, "an output has fewer than 3 copies")
+    base.require(set(count_copies()) == {3}, "an output has fewer than 3 copies")
     network.wait_for_health(mirrors)
     base.log_message("free MB:", history.list_free_megabytes(network))
     for name in mirrors:

@@ -15,7 +15,7 @@ def check_case(network):
     holder_count = len(supersede_host_dependent_output(network, not IS_CONTROL))
     result = network.install_in_new_home("tool", "--release", 2, timeout_seconds=60)
     print(network.run_hearth("why", "tool", "--release", 2).stdout)
-    status = join_output(network.run_hearth("status", "--release", 2))
+    status = format_output(network.run_hearth("status", "--release", 2))
     return result.returncode == 0, f"{holder_count} mirrors kept the output; install of the old release: exit status {result.returncode}; {status}"
 
 

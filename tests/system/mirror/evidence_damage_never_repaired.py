@@ -34,7 +34,7 @@ def check_case(network):
     network.start_network()
     names = [f"package-{index}" for index in range(PACKAGE_COUNT)]
     network.publish_release("".join(format_synthetic_package(name, "1", 100) for name in names), timeout_seconds=200)
-    require_condition(wait_until(lambda: len({network.get_evidence_size(name) for name in network.list_nodes("mirror")}) == 1, 20), "a mirror lags")
+    require(wait_until(lambda: len({network.get_evidence_size(name) for name in network.list_nodes("mirror")}) == 1, 20), "a mirror lags")
     cache = network.add_node("cache", 9200, trust_file=network.trust_file)
     network.wait_for_health([cache])
     path = find_binding_run(network.get_data_directory("mirror-0") + "/evidence")

@@ -35,7 +35,7 @@ def check_case(network):
     network.publish_release(base.format_synthetic_package("library", "1", 2_000_000))
     (blob_id,) = network.install_in_new_home("library").blob_ids
     network.publish_release(base.format_synthetic_package("library", "2", 2_000_000))
-    base.require_condition(base.wait_until(lambda: not network.list_holders(blob_id), 20), "version 1 was not evicted")
+    base.require(base.wait_until(lambda: not network.list_holders(blob_id), 20), "version 1 was not evicted")
     network.stop_node(mirrors[2])
     server = http.server.ThreadingHTTPServer(("127.0.0.1", int(network.urls[mirrors[2]].rsplit(":", 1)[1])), ClaimingHandler)
     threading.Thread(target=server.serve_forever, daemon=True).start()

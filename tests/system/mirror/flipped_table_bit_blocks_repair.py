@@ -14,7 +14,7 @@ def check_case(network):
     network.start_network()
     network.publish_release(format_synthetic_package("library", "1", OUTPUT_BYTES))
     (blob_id,) = network.install_in_new_home("library").blob_ids
-    require_condition(wait_until(lambda: len(network.list_holders(blob_id)) == 3, 20), "the output has fewer than 3 copies")
+    require(wait_until(lambda: len(network.list_holders(blob_id)) == 3, 20), "the output has fewer than 3 copies")
     # The last mirror of the placement order. An upload after a rebuild would correct the row of the first.
     compute_rank = lambda name: blake3.blake3(network.urls[name].encode(), key=bytes.fromhex(blob_id)).digest()
     mirror = max(network.list_nodes("mirror"), key=compute_rank)
@@ -22,7 +22,7 @@ def check_case(network):
     network.stop_node(mirror, signal.SIGTERM)
     blob_path, table_path = network.get_blob_path(mirror, blob_id), network.get_data_directory(mirror) + "/blobs.redb"
     encoded_size, table = open(blob_path, "rb").read(24)[16:], open(table_path, "rb").read()
-    require_condition(encoded_size in table, "the table does not hold the size")
+    require(encoded_size in table, "the table does not hold the size")
     if not IS_CONTROL:
         # The other occurrences are in freed pages.
         open(table_path, "wb").write(table.replace(encoded_size, bytes([encoded_size[0] ^ 8]) + encoded_size[1:]))

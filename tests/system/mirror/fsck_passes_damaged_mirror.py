@@ -16,10 +16,10 @@ def check_case(network):
     for name, pattern in [("mirror-0", "blobs/*/*"), ("mirror-1", "evidence/head")]:
         directory = network.get_data_directory(name)
         install_package = lambda: network.install_in_new_home("hello", "--source", directory, "--no-mirrors").returncode
-        require_condition(install_package() == 0, "the intact directory is not a complete source")
+        require(install_package() == 0, "the intact directory is not a complete source")
         for path in glob.glob(f"{directory}/{pattern}"):
             os.truncate(path, 10) if IS_CONTROL else os.remove(path)
-        require_condition(install_package() != 0, "the damage has no effect")
+        require(install_package() != 0, "the damage has no effect")
         result = network.run_hearth("fsck", "mirror", "--config", network.get_config_path(name))
         log_message(get_last_line(result))
         results[pattern] = result.returncode

@@ -21,14 +21,14 @@ def check_case(network):
     [blob_id] = network.install_in_new_home("tool").blob_ids
     network.publish_release(base.format_synthetic_package("tool", 2, 100_000))
     [latest_id] = network.install_in_new_home("tool").blob_ids
-    base.require_condition(base.wait_until(lambda: not network.list_holders(blob_id) and network.list_holders(latest_id) == mirrors, 90), "no eviction")
+    base.require(base.wait_until(lambda: not network.list_holders(blob_id) and network.list_holders(latest_id) == mirrors, 90), "no eviction")
     # The scan after a start counts a pending restoration as damage on its primary, so it must end before the request.
     network.wait_for_health(mirrors)
     for name in network.list_nodes("builder"):
         network.stop_node(name)
     for name in () if base.IS_CONTROL else mirrors:
         status, _ = base.send_request(f"{network.urls[name]}/blobs/{blob_id[:2]}/{blob_id}")
-        base.require_condition(status == 202, f"{name} answers {status}")
+        base.require(status == 202, f"{name} answers {status}")
     network.wait_for_health(mirrors)
     problems = []
     for name in mirrors:

@@ -15,7 +15,7 @@ def check_case(network):
     script = f"echo built on day $(($(date +%s) / {midnight})) >$out/data"
     network.publish_release(format_command_package("library", 1, script, "", 'profile = "isolated"'), "--strict")
     (blob_id,) = network.install_in_new_home("library").blob_ids
-    require_condition(time.time() < midnight, "the release took too long")
+    require(time.time() < midnight, "the release took too long")
     time.sleep(midnight + 1 - time.time())
     if not IS_CONTROL:
         mirrors = network.list_nodes("mirror")
@@ -23,7 +23,7 @@ def check_case(network):
             network.stop_node(name)
             os.remove(network.get_blob_path(name, blob_id))
         network.restart_nodes(mirrors)
-        require_condition(wait_until(lambda: "lost" in network.run_hearth("status").stdout.lower(), 120, 1), "the output is not lost")
+        require(wait_until(lambda: "lost" in network.run_hearth("status").stdout.lower(), 120, 1), "the output is not lost")
     home, start_time = network.create_home(), time.monotonic()
     result = network.run_hearth("-q", "--home", home, "install", "library", timeout_seconds=150)
     duration = time.monotonic() - start_time

@@ -24,7 +24,7 @@ def check_case(network):
     network.publish_release(base.format_synthetic_package("tool", 2))
     if not base.IS_CONTROL:
         network.restart_nodes(mirrors, max_bound_bytes=1)
-        base.require_condition(base.wait_until(lambda: not any(map(network.list_holders, blob_ids)), 90), "no eviction")
+        base.require(base.wait_until(lambda: not any(map(network.list_holders, blob_ids)), 90), "no eviction")
     network.wait_for_health(mirrors)
     start_time = time.monotonic()
     result = network.install_in_new_home("tool", "--release", sequence, timeout_seconds=400)

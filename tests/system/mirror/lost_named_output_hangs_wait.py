@@ -19,7 +19,7 @@ def check_case(network):
         format_command_package("library", 1, script, outputs, 'profile = "isolated"')
         + format_command_package("application", 1, "echo application >$out/file", f'runtime_dependencies = ["{dependency}"]'), "--strict")
     (blob_id,) = network.install_in_new_home(dependency).blob_ids
-    require_condition(time.time() < midnight, "the release took too long")
+    require(time.time() < midnight, "the release took too long")
     time.sleep(midnight + 1 - time.time())
     mirrors = network.list_nodes("mirror")
     for name in mirrors:
@@ -28,7 +28,7 @@ def check_case(network):
     network.restart_nodes(mirrors)
     time.sleep(5)
     result = network.run_hearth("-q", "status", "--wait", "--timeout", 90)
-    require_condition(not network.list_holders(blob_id), "the output was restored")
+    require(not network.list_holders(blob_id), "the output was restored")
     status = " ".join(network.run_hearth("status").stdout.split())
     return result.returncode != 4 and "lost" in status.lower(), f"status --wait exits {result.returncode}; {status}"
 

@@ -17,7 +17,7 @@ def check_case(network):
     result = network.install_in_new_home("tool", "--release", sequence, timeout_seconds=90)
     run_count = sum(network.read_node_log(name).count("finished a run") for name in network.list_nodes("builder"))
     lost_count = network.get_status("--release", sequence)["progress"]["lost_count"]
-    status = join_output(network.run_hearth("status", "--release", sequence))
+    status = format_output(network.run_hearth("status", "--release", sequence))
     return result.returncode == 0 or lost_count > 0, f"{run_count} runs in all; install: exit status {result.returncode}; {status}"
 
 

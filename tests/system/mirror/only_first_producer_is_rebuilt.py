@@ -18,9 +18,9 @@ def check_case(network):
     if not IS_CONTROL:
         script = f"echo built on day $(($(date +%s) / {midnight})) >$out/file"
         network.publish_release(format_command_package("tool", 1, script, "", 'profile = "isolated"') + application, "--strict")
-        require_condition(time.time() < midnight - 2, "the first release took too long")
+        require(time.time() < midnight - 2, "the first release took too long")
     network.publish_release(format_command_package("tool", 2, "echo reproducible >$out/file") + application, "--strict")
-    require_condition(network.install_in_new_home("application").returncode == 0, "the install before the loss failed")
+    require(network.install_in_new_home("application").returncode == 0, "the install before the loss failed")
     time.sleep(max(0, midnight + 1 - time.time()))
     network.restart_nodes(mirrors, should_wipe=True)
     time.sleep(5)

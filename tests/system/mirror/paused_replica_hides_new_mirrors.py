@@ -16,6 +16,7 @@ def check_case(network):
     time.sleep(3)
     network.amend_mirror_urls([network.urls[name]])
     time.sleep(3)
+    require(wait_until(lambda: network.list_blob_ids(name) >= network.list_blob_ids(old_mirrors[0]), 60), "the new mirror lacks blobs")
     for name in old_mirrors:
         network.stop_node(name)
     for name in [] if IS_CONTROL else network.list_nodes("log")[:int(os.environ.get("PAUSED_COUNT", 2))]:
@@ -23,7 +24,7 @@ def check_case(network):
     time.sleep(10)
     network.run_hearth("status", must_succeed=True)
     failures = [result for result in (network.install_in_new_home("hello") for _ in range(50)) if result.returncode]
-    return not failures, f"{len(failures)} of 50 installs failed" + "".join(f": {join_output(result)}" for result in failures[:1])
+    return not failures, f"{len(failures)} of 50 installs failed" + "".join(f": {format_output(result)}" for result in failures[:1])
 
 
 run_case(check_case)

@@ -46,11 +46,11 @@ def check_case(network):
     move_to_ext4(network, removed_mirror)
     sequence, blob_ids = history.create_last_copies(network, network.list_nodes("mirror"))
     last_copy_ids = blob_ids & network.list_blob_ids(removed_mirror)
-    base.require_condition(last_copy_ids, f"{removed_mirror} has no last copy")
+    base.require(last_copy_ids, f"{removed_mirror} has no last copy")
     if not base.IS_CONTROL:
         os.path.exists(f"{network.get_data_directory(removed_mirror)}/{BAD_FILE_NAME}")
         has_failed = base.wait_until(lambda: "Read-only file system" in network.read_node_log(removed_mirror), 30)
-        base.require_condition(has_failed, "the file system did not become read-only")
+        base.require(has_failed, "the file system did not become read-only")
     # The uploads of this release make the mirror attempt a write to blobs.redb.
     network.publish_release(history.format_host_dependent_recipes(3).replace("-c 300000", "-c 2000000"), "--strict")
     time.sleep(3)
@@ -60,7 +60,7 @@ def check_case(network):
     previous_size = max(map(network.get_evidence_size, listed_mirrors))
     network.amend_mirror_urls([network.urls[name] for name in listed_mirrors])
     has_read = base.wait_until(lambda: min(map(network.get_evidence_size, listed_mirrors)) > previous_size, 30)
-    base.require_condition(has_read, "a mirror did not read the amendment")
+    base.require(has_read, "a mirror did not read the amendment")
     time.sleep(5)
     base.log_message("/health after the amendment:", [network.get_health(name) for name in network.list_nodes("mirror")])
     if not base.wait_until(lambda: all(network.get_health(name)[0] == 200 for name in listed_mirrors), 150):

@@ -38,13 +38,13 @@ def check_case(network):
     network.write_root_package("head", "stat")
     network.publish_release(format_recipes(1, 2_000_000), "--strict")
     sequence, blob_ids = network.get_latest_sequence(), network.install_in_new_home(*history.TOOL_NAMES).blob_ids
-    base.require_condition(len(blob_ids) == len(history.TOOL_NAMES), "the first release did not install")
+    base.require(len(blob_ids) == len(history.TOOL_NAMES), "the first release did not install")
     for name in builders:
         subprocess.run(["mount", "-o", "remount,size=5g", network.get_data_directory(name)], check=True)
     history.restart_network(network, "hearth")
     network.publish_release(format_recipes(2, 5_000_000), "--strict")
     time.sleep(3)
-    base.require_condition(all(len(network.list_holders(each)) == 3 for each in blob_ids), "an output has fewer than 3 copies")
+    base.require(all(len(network.list_holders(each)) == 3 for each in blob_ids), "an output has fewer than 3 copies")
     replaced, *peers = mirrors
     for name in peers:
         network.stop_node(name, signal.SIGTERM)

@@ -47,7 +47,7 @@ def check_case(network):
     network.write_root_package("head", "stat")
     network.publish_release(format_recipes(1), "--strict")
     sequence, blob_ids = network.get_latest_sequence(), network.install_in_new_home(*TOOL_NAMES).blob_ids
-    base.require_condition(len(blob_ids) == len(TOOL_NAMES), "the first release did not install")
+    base.require(len(blob_ids) == len(TOOL_NAMES), "the first release did not install")
     for version in (2, 3):
         network.publish_release(format_recipes(version), "--strict")
 
@@ -55,7 +55,7 @@ def check_case(network):
         return sorted(len(network.list_holders(blob_id)) for blob_id in blob_ids)
 
     time.sleep(5)
-    base.require_condition(base.wait_until(lambda: min(count_copies()) == 3, 30), f"copies before the replacements: {count_copies()}")
+    base.require(base.wait_until(lambda: min(count_copies()) == 3, 30), f"copies before the replacements: {count_copies()}")
     base.log_message("copies:", count_copies(), "free MB:", history.list_free_megabytes(network))
     for name in builders:
         subprocess.run(["mount", "-o", "remount,size=5g", network.get_data_directory(name)], check=True)
@@ -66,7 +66,7 @@ def check_case(network):
         base.wait_until(lambda: min(count_copies()) == 3, 15)
         statuses = [network.run_hearth("fsck", "mirror", "--config", network.get_config_path(each)).returncode for each in mirrors]
         base.log_message(f"replaced {name}; fsck exits {statuses}; copies: {count_copies()}; free MB:", history.list_free_megabytes(network))
-        base.require_condition(name == mirrors[-1] or not any(statuses), f"fsck mirror exits {statuses}")
+        base.require(name == mirrors[-1] or not any(statuses), f"fsck mirror exits {statuses}")
     missing_count = count_copies().count(0)
     result = network.install_in_new_home(*TOOL_NAMES, "--release", sequence, timeout_seconds=30)
     status = " ".join(network.run_hearth("status", "--release", sequence).stdout.split())[:200]

@@ -16,7 +16,7 @@ def check_case(network):
     script = f"echo built on day $(($(date +%s) / {midnight})) >$out/file"
     network.publish_release(format_command_package("tool", 1, script, "", 'profile = "isolated"'), "--strict")
     (blob_id,) = network.install_in_new_home("tool").blob_ids
-    require_condition(time.time() < midnight, "the release took too long")
+    require(time.time() < midnight, "the release took too long")
     time.sleep(midnight + 1 - time.time())
     old_urls, new_urls = [network.urls[name] for name in network.list_nodes("mirror")], [f"http://127.0.0.1:{9300 + index}" for index in range(3)]
     for index, url in enumerate(new_urls):
@@ -24,7 +24,7 @@ def check_case(network):
             if IS_CONTROL or index == 0:
                 network.amend_mirror_urls(new_urls[:index + 1] + old_urls[index + 1:] if IS_CONTROL else new_urls)
         except SetupError as error:
-            require_condition(not IS_CONTROL, error)
+            require(not IS_CONTROL, error)
             return network.install_in_new_home("tool").returncode == 0, f"the amendment was refused: {error}"
         name = network.add_node("mirror", 9300 + index, trust_file=network.trust_file, url=url)
         if IS_CONTROL:

@@ -15,7 +15,7 @@ def check_case(network):
     network.publish_release(format_synthetic_package("library", "1", 1_000_000))
     (blob_id,) = network.install_in_new_home("library").blob_ids
     network.publish_release(format_synthetic_package("library", "2", 1_000_000))
-    require_condition(wait_until(lambda: not network.list_holders(blob_id), 20), "version 1 was not evicted")
+    require(wait_until(lambda: not network.list_holders(blob_id), 20), "version 1 was not evicted")
     for name in mirrors[1:]:
         network.stop_node(name, signal.SIGTERM)
     if IS_CONTROL:

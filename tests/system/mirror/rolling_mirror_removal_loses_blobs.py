@@ -28,7 +28,7 @@ def check_case(network):
         removed_name = mirrors.pop()
         size = max(map(network.get_evidence_size, mirrors))
         network.amend_mirror_urls([network.urls[name] for name in mirrors])
-        require_condition(wait_until(lambda: min(map(network.get_evidence_size, mirrors)) > size, 30, 0.02), "a mirror lags")
+        require(wait_until(lambda: min(map(network.get_evidence_size, mirrors)) > size, 30, 0.02), "a mirror lags")
         time.sleep(10 if IS_CONTROL else 0)
         network.wait_for_health(mirrors, 30)
         network.stop_node(removed_name)

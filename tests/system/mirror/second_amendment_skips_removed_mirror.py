@@ -27,7 +27,7 @@ def amend_mirrors(network, urls, running_mirrors):
     previous_size = max(map(network.get_evidence_size, running_mirrors))
     network.amend_mirror_urls(urls)
     has_read = base.wait_until(lambda: all(network.get_evidence_size(name) > previous_size for name in running_mirrors), 30)
-    base.require_condition(has_read, "a mirror did not read the amendment")
+    base.require(has_read, "a mirror did not read the amendment")
     time.sleep(3)
 
 

@@ -27,7 +27,7 @@ def check_case(network):
         with open(network.get_config_path(name), "a") as config_file:
             config_file.write("\n[url_overrides]\n" + "".join(f'"{network.urls[peer]}" = "{silent_url}/{peer}"\n' for peer in mirrors if peer != name))
     network.restart_nodes(mirrors)
-    base.require_condition(base.wait_until(lambda: all(network.get_evidence_size(name) > 0 for name in mirrors), 30), "a mirror did not start")
+    base.require(base.wait_until(lambda: all(network.get_evidence_size(name) > 0 for name in mirrors), 30), "a mirror did not start")
     with sample_lost_counts(network) as lost_counts:
         for version in range(3 if SHOULD_PAUSE else 8):
             publish_packages(network, version, 10)

@@ -32,7 +32,7 @@ def check_case(network):
     install_package = lambda name: network.install_in_new_home(name, "--release", 3, timeout_seconds=50)
     results = {name: install_package(name) for name in (f"application-{index}" for index in range(PAIR_COUNT))}
     names = [name for name, result in results.items() if result.returncode == 0]
-    require_condition(names, "no package of the superseded release was accepted")
+    require(names, "no package of the superseded release was accepted")
     network.restart_nodes(network.list_nodes("builder"), should_wipe=True)
     network.restart_nodes(mirrors, max_bound_bytes=1000)
     network.wait_for_health(mirrors)

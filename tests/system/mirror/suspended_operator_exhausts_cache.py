@@ -43,7 +43,7 @@ def check_case(network):
     network.start_node("builder-0")
     honest_key, removed_key = create_builder_key(network, 1), create_builder_key(network, 4)
     removed_authorization = wait_until(lambda: fetch_authorization(network, removed_key), 60)
-    require_condition(removed_authorization and request_probe(removed_authorization) == 200, "the cache does not serve an operator")
+    require(removed_authorization and request_probe(removed_authorization) == 200, "the cache does not serve an operator")
     network.stop_node("builder-4")
     run_operator_command(network, 4, "revoke", bytes(removed_key.verify_key).hex())
     network.set_active_operators(4)

@@ -28,7 +28,7 @@ def alternate_limits(pids, stop_event):
         for limit in (1, 10_000):
             for pid in pids:
                 result = subprocess.run([*USER_PREFIX, "prlimit", f"--pid={pid}", f"--nproc={limit}:"], check=False)
-                base.require_condition(result.returncode == 0 or not os.path.exists(f"/proc/{pid}"), f"cannot limit process {pid}")
+                base.require(result.returncode == 0 or not os.path.exists(f"/proc/{pid}"), f"cannot limit process {pid}")
             time.sleep(0.5)
 
 

@@ -16,9 +16,9 @@ def check_case(network):
     network.wait_for_health(mirrors + [unlisted])
     network.publish_release(format_synthetic_package("library", "1", 2_000_000))
     (blob_id,) = network.install_in_new_home("library").blob_ids
-    require_condition(wait_until(lambda: len(network.list_holders(blob_id)) == 4, 20), "the output has fewer than 4 copies")
+    require(wait_until(lambda: len(network.list_holders(blob_id)) == 4, 20), "the output has fewer than 4 copies")
     network.publish_release(format_synthetic_package("library", "2", 2_000_000))
-    require_condition(wait_until(lambda: not network.list_holders(blob_id), 20), "version 1 was not evicted")
+    require(wait_until(lambda: not network.list_holders(blob_id), 20), "version 1 was not evicted")
     arguments = ["library", "--release", 2, "--source", network.urls[unlisted], "--no-mirrors"]
     if not IS_CONTROL:
         ports = ", ".join(network.urls[name].rsplit(":", 1)[1] for name in mirrors)

@@ -13,7 +13,7 @@ def check_case(network):
     library = format_synthetic_package("library", 1, 60_000_000)
     network.publish_release(library)
     (blob_id,) = network.install_in_new_home("library").blob_ids
-    require_condition(wait_until(lambda: len(network.list_holders(blob_id)) == 3, 30), "the output has fewer than 3 copies")
+    require(wait_until(lambda: len(network.list_holders(blob_id)) == 3, 30), "the output has fewer than 3 copies")
 
     def publish_dependents():
         open(f"{network.collection}/packages.toml", "w").write(library + "".join(

@@ -13,7 +13,7 @@ def check_case(network):
     published = network.publish_release(format_synthetic_package("tool", 1), "--lifetime-days", 90 if IS_CONTROL else 55)
     result = subprocess.run(["faketime", "-f", "+40d", "hearth", "install", "tool"], capture_output=True, text=True, timeout=60,
                             env={**os.environ, "FAKETIME_DONT_FAKE_MONOTONIC": "1"})
-    return not re.search("stale|expired", result.stderr), f"publish: {join_output(published)}; install after 40 days: {join_output(result)}"
+    return not re.search("stale|expired", result.stderr), f"publish: {format_output(published)}; install after 40 days: {format_output(result)}"
 
 
 run_case(check_case)

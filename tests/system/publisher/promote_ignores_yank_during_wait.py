@@ -31,7 +31,7 @@ def check_case(network):
             network.run_hearth(*yank_arguments, must_succeed=True)
         yank_time = time.monotonic()
         time.sleep(1)
-        base.require_condition(network.get_latest_sequence() == sequence, "promote did not wait")
+        base.require(network.get_latest_sequence() == sequence, "promote did not wait")
         result = promotion.result()
     duration, install = time.monotonic() - yank_time, network.install_in_new_home("tool")
     return result.returncode == 3 and network.get_latest_sequence() == sequence, (

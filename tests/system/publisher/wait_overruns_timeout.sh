@@ -1,4 +1,5 @@
 #!/bin/bash
+# Tier: timed
 # Promise: U3 (`--wait` exits 4 at `--timeout`).
 # Trigger: every replica is paused while `publish --wait --timeout 4` waits.
 # Expected: it exits with status 4 within 8 s of the pause.

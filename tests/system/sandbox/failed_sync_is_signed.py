@@ -23,7 +23,7 @@ def check_case(network):
     open(f"{network.collection}/tool.toml", "w").write(format_command_package("tool", 1, script))
     network.run_hearth("publish", network.collection, "--channel", "stable", must_succeed=True)
     builder_pids = [network.pids["builder-0"]]
-    require_condition(wait_until(lambda: find_descendant(builder_pids, "waiting-probe"), 60, 0.02), "no probe started")
+    require(wait_until(lambda: find_descendant(builder_pids, "waiting-probe"), 60, 0.02), "no probe started")
     if not IS_CONTROL:
         # The loop device reports a write to an immutable backing file as EIO.
         subprocess.run(["chattr", "+i", f"{backing}/image"], check=True)
@@ -32,7 +32,7 @@ def check_case(network):
     network.run_hearth("status", "--wait", "--timeout", 30)
     print(network.run_hearth("logs", "tool").stdout, network.read_node_log("builder-0")[-1500:])
     failure_count = len(re.findall(r"finished a run.*Failure", network.read_node_log("builder-0")))
-    return failure_count == 0, f"{failure_count} signed failures; {join_output(network.run_hearth('status'))}"
+    return failure_count == 0, f"{failure_count} signed failures; {format_output(network.run_hearth('status'))}"
 
 
 run_case(check_case)

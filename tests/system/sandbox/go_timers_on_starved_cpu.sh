@@ -1,4 +1,5 @@
 #!/bin/bash
+# Open bug: intermittent, because it depends on how the kernel shares the CPU
 # X4, X5. Trigger: the build of sandbox/go_timers_advance_clock.sh shares one CPU with twelve busy processes.
 # Expected: the same logical durations. Seen: in one of six runs, one tick of 200 ms counts as 400 ms.
 # One pass therefore shows no fix. The likely cause is that of sandbox/go_timers_depend_on_load.

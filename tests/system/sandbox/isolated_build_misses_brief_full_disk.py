@@ -52,7 +52,7 @@ def check_case(network):
         except OSError:
             os.ftruncate(descriptor, 0)
     os.close(descriptor)
-    require_condition(len(seen_pids) > 1, "no probe started")
+    require(len(seen_pids) > 1, "no probe started")
     time.sleep(5)
     disputed_names = [name for name in names if len(json.loads(network.run_hearth("--json", "why", name).stdout).get("outputs", [])) > 1]
     return not disputed_names, f"{len(seen_pids) - 1} runs met a full disk; a second output was signed for {len(disputed_names)} deterministic packages"

@@ -18,7 +18,7 @@ def check_case(network):
     recipes = '[[package]]\nname = "library"\nversion = "1"\nimport = { path = "sources/library" }\n' + format_command_package(
         "tool", 1, "mkdir $out/bin; cp /pkg/library/tool $out/bin; echo success >$out/result", 'build_dependencies = ["library"]')
     result = network.build_result(recipes, "tool")
-    require_condition(result == "success" or "libdemo.so" in result, result)
+    require(result == "success" or "libdemo.so" in result, result)
     return result != "success", f"build of a program that needs the build-only libdemo.so: {result}"
 
 

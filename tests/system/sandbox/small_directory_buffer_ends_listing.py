@@ -29,7 +29,7 @@ def check_case(network):
     network.compile_program("count-entries", SOURCE)
     script = "mkdir -p directory/a directory/b-with-a-longer-name directory/c; count-entries >$out/result"
     result = network.build_result(format_command_package("tool", 1, script, "", 'profile = "isolated"' if IS_CONTROL else ""), "tool")
-    require_condition(result.isdigit(), result)
+    require(result.isdigit(), result)
     return result == "5", f"directory entries: expected 5, got {result}"
 
 

@@ -5,6 +5,7 @@
 # Expected: the restarted builder finishes the upload, as it does after SIGKILL, and the waived install succeeds.
 # Got: the variant's file was not synced, and nothing rebuilds it. The waiver can never be used for this package.
 # CONTROL=1 sends SIGKILL without the power loss. The script needs a loop device.
+import contextlib
 import os
 import signal
 import socket
@@ -40,6 +41,13 @@ def start_proxy(url):
     return f"http://127.0.0.1:{listener.getsockname()[1]}"
 
 
+def has_logged_pending_upload(devnet, builder):
+    """The outbox holds a record until its output is uploaded. A record ends with its signature."""
+    with contextlib.suppress(FileNotFoundError):
+        signatures = [path.read_bytes()[-64:] for path in builder.data_directory.glob("outbox/*.record")]
+        return any(signature in leaf for leaf in devnet.find_leader().read_leaves() for signature in signatures)
+
+
 def check_promise(devnet):
     global is_uplink_slow
     devnet.start_network("--operators", 5)
@@ -51,8 +59,9 @@ def check_promise(devnet):
     job = 'cpu_ms = 0, output_bytes = 20000000, nondeterminism_probability = 1.0, nondeterminism_kind = "unique", nondeterminism_cause = "irreducible"'
     (devnet.collection / "manual.toml").write_text(f'[[package]]\nname = "manual"\nversion = "1"\nsynthetic = {{ {job} }}\n')
     devnet.publish_collection("--reference-operator", "operator-0", "--wait", "--timeout", 60)
+    require(wait_until(lambda: has_logged_pending_upload(devnet, builder), 60), "the builder has no logged record with an unfinished upload")
     time.sleep(5)
-    require(any(builder.data_directory.glob("outbox/*.record")), "the uploads ended before the fault")
+    require(has_logged_pending_upload(devnet, builder), "the uploads ended before the fault")
     os.kill(builder.pid, signal.SIGSTOP)
     if not IS_CONTROL:
         builder.disk.cut_power()

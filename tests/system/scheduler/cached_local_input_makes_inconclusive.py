@@ -17,7 +17,7 @@ def check_case(network):
                       + format_synthetic_package(f"application-{index}", 1, extra_lines=f'runtime_dependencies = ["library-{index}"]')
                       for index in range(16))
     result = network.publish_release(recipes, must_succeed=False, timeout_seconds=240)
-    status = join_output(network.run_hearth("status"))
+    status = format_output(network.run_hearth("status"))
     return result.returncode == 0 and "inconclusive" not in status.lower(), f"publish --wait: exit status {result.returncode}; {status}"
 
 

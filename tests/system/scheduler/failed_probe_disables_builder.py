@@ -25,7 +25,7 @@ def check_case(network):
     network.start_node(name)
     # A synthetic job needs no sandbox. The builder takes it only after its probes.
     network.publish_release(base.format_synthetic_package("first", 1, 100), timeout_seconds=60)
-    base.require_condition(base.IS_CONTROL or "refusing builds" in network.read_node_log(name), "no probe failed")
+    base.require(base.IS_CONTROL or "refusing builds" in network.read_node_log(name), "no probe failed")
     filler_path.unlink()
     network.write_root_package("head")
     result = network.publish_release(base.format_command_package("tool", 1, "echo tool >$out/file"), must_succeed=False, timeout_seconds=45)

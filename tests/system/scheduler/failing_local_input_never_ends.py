@@ -15,7 +15,7 @@ def check_case(network):
     network.compile_program("stamp", STAMP_SOURCE)
     recipes = format_command_package("library", 1, 'stamp >$out/stamp; [ "$(stat -f -c %T .)" != tmpfs ] || { echo self-test failed; exit 1; }')
     network.publish_release(recipes)
-    require_condition("local" in network.run_hearth("status", "library").stdout, "the library is not local")
+    require("local" in network.run_hearth("status", "library").stdout, "the library is not local")
     for name in network.list_nodes("builder"):
         network.stop_node(name, signal.SIGTERM)
         shutil.rmtree(network.get_data_directory(name))
@@ -26,7 +26,7 @@ def check_case(network):
     recipes += format_command_package("application", 1, "echo application >$out/result", 'runtime_dependencies = ["library"]')
     result = network.publish_release(recipes, must_succeed=False, timeout_seconds=120)
     error_count = sum(network.read_node_log(name).count("the local build of library failed") for name in network.list_nodes("builder"))
-    status = join_output(network.run_hearth("status", "application"))
+    status = format_output(network.run_hearth("status", "application"))
     return result.returncode in (0, 3), f"publish --wait --timeout 120: exit status {result.returncode}; {error_count} host errors; {status}"
 
 

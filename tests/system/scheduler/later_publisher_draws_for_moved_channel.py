@@ -30,12 +30,12 @@ def check_case(network):
     open(charter_file, "w").write(re.sub(r"(?m)^staging = \[[^\]]*\]", f'staging = ["{key}"]', charter))
     result = submit_as_publisher(network, "propose", charter_file, must_succeed=IS_CONTROL)
     if result.returncode:
-        require_condition("unfinished release of channel stable" in result.stderr, f"the refusal names another cause: {result.stderr}")
+        require("unfinished release of channel stable" in result.stderr, f"the refusal names another cause: {result.stderr}")
         submit_as_publisher(network, "propose-domain", "staging")
         charter = network.run_hearth("network", "show", must_succeed=True).stdout
         open(charter_file, "w").write(re.sub(r"(?m)^staging = \[[^\]]*\]", f'staging = ["{key}"]', charter))
         submit_as_publisher(network, "propose", charter_file)
-    require_condition(network.install_in_new_home("tool", "--release", 2).returncode == 3, "release 2 is not pending")
+    require(network.install_in_new_home("tool", "--release", 2).returncode == 3, "release 2 is not pending")
     network.publish_release(format_synthetic_package("tool", 1), "--key-file", key_file, channel="staging")
     result = network.install_in_new_home("tool", "--release", 2)
     domains = json.loads(network.run_hearth("--json", "network", "show").stdout)["domains"]

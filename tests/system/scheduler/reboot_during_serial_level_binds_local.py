@@ -22,7 +22,7 @@ def check_case(network):
         network.start_node("builder-2")
     network.run_hearth("status", "--wait", "--timeout", 120)
     print(network.run_hearth("why", "tool").stdout)
-    return network.get_status()["progress"]["installable_count"] == 2, join_output(network.run_hearth("status"))
+    return network.get_status()["progress"]["installable_count"] == 2, format_output(network.run_hearth("status"))
 
 
 run_case(check_case)

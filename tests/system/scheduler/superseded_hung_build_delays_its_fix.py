@@ -26,7 +26,7 @@ def check_case(network):
     network.publish_release(hung_recipe, channel="staging", must_succeed=False, timeout_seconds=5)
     network.publish_release(base.format_synthetic_package("small", 1, 100, "" if base.IS_CONTROL else "resources = { cpu_count = 1 }"))
     base.log_message("the small release is built")
-    base.require_condition(base.wait_until(lambda: count_hung_builds() >= 3, 60), "the hung build did not restart")
+    base.require(base.wait_until(lambda: count_hung_builds() >= 3, 60), "the hung build did not restart")
     time.sleep(3)
     start_time = time.monotonic()
     network.publish_release(base.format_command_package("large", 2, "echo 1 >$out/file", resources), "--strict", channel="staging", timeout_seconds=150)

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Tier: timed
 # CI: required
 # Promise: O1, B4, B6, S6.
 # Trigger: the leader cannot connect to the follower that comes after it in the charter. Every other link works.

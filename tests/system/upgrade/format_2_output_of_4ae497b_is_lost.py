@@ -34,7 +34,7 @@ def check_case(network):
     recipe = format_command_package("tool", 1, "cat /etc/defaults.tar >$out/defaults.tar", "", ROOT_LAYERS)
     network.publish_release(recipe, must_succeed=False, timeout_seconds=5)
     upgrade_nodes(network, network.binary if IS_CONTROL else os.environ["HEARTH_4AE497B"], set(network.urls) - set(builders))
-    require_condition(wait_until(lambda: network.install_in_new_home("tool").returncode == 0, 90), "the release was not built")
+    require(wait_until(lambda: network.install_in_new_home("tool").returncode == 0, 90), "the release was not built")
     upgrade_nodes(network, "hearth", network.urls)
     network.restart_nodes(network.list_nodes("mirror") + builders, should_wipe=True)
     time.sleep(5)

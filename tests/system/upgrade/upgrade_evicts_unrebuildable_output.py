@@ -29,7 +29,7 @@ def check_case(network):
     network.write_root_package("cat", "head", "mkdir", "tar")
     network.publish_release(format_recipe(1))
     (blob_id,) = network.install_in_new_home("tool", "--release", 2).blob_ids
-    require_condition(wait_until(lambda: len(network.list_holders(blob_id)) == 3, 20), "the output has fewer than 3 copies")
+    require(wait_until(lambda: len(network.list_holders(blob_id)) == 3, 20), "the output has fewer than 3 copies")
     for name in network.urls:
         network.stop_node(name, signal.SIGTERM)
     network.binary = "hearth"

@@ -46,7 +46,7 @@ def check_case(network):
     script = f"echo $(($(date +%s) / {change_time})) >$out/data"
     network.publish_release(base.format_command_package("library", 1, script, "", 'profile = "isolated"'), "--strict")
     (blob_id,) = network.install_in_new_home("library").blob_ids
-    base.require_condition(time.time() < change_time, "the release took over 20 s")
+    base.require(time.time() < change_time, "the release took over 20 s")
     time.sleep(change_time + 1 - time.time())
     for name in mirrors:
         network.stop_node(name)
@@ -54,7 +54,7 @@ def check_case(network):
     network.restart_nodes(mirrors)
     time.sleep(5)
     result = network.run_hearth("-q", "status", "--wait", "--timeout", 90)
-    base.require_condition(not network.list_holders(blob_id), f"blob {blob_id} was restored")
+    base.require(not network.list_holders(blob_id), f"blob {blob_id} was restored")
     status = " ".join(network.run_hearth("status").stdout.split())
     return result.returncode != 4 and "lost" in status.lower(), f"refused: {REFUSED_ROUTES}; status --wait exits {result.returncode}; {status}"
 

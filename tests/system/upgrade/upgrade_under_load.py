@@ -80,7 +80,7 @@ class Upgrade:
 
     def initialize_home(self, binary, home):
         result = self.run_command(binary, home, "init", "--trust-file", self.network.trust_file, "--channel", "stable")
-        base.require_condition(result.returncode == 0, result.summary)
+        base.require(result.returncode == 0, result.summary)
 
     def record_output(self, sequence, name, blob_id):
         if (expected := self.shown_outputs.setdefault((sequence, name), blob_id)) != blob_id:
@@ -157,11 +157,11 @@ class Upgrade:
     def fetch_leaves(self, name):
         url = self.network.urls[name]
         status, checkpoint = base.send_request(url + "/checkpoint")
-        base.require_condition(status == 200, f"{name}: /checkpoint answers {status}")
+        base.require(status == 200, f"{name}: /checkpoint answers {status}")
         size, leaves = int(checkpoint.split(b"\n")[1]), []
         for start in range(0, size, 256):
             status, data = base.send_request(f"{url}/tile/entries/{start // 256:03}" + (f".p/{size - start}" if size - start < 256 else ""))
-            base.require_condition(status == 200, f"{name}: the entry bundle at index {start} answers {status}")
+            base.require(status == 200, f"{name}: the entry bundle at index {start} answers {status}")
             while data:
                 end = 2 + int.from_bytes(data[:2], "big")
                 leaves.append(data[2:end])
@@ -214,7 +214,7 @@ def check_case(network):
     with concurrent.futures.ThreadPoolExecutor(4) as pool:
         tasks = [pool.submit(upgrade.publish_releases), *(pool.submit(upgrade.install_packages, home) for home in homes)]
         try:
-            base.require_condition(base.wait_until(lambda: len(upgrade.shown_outputs) >= 15, 60), "4ae497b installed fewer than 15 outputs")
+            base.require(base.wait_until(lambda: len(upgrade.shown_outputs) >= 15, 60), "4ae497b installed fewer than 15 outputs")
             old_leaves = upgrade.fetch_leaves("log-0")
             network.binary = NEW_BINARY
             upgrade.upgrade_nodes("log")

@@ -30,7 +30,7 @@ def check_case(network):
         time.sleep(4)
         history.restart_network(network, binary)
     time.sleep(15)
-    base.require_condition(not list_unavailable_logs(network), "a log is unavailable before the loss of the disk")
+    base.require(not list_unavailable_logs(network), "a log is unavailable before the loss of the disk")
     mirrors = network.list_nodes("mirror")
     base.log_message("blobs on each mirror:", [len(network.list_blob_ids(name)) for name in mirrors])
     network.restart_nodes(network.list_nodes("builder"), should_wipe=True)

@@ -20,7 +20,7 @@ def check_case(network):
     *listed, removed = network.list_nodes("mirror")
     sequence, blob_ids = create_last_copies(network, listed)
     restart_network(network, "hearth")
-    base.require_condition(blob_ids <= network.list_blob_ids(removed), f"{removed} lacks an output")
+    base.require(blob_ids <= network.list_blob_ids(removed), f"{removed} lacks an output")
     network.amend_mirror_urls([network.urls[name] for name in listed])
     time.sleep(15)
     network.wait_for_health(listed, 120)
