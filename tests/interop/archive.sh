@@ -1,4 +1,5 @@
 #!/usr/bin/env bash
+# Needs: host network
 # The release archive runs `hearth demo` outside the checkout, as a user other than root.
 set -euo pipefail
 directory=$(mktemp -d)

@@ -4,9 +4,6 @@ set -euo pipefail
 # shellcheck source=tests/interop/lib/common.sh
 source "$(dirname "$0")/lib/common.sh"
 
-require_program nix-store nix-bin
-require_program b3sum b3sum
-require_program zstd zstd
 work_directory=$(mktemp -d)
 cache_pid=
 clean_up() {

@@ -4,9 +4,6 @@
 set -euo pipefail
 # shellcheck source=tests/interop/lib/client.sh
 source "$(dirname "$0")/lib/client.sh"
-require_program chromium chromium fonts-dejavu-core
-require_program chromedriver chromium-driver
-require_program busybox busybox-static
 enter_namespaces
 
 directory=$PWD

@@ -1,4 +1,5 @@
 #!/usr/bin/env bash
+# Needs: host network
 # Imports a small Debian source and builds it on a network of four operators. Real apt and dpkg then
 # install it in a root of their own beside Debian's archive, past a corrupt source and a disputed
 # package, and follow the rollout of a patch, its yank and its correction.
@@ -6,10 +7,6 @@ set -euo pipefail
 # shellcheck source=tests/interop/lib/client.sh
 source "$(dirname "$0")/lib/client.sh"
 
-require_program jq jq
-require_program gpgv gpgv
-require_program curl curl
-require_program dpkg-source dpkg-dev
 HEARTH=$(realpath "$HEARTH")
 patch_script=$(realpath "$(dirname "$0")/../../crates/hearth-debian/src/scripts/patch.sh")
 work_directory=$(mktemp -d)

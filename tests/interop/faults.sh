@@ -1,4 +1,6 @@
 #!/usr/bin/env bash
+# Tier: timed
+# Cores: 6
 # Runs load with random faults, and checks the five promises. Usage: faults.sh [FIRST LAST [JOBS]]
 set -euo pipefail
 

@@ -4,7 +4,6 @@
 set -euo pipefail
 # shellcheck source=tests/interop/lib/common.sh
 source "$(dirname "$0")/lib/common.sh"
-require_program strace strace
 
 work_directory=$(mktemp -d)
 cd "$work_directory"

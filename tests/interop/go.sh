@@ -5,8 +5,6 @@ set -euo pipefail
 # shellcheck source=tests/interop/lib/common.sh
 source "$(dirname "$0")/lib/common.sh"
 
-require_program go golang-go
-[ -d /usr/share/gocode/src/golang.org/x/mod ] || install_packages golang-golang-x-mod-dev
 work_directory=$(mktemp -d)
 devnet=$work_directory/devnet
 trap '"$HEARTH" devnet down --directory "$devnet" >/dev/null || true; rm -rf "$work_directory"' EXIT

@@ -1,4 +1,5 @@
 #!/usr/bin/env bash
+# Needs: host network
 # Checks that the in-toto project's library accepts `hearth export`, and that OpenSSL, through
 # Python's cryptography, verifies the witnesses' signatures in it.
 set -euo pipefail

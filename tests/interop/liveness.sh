@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
-# Checks that every scheduled action gets a verdict on 200 random networks under faults, in virtual time.
+# Checks that every scheduled action gets a verdict on $1 (default: 200) random networks under faults, in virtual time.
 # Each mode runs under version 0 of the rules, and under the latest.
 set -euo pipefail
+seed_count=${1:-200}
 check_modes() {
-  local command=(nice "${HEARTH_BENCH:-target/release/hearth-bench}" liveness --seed-count 200 "$@")
+  local command=(nice "${HEARTH_BENCH:-target/release/hearth-bench}" liveness --seed-count "$seed_count" "$@")
   "${command[@]}"
   "${command[@]}" --extended-faults
   "${command[@]}" --extended-faults --machine-cuts

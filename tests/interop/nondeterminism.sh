@@ -1,4 +1,5 @@
 #!/usr/bin/env bash
+# Needs: host network
 # Takes real nondeterministic builds through each stage on a network: agreement by output, the serial
 # profile, and local builds. Then installs and runs them.
 set -euo pipefail
@@ -6,7 +7,6 @@ set -euo pipefail
 source "$(dirname "$0")/lib/common.sh"
 cd "$(dirname "$0")/../.."
 
-require_program jq jq
 work_directory=$(mktemp -d)
 network=$work_directory/network
 collection=$work_directory/collection

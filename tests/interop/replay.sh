@@ -6,7 +6,6 @@ tests_directory=$(realpath "$(dirname "$0")/..")
 source "$tests_directory/interop/lib/client.sh"
 # shellcheck source=tests/interop/lib/nodes.sh
 source "$tests_directory/interop/lib/nodes.sh"
-require_program xz xz-utils
 enter_namespaces
 
 for fixture in v1 v2 v3 v3-rules2; do

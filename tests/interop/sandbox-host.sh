@@ -1,4 +1,5 @@
 #!/usr/bin/env bash
+# Needs: host network
 # As an ordinary user, runs the sandbox's tests, and checks that neither a shortage nor a setting of
 # the host changes a build's outcome. Needs root.
 # shellcheck disable=SC2016 # The quoted scripts are expanded by other shells.
@@ -7,9 +8,6 @@ set -euo pipefail
 source "$(dirname "$0")/lib/common.sh"
 cd "$(dirname "$0")/../.."
 
-require_program jq jq
-require_program setfacl acl
-require_program pkgconf pkgconf
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 install "$HEARTH" "$work_directory/hearth"

@@ -1,4 +1,5 @@
 #!/usr/bin/env bash
+# Needs: host network
 # Checks that probes in five languages print the same values in the sealed profile, across runs,
 # users and directories, and different values in the isolated profile. Needs root.
 set -euo pipefail
@@ -6,8 +7,6 @@ set -euo pipefail
 source "$(dirname "$0")/lib/common.sh"
 cd "$(dirname "$0")/../.."
 
-require_program jq jq
-require_program go golang-go
 work_directory=$(mktemp -d)
 memory_directory=$(mktemp -d -p /dev/shm)
 trap 'rm -rf "$work_directory" "$memory_directory"' EXIT

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
+# Tier: timed
 # strace delays every fsync of every replica by longer than the election timeout, and the leader
 # dies. The others must still elect a leader and acknowledge a release.
 set -euo pipefail
 # shellcheck source=tests/interop/lib/common.sh
 source "$(dirname "$0")/lib/common.sh"
-require_program strace strace
 
 work_directory=$(mktemp -d)
 cd "$work_directory"

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
+# Tier: timed
 # Checks that honest mirrors are not refused behind a 1 Mbit/s link, in a network namespace.
 set -euo pipefail
 # shellcheck source=tests/interop/lib/common.sh
 source "$(dirname "$0")/lib/common.sh"
 
 if [ "${1:-}" != --in-namespace ]; then
-  require_program tc iproute2
   exec unshare --net bash "$0" --in-namespace
 fi
 work_directory=$(mktemp -d)

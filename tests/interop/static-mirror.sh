@@ -4,9 +4,6 @@
 set -euo pipefail
 # shellcheck source=tests/interop/lib/client.sh
 source "$(dirname "$0")/lib/client.sh"
-require_program nginx nginx-light
-require_program tinyproxy tinyproxy-bin
-require_program openssl openssl
 enter_namespaces
 create_mirror_copy
 

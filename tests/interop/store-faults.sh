@@ -3,7 +3,6 @@
 set -euo pipefail
 # shellcheck source=tests/interop/lib/client.sh
 source "$(dirname "$0")/lib/client.sh"
-require_program mkfs.ext4 e2fsprogs
 enter_namespaces
 create_mirror_copy
 mkdir disk recovered

@@ -7,7 +7,6 @@ tests_directory=$(realpath "$(dirname "$0")/..")
 source "$tests_directory/interop/lib/client.sh"
 # shellcheck source=tests/interop/lib/nodes.sh
 source "$tests_directory/interop/lib/nodes.sh"
-require_program xz xz-utils
 enter_namespaces
 export HEARTH_TRUST_FILE=network/trust.toml HEARTH_PUBLISHER_KEY_FILE=network/keys/publisher.key
 

@@ -1,4 +1,5 @@
 #!/usr/bin/env bash
+# Needs: host network
 # Builds upstream zlib and Lua on a network of three operators, installs and runs them, and checks
 # which packages two changes to zlib rebuild.
 set -euo pipefail
@@ -6,7 +7,6 @@ set -euo pipefail
 source "$(dirname "$0")/lib/common.sh"
 cd "$(dirname "$0")/../.."
 
-require_program jq jq
 work_directory=$(mktemp -d)
 network=$work_directory/network
 collection=$work_directory/collection

@@ -1,4 +1,5 @@
 #!/usr/bin/env bash
+# Needs: host network
 # Checks the log against aics-witness, an independent C2SP tlog-witness server: the witness cosigns
 # a growing log across a leader restart, and a client policy that requires it installs.
 set -euo pipefail

@@ -8,8 +8,6 @@ source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
 # Restarts the calling script in new namespaces, and then changes to a new working directory.
 enter_namespaces() {
   if [ -z "${HEARTH_TEST_DIRECTORY:-}" ]; then
-    require_program ip iproute2
-    require_program jq jq
     HEARTH=$(realpath "$HEARTH")
     HEARTH_TEST_DIRECTORY=$(mktemp -d)
     trap 'rm -rf "$HEARTH_TEST_DIRECTORY"' EXIT

@@ -1,16 +1,5 @@
 # shellcheck shell=bash
-# Shared by the interop tests.
-
-# Installs the Debian packages "$@". The tests run side by side, so the lock serializes apt.
-install_packages() {
-  DEBIAN_FRONTEND=noninteractive flock /tmp/hearth-apt.lock \
-    apt-get install -y -qq --no-install-recommends "$@" >/dev/null
-}
-
-# Installs the Debian packages "$2"... unless the program "$1" exists.
-require_program() {
-  command -v "$1" >/dev/null || install_packages "${@:2}"
-}
+# Shared by the interop tests. tests/runner/environment.sh installs the programs that they need.
 
 report_failure() {
   echo "FAILED: $*" >&2

@@ -1,0 +1,28 @@
+# Tiers of tests, and cores for each script
+
+**Problem.** CI refused two submissions for failures that did not repeat. It started 26 interop scripts at once, among them a model
+checker, two compilers and the timed fault tests, and then 24 system scripts at a time. Two apt scripts took 228 s there, and
+take 114 s beside a load average of 100 to 200. A failure stopped the run, and the nodes' logs were deleted with their directories.
+
+**Measurement.** `wait4` on a script's PID namespace gives its CPU time. The 240 scripts of CI used 5,335 s of CPU in 7,985 s,
+from 0.1 to 1.7 cores each. So the number of scripts says little about the load.
+
+| Option | Result |
+|---|---|
+| Admit scripts by twice their mean cores, longest first | Chosen. The table is measured, so nobody guesses |
+| Pin each script with `taskset` | Rejected by reading: eight places in the product size a pool or an offer by the visible CPUs, so the workload would change |
+| `cargo nextest` | Not adopted: the README's command is `cargo test --workspace`, CI must run that one, and there is no time for both |
+| Retry a failure | Rejected: earlier intermittent failures were bugs of the product |
+
+Open bugs are strict expected failures. Two of 32 scripts passed by chance in the first such run (`log/throttled_log_stops`,
+`sandbox/go_timers_on_starved_cpu`). They declare that, and CI skips them, because they can confirm nothing.
+
+## Races in set-up
+
+`log/uncommitted_amendment_blocks_new_replica` needs an amendment on the leader's disk alone. It restarted both followers, and
+submitted between their first answer and the end of their recovery, which deposes the leader. A late submission got 421.
+Proxies now hold the replication. A first attempt matched the amendment's URL in the requests, which failed because they are encrypted.
+The proxies now hold each request of at least the amendment's size.
+
+`scheduler/builder_power_loss_loses_waived_variant` assumed that the builder's record is logged 5 s after the release is decided,
+which other builders can do alone. It now waits for that record. This cause was found by reading; the failure was not reproduced.
