@@ -353,12 +353,17 @@ pub fn list_recipe_files(directory: &Path) -> Result<Vec<PathBuf>, Diagnostic> {
             .path()
             .extension()
             .is_some_and(|extension| extension.eq_ignore_ascii_case("toml"));
-        if is_toml && entry.file_type().is_file() {
+        if is_toml && entry.file_type().is_file() && !is_importer_settings(entry.path()) {
             paths.push(entry.into_path());
         }
     }
     paths.par_sort_unstable_by(|left, right| left.as_os_str().cmp(right.as_os_str()));
     Ok(paths)
+}
+
+/// Whether `path` is the file of settings that `hearth import debian` reads beside its output.
+fn is_importer_settings(path: &Path) -> bool {
+    path.ends_with("overrides.toml") && path.with_file_name("debian/template.toml").exists()
 }
 
 fn is_hidden(path: &Path) -> bool {

@@ -11,7 +11,7 @@ use hearth_io::{ClientOptions, Download, HttpClient, HttpUrl, WithHint, build_cl
 use sha2::{Digest, Sha256};
 
 use crate::ARCHITECTURE;
-use crate::index::{ArchiveFile, Stanza, SuiteIndex};
+use crate::index::{ArchiveFile, Stanza, SuiteIndex, SuitePriority};
 
 const MAX_RELEASE_BYTES: u64 = 16 << 20;
 /// The limit of a download, and of an index after decompression.
@@ -22,11 +22,15 @@ const DATE_FORMATS: [&str; 3] = ["%d %b %Y %T", "%d-%b-%y %T", "%b %d %T %Y"];
 /// The component `main` of several suites.
 pub struct Archive {
     http: HttpClient,
+    /// The mirror of each suite. Only these URLs have credentials, so no recipe or message can.
+    mirror_urls: Vec<HttpUrl>,
     pub(crate) suites: Vec<Suite>,
 }
 
 #[derive(Debug)]
 pub(crate) struct Suite {
+    name: String,
+    pub priority: SuitePriority,
     mirror_url: String,
     pub unix_seconds: u64,
     files: Vec<ArchiveFile>,
@@ -34,7 +38,7 @@ pub(crate) struct Suite {
 }
 
 impl Suite {
-    /// Parses the signed text of `InRelease`.
+    /// Parses the signed text of `InRelease`. `mirror_url` has no credentials and no final slash.
     pub(crate) fn parse(
         text: &str,
         mirror_url: &str,
@@ -58,12 +62,12 @@ impl Suite {
             );
         }
         Ok(Self {
+            name: suite.to_owned(),
+            priority: SuitePriority::from_release(&stanza),
             mirror_url: mirror_url.to_owned(),
             unix_seconds: parse_date(stanza.get_field("Date")?)?,
             files: stanza.parse_files("SHA256", &format!("{mirror_url}/dists/{suite}"))?,
-            has_files_by_hash: stanza
-                .find_field("Acquire-By-Hash")
-                .is_some_and(|value| value.eq_ignore_ascii_case("yes")),
+            has_files_by_hash: stanza.has_flag("Acquire-By-Hash"),
         })
     }
 }
@@ -83,23 +87,25 @@ impl Archive {
     /// Fetches each suite's `InRelease`, which a key of `keyring` must have signed, from the first
     /// mirror that has it. Debian serves `SUITE-security` from `MIRROR-security`, which comes last.
     pub async fn open(
-        mirror_urls: &[&str],
+        mirror_urls: &[HttpUrl],
         suite_names: &[String],
         keyring: &Path,
     ) -> anyhow::Result<Self> {
         let http = build_client(&ClientOptions::default())?;
-        let mirror_urls = mirror_urls
-            .iter()
-            .map(|url| url.trim().trim_end_matches('/'));
+        if let Some(url) = mirror_urls.iter().find(|url| url.has_query()) {
+            bail!("the mirror URL {url} has a query, which every recipe would repeat");
+        }
+        let mirror_urls = mirror_urls.iter().map(HttpUrl::without_final_slash);
         let mut suites = Vec::new();
+        let mut suite_urls = Vec::new();
         for name in suite_names {
             let security_urls = mirror_urls
                 .clone()
-                .filter(|url| name.ends_with("-security") && url.ends_with("/debian"))
-                .map(|url| format!("{url}-security"));
-            let urls = mirror_urls.clone().map(str::to_owned).chain(security_urls);
+                .filter(|url| name.ends_with("-security") && url.get_path().ends_with("/debian"))
+                .map(|url| url.with_path(&format!("{}-security", url.get_path())));
+            let urls = mirror_urls.clone().chain(security_urls);
             let (mirror_url, message) = find_first_success(urls, async |mirror_url| {
-                let url = format!("{mirror_url}/dists/{name}/InRelease");
+                let url = mirror_url.join(&format!("dists/{name}/InRelease"));
                 Ok((
                     mirror_url,
                     download_url(&http, &url, MAX_RELEASE_BYTES).await?,
@@ -107,9 +113,15 @@ impl Archive {
             })
             .await?;
             let text = verify_message(&message, keyring)?;
-            suites.push(Suite::parse(&text, &mirror_url, name, get_unix_seconds())?);
+            let public_url = format_public_url(&mirror_url);
+            suites.push(Suite::parse(&text, &public_url, name, get_unix_seconds())?);
+            suite_urls.push(mirror_url);
         }
-        Ok(Self { http, suites })
+        Ok(Self {
+            http,
+            mirror_urls: suite_urls,
+            suites,
+        })
     }
 
     /// Returns the date of the newest `InRelease`.
@@ -122,8 +134,13 @@ impl Archive {
     }
 
     pub(crate) async fn fetch_file(&self, file: &ArchiveFile) -> anyhow::Result<Vec<u8>> {
-        let url = &file.url;
-        let bytes = download_url(&self.http, url, file.size.min(MAX_FILE_BYTES)).await?;
+        let find_url = |mirror_url: &HttpUrl| {
+            let path = file.url.strip_prefix(&format_public_url(mirror_url))?;
+            path.starts_with('/').then(|| mirror_url.join(path))
+        };
+        let url = self.mirror_urls.iter().find_map(find_url);
+        let url = url.with_context(|| format!("no mirror has {}", file.url))?;
+        let bytes = download_url(&self.http, &url, file.size.min(MAX_FILE_BYTES)).await?;
         let sha256 = compute_sha256(&bytes);
         ensure!(
             sha256 == file.sha256,
@@ -140,6 +157,8 @@ impl Archive {
                 self.fetch_binary_index(suite)
             )?;
             Ok(SuiteIndex {
+                name: &suite.name,
+                priority: suite.priority,
                 mirror_url: &suite.mirror_url,
                 sources,
                 binaries,
@@ -192,6 +211,13 @@ impl Archive {
     }
 }
 
+fn format_public_url(mirror_url: &HttpUrl) -> String {
+    mirror_url
+        .to_public_string()
+        .trim_end_matches('/')
+        .to_owned()
+}
+
 pub(crate) fn compute_sha256(bytes: &[u8]) -> String {
     hex::encode(Sha256::digest(bytes))
 }
@@ -211,9 +237,8 @@ async fn find_first_success<C, T>(
     bail!(messages.join("\n"))
 }
 
-async fn download_url(http: &HttpClient, url: &str, max_bytes: u64) -> anyhow::Result<Vec<u8>> {
-    let url: HttpUrl = url.parse()?;
-    Download::new(http, &url)
+async fn download_url(http: &HttpClient, url: &HttpUrl, max_bytes: u64) -> anyhow::Result<Vec<u8>> {
+    Download::new(http, url)
         .read_to_end(max_bytes as usize)
         .await
         .with_context(|| format!("cannot download {url}"))

@@ -1,6 +1,8 @@
 //! The archive's `Packages` and `Sources` indexes.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::ops::Range;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use debian_control::lossy::Relation;
@@ -21,6 +23,12 @@ pub(crate) struct ArchiveFile {
     pub sha256: String,
 }
 
+impl ArchiveFile {
+    fn get_name(&self) -> &str {
+        self.url.rsplit('/').next().unwrap_or_default()
+    }
+}
+
 pub(crate) struct Stanza(deb822_fast::Paragraph);
 
 impl Stanza {
@@ -30,6 +38,11 @@ impl Stanza {
 
     pub(crate) fn find_field(&self, key: &str) -> Option<&str> {
         self.0.get(key)
+    }
+
+    pub(crate) fn has_flag(&self, key: &str) -> bool {
+        self.find_field(key)
+            .is_some_and(|value| value.eq_ignore_ascii_case("yes"))
     }
 
     pub(crate) fn get_field(&self, key: &str) -> anyhow::Result<&str> {
@@ -66,29 +79,31 @@ impl Stanza {
             .collect()
     }
 
-    /// Returns the relations of the fields `keys` that apply to a native build without profiles.
     fn parse_relations(&self, keys: &[&str]) -> anyhow::Result<Vec<Alternatives>> {
-        let mut clauses = Vec::new();
-        for clause in keys
-            .iter()
-            .filter_map(|key| self.find_field(key))
-            .flat_map(|text| text.split(','))
-        {
-            let mut alternatives = Vec::new();
-            for text in clause
-                .split('|')
-                .map(str::trim)
-                .filter(|text| !text.is_empty())
-            {
-                let relation = text
-                    .parse()
-                    .map_err(|error| anyhow!("invalid relation {text:?}: {error}"))?;
-                alternatives.extend(Some(relation).filter(is_applicable));
-            }
-            clauses.extend((!alternatives.is_empty()).then_some(alternatives));
-        }
-        Ok(clauses)
+        parse_relations(keys.iter().filter_map(|key| self.find_field(key)))
     }
+}
+
+/// Returns the relations of `fields` that apply to a native build without profiles.
+pub(crate) fn parse_relations<'a>(
+    fields: impl Iterator<Item = &'a str>,
+) -> anyhow::Result<Vec<Alternatives>> {
+    let mut clauses = Vec::new();
+    for clause in fields.flat_map(|text| text.split(',')) {
+        let mut alternatives = Vec::new();
+        for text in clause
+            .split('|')
+            .map(str::trim)
+            .filter(|text| !text.is_empty())
+        {
+            let relation = text
+                .parse()
+                .map_err(|error| anyhow!("invalid relation {text:?}: {error}"))?;
+            alternatives.extend(Some(relation).filter(is_applicable));
+        }
+        clauses.extend((!alternatives.is_empty()).then_some(alternatives));
+    }
+    Ok(clauses)
 }
 
 fn matches_architecture(pattern: &str) -> bool {
@@ -116,6 +131,31 @@ fn is_applicable(relation: &Relation) -> bool {
                 .any(|terms| terms.iter().all(is_negated)))
 }
 
+/// apt's default priorities for the versions in a suite, in ascending order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum SuitePriority {
+    /// Such as experimental.
+    NotAutomatic,
+    /// Such as backports.
+    ButAutomaticUpgrades,
+    Default,
+}
+
+impl SuitePriority {
+    pub(crate) fn from_release(release: &Stanza) -> Self {
+        if !release.has_flag("NotAutomatic") {
+            Self::Default
+        } else if release.has_flag("ButAutomaticUpgrades") {
+            Self::ButAutomaticUpgrades
+        } else {
+            Self::NotAutomatic
+        }
+    }
+}
+
+/// The suite that was named for a source, by the source's name.
+pub(crate) type RequestedSuites<'a> = HashMap<&'a str, &'a str>;
+
 pub(crate) struct Binary {
     pub name: String,
     pub version: Version,
@@ -123,6 +163,13 @@ pub(crate) struct Binary {
     pub source_version: Version,
     pub description: String,
     pub is_essential: bool,
+    /// Whether apt would install this version without being asked for it: it is the highest one in
+    /// the suites of [`SuitePriority::Default`], and in the one that was named for its source.
+    pub is_default: bool,
+    suite_priority: SuitePriority,
+    is_requested: bool,
+    /// The names in `Built-Using` and `Static-Built-Using`.
+    pub embedded_sources: Vec<String>,
     pub is_architecture_independent: bool,
     /// 0 for the priority `required`, and higher for each lower priority.
     priority_rank: usize,
@@ -134,13 +181,26 @@ pub(crate) struct Binary {
 }
 
 impl Binary {
-    pub(crate) fn from_stanza(stanza: &Stanza, mirror_url: &str) -> anyhow::Result<Self> {
+    fn from_stanza(
+        stanza: &Stanza,
+        suite: &SuiteIndex<'_>,
+        requested_suites: &RequestedSuites<'_>,
+    ) -> anyhow::Result<Self> {
         let name = stanza.parse_name()?;
         let version = stanza.get_field("Version")?;
         let source = stanza.find_field("Source").unwrap_or(&name);
         let (source_name, source_version) = source.split_once(" (").unwrap_or((source, version));
         let priorities = ["required", "important", "standard"];
+        let embedded_sources = ["Built-Using", "Static-Built-Using"]
+            .into_iter()
+            .filter_map(|key| stanza.find_field(key))
+            .flat_map(|text| text.split(','))
+            .filter_map(|text| Some(text.split('(').next()?.trim().to_owned()));
         Ok(Self {
+            is_default: false,
+            suite_priority: suite.priority,
+            is_requested: requested_suites.get(source_name) == Some(&suite.name),
+            embedded_sources: embedded_sources.collect(),
             version: version.parse()?,
             source_name: source_name.to_owned(),
             source_version: source_version.trim_end_matches(')').parse()?,
@@ -156,7 +216,7 @@ impl Binary {
                 .take_while(|each| stanza.find_field("Priority") != Some(each))
                 .count(),
             file: ArchiveFile {
-                url: format!("{mirror_url}/{}", stanza.get_field("Filename")?),
+                url: format!("{}/{}", suite.mirror_url, stanza.get_field("Filename")?),
                 size: stanza.get_field("Size")?.parse()?,
                 sha256: stanza.get_field("SHA256")?.to_ascii_lowercase(),
             },
@@ -166,6 +226,14 @@ impl Binary {
             provides: stanza.parse_relations(&["Provides"])?.concat(),
             name,
         })
+    }
+
+    pub(crate) fn get_priority(&self) -> SuitePriority {
+        if self.is_requested {
+            SuitePriority::Default
+        } else {
+            self.suite_priority
+        }
     }
 }
 
@@ -180,26 +248,41 @@ pub(crate) struct Source {
     pub binaries: Vec<usize>,
     /// Those that it lists, and of which the archive has only a build of an earlier version.
     pub outdated_binaries: Vec<usize>,
+    /// The suite that was named for it, if that has a version of it.
+    pub requested_suite: Option<String>,
+    priority: SuitePriority,
     /// The field `Binary`.
     binary_names: String,
 }
 
 impl Source {
     /// Returns `None` for a version that the archive keeps only to comply with a license.
-    fn from_stanza(stanza: &Stanza, mirror_url: &str) -> anyhow::Result<Option<Self>> {
+    fn from_stanza(
+        stanza: &Stanza,
+        suite: &SuiteIndex<'_>,
+        requested_suites: &RequestedSuites<'_>,
+    ) -> anyhow::Result<Option<Self>> {
         if stanza.find_field("Extra-Source-Only") == Some("yes") {
             return Ok(None);
         }
         let parse_relations = |key: &str| {
             stanza.parse_relations(&[key, &format!("{key}-Arch"), &format!("{key}-Indep")])
         };
+        let name = stanza.parse_name()?;
+        let is_requested = requested_suites.get(name.as_str()) == Some(&suite.name);
         Ok(Some(Self {
-            name: stanza.parse_name()?,
+            name,
+            requested_suite: is_requested.then(|| suite.name.to_owned()),
+            priority: if is_requested {
+                SuitePriority::Default
+            } else {
+                suite.priority
+            },
             version: stanza.get_field("Version")?.parse()?,
             homepage: stanza.find_field("Homepage").unwrap_or_default().to_owned(),
             files: stanza.parse_files(
                 "Checksums-Sha256",
-                &format!("{mirror_url}/{}", stanza.get_field("Directory")?),
+                &format!("{}/{}", suite.mirror_url, stanza.get_field("Directory")?),
             )?,
             build_depends: parse_relations("Build-Depends")?,
             build_conflicts: parse_relations("Build-Conflicts")?.concat(),
@@ -207,6 +290,52 @@ impl Source {
             outdated_binaries: Vec::new(),
             binary_names: stanza.find_field("Binary").unwrap_or_default().to_owned(),
         }))
+    }
+
+    /// Returns the prefix that the names of its files share, and the rest of each, which is not empty.
+    pub(crate) fn split_file_names(&self) -> (&str, Vec<&str>) {
+        let names = self.files.iter().map(ArchiveFile::get_name);
+        let first_name = names.clone().next().unwrap_or_default();
+        let mut prefixes = first_name
+            .char_indices()
+            .rev()
+            .map(|(length, _)| &first_name[..length]);
+        let is_shared = |prefix: &&str| {
+            names
+                .clone()
+                .all(|name| name.len() > prefix.len() && name.starts_with(prefix))
+        };
+        let prefix = prefixes.find(is_shared).unwrap_or_default();
+        (prefix, names.map(|name| &name[prefix.len()..]).collect())
+    }
+
+    /// False if only a `NotAutomatic` suite has it, and that was not named for it.
+    pub(crate) fn is_default(&self) -> bool {
+        self.priority == SuitePriority::Default
+    }
+
+    /// Records `binary`, which names this source and has the index `position`.
+    fn add_binary(&mut self, binaries: &[Binary], position: usize) {
+        let binary = &binaries[position];
+        // A preferred version of the same name precedes it.
+        let mut last_positions = self
+            .binaries
+            .last()
+            .into_iter()
+            .chain(self.outdated_binaries.last());
+        if last_positions.any(|last| binaries[*last].name == binary.name) {
+            return;
+        }
+        if self.version == binary.source_version {
+            self.binaries.push(position);
+        } else if self.version > binary.source_version
+            && self
+                .binary_names
+                .split(',')
+                .any(|name| name.trim() == binary.name)
+        {
+            self.outdated_binaries.push(position);
+        }
     }
 }
 
@@ -238,12 +367,15 @@ pub(crate) fn parse_stanzas<T: Send>(
 /// The text of one suite's two indexes.
 #[derive(Clone)]
 pub(crate) struct SuiteIndex<'a> {
+    pub name: &'a str,
+    pub priority: SuitePriority,
     pub mirror_url: &'a str,
     pub sources: String,
     pub binaries: String,
 }
 
-/// The highest version of each binary and source in any suite, sorted by name.
+/// The binaries and sources of several suites, sorted by name. As in apt, a source has its highest
+/// version among the suites of the highest priority. A binary has that one first, and then any others.
 pub(crate) struct Index {
     pub binaries: Vec<Binary>,
     pub sources: Vec<Source>,
@@ -252,26 +384,39 @@ pub(crate) struct Index {
 }
 
 impl Index {
-    pub(crate) fn parse(suites: &[SuiteIndex<'_>]) -> anyhow::Result<Self> {
+    pub(crate) fn parse(
+        suites: Vec<SuiteIndex<'_>>,
+        requested_suites: &RequestedSuites<'_>,
+    ) -> anyhow::Result<Self> {
         let mut binaries = Vec::new();
         let mut sources = Vec::new();
         for suite in suites {
-            let url = suite.mirror_url;
-            binaries.extend(parse_stanzas(&suite.binaries, |each| {
-                Binary::from_stanza(each, url)
+            binaries.extend(parse_stanzas(&suite.binaries, |stanza| {
+                Binary::from_stanza(stanza, &suite, requested_suites)
             })?);
+            let parse_source =
+                |stanza: &Stanza| Source::from_stanza(stanza, &suite, requested_suites);
             sources.extend(
-                parse_stanzas(&suite.sources, |each| Source::from_stanza(each, url))?
+                parse_stanzas(&suite.sources, parse_source)?
                     .into_iter()
                     .flatten(),
             );
         }
-        binaries
-            .sort_by(|left, right| (&left.name, &right.version).cmp(&(&right.name, &left.version)));
-        binaries.dedup_by(|left, right| left.name == right.name);
-        sources
-            .sort_by(|left, right| (&left.name, &right.version).cmp(&(&right.name, &left.version)));
-        sources.dedup_by(|left, right| left.name == right.name);
+        let binaries = select_binary_versions(binaries);
+        sources.sort_by(|left, right| {
+            (&left.name, right.priority, &right.version).cmp(&(
+                &right.name,
+                left.priority,
+                &left.version,
+            ))
+        });
+        sources.dedup_by(|other, preferred| {
+            let is_same_source = other.name == preferred.name;
+            if is_same_source && other.requested_suite.is_some() {
+                preferred.requested_suite = other.requested_suite.take();
+            }
+            is_same_source
+        });
 
         let mut providers: HashMap<_, Vec<_>> = HashMap::new();
         for (index, binary) in binaries.iter().enumerate() {
@@ -288,17 +433,7 @@ impl Index {
             }
             if let Ok(source) = sources.binary_search_by(|each| each.name.cmp(&binary.source_name))
             {
-                let source = &mut sources[source];
-                if source.version == binary.source_version {
-                    source.binaries.push(index);
-                } else if source.version > binary.source_version
-                    && source
-                        .binary_names
-                        .split(',')
-                        .any(|name| name.trim() == binary.name)
-                {
-                    source.outdated_binaries.push(index);
-                }
+                sources[source].add_binary(&binaries, index);
             }
         }
         for (name, candidates) in &mut providers {
@@ -322,10 +457,32 @@ impl Index {
             .ok()
     }
 
+    /// Returns the preferred version of the binary `name`.
     pub(crate) fn find_binary(&self, name: &str) -> Option<usize> {
-        self.binaries
-            .binary_search_by(|each| each.name.as_str().cmp(name))
-            .ok()
+        let position = self
+            .binaries
+            .partition_point(|binary| binary.name.as_str() < name);
+        Some(position).filter(|_| {
+            self.binaries
+                .get(position)
+                .is_some_and(|binary| binary.name == name)
+        })
+    }
+
+    /// Returns `binary` and the other versions of its name, in order of preference.
+    pub(crate) fn list_versions(&self, binary: usize) -> Range<usize> {
+        let has_same_name = |other: &&Binary| other.name == self.binaries[binary].name;
+        let (earlier, later) = self.binaries.split_at(binary);
+        let earlier_count = earlier.iter().rev().take_while(has_same_name).count();
+        binary - earlier_count..binary + later.iter().take_while(has_same_name).count()
+    }
+
+    /// Returns the names of `binaries`, separated by spaces.
+    pub(crate) fn join_names<'a>(&self, binaries: impl IntoIterator<Item = &'a usize>) -> String {
+        let names = binaries
+            .into_iter()
+            .map(|binary| self.binaries[*binary].name.as_str());
+        Vec::from_iter(names).join(" ")
     }
 
     /// Returns the binaries that satisfy one of `relations`, in order of preference.
@@ -343,8 +500,41 @@ impl Index {
                 }
             }
         }
+        candidates.sort_by_key(|binary| {
+            let binary = &self.binaries[*binary];
+            (!binary.is_default, Reverse(binary.get_priority()))
+        });
         candidates
     }
+}
+
+/// Returns the versions of each binary that a root may have, by name and then in order of preference.
+fn select_binary_versions(mut binaries: Vec<Binary>) -> Vec<Binary> {
+    binaries.sort_by(|left, right| {
+        (&left.name, right.get_priority(), &right.version).cmp(&(
+            &right.name,
+            left.get_priority(),
+            &left.version,
+        ))
+    });
+    let mut selected: Vec<Binary> = Vec::with_capacity(binaries.len());
+    for mut binary in binaries {
+        let preferred_versions = selected
+            .iter()
+            .rev()
+            .take_while(|other| other.name == binary.name);
+        binary.is_default = preferred_versions.clone().count() == 0
+            && binary.get_priority() == SuitePriority::Default;
+        // A requested backport leaves the suite's own version to the binaries that need that.
+        let is_superseded = preferred_versions.clone().any(|other| {
+            other.version == binary.version
+                || other.version > binary.version && other.suite_priority >= binary.suite_priority
+        });
+        if !is_superseded {
+            selected.push(binary);
+        }
+    }
+    selected
 }
 
 pub(crate) fn matches_version(relation: &Relation, version: Option<&Version>) -> bool {

@@ -8,7 +8,7 @@ use anyhow::anyhow;
 use hearth_core::{Job, Package};
 use hearth_io::WithHint;
 
-use crate::recipe::{BOOTSTRAP_NAME, PINNED_SUFFIX, find_value};
+use crate::recipe::{BOOTSTRAP_NAME, INPUT_GROUP_INFIX, PINNED_SUFFIX, STAGE1_SUFFIX, find_value};
 use crate::version::strip_recipe_suffixes;
 
 /// Fails if a source among `kept` has one input that the publication updates and one that it leaves
@@ -37,8 +37,9 @@ pub fn check_kept_sources(
         let mut versions = HashMap::new();
         for Package { recipe, .. } in packages.iter().map(Arc::as_ref) {
             let version = strip_recipe_suffixes(&recipe.version).to_owned();
+            let name = recipe.name.as_str();
             let text = files
-                .get(recipe.name.as_str())
+                .get(name.strip_suffix(STAGE1_SUFFIX).unwrap_or(name))
                 .map(fs_err::read_to_string)
                 .transpose()?;
             let is_outdated = text.and_then(|text| {
@@ -54,8 +55,21 @@ pub fn check_kept_sources(
         return Ok(());
     }
     let kept_versions = compare_versions(kept)?;
+    let input_groups: HashMap<_, _> = kept
+        .iter()
+        .filter(|package| package.recipe.name.as_str().contains(INPUT_GROUP_INFIX))
+        .map(|package| (&package.recipe.name, &package.recipe.dependencies))
+        .collect();
     for Package { recipe, .. } in kept.iter().map(Arc::as_ref) {
-        let inputs = || recipe.dependencies.keys().map(|input| &input.package);
+        let inputs = || {
+            let direct_inputs = recipe.dependencies.keys();
+            let groups = direct_inputs
+                .clone()
+                .filter_map(|input| input_groups.get(&input.package));
+            direct_inputs
+                .chain(groups.flat_map(|inputs| inputs.keys()))
+                .map(|input| &input.package)
+        };
         let updated_versions =
             BTreeSet::from_iter(inputs().filter_map(|name| Some(&updated.get(name)?.0)));
         // An input that the directory lacks is outdated if it has the version of an updated one, as a sibling does.
@@ -66,7 +80,7 @@ pub fn check_kept_sources(
                     is_outdated.unwrap_or(updated_versions.contains(version))
                 })
         };
-        if matches!(&recipe.job, Job::Command(job) if job.root.as_str() == BOOTSTRAP_NAME)
+        if matches!(&recipe.job, Job::Command(job) if job.root.as_str().starts_with(BOOTSTRAP_NAME))
             && let Some(new) = inputs().find(|name| updated.contains_key(*name))
             && let Some(old) = inputs().find(is_outdated)
         {

@@ -19,18 +19,24 @@ mod index;
 mod installed;
 mod installed_patches;
 mod kept_sources;
+mod link;
 mod method;
+mod overrides;
 mod patch;
 #[cfg(test)]
 mod patch_script_tests;
 mod plan;
+mod rebuild;
 mod recipe;
+mod recipe_directory;
+mod recipe_size;
 #[cfg(test)]
 mod relation_tests;
 mod release;
 mod resolve;
 mod shared_layer;
 mod siblings;
+mod template;
 #[cfg(test)]
 mod tests;
 mod version;
@@ -46,6 +52,7 @@ pub use method::{
     check_apt_files, get_default_apt_home, serve_apt_method, serve_apt_worker, set_up_apt,
 };
 pub use plan::Selection;
+pub use rebuild::RebuildPolicy;
 pub use yank_targets::{AmbiguousVersion, UnacceptedBinaries, YankTarget, list_yank_targets};
 
 /// The sandbox runs only on x86-64.

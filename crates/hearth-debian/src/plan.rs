@@ -1,17 +1,20 @@
-//! Selects the sources, and decides which inputs are rebuilt and which are the archive's binaries.
+//! Selects the sources, and resolves their roots.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use hearth_core::MAX_OUTPUT_COUNT;
 use hearth_io::WithHint;
-use petgraph::graph::DiGraph;
 use rayon::prelude::*;
 
 use crate::ARCHITECTURE;
-use crate::index::Source;
+use crate::index::{Alternatives, Index, Source};
+use crate::link::{SourceLayers, link_sources};
+use crate::overrides::Overrides;
+use crate::patch::{Patch, read_patches};
+use crate::rebuild::RebuildPolicy;
+use crate::recipe_directory::RecipeDirectory;
 use crate::resolve::Resolver;
-use crate::shared_layer::SharedLayers;
 
 /// With the essential binaries, these make the layer that all roots share.
 const BASE_NAMES: [&str; 3] = ["build-essential", "debhelper", "fakeroot"];
@@ -19,23 +22,35 @@ const BASE_NAMES: [&str; 3] = ["build-essential", "debhelper", "fakeroot"];
 /// The sources to import, besides those that the output directory already has.
 #[derive(Debug, Default)]
 pub struct Selection {
+    /// Each is `SOURCE` or `SOURCE/SUITE`.
     pub sources: Vec<String>,
     /// Names of sources, or else of binaries.
     pub dependents_of: Vec<String>,
     pub includes_all: bool,
+    /// `None` keeps the policy of the previous import.
+    pub rebuild_policy: Option<RebuildPolicy>,
+    /// Sources that get a current root under every policy.
+    pub refreshed_sources: Vec<String>,
 }
 
-/// The binaries that one script installs, with the source that rebuilds each.
-pub(crate) type Layer = BTreeMap<usize, Option<usize>>;
+impl Selection {
+    /// Returns each source that is named as `SOURCE/SUITE`, with that suite.
+    pub(crate) fn list_requested_suites(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.sources.iter().filter_map(|text| text.split_once('/'))
+    }
+}
 
-/// Sources and binaries are indexes into the resolver's [`crate::index::Index`].
+/// Sources and binaries are indexes into the resolver's [`Index`].
 pub(crate) struct Plan {
+    pub policy: RebuildPolicy,
     pub essential: BTreeSet<usize>,
     /// Includes `essential`.
     pub base: BTreeSet<usize>,
-    /// For each source, the layers above the base, from the bottom. None is empty.
-    pub layers: BTreeMap<usize, Vec<Layer>>,
-    /// The reason, by the source's name.
+    pub layers: BTreeMap<usize, SourceLayers>,
+    pub refreshed_sources: BTreeSet<usize>,
+    pub patches: BTreeMap<String, Patch>,
+    pub overrides: Overrides,
+    /// The reason, by the source's name. It includes sources that have a recipe from an earlier import.
     pub unresolved: BTreeMap<String, String>,
 }
 
@@ -43,31 +58,35 @@ impl Plan {
     pub(crate) fn new(
         resolver: &Resolver<'_>,
         selection: &Selection,
-        existing_names: &[String],
+        directory: &RecipeDirectory,
     ) -> anyhow::Result<Self> {
         let index = resolver.index;
-        let essential = (0..index.binaries.len()).filter(|each| index.binaries[*each].is_essential);
-        let essential = resolver.resolve_closure(&essential.collect(), &[])?;
+        let policy = selection.rebuild_policy.unwrap_or(directory.policy);
+        let overrides = Overrides::read(&directory.output_directory)?;
+        let is_essential = |binary: &usize| {
+            index.binaries[*binary].is_essential && index.binaries[*binary].is_default
+        };
+        let essential = (0..index.binaries.len()).filter(is_essential).collect();
+        let essential = resolver.resolve_closure(&essential, &[])?;
         let base = resolver.resolve_closure(&essential, &BASE_NAMES)?;
-        let (named_sources, mut sources) = select_sources(resolver, selection)?;
+        let refreshed_sources = find_sources(index, &selection.refreshed_sources)?;
+        let (mut named_sources, mut sources) = select_sources(resolver, selection)?;
+        named_sources.extend(&refreshed_sources);
+        sources.extend(&refreshed_sources);
         let mut unresolved = BTreeMap::new();
-        for name in existing_names {
-            match index.find_source(name) {
-                Some(source) => drop(sources.insert(source)),
-                None => {
-                    drop(unresolved.insert(name.clone(), "no suite has this source".to_owned()))
-                }
+        for name in directory.list_source_names() {
+            if let Some(source) = index.find_source(&name) {
+                sources.insert(source);
+            } else {
+                unresolved.insert(name, "no suite has this source".to_owned());
             }
         }
-        let results: Vec<_> = sources
-            .into_par_iter()
-            .map(|source| {
-                (
-                    source,
-                    resolve_source(resolver, &index.sources[source], &base),
-                )
-            })
-            .collect();
+        let resolve_root = |source: usize| {
+            let extra_dependencies = overrides.get_extra_dependencies(&index.sources[source].name);
+            let root = resolve_source(resolver, &index.sources[source], extra_dependencies, &base);
+            (source, root)
+        };
+        let results: Vec<_> = sources.into_par_iter().map(resolve_root).collect();
         let mut roots = BTreeMap::new();
         for (source, result) in results {
             let name = &index.sources[source].name;
@@ -79,36 +98,56 @@ impl Plan {
                 Err(error) => drop(unresolved.insert(name.clone(), format!("{error:#}"))),
             }
         }
-        let failures =
-            Vec::from_iter(existing_names.iter().filter_map(|name| {
-                Some(format!("cannot update {name}: {}", unresolved.get(name)?))
-            }));
-        if !failures.is_empty() {
-            return Err(anyhow!(failures.join("\n"))).with_hint(
-                "pass every --suite of the earlier import, wait for the archive, or delete \
-                 debian/packages/SOURCE.toml to drop the source",
-            );
-        }
-        let layers = link_sources(resolver, &base, &roots);
+        let is_imported = |name: &str| {
+            let source = index.find_source(name);
+            source.is_some_and(|source| roots.contains_key(&source)) || directory.has_source(name)
+        };
+        overrides.check_sources(is_imported)?;
+        let patches = read_patches(&directory.output_directory, is_imported)?;
+        let get_name = |source: &usize| &index.sources[*source].name;
+        let mut producers = BTreeSet::from_iter(roots.keys().copied());
+        producers.retain(|source| !overrides.get_source(get_name(source)).use_archive);
+        let mut patched_producers = producers.clone();
+        patched_producers.retain(|source| patches.contains_key(get_name(source)));
+        let producers = match policy {
+            RebuildPolicy::Transitive => &producers,
+            RebuildPolicy::Changed | RebuildPolicy::Direct => &patched_producers,
+        };
         Ok(Self {
+            layers: link_sources(resolver, &base, &roots, producers, &patched_producers),
+            policy,
             essential,
             base,
-            layers,
+            refreshed_sources,
+            patches,
+            overrides,
             unresolved,
         })
     }
+}
 
-    /// Returns the archive's binaries that some root installs.
-    pub(crate) fn list_pinned_binaries(&self) -> BTreeSet<usize> {
-        let mut binaries = self.base.clone();
-        let inputs = self.layers.values().flatten().flatten();
-        binaries.extend(
-            inputs
-                .filter(|(_, source)| source.is_none())
-                .map(|(binary, _)| *binary),
-        );
-        binaries
+/// Finds each `SOURCE` or `SOURCE/SUITE` of `names`.
+fn find_sources(index: &Index, names: &[String]) -> anyhow::Result<BTreeSet<usize>> {
+    names.iter().map(|name| find_source(index, name)).collect()
+}
+
+fn find_source(index: &Index, text: &str) -> anyhow::Result<usize> {
+    if let Some((name, suite)) = text.split_once('/') {
+        return index
+            .find_source(name)
+            .filter(|source| index.sources[*source].requested_suite.as_deref() == Some(suite))
+            .with_context(|| format!("no suite named {suite:?} has a source named {name:?}"))
+            .with_hint("pass that suite with --suite, and name the source as an argument");
     }
+    index
+        .find_source(text)
+        .with_context(|| match index.find_binary(text) {
+            Some(binary) => format!(
+                "{text} is a binary package; its source is {}",
+                index.binaries[binary].source_name
+            ),
+            None => format!("the archive has no source named {text:?}"),
+        })
 }
 
 /// Returns the sources that `selection` names, and all that it selects.
@@ -117,35 +156,21 @@ fn select_sources(
     selection: &Selection,
 ) -> anyhow::Result<(BTreeSet<usize>, BTreeSet<usize>)> {
     let index = resolver.index;
-    let find_source = |name: &String| {
-        index
-            .find_source(name)
-            .with_context(|| match index.find_binary(name) {
-                Some(binary) => format!(
-                    "{name} is a binary package; its source is {}",
-                    index.binaries[binary].source_name
-                ),
-                None => format!("the archive has no source named {name:?}"),
-            })
-    };
-    let mut sources: BTreeSet<_> = selection
-        .sources
-        .iter()
-        .map(find_source)
-        .collect::<Result<_, _>>()?;
+    let mut sources = find_sources(index, &selection.sources)?;
     let mut targets = BTreeSet::new();
     for name in &selection.dependents_of {
         if let (None, Some(binary)) = (index.find_source(name), index.find_binary(name)) {
             sources.extend(index.find_source(&index.binaries[binary].source_name));
             targets.insert(binary);
         } else {
-            let source = find_source(name)?;
+            let source = find_source(index, name)?;
             sources.insert(source);
             targets.extend(&index.sources[source].binaries);
         }
     }
     let is_selected = |source: &Source| {
-        !source.binaries.is_empty()
+        source.is_default()
+            && !source.binaries.is_empty()
             && (selection.includes_all
                 || !targets.is_empty() && resolver.has_dependency(source, &targets))
     };
@@ -157,6 +182,7 @@ fn select_sources(
 fn resolve_source(
     resolver: &Resolver<'_>,
     source: &Source,
+    extra_dependencies: &[Alternatives],
     base: &BTreeSet<usize>,
 ) -> anyhow::Result<BTreeSet<usize>> {
     let binary_count = source.binaries.len();
@@ -173,7 +199,7 @@ fn resolve_source(
             source
                 .binaries
                 .iter()
-                .any(|each| is_independent(each) == is_independent(outdated)),
+                .any(|binary| is_independent(binary) == is_independent(outdated)),
             "the archive has not built {} of version {} yet",
             resolver.index.binaries[*outdated].name,
             source.version
@@ -184,66 +210,6 @@ fn resolve_source(
         "it has {binary_count} binaries, and the limit is {}",
         MAX_OUTPUT_COUNT - 1
     );
-    let root = resolver.resolve_root(source, base)?;
-    crate::recipe::check_size(resolver.index, source, base, &root)?;
-    Ok(root)
-}
-
-/// A source takes its inputs from another selected source, unless a cycle contains both. That rule
-/// depends on no order, so a change in the archive affects only the cycles that it touches.
-fn link_sources(
-    resolver: &Resolver<'_>,
-    base: &BTreeSet<usize>,
-    roots: &BTreeMap<usize, BTreeSet<usize>>,
-) -> BTreeMap<usize, Vec<Layer>> {
-    let index = resolver.index;
-    let mut producers = vec![None; index.binaries.len()];
-    for source in roots.keys() {
-        for binary in &index.sources[*source].binaries {
-            producers[*binary] = Some(*source);
-        }
-    }
-    let list_edges = |(source, root): (&usize, &BTreeSet<usize>)| {
-        // The edge to itself makes every source a node.
-        let targets = root
-            .iter()
-            .filter_map(|binary| producers[*binary])
-            .chain([*source]);
-        BTreeSet::from_iter(targets.map(|target| (*source as u32, target as u32)))
-    };
-    let edges: Vec<_> = roots.par_iter().flat_map_iter(list_edges).collect();
-    let mut components = vec![0; index.sources.len()];
-    for (component, nodes) in petgraph::algo::kosaraju_scc(&DiGraph::<(), ()>::from_edges(edges))
-        .iter()
-        .enumerate()
-    {
-        nodes
-            .iter()
-            .for_each(|node| components[node.index()] = component);
-    }
-    let shared_layers = SharedLayers::new(resolver, base);
-    let link_source = |(source, root): (&usize, &BTreeSet<usize>)| {
-        let find_producer = |binary: usize| {
-            producers[binary].filter(|other| components[*other] != components[*source])
-        };
-        let no_binaries = BTreeSet::new();
-        let shared = shared_layers.find_largest(root).unwrap_or(&no_binaries);
-        let mut layers = Vec::new();
-        let mut known_producers = BTreeSet::new();
-        for binaries in [shared, &(root - shared)] {
-            let mut layer =
-                Layer::from_iter(binaries.iter().map(|each| (*each, find_producer(*each))));
-            // Binaries of one source require each other's exact version, so those in the base follow.
-            for producer in Vec::from_iter(layer.values().flatten().copied()) {
-                if known_producers.insert(producer) {
-                    let siblings = index.sources[producer].binaries.iter();
-                    let siblings = siblings.filter(|each| base.contains(each));
-                    layer.extend(siblings.map(|binary| (*binary, Some(producer))));
-                }
-            }
-            layers.extend((!layer.is_empty()).then_some(layer));
-        }
-        (*source, layers)
-    };
-    roots.par_iter().map(link_source).collect()
+    crate::recipe_size::check_size(resolver.index, source, base)?;
+    resolver.resolve_root(source, extra_dependencies, base)
 }

@@ -1,165 +1,141 @@
-//! The text of the recipe files.
+//! The text of the recipe files of sources and of pinned binaries.
 
-use std::collections::BTreeSet;
-use std::sync::LazyLock;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::ensure;
-use hearth_core::MAX_PACKAGE_BYTES;
-
+use crate::archive::compute_sha256;
 use crate::index::{ArchiveFile, Binary, Index, Source};
-use crate::patch::{PATCH_MARKER, Patch};
+use crate::link::{Layer, Origin};
+use crate::overrides::Profile;
+use crate::patch::PATCH_MARKER;
 use crate::plan::Plan;
+use crate::recipe_size::{can_list_inputs, group_inputs};
 use crate::resolve::Resolver;
+use crate::template::{PATCH_SCRIPT, format_install_command, format_template};
 use crate::version_order::Version;
 
-static BASE_SCRIPT: LazyLock<String> =
-    LazyLock::new(|| remove_comments(include_str!("scripts/base.sh")));
-static BUILD_SCRIPT: LazyLock<String> = LazyLock::new(|| {
-    remove_comments(concat!(
-        include_str!("scripts/patch.sh"),
-        include_str!("scripts/build.sh")
-    ))
-});
-static INSTALL_SCRIPT: LazyLock<String> =
-    LazyLock::new(|| remove_comments(include_str!("scripts/install.sh")));
-/// Where the base layer leaves [`INSTALL_SCRIPT`] for the next one.
-const INSTALL_SCRIPT_PATH: &str = "/var/install-packages";
 /// Debian's names have no `_`, so generated names cannot collide with a source's.
 pub(crate) const PINNED_SUFFIX: &str = "_archive";
 pub(crate) const BOOTSTRAP_NAME: &str = "debian_bootstrap";
-/// A bound on the encoded size of the metadata and the other small fields.
-const FIXED_RECIPE_BYTES: usize = 4096;
+/// The apt method offers only packages whose root is [`BOOTSTRAP_NAME`], and so no stage 1.
+pub(crate) const STAGE1_BOOTSTRAP_NAME: &str = "debian_bootstrap_stage1";
+pub(crate) const STAGE1_SUFFIX: &str = "_stage1";
+pub(crate) const INPUT_GROUP_INFIX: &str = "_inputs";
+/// The name of the template if the policy keeps no recipes.
+pub(crate) const TEMPLATE_NAME: &str = "debian";
+/// Starts the name of each file that the importer writes to `sources`.
+pub(crate) const DATA_FILE_PREFIX: &str = "generated-";
+/// The output of a package whose only purpose is its runtime dependencies.
+const INPUT_GROUP_TEXT: &str = "A group of the inputs of a Debian root.\n";
+/// dh-r omits a dependency on an R package unless `apt-cache dumpavail` lists it.
+const R_HELPER_NAME: &str = "dh-r";
+const R_PACKAGE_PREFIX: &str = "r-";
 
-/// Comments would count against each recipe's size limit.
-fn remove_comments(script: &str) -> String {
-    script
-        .split_inclusive('\n')
-        .filter(|line| !line.trim_start().starts_with('#'))
-        .collect()
-}
-
-/// Fails if the recipe may exceed the format's limit, which would make the whole collection invalid.
-pub(crate) fn check_size(
-    index: &Index,
-    source: &Source,
-    base: &BTreeSet<usize>,
-    root: &BTreeSet<usize>,
-) -> anyhow::Result<()> {
-    let inputs = base
-        .iter()
-        .chain(root)
-        .map(|binary| &index.binaries[*binary]);
-    let byte_count = FIXED_RECIPE_BYTES
-        + BASE_SCRIPT.len()
-        + BUILD_SCRIPT.len()
-        + INSTALL_SCRIPT.len()
-        + inputs
-            .map(|each| 7 + each.name.len() + each.source_name.len().max(PINNED_SUFFIX.len()))
-            .chain(
-                source
-                    .binaries
-                    .iter()
-                    .map(|each| 9 + 3 * index.binaries[*each].name.len()),
-            )
-            .chain(
-                source
-                    .files
-                    .iter()
-                    .map(|file| 89 + get_file_name(file).len()),
-            )
-            .sum::<usize>();
-    ensure!(
-        byte_count <= MAX_PACKAGE_BYTES,
-        "its recipe with {} inputs needs up to {byte_count} bytes, and the limit is {MAX_PACKAGE_BYTES}",
-        base.len() + root.len()
-    );
-    Ok(())
-}
-
-fn get_file_name(file: &ArchiveFile) -> &str {
-    file.url.rsplit('/').next().unwrap_or_default()
-}
-
-fn quote_text(text: impl ToString) -> toml::Value {
+pub(crate) fn quote_text(text: impl ToString) -> toml::Value {
     toml::Value::String(text.to_string())
+}
+
+/// Formats a list of dependencies, one on each line.
+pub(crate) fn format_inputs<'a>(inputs: impl IntoIterator<Item = &'a String>) -> String {
+    let lines = inputs
+        .into_iter()
+        .flat_map(|input| ["  \"", input, "\",\n"]);
+    format!("[\n{}]", String::from_iter(lines))
+}
+
+/// Formats the source `key`, whose `path` is relative to the recipe file.
+pub(crate) fn format_local_path(key: &str, path: &str) -> String {
+    format!("{key}.path = {}\n", quote_text(path))
+}
+
+fn format_download(file: &ArchiveFile) -> String {
+    let url = quote_text(&file.url);
+    format!("{{ url = {url}, sha256 = {} }}", quote_text(&file.sha256))
+}
+
+fn compute_short_digest(text: &str) -> String {
+    format!("{:.12}", compute_sha256(text.as_bytes()))
+}
+
+fn compute_data_file_name(text: &str) -> String {
+    format!("{DATA_FILE_PREFIX}{}", compute_short_digest(text))
+}
+
+/// Returns the stanzas that `apt-cache dumpavail` prints in the build of an R package.
+fn format_available_packages(index: &Index) -> String {
+    let binaries = index.binaries.iter();
+    binaries
+        .filter(|binary| binary.is_default && binary.name.starts_with(R_PACKAGE_PREFIX))
+        .map(|binary| format!("Package: {}\nVersion: {}\n\n", binary.name, binary.version))
+        .collect()
 }
 
 pub(crate) struct Formatter<'a> {
     pub resolver: &'a Resolver<'a>,
     pub plan: &'a Plan,
+    /// The name of each binary's import.
+    pub pinned_names: Vec<String>,
+    pub template_name: String,
+    /// The text of each file in `sources` that a recipe may name.
+    pub data_files: BTreeMap<String, String>,
+    available_file_name: String,
 }
 
-impl Formatter<'_> {
+impl<'a> Formatter<'a> {
+    pub(crate) fn new(resolver: &'a Resolver<'a>, plan: &'a Plan) -> Self {
+        let keeps_recipes = plan.policy.keeps_recipes();
+        let format_pinned_name = |binary: &Binary| {
+            if binary.is_default && !keeps_recipes {
+                format!("{}{PINNED_SUFFIX}", binary.name)
+            } else {
+                let digest = compute_short_digest(&binary.file.sha256);
+                format!("{}_{digest}{PINNED_SUFFIX}", binary.name)
+            }
+        };
+        let pinned_names = Vec::from_iter(resolver.index.binaries.iter().map(format_pinned_name));
+        let mut template_name = TEMPLATE_NAME.to_owned();
+        if keeps_recipes {
+            let text = format_template(TEMPLATE_NAME, resolver, plan, &pinned_names);
+            template_name = format!("{TEMPLATE_NAME}_{}", compute_short_digest(&text));
+        }
+        let available_text = format_available_packages(resolver.index);
+        Self {
+            resolver,
+            plan,
+            pinned_names,
+            template_name,
+            available_file_name: compute_data_file_name(&available_text),
+            data_files: BTreeMap::from(
+                [
+                    available_text,
+                    INPUT_GROUP_TEXT.to_owned(),
+                    PATCH_SCRIPT.clone(),
+                ]
+                .map(|text| (compute_data_file_name(&text), text)),
+            ),
+        }
+    }
+
     fn get_binary(&self, binary: usize) -> &Binary {
         &self.resolver.index.binaries[binary]
     }
 
-    fn format_names<'a>(&self, binaries: impl IntoIterator<Item = &'a usize>) -> String {
-        Vec::from_iter(
-            binaries
-                .into_iter()
-                .map(|each| self.get_binary(*each).name.as_str()),
-        )
-        .join(" ")
+    /// Returns the dependency that supplies `binary`.
+    pub(crate) fn format_input(&self, binary: usize, origin: Origin) -> String {
+        let name = &self.get_binary(binary).name;
+        let sources = &self.resolver.index.sources;
+        match origin {
+            Origin::Archive => self.pinned_names[binary].clone(),
+            Origin::Stage1(source) => format!("{}{STAGE1_SUFFIX}:{name}", sources[source].name),
+            Origin::Final(source) => format!("{}:{name}", sources[source].name),
+        }
     }
 
-    fn format_download(&self, file: &ArchiveFile) -> String {
-        let url = quote_text(&file.url);
-        format!("{{ url = {url}, sha256 = {} }}", quote_text(&file.sha256))
-    }
-
-    fn format_inputs(&self, inputs: impl Iterator<Item = (usize, Option<usize>)>) -> String {
-        let format_input = |(binary, source): (usize, Option<usize>)| {
-            let name = &self.get_binary(binary).name;
-            match source {
-                Some(source) => format!(
-                    "  \"{}:{name}\",\n",
-                    self.resolver.index.sources[source].name
-                ),
-                None => format!("  \"{name}{PINNED_SUFFIX}\",\n"),
-            }
-        };
-        format!(
-            "dependencies = [\n{}]\n",
-            String::from_iter(inputs.map(format_input))
-        )
-    }
-
-    fn format_install_command(&self, layer: &BTreeSet<usize>) -> String {
-        let stages = self.resolver.list_early_stages(layer);
-        let arguments = stages
-            .iter()
-            .map(|stage| format!(" '{}'", self.format_names(stage)));
-        format!(
-            "sh -eu {INSTALL_SCRIPT_PATH}{}",
-            String::from_iter(arguments)
-        )
-    }
-
-    /// Formats what all sources share. `bootstrap_path` is relative to this file.
-    pub(crate) fn format_template(&self, bootstrap_path: &str) -> String {
-        let Plan {
-            essential, base, ..
-        } = self.plan;
-        let base_script = format!(
-            "essential='{}'\n{}cat >{INSTALL_SCRIPT_PATH} <<'END'\n{}END\ninstalled=$essential {}\n",
-            self.format_names(essential),
-            *BASE_SCRIPT,
-            *INSTALL_SCRIPT,
-            self.format_install_command(&(base - essential)),
-        );
-        format!(
-            "[[package]]\nname = \"{BOOTSTRAP_NAME}\"\n\
-             description = \"dpkg and a shell, unpacked from the archive's binaries\"\n\
-             import.path = {}\n\n\
-             [template.debian]\nroot = \"{BOOTSTRAP_NAME}\"\n\
-             parameters = {{ binaries = \"\", build_types = \"\", directory = \"\", files = \"\", rebuild_version = \"\" }}\n\
-             script = {}\n\n\
-             [[template.debian.root_layers]]\nscript = {}\n{}",
-            quote_text(bootstrap_path),
-            quote_text(&*BUILD_SCRIPT),
-            quote_text(base_script),
-            self.format_inputs(base.iter().map(|binary| (*binary, None))),
+    pub(crate) fn format_template(&self) -> String {
+        format_template(
+            &self.template_name,
+            self.resolver,
+            self.plan,
+            &self.pinned_names,
         )
     }
 
@@ -171,16 +147,38 @@ impl Formatter<'_> {
             ..
         } = self.get_binary(binary);
         format!(
-            "[[package]]\nname = \"{name}{PINNED_SUFFIX}\"\nversion = {}\n\
+            "[[package]]\nname = \"{}\"\nversion = {}\n\
              description = \"The archive's binary of {name}\"\nimport = {}\n",
+            self.pinned_names[binary],
             quote_text(version),
-            self.format_download(file),
+            format_download(file),
         )
     }
 
-    pub(crate) fn format_source(&self, source: usize, epoch: u64, patch: Option<&Patch>) -> String {
+    /// Formats the package of `source`, followed by the private ones that it needs.
+    pub(crate) fn format_source(&self, source: usize, epoch: u64) -> String {
         let layers = &self.plan.layers[&source];
         let source = &self.resolver.index.sources[source];
+        let mut text = self.format_build(source, &source.name, "", &layers.final_build, epoch);
+        if let Some(layers) = &layers.stage1 {
+            let name = format!("{}{STAGE1_SUFFIX}", source.name);
+            let root_line = format!("root = \"{STAGE1_BOOTSTRAP_NAME}\"\n");
+            text += "\n";
+            text += &self.format_build(source, &name, &root_line, layers, epoch);
+        }
+        text
+    }
+
+    fn format_build(
+        &self,
+        source: &Source,
+        package_name: &str,
+        root_line: &str,
+        layers: &[Layer],
+        epoch: u64,
+    ) -> String {
+        let patch = self.plan.patches.get(&source.name);
+        let overrides = self.plan.overrides.get_source(&source.name);
         let binaries = Vec::from_iter(
             source
                 .binaries
@@ -204,21 +202,39 @@ impl Formatter<'_> {
         let version = archive_version.clone() + patch.map_or("", |patch| &patch.version_suffix);
         let main_binary = binaries
             .iter()
-            .find(|each| each.name == source.name)
+            .find(|binary| binary.name == source.name)
             .unwrap_or(&binaries[0]);
         let mut text = format!(
-            "[[package]]\nname = \"{}\"\nversion = {}\ndescription = {}\nhomepage = {}\n",
-            source.name,
+            "[[package]]\nname = \"{package_name}\"\nversion = {}\ndescription = {}\nhomepage = {}\n",
             quote_text(&version),
             quote_text(&main_binary.description),
             quote_text(&source.homepage),
         );
+        if let Some(resources) = &overrides.resources {
+            text += &format!("resources = {}\n", toml::Value::from(resources.clone()));
+        }
         text.extend(
             binaries
                 .iter()
-                .map(|each| format!("outputs.\"{0}\" = [\"{0}\"]\n", each.name)),
+                .map(|binary| format!("outputs.\"{0}\" = [\"{0}\"]\n", binary.name)),
         );
-
+        text += &format!(
+            "\n[package.command]\ntemplate = \"{}\"\n{root_line}",
+            self.template_name
+        );
+        text += &match overrides.profile {
+            Profile::Sealed => format!("seal.epoch = {epoch}\n"),
+            Profile::Isolated => "profile = \"isolated\"\n".to_owned(),
+        };
+        if let Some(cpu_count) = overrides.cpu_count {
+            text += &format!("seal.cpu_count = {cpu_count}\n");
+        }
+        if let Some(options) = &overrides.build_options {
+            text += &format!(
+                "arguments.build_options = {}\n",
+                quote_text(options.join(" "))
+            );
+        }
         let get_build_type = |binary: &&Binary| {
             if binary.is_architecture_independent {
                 "all"
@@ -226,59 +242,103 @@ impl Formatter<'_> {
                 "any"
             }
         };
+        let (file_prefix, file_suffixes) = source.split_file_names();
         let build_types = Vec::from_iter(BTreeSet::from_iter(binaries.iter().map(get_build_type)));
         text += &format!(
-            "\n[package.command]\ntemplate = \"debian\"\nseal.epoch = {epoch}\n\
-             arguments.binaries = \"{}\"\narguments.build_types = \"{}\"\n\
-             arguments.directory = {}\narguments.files = {}\n",
-            self.format_names(&source.binaries),
+            "arguments.binaries = \"{}\"\narguments.build_types = \"{}\"\n\
+             arguments.directory = {}\narguments.file_prefix = {}\narguments.files = {}\n",
+            self.resolver.index.join_names(&source.binaries),
             // A binary-only rebuild leaves the version of `all` unchanged, so that is a separate build.
             build_types.join(if rebuild.is_some() { " " } else { "," }),
             quote_text(format!(
                 "{}-{}",
                 source.name, source.version.parts.upstream_version
             )),
-            quote_text(Vec::from_iter(source.files.iter().map(get_file_name)).join(" ")),
+            quote_text(file_prefix),
+            quote_text(file_suffixes.join(" ")),
         );
         if let Some((_, binary)) = rebuild {
             text += &format!(
                 "arguments.rebuild_version = {}\n",
                 quote_text(&archive_version)
             );
-            text += &format!(
-                "sources.changelog = {}\n",
-                self.format_download(&binary.file)
-            );
+            text += &format!("sources.changelog = {}\n", format_download(&binary.file));
         }
         for (position, file) in source.files.iter().enumerate() {
-            text += &format!("sources.file{position} = {}\n", self.format_download(file));
+            text += &format!("sources.file{position} = {}\n", format_download(file));
         }
         if patch.is_some() {
-            let name = if has_own_version {
-                "patch"
+            let key = if has_own_version {
+                "sources.patch"
             } else {
-                "versionless_patch"
+                "sources.versionless_patch"
             };
-            text += &format!(
-                "sources.{name}.path = \"../../patches/{}.patch\"\n",
-                source.name
-            );
+            text += &format_local_path(key, &format!("../../patches/{}.patch", source.name));
+            let path = format!("../sources/{}", compute_data_file_name(&PATCH_SCRIPT));
+            text += &format_local_path("sources.functions", &path);
         }
-        for layer in layers {
-            text += &format!(
-                "\n[[package.command.root_layers]]\nscript = \"{}\"\n{}",
-                self.format_install_command(&layer.keys().copied().collect()),
-                self.format_inputs(layer.iter().map(|(binary, source)| (*binary, *source))),
-            );
+        let mut inputs = layers.iter().flat_map(Layer::keys);
+        if inputs.any(|binary| self.get_binary(*binary).name == R_HELPER_NAME) {
+            let path = format!("../sources/{}", self.available_file_name);
+            text += &format_local_path("sources.available", &path);
         }
-        text
+        text + &self.format_layers(source, package_name, layers)
+    }
+
+    /// Formats the root layers of the package `package_name`. If its recipe cannot list their inputs,
+    /// it depends on packages that have them as runtime dependencies, and these follow.
+    fn format_layers(&self, source: &Source, package_name: &str, layers: &[Layer]) -> String {
+        let list_inputs = |layer: &Layer| {
+            Vec::from_iter(
+                layer
+                    .iter()
+                    .map(|(binary, origin)| self.format_input(*binary, *origin)),
+            )
+        };
+        let mut layer_inputs = Vec::from_iter(layers.iter().map(list_inputs));
+        let mut groups = Vec::new();
+        let all_inputs = layer_inputs.iter().flatten();
+        if !can_list_inputs(self.resolver.index, source, &self.plan.base, all_inputs) {
+            let path = format!("../sources/{}", compute_data_file_name(INPUT_GROUP_TEXT));
+            let mut add_group = |inputs: &[String]| {
+                let name = format!("{package_name}{INPUT_GROUP_INFIX}{}", groups.len() + 1);
+                groups.push(format!(
+                    "\n[[package]]\nname = \"{name}\"\ndescription = \"Inputs of {package_name}\"\n\
+                     {}runtime_dependencies = {}\n",
+                    format_local_path("import", &path),
+                    format_inputs(inputs),
+                ));
+                name
+            };
+            for inputs in &mut layer_inputs {
+                *inputs = group_inputs(inputs).map(&mut add_group).collect();
+            }
+        }
+        let format_layer = |(layer, inputs): (&Layer, &Vec<String>)| {
+            format!(
+                "\n[[package.command.root_layers]]\nscript = \"{}\"\ndependencies = {}\n",
+                format_install_command(self.resolver, &layer.keys().copied().collect()),
+                format_inputs(inputs),
+            )
+        };
+        layers
+            .iter()
+            .zip(&layer_inputs)
+            .map(format_layer)
+            .chain(groups)
+            .collect()
     }
 }
 
 /// Returns the lines of the generated file `text` that its action depends on, each split at its URL.
 pub(crate) fn list_recipe_fields(text: &str) -> impl Iterator<Item = (&str, &str)> {
+    let ignored_prefixes = ["#", "description = ", "homepage = ", "resources = "];
     text.lines()
-        .filter(|line| !line.starts_with("description = ") && !line.starts_with("homepage = "))
+        .filter(move |line| {
+            !ignored_prefixes
+                .iter()
+                .any(|prefix| line.starts_with(prefix))
+        })
         .map(|line| {
             match (
                 line.split_once(" = { url = "),
@@ -288,6 +348,19 @@ pub(crate) fn list_recipe_fields(text: &str) -> impl Iterator<Item = (&str, &str
                 _ => (line, ""),
             }
         })
+}
+
+/// Returns each name in the generated file `text` that another file may define: of a dependency, a
+/// root, a template or a file in `sources`.
+pub(crate) fn list_references(text: &str) -> impl Iterator<Item = &str> {
+    text.lines().filter_map(|line| {
+        let prefixes = ["  \"", "root = \"", "template = \""];
+        let value = prefixes
+            .iter()
+            .find_map(|prefix| line.strip_prefix(prefix))
+            .or_else(|| Some(line.split_once(".path = \"../sources/")?.1))?;
+        Some(value.split_once('"')?.0)
+    })
 }
 
 /// Returns the unquoted value of `key` in the generated file `text`.

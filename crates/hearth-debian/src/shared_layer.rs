@@ -24,8 +24,10 @@ impl SharedLayers {
         let dependencies: Vec<_> = index
             .sources
             .par_iter()
+            .filter(|source| source.is_default())
             .flat_map_iter(|source| &source.build_depends)
             .filter_map(|relations| index.list_candidates(relations).first().copied())
+            .filter(|binary| index.binaries[*binary].is_default)
             .collect();
         let mut dependent_counts = HashMap::new();
         for binary in dependencies {

@@ -1,12 +1,19 @@
 //! Imports small archives from index text. `tests/interop/debian.sh` covers the real one, and apt.
 
-use std::path::Path;
+mod backports;
+mod overrides;
+mod rebuild_policies;
+mod resolver;
+mod roots;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 
 use crate::archive::{Suite, has_good_signature, parse_date};
-use crate::import::RecipeDirectory;
-use crate::index::{Index, SuiteIndex};
-use crate::plan::Plan;
-use crate::recipe::Formatter;
+use crate::import::import_indexes;
+use crate::index::{SuiteIndex, SuitePriority};
+use crate::recipe::find_value;
+use crate::recipe_directory::RecipeDirectory;
 use crate::resolve::Resolver;
 use crate::shared_layer::{MIN_DEPENDENT_COUNT, MIN_DOWNLOAD_BYTES};
 use crate::{ImportReport, Selection, check_imports, serve_apt_method};
@@ -53,23 +60,32 @@ impl Fixture {
         self.add_binary(name, "");
     }
 
-    fn import_selection(&self, selection: &Selection) -> anyhow::Result<ImportReport> {
-        let directory = RecipeDirectory::open(self.directory.path(), self.release_seconds)?;
+    fn list_suites(&self) -> Vec<SuiteIndex<'static>> {
         let suite = SuiteIndex {
+            name: "stable",
+            priority: SuitePriority::Default,
             mirror_url: "http://mirror.invalid",
             sources: self.sources.clone(),
             binaries: self.binaries.clone(),
         };
-        let index = Index::parse(&[&[suite], &self.other_suites[..]].concat())?;
-        let resolver = Resolver::new(&index);
-        let plan = Plan::new(&resolver, selection, &directory.list_source_names())?;
-        directory.write_recipes(
-            &Formatter {
-                resolver: &resolver,
-                plan: &plan,
-            },
-            "bootstrap-0",
-        )
+        [&[suite], &self.other_suites[..]].concat()
+    }
+
+    fn import_selection(&self, selection: &Selection) -> anyhow::Result<ImportReport> {
+        let directory = RecipeDirectory::open(self.directory.path(), self.release_seconds)?;
+        let suites = self.list_suites();
+        let create_bootstrap = async |resolver: &Resolver<'_>| {
+            let dpkg = &resolver.index.binaries[resolver.index.find_binary("dpkg").unwrap()];
+            let name = format!("bootstrap-{}", dpkg.version);
+            self.write_file(format!("debian/sources/{name}/file"), "");
+            Ok(name)
+        };
+        futures::executor::block_on(import_indexes(
+            suites,
+            selection,
+            &directory,
+            create_bootstrap,
+        ))
     }
 
     fn import_all(&self) -> ImportReport {
@@ -97,6 +113,70 @@ impl Fixture {
             .map_or(Vec::new(), |layers| {
                 layers[0]["dependencies"].clone().try_into().unwrap()
             })
+    }
+
+    fn import_sources(&self, names: &[&str]) -> anyhow::Result<ImportReport> {
+        self.import_selection(&Selection {
+            sources: names.iter().map(ToString::to_string).collect(),
+            ..Selection::default()
+        })
+    }
+
+    fn read_file(&self, path: &str) -> String {
+        fs_err::read_to_string(self.directory.path().join(path)).unwrap()
+    }
+
+    /// Returns the text of each generated file, by its path.
+    fn read_generated_files(&self) -> BTreeMap<PathBuf, String> {
+        let paths = hearth_collection::list_recipe_files(self.directory.path()).unwrap();
+        let read_file = |path: PathBuf| (path.clone(), fs_err::read_to_string(path).unwrap());
+        paths.into_iter().map(read_file).collect()
+    }
+
+    /// Returns the package `name`, which may be a private one.
+    fn find_package(&self, name: &str) -> Option<toml::Value> {
+        let source = name.split('_').next().unwrap();
+        let file: toml::Table = self
+            .read_file(&format!("debian/packages/{source}.toml"))
+            .parse()
+            .unwrap();
+        let mut packages = file["package"].as_array().unwrap().iter();
+        packages
+            .find(|package| package["name"].as_str() == Some(name))
+            .cloned()
+    }
+
+    /// Returns the inputs of each layer above the base of the package `name`, separated by spaces.
+    fn list_layers(&self, name: &str) -> Vec<String> {
+        let package = self.find_package(name).unwrap();
+        let format_layer = |layer: &toml::Value| {
+            let inputs: Vec<String> = layer["dependencies"].clone().try_into().unwrap();
+            inputs.join(" ")
+        };
+        let layers = package["command"]
+            .get("root_layers")
+            .and_then(toml::Value::as_array);
+        layers.into_iter().flatten().map(format_layer).collect()
+    }
+
+    /// Returns the name and the version of each pinned binary above the base of the package `name`.
+    fn list_pinned_versions(&self, name: &str) -> String {
+        let format_input = |input: &str| {
+            let stem = input.strip_suffix("_archive")?;
+            let text = self.read_file(&format!("debian/binaries/{stem}.toml"));
+            Some(format!(
+                "{}={}",
+                stem.split('_').next()?,
+                find_value(&text, "version")?
+            ))
+        };
+        let inputs = self.list_layers(name).join(" ");
+        Vec::from_iter(inputs.split(' ').filter_map(format_input)).join(" ")
+    }
+
+    fn write_patch(&self, source: &str) {
+        let text = "--- a/marker\n+++ b/marker\n@@ -0,0 +1 @@\n+patched\n";
+        self.write_file(format!("patches/{source}.patch"), text);
     }
 
     fn check_import(&self) -> anyhow::Result<()> {
@@ -222,13 +302,7 @@ fn largest_common_dependency_is_a_layer_whatever_is_imported() {
     }
     fixture.import_selection(&selection).unwrap();
     for (name, _, expected) in cases {
-        let package = fixture.read_package(name);
-        let layers = package["command"]["root_layers"].as_array().unwrap().iter();
-        let format_layer = |layer: &toml::Value| {
-            let inputs: Vec<String> = layer["dependencies"].clone().try_into().unwrap();
-            inputs.join(" ")
-        };
-        assert_eq!(Vec::from_iter(layers.map(format_layer)), expected);
+        assert_eq!(fixture.list_layers(name), expected);
     }
 }
 
@@ -288,7 +362,7 @@ fn binary_only_rebuild_keeps_its_version_until_a_patch_replaces_it() {
         "libapp-digest".into()
     );
 
-    let mut versions = std::collections::BTreeSet::new();
+    let mut versions = BTreeSet::new();
     for (old_version, new_version, has_own_version) in [
         ("1", "1+fix1", true),
         ("1", "1+fix2", true),
@@ -406,6 +480,8 @@ fn highest_version_of_any_suite_is_imported_and_never_taken_back() {
     let mut fixture = Fixture::new();
     fixture.add_source("app", "");
     fixture.other_suites.push(SuiteIndex {
+        name: "stable-security",
+        priority: SuitePriority::Default,
         mirror_url: "http://security.invalid",
         sources: fixture.sources.replace("Version: 1", "Version: 1+deb13u1"),
         binaries: fixture.binaries.replace("Version: 1", "Version: 1+deb13u1"),

@@ -1,9 +1,24 @@
 # shellcheck shell=sh disable=SC2154,SC2164
 output_directory=$out
 epoch=$SOURCE_DATE_EPOCH
-export DEB_BUILD_OPTIONS="parallel=$JOBS nocheck" LC_ALL=C.UTF-8 LANG=C.UTF-8
+export DEB_BUILD_OPTIONS="parallel=$JOBS${build_options:+ $build_options}" LC_ALL=C.UTF-8 LANG=C.UTF-8
 export PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin:/usr/games
 unset out script JOBS SOURCE_DATE_EPOCH LDFLAGS LD_RUN_PATH CPATH LIBRARY_PATH PKG_CONFIG_PATH CMAKE_PREFIX_PATH
+
+# shellcheck source=/dev/null
+if [ -f /src/functions ]; then . /src/functions; fi
+
+# A root has no lists of apt, so the recipe pins what `apt-cache dumpavail` prints.
+if [ -f /src/available ]; then
+  mkdir /tmp/apt-cache
+  echo '#!/bin/sh' >/tmp/apt-cache/apt-cache
+  cat >>/tmp/apt-cache/apt-cache <<'END'
+if [ "$*" = dumpavail ]; then exec cat /src/available; fi
+exec /usr/bin/apt-cache "$@"
+END
+  chmod +x /tmp/apt-cache/apt-cache
+  PATH=/tmp/apt-cache:$PATH
+fi
 
 # Prints the archive's changelog entry of the binary-only rebuild, or else an equivalent one.
 print_rebuild_entry() {
@@ -18,7 +33,7 @@ print_rebuild_entry() {
 mkdir /build/files /build/reproducible-path
 index=0
 for name in $files; do
-  ln -s "/src/file$index" "/build/files/$name"
+  ln -s "/src/file$index" "/build/files/$file_prefix$name"
   index=$((index + 1))
 done
 for build_type in $build_types; do

@@ -16,7 +16,7 @@ cat >>/tmp/bin/py3compile <<'SCRIPT'
 SCRIPT
 chmod +x /tmp/bin/py3compile
 for stage in "$@" '*'; do
-  PATH=/tmp/bin:$PATH dpkg --install $stage
+  PATH=/tmp/bin:$PATH dpkg --auto-deconfigure --install $stage
   rm $stage
 done
 # Some packages ignore its failure, and bytecode only saves time.

@@ -1,6 +1,8 @@
 use std::path::PathBuf;
 
-use hearth_debian::{Archive, ImportReport, Selection, import_sources};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use hearth_debian::{Archive, ImportReport, RebuildPolicy, Selection, import_sources};
+use hearth_io::HttpUrl;
 
 use crate::context::Context;
 use crate::format::{format_count, format_table};
@@ -24,7 +26,7 @@ enum Command {
 /// pinned binaries of the archive.
 #[derive(clap::Args)]
 struct DebianArguments {
-    /// The names of source packages.
+    /// The names of source packages. `SOURCE/SUITE` takes one from a suite such as `trixie-backports`.
     #[arg(value_name = "SOURCE")]
     sources: Vec<String>,
     /// Also import this source or binary, and the sources that directly depend on it. Repeatable.
@@ -33,6 +35,19 @@ struct DebianArguments {
     /// Import every source that has a binary for amd64.
     #[arg(long)]
     all: bool,
+    /// Which sources an update of the archive rebuilds: those that it changes, also those that
+    /// directly depend on them, or all with a changed input [default: that of the previous import,
+    /// or else transitive].
+    #[arg(
+        long,
+        value_name = "POLICY",
+        value_parser = PossibleValuesParser::new(RebuildPolicy::ALL.map(RebuildPolicy::as_str))
+            .try_map(|text| RebuildPolicy::parse(&text).ok_or("unknown policy")),
+    )]
+    rebuild: Option<RebuildPolicy>,
+    /// Give this source a current root, even if --rebuild would keep its recipe. Repeatable.
+    #[arg(long, value_name = "SOURCE")]
+    refresh: Vec<String>,
     /// The collection's directory. The recipes go into its subdirectory `debian`.
     #[arg(long, value_name = "DIRECTORY")]
     output_directory: PathBuf,
@@ -48,7 +63,7 @@ pub(super) struct ArchiveArguments {
     /// The URL of a Debian mirror: the directory that has `dists` and `pool`. Repeatable: a suite comes from
     /// the first mirror that has it.
     #[arg(long, value_name = "URL", required = true)]
-    mirror: Vec<reqwest::Url>,
+    mirror: Vec<HttpUrl>,
     /// The binary OpenPGP keyring with the archive's signing keys.
     #[arg(
         long,
@@ -60,8 +75,7 @@ pub(super) struct ArchiveArguments {
 
 impl ArchiveArguments {
     pub(super) async fn open_archive(&self) -> anyhow::Result<Archive> {
-        let mirror_urls = Vec::from_iter(self.mirror.iter().map(reqwest::Url::as_str));
-        Archive::open(&mirror_urls, &self.suite, &self.keyring).await
+        Archive::open(&self.mirror, &self.suite, &self.keyring).await
     }
 }
 
@@ -71,11 +85,23 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         sources: arguments.sources,
         dependents_of: arguments.dependents_of,
         includes_all: arguments.all,
+        rebuild_policy: arguments.rebuild,
+        refreshed_sources: arguments.refresh,
     };
     let report = context.block_on(async {
         let archive = arguments.archive.open_archive().await?;
         import_sources(&archive, &selection, &arguments.output_directory).await
     })?;
+    if let Some(url) = arguments
+        .archive
+        .mirror
+        .iter()
+        .find(|url| url.has_credentials())
+    {
+        context.print_warning(format_args!(
+            "the recipes omit the credentials of {url}; `build` and `publish` read them from ~/.netrc or $NETRC"
+        ));
+    }
     context.print_report(&report, format_report)
 }
 
@@ -87,17 +113,18 @@ fn format_report(report: &ImportReport) -> String {
         format_count(report.written_file_count, "file"),
         report.removed_file_count,
     );
-    if !report.unresolved.is_empty() {
-        text += &format!(
-            "\nCannot import {}:\n",
-            format_count(report.unresolved.len(), "source")
-        );
-        text += &format_table(
-            report
-                .unresolved
-                .iter()
-                .map(|(name, reason)| [name.clone(), reason.clone()]),
-        );
+    for (action, reasons) in [("import", &report.unresolved), ("update", &report.outdated)] {
+        if !reasons.is_empty() {
+            text += &format!(
+                "\nCannot {action} {}:\n",
+                format_count(reasons.len(), "source")
+            );
+            text += &format_table(
+                reasons
+                    .iter()
+                    .map(|(name, reason)| [name.clone(), reason.clone()]),
+            );
+        }
     }
     text
 }

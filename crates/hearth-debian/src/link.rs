@@ -1,0 +1,178 @@
+//! Divides each root into layers, and decides which build supplies each of its binaries.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use petgraph::graph::DiGraph;
+use rayon::prelude::*;
+
+use crate::index::Index;
+use crate::resolve::Resolver;
+use crate::shared_layer::SharedLayers;
+
+/// What supplies a binary of a root. A source is an index into [`Index::sources`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Archive,
+    /// The private first build of a patched source, for the roots that its final build cannot supply.
+    Stage1(usize),
+    Final(usize),
+}
+
+/// The binaries that one script installs.
+pub(crate) type Layer = BTreeMap<usize, Origin>;
+
+/// The layers above the base for each build of a source, from the bottom. No layer is empty.
+pub(crate) struct SourceLayers {
+    pub stage1: Option<Vec<Layer>>,
+    pub final_build: Vec<Layer>,
+}
+
+impl SourceLayers {
+    pub(crate) fn list_inputs(&self) -> impl Iterator<Item = (usize, Origin)> {
+        let layers = self.stage1.iter().flatten().chain(&self.final_build);
+        layers.flatten().map(|(binary, origin)| (*binary, *origin))
+    }
+}
+
+/// A source takes its inputs from `producers`, unless a cycle contains both. That rule depends on no
+/// order, so a change in the archive affects only the cycles that it touches. A patch must reach
+/// those roots and the base too, so each of `patched_producers` that supplies one gets a stage 1.
+pub(crate) fn link_sources(
+    resolver: &Resolver<'_>,
+    base: &BTreeSet<usize>,
+    roots: &BTreeMap<usize, BTreeSet<usize>>,
+    producers: &BTreeSet<usize>,
+    patched_producers: &BTreeSet<usize>,
+) -> BTreeMap<usize, SourceLayers> {
+    let index = resolver.index;
+    let mut binary_producers = vec![None; index.binaries.len()];
+    for source in producers {
+        for binary in &index.sources[*source].binaries {
+            binary_producers[*binary] = Some(*source);
+        }
+    }
+    let components = compute_components(index, roots, &binary_producers);
+    let find_patched_producer = |binary: usize| {
+        binary_producers[binary].filter(|source| patched_producers.contains(source))
+    };
+    let patched_base: Layer = base
+        .iter()
+        .filter_map(|binary| Some((*binary, Origin::Stage1(find_patched_producer(*binary)?))))
+        .collect();
+    let linker = Linker {
+        index,
+        base,
+        shared_layers: SharedLayers::new(resolver, base),
+    };
+    let link_build = |source: usize, is_stage1: bool| {
+        let get_origin = |binary: usize| match binary_producers[binary] {
+            Some(other) if components[other] != components[source] => Origin::Final(other),
+            Some(other) if !is_stage1 && patched_producers.contains(&other) => {
+                Origin::Stage1(other)
+            }
+            _ => Origin::Archive,
+        };
+        let mut layers = Vec::from_iter((!patched_base.is_empty()).then(|| patched_base.clone()));
+        layers.extend(linker.split_root(&roots[&source], get_origin));
+        layers
+    };
+    let link_final_build = |source: &usize| {
+        let layers = SourceLayers {
+            stage1: None,
+            final_build: link_build(*source, false),
+        };
+        (*source, layers)
+    };
+    let mut sources: BTreeMap<_, _> = roots
+        .par_iter()
+        .map(|(source, _)| link_final_build(source))
+        .collect();
+    let origins = sources.values().flat_map(SourceLayers::list_inputs);
+    let staged_sources = BTreeSet::from_iter(origins.filter_map(|(_, origin)| match origin {
+        Origin::Stage1(source) => Some(source),
+        Origin::Archive | Origin::Final(_) => None,
+    }));
+    for (source, layers) in &mut sources {
+        if patched_base
+            .values()
+            .any(|origin| *origin == Origin::Stage1(*source))
+        {
+            // Every other build depends on this one.
+            layers.stage1 = Some(linker.split_root(&roots[source], |_| Origin::Archive));
+        } else if staged_sources.contains(source) {
+            layers.stage1 = Some(link_build(*source, true));
+        }
+    }
+    sources
+}
+
+/// Returns the number of each source's strongly connected component in the graph of build dependencies.
+fn compute_components(
+    index: &Index,
+    roots: &BTreeMap<usize, BTreeSet<usize>>,
+    binary_producers: &[Option<usize>],
+) -> Vec<usize> {
+    let list_edges = |(source, root): (&usize, &BTreeSet<usize>)| {
+        // The edge to itself makes every source a node.
+        let targets = root
+            .iter()
+            .filter_map(|binary| binary_producers[*binary])
+            .chain([*source]);
+        BTreeSet::from_iter(targets.map(|target| (*source as u32, target as u32)))
+    };
+    let edges: Vec<_> = roots.par_iter().flat_map_iter(list_edges).collect();
+    let graph = DiGraph::<(), ()>::from_edges(edges);
+    let mut components = vec![0; index.sources.len()];
+    for (component, nodes) in petgraph::algo::kosaraju_scc(&graph).iter().enumerate() {
+        for node in nodes {
+            components[node.index()] = component;
+        }
+    }
+    components
+}
+
+struct Linker<'a> {
+    index: &'a Index,
+    base: &'a BTreeSet<usize>,
+    shared_layers: SharedLayers,
+}
+
+impl Linker<'_> {
+    /// Returns the shared layer of `root` and the rest, unless they are empty.
+    fn split_root(
+        &self,
+        root: &BTreeSet<usize>,
+        get_origin: impl Fn(usize) -> Origin,
+    ) -> Vec<Layer> {
+        let no_binaries = BTreeSet::new();
+        let shared = self
+            .shared_layers
+            .find_largest(root)
+            .unwrap_or(&no_binaries);
+        let is_kept_from_base = |binary: &&usize| {
+            let mut versions = self.index.list_versions(**binary);
+            self.base.contains(binary) && !versions.any(|version| root.contains(&version))
+        };
+        let mut layers = Vec::new();
+        let mut known_producers = BTreeSet::new();
+        for binaries in [shared, &(root - shared)] {
+            let mut layer =
+                Layer::from_iter(binaries.iter().map(|binary| (*binary, get_origin(*binary))));
+            // Binaries of one source require each other's exact version, so those in the base follow.
+            for origin in Vec::from_iter(layer.values().copied()) {
+                if let Origin::Final(producer) = origin
+                    && known_producers.insert(producer)
+                {
+                    let siblings = self.index.sources[producer].binaries.iter();
+                    layer.extend(
+                        siblings
+                            .filter(is_kept_from_base)
+                            .map(|binary| (*binary, origin)),
+                    );
+                }
+            }
+            layers.extend((!layer.is_empty()).then_some(layer));
+        }
+        layers
+    }
+}
