@@ -424,7 +424,14 @@ impl Mirror {
             for (missing, mut locations) in blobs.iter().zip(self.locate_blobs(&ids, attempt).await)
             {
                 if locations.source_urls.is_empty() {
-                    attempt.awaited_urls.extend(locations.list_silent_urls());
+                    let now = std::time::Instant::now();
+                    if self
+                        .repairs
+                        .lock()
+                        .awaits_silent_mirrors(now, missing.blob.id)
+                    {
+                        attempt.awaited_urls.extend(locations.list_silent_urls());
+                    }
                     continue;
                 }
                 if missing.retention.is_required() {

@@ -59,6 +59,9 @@ const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 32 << 10;
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 /// A blob that the log has not bound is given up after it has been listed for this long.
 const OPTIONAL_BLOB_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long a handover waits for a silent mirror that may store a variant or a failure log. The blob is
+/// still copied if that mirror answers later.
+const OPTIONAL_HANDOVER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Why a blob is queued, in increasing order of priority.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -138,6 +141,8 @@ struct Entry {
     is_lost: bool,
     /// Whether every peer said, in its latest answer, that it lacks the blob.
     is_absent: bool,
+    /// Until when a handover waits for silent mirrors because of it, if the log does not require it.
+    awaited_until: Instant,
     /// Whether a mirror that may store it did not answer the latest query.
     has_silent_holder: bool,
     /// Whether a query about a channel's latest release has found it missing.
@@ -277,6 +282,14 @@ impl RepairQueue {
             .collect()
     }
 
+    /// Whether a handover waits for the silent mirrors that may store `id`. Any operator can log a
+    /// variant or a failure log that it never uploads, so the wait for those is bounded.
+    pub(super) fn awaits_silent_mirrors(&self, now: Instant, id: BlobId) -> bool {
+        self.entries
+            .get(&id)
+            .is_some_and(|entry| entry.missing.retention.is_required() || now < entry.awaited_until)
+    }
+
     /// Returns the total NAR size of the queued bound blobs.
     pub(crate) fn get_bound_bytes(&self) -> u64 {
         self.bound_bytes.try_into().unwrap_or(u64::MAX)
@@ -326,6 +339,12 @@ impl RepairQueue {
             awaits_refill: false,
             is_lost: false,
             is_absent: false,
+            // A mirror that is already removed has no blob of a new record.
+            awaited_until: if cause == Cause::Damage {
+                now + OPTIONAL_HANDOVER_TIMEOUT
+            } else {
+                now
+            },
             has_silent_holder: false,
             is_live: false,
             claimed_at: None,
@@ -376,6 +395,7 @@ impl RepairQueue {
             if let Some(mut entry) = self.remove_entry(id) {
                 entry.is_damage = true;
                 entry.has_failed = false;
+                entry.awaited_until = now + OPTIONAL_HANDOVER_TIMEOUT;
                 entry.former_query_at = None;
                 if let Phase::Waiting(due_at) = &mut entry.phase {
                     *due_at = now.min(*due_at);

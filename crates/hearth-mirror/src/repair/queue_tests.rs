@@ -370,3 +370,30 @@ fn a_stall_of_this_mirror_restarts_the_wait_for_builders_for_a_limited_time() {
         assert_eq!(list_lost_blobs(&queue), [output.blob]);
     }
 }
+
+#[test]
+fn a_handover_awaits_silent_mirrors_without_a_timeout_only_for_a_required_blob() {
+    let output = create_output(0);
+    let id = output.blob.id;
+    let failure_log = MissingBlob {
+        retention: Retention::FailureLog(ActionId(id.0), OperatorId(0)),
+        ..output
+    };
+    for (missing, is_required) in [(output, true), (failure_log, false)] {
+        for cause in [Cause::Damage, Cause::Replication] {
+            let mut queue = RepairQueue::new(0);
+            let mut now = Instant::now();
+            queue.add_blob(now, missing, cause);
+            assert_eq!(
+                queue.awaits_silent_mirrors(now, id),
+                is_required || cause == Cause::Damage
+            );
+            now += OPTIONAL_HANDOVER_TIMEOUT;
+            assert_eq!(queue.awaits_silent_mirrors(now, id), is_required);
+            queue.mark_pending_copies(now, |_| true);
+            assert!(queue.awaits_silent_mirrors(now, id));
+            now += OPTIONAL_HANDOVER_TIMEOUT;
+            assert_eq!(queue.awaits_silent_mirrors(now, id), is_required);
+        }
+    }
+}
