@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use hearth_api::scheduler::{MAX_FINAL_RUN_COUNT, RunPhase};
 use hearth_core::{BlobRef, Job, Outcome, Resources};
@@ -10,19 +10,26 @@ use hearth_executor::{
     DerivedCache, DerivedTrees, Execution, JobOutcome, Options, Plan, TemporaryTree, VerifiedTree,
 };
 use hearth_io::{CancellationToken, remove_tree};
+use hearth_mirror::cache::VolunteerCache;
 use hearth_sandbox::{Console, Limits};
 use hearth_transfer::run_blocking;
 
-use crate::input_cache::{CachedInput, InputCache};
+use crate::disk_space::{DiskSpace, Evictable, is_disk_full};
+use crate::input_cache::{CachedInput, InputCache, count_missing_bytes};
 use crate::local_inputs::LocalInputs;
 use crate::reservation::{Reservation, ResourcePool};
 use crate::{BuildResult, Content, Executor, Run, RunError};
+
+/// The derived trees may take this fraction of the inputs' limit, in addition to it.
+const DERIVED_SPACE_DIVISOR: u64 = 4;
 
 pub(crate) struct HostExecutor(Arc<Machine>);
 
 struct Machine {
     inputs: InputCache,
     derived: DerivedCache,
+    served_cache: OnceLock<Arc<VolunteerCache>>,
+    disk: DiskSpace,
     local_inputs: LocalInputs,
     limits: Limits,
     resources: ResourcePool,
@@ -32,6 +39,14 @@ struct Machine {
 type PrivateCache = (DerivedCache, TemporaryTree);
 
 impl Machine {
+    fn list_caches(&self) -> Vec<&dyn Evictable> {
+        let mut caches: Vec<&dyn Evictable> = vec![&self.inputs, &self.derived];
+        if let Some(cache) = self.served_cache.get() {
+            caches.push(&**cache);
+        }
+        caches
+    }
+
     fn select_cache<'a>(&'a self, private_cache: Option<&'a PrivateCache>) -> &'a DerivedCache {
         private_cache.map_or(&self.derived, |cache| &cache.0)
     }
@@ -71,8 +86,10 @@ impl HostExecutor {
             derived: DerivedCache::open(
                 data_directory.join("derived"),
                 scratch_directory,
-                inputs.get_max_bytes() / 4,
+                inputs.get_max_bytes() / DERIVED_SPACE_DIVISOR,
             )?,
+            served_cache: OnceLock::new(),
+            disk: DiskSpace::new(data_directory.to_owned()),
             local_inputs: LocalInputs::default(),
             inputs,
             limits,
@@ -82,6 +99,30 @@ impl HostExecutor {
     /// Returns the most that one run may use.
     pub(crate) fn get_capacity(&self) -> Resources {
         self.0.resources.capacity
+    }
+
+    /// Lets a shortage of disk space evict from `cache` too.
+    pub(crate) fn register_served_cache(&self, cache: Arc<VolunteerCache>) {
+        self.0.served_cache.get_or_init(|| cache);
+    }
+
+    /// Evicts unused entries until the missing inputs of `plan` and its build fit on the disk.
+    /// Returns the pins of its inputs.
+    async fn free_space(&self, plan: &Plan) -> std::io::Result<Vec<Arc<CachedInput>>> {
+        let machine = self.0.clone();
+        let max_bytes = machine.inputs.get_max_bytes() / DERIVED_SPACE_DIVISOR;
+        machine.derived.set_max_bytes(max_bytes);
+        let inputs = machine.inputs.pin_inputs(&plan.list_blobs());
+        let needed_bytes = count_missing_bytes(&inputs).saturating_add(plan.get_needs().disk_bytes);
+        if !machine.disk.has_space(needed_bytes)? {
+            run_blocking(move || {
+                machine
+                    .disk
+                    .free_space(needed_bytes, &machine.list_caches())
+            })
+            .await?;
+        }
+        Ok(inputs)
     }
 
     async fn fetch_run(&self, run: &Run) -> Result<Arc<FetchedRun>, RunError> {
@@ -100,6 +141,7 @@ impl HostExecutor {
             ))
         };
         let (plan, private_cache) = run_blocking(create_plan).await?;
+        let _pins = self.free_space(&plan).await?;
         let inputs = self.0.inputs.fetch_inputs(run, plan.list_blobs()).await?;
         let mut trees = HashMap::new();
         for (blob, input) in plan.list_blobs().into_iter().zip(&inputs) {
@@ -245,7 +287,27 @@ async fn reproduce_bound_outputs(
 }
 
 impl Executor for HostExecutor {
+    /// If the disk fills, it empties the caches and starts again, once.
     async fn execute(&self, run: &Run) -> Result<BuildResult, RunError> {
+        let result = self.execute_once(run).await;
+        if result.as_ref().is_err_and(is_disk_full) {
+            let machine = self.0.clone();
+            let outputs = run.builder.outputs.clone();
+            let evict = move || {
+                machine
+                    .disk
+                    .handle_full_disk(&machine.list_caches(), &outputs)
+            };
+            if run.run_fetch_phase(run_blocking(evict)).await? {
+                return self.execute_once(run).await;
+            }
+        }
+        result
+    }
+}
+
+impl HostExecutor {
+    async fn execute_once(&self, run: &Run) -> Result<BuildResult, RunError> {
         let prepare = async {
             let fetched = self.fetch_run(run).await?;
             let _pins = fetched.build_shared_copies(run).await?;

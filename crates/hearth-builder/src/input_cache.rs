@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::sync::Semaphore;
 
+use crate::disk_space::{Evictable, measure_free_bytes};
 use crate::{Run, RunError};
 
 /// The most trees that are verified or normalized at once.
@@ -65,7 +66,8 @@ struct LockedInput<'a> {
 pub struct InputCache {
     directory: PathBuf,
     scratch_directory: PathBuf,
-    max_bytes: u64,
+    /// Without it, the limit follows the free space.
+    max_bytes: Option<u64>,
     /// See [`Self::open_deduplicated`].
     is_deduplicated: bool,
     inputs: Mutex<SizedLru<BlobRef, Arc<CachedInput>>>,
@@ -124,10 +126,10 @@ impl InputCache {
         max_bytes: Option<u64>,
     ) -> io::Result<Self> {
         fs_err::create_dir_all(&directory)?;
-        let mut cache = Self {
+        let cache = Self {
             directory,
             scratch_directory,
-            max_bytes: 0,
+            max_bytes,
             is_deduplicated: false,
             inputs: SizedLru::with_max_length(MAX_INPUT_COUNT).into(),
             bases: Mutex::default(),
@@ -151,15 +153,14 @@ impl InputCache {
                 remove_tree(&path)?;
             }
         }
-        let status = rustix::fs::statvfs(&cache.directory)?;
-        let free_bytes = status.f_bavail.saturating_mul(status.f_frsize);
-        let default_bytes = compute_default_bytes(free_bytes, cache.inputs.lock().get_total_size());
-        cache.max_bytes = max_bytes.unwrap_or(default_bytes);
         Ok(cache)
     }
 
     pub(crate) fn get_max_bytes(&self) -> u64 {
-        self.max_bytes
+        self.max_bytes.unwrap_or_else(|| {
+            let free_bytes = measure_free_bytes(&self.scratch_directory).unwrap_or(0);
+            compute_default_bytes(free_bytes, self.inputs.lock().get_total_size())
+        })
     }
 
     /// Opens an empty cache that stores each tree once for all caches in `directory`, so that a
@@ -170,7 +171,7 @@ impl InputCache {
         Ok(Self {
             directory: directory.to_owned(),
             scratch_directory: directory.to_owned(),
-            max_bytes,
+            max_bytes: Some(max_bytes),
             is_deduplicated: true,
             inputs: SizedLru::with_max_length(MAX_INPUT_COUNT).into(),
             bases: Mutex::default(),
@@ -232,14 +233,9 @@ impl InputCache {
         find_name: impl Fn(usize) -> Option<OutputRef>,
     ) -> Result<Vec<Arc<CachedInput>>, RunError> {
         let inputs = self.pin_inputs(blobs);
-        let count_missing_bytes = || {
-            let missing_inputs = inputs
-                .iter()
-                .filter(|input| !input.is_fetched.load(Relaxed));
-            missing_inputs.fold(0, |sum, input| input.blob.size.saturating_add(sum))
-        };
         let download = self.fetch_trees(run.get_fetcher(), &inputs, find_name);
-        run.run_download(download, count_missing_bytes).await?;
+        run.run_download(download, || count_missing_bytes(&inputs))
+            .await?;
         Ok(inputs)
     }
 
@@ -257,7 +253,7 @@ impl InputCache {
         self.bases.lock().insert(name, Arc::downgrade(input));
     }
 
-    fn pin_inputs(&self, blobs: &[BlobRef]) -> Vec<Arc<CachedInput>> {
+    pub(crate) fn pin_inputs(&self, blobs: &[BlobRef]) -> Vec<Arc<CachedInput>> {
         let mut inputs = self.inputs.lock();
         let pin_input = |&blob: &BlobRef| {
             inputs.get(&blob).cloned().unwrap_or_else(|| {
@@ -475,30 +471,49 @@ impl InputCache {
     }
 
     pub fn exceeds_limit(&self) -> bool {
-        self.inputs.lock().needs_eviction(self.max_bytes)
+        let max_bytes = self.get_max_bytes();
+        self.inputs.lock().needs_eviction(max_bytes)
     }
 
     /// Removes unused inputs until the rest fit in the limits. It blocks.
     pub fn evict_inputs(&self) -> io::Result<()> {
+        self.evict_beyond(self.get_max_bytes()).map(drop)
+    }
+
+    /// Returns whether it removed any input.
+    fn evict_beyond(&self, max_bytes: u64) -> io::Result<bool> {
         let mut inputs = self.inputs.lock();
-        let trash = tempfile::tempdir_in(&self.scratch_directory)?;
-        let evicted = inputs.evict_entries(self.max_bytes, |input| Arc::strong_count(input) == 1);
-        for (index, (_, input)) in evicted
-            .into_iter()
-            .filter(|_| !self.is_deduplicated)
-            .enumerate()
-        {
-            // Under the lock, so that no run pins the path while it moves.
-            let destination = trash.path().join(index.to_string());
-            ignore_not_found(fs_err::rename(&input.path, destination))?;
-            ignore_not_found(fs_err::remove_file(
-                input.path.with_extension(NAME_EXTENSION),
-            ))?;
+        let evicted = inputs.evict_entries(max_bytes, |input| Arc::strong_count(input) == 1);
+        let has_evicted = !evicted.is_empty();
+        let mut trash_paths = Vec::new();
+        for (_, input) in evicted.into_iter().filter(|_| !self.is_deduplicated) {
+            let name_path = input.path.with_extension(NAME_EXTENSION);
+            ignore_not_found(fs_err::remove_file(name_path))?;
+            // Under the lock, so that no run pins the path while it moves. `open` removes this name.
+            let trash_path = self.directory.join(format!("{:x}", rand::random::<u128>()));
+            ignore_not_found(fs_err::rename(&input.path, &trash_path))?;
+            trash_paths.push(trash_path);
         }
         self.bases.lock().retain(|_, base| base.strong_count() > 0);
         drop(inputs);
-        remove_tree(trash.path())
+        trash_paths.iter().try_for_each(|path| remove_tree(path))?;
+        Ok(has_evicted)
     }
+}
+
+impl Evictable for InputCache {
+    fn shrink_cache(&self, compute_limit: &dyn Fn(u64) -> u64) -> io::Result<bool> {
+        let total_bytes = self.inputs.lock().get_total_size();
+        self.evict_beyond(compute_limit(total_bytes))
+    }
+}
+
+/// Returns the total size of those of `inputs` that this process has not verified.
+pub(crate) fn count_missing_bytes(inputs: &[Arc<CachedInput>]) -> u64 {
+    inputs
+        .iter()
+        .filter(|input| !input.is_fetched.load(Relaxed))
+        .fold(0, |sum, input| input.blob.size.saturating_add(sum))
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@
 
 mod builder;
 mod caches;
+mod disk_space;
 mod executor;
 mod input_cache;
 mod local_inputs;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use hearth_api::{UrlOverrides, read_trust_file};
-use hearth_core::Platform;
+use hearth_core::{Platform, SandboxProfile};
 use hearth_io::fs::DirectoryLock;
 use hearth_io::key_file::read_key_file;
 use hearth_io::{
@@ -85,6 +85,7 @@ fn get_default_max_output_bytes() -> u64 {
 /// Starts the cache of `builder`, and returns the task that ends with it.
 fn start_cache(
     builder: &Builder,
+    executor: &HostExecutor,
     config: &CacheConfig,
     directory: &Path,
     registry: &mut Registry,
@@ -102,6 +103,7 @@ fn start_cache(
         max_monthly_bytes: config.max_monthly_bytes,
     };
     let (builder, cache) = (builder.clone(), builder.open_cache(directory, limits)?);
+    executor.register_served_cache(cache.clone());
     cache.register_metrics(registry.sub_registry_with_prefix("cache"));
     Ok(tokio::spawn(async move {
         let port = listener.get_address().port();
@@ -155,6 +157,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         .map(|cache| {
             start_cache(
                 &builder,
+                &executor,
                 cache,
                 &cache_directory,
                 &mut registry,
@@ -167,6 +170,11 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         let check_health = move || {
             if monitored.metrics.is_disconnected.load(Relaxed) {
                 Err("no scheduler accepts this builder's polls".to_owned())
+            } else if !monitored.has_profile(&SandboxProfile::default()) {
+                Err(
+                    "the sandbox's probe fails, so the builder refuses commands; see its log"
+                        .to_owned(),
+                )
             } else {
                 Ok(())
             }

@@ -10,7 +10,8 @@ use hearth_sandbox::HostError;
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 
-/// Returns the profiles that pass `probe`, and those that may pass it later.
+/// Returns the profiles that pass `probe`, and the others. Any cause may end: a wrong clock, a full
+/// disk or a kernel setting.
 pub(crate) fn probe_profiles(
     probe: impl Fn(&SandboxProfile) -> Result<(), HostError>,
 ) -> (Vec<SandboxProfile>, Vec<SandboxProfile>) {
@@ -22,9 +23,7 @@ pub(crate) fn probe_profiles(
             continue;
         };
         tracing::warn!(?profile, %error, "refusing builds in this profile");
-        if !matches!(error, HostError::Unsupported(_)) {
-            pending_profiles.push(profile);
-        }
+        pending_profiles.push(profile);
     }
     (supported_profiles, pending_profiles)
 }
@@ -63,24 +62,21 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_profile_is_added_once_a_temporary_error_of_its_probe_ends() {
         let profiles = Vec::from_iter(SandboxProfile::list_executable());
-        let unsupported = profiles[0].clone();
-        let delayed = profiles[1].clone();
+        let delayed = profiles[0].clone();
         let attempt_count = Arc::new(AtomicU32::new(0));
-        let probe = move |profile: &SandboxProfile| {
-            if *profile == unsupported {
-                return Err(HostError::Unsupported("noexec".into()));
-            }
-            match (*profile == delayed).then(|| attempt_count.fetch_add(1, Relaxed)) {
-                Some(0) => Err(HostError::Disturbed("the sandbox was paused".into())),
-                Some(1..10) => Err(HostError::Exhausted(Resource::Disk)),
-                _ => Ok(()),
-            }
+        let probe = move |profile: &SandboxProfile| match (*profile == delayed)
+            .then(|| attempt_count.fetch_add(1, Relaxed))
+        {
+            Some(0) => Err(HostError::Disturbed("the sandbox was paused".into())),
+            Some(1) => Err(HostError::Unsupported("the clock is wrong".into())),
+            Some(2..10) => Err(HostError::Exhausted(Resource::Disk)),
+            _ => Ok(()),
         };
         let (supported_profiles, pending_profiles) = probe_profiles(&probe);
-        assert_eq!(supported_profiles, profiles[2..]);
-        assert_eq!(pending_profiles, profiles[1..2]);
+        assert_eq!(supported_profiles, profiles[1..]);
+        assert_eq!(pending_profiles, profiles[..1]);
         let mut added_profiles = Vec::new();
         repeat_probes(pending_profiles, probe, |each| added_profiles.push(each)).await;
-        assert_eq!(added_profiles, profiles[1..2]);
+        assert_eq!(added_profiles, profiles[..1]);
     }
 }

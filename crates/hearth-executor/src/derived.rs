@@ -15,6 +15,7 @@ use std::fs::{File, TryLockError};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use hearth_blob::{BlobError, hash_path};
@@ -85,7 +86,7 @@ impl DerivedTrees {
 pub struct DerivedCache {
     directory: PathBuf,
     pub(crate) scratch_directory: PathBuf,
-    max_bytes: u64,
+    max_bytes: AtomicU64,
     verified_entries: Mutex<HashMap<PathBuf, (Outputs, VerifiedTrees)>>,
 }
 
@@ -100,9 +101,14 @@ impl DerivedCache {
         Ok(Self {
             directory,
             scratch_directory,
-            max_bytes,
+            max_bytes: max_bytes.into(),
             verified_entries: Mutex::default(),
         })
+    }
+
+    /// The next insertion enforces `max_bytes`.
+    pub fn set_max_bytes(&self, max_bytes: u64) {
+        self.max_bytes.store(max_bytes, Relaxed);
     }
 
     /// Returns an empty cache in the scratch directory. Dropping the tree removes it.
@@ -111,7 +117,7 @@ impl DerivedCache {
         let cache = Self::open(
             tree.to_path_buf(),
             self.scratch_directory.clone(),
-            self.max_bytes,
+            self.max_bytes.load(Relaxed),
         )?;
         Ok((cache, tree))
     }
@@ -153,7 +159,7 @@ impl DerivedCache {
 
     /// A cache without eviction holds the only copy of each variant, so it requires proof of damage.
     fn remove_unverified_entry(&self, directory: &Path) -> io::Result<()> {
-        if self.max_bytes != u64::MAX {
+        if self.max_bytes.load(Relaxed) != u64::MAX {
             return self.remove_entry(directory);
         }
         let error = match is_damaged(directory) {
@@ -226,7 +232,10 @@ impl DerivedCache {
             Ok((name.clone(), tree))
         };
         let trees = outputs.iter().map(create_tree).collect::<io::Result<_>>()?;
-        self.evict_entries()?;
+        let max_bytes = self.max_bytes.load(Relaxed);
+        if max_bytes != u64::MAX {
+            self.evict_entries(|_| max_bytes)?;
+        }
         Ok(self.record_entry(directory, outputs, trees, manifest))
     }
 
@@ -292,11 +301,9 @@ impl DerivedCache {
         ignore_not_found(fs_err::rename(directory, &*trash)).map(drop)
     }
 
-    /// Removes unused entries, least recently used first, until the rest fit in the size limit.
-    fn evict_entries(&self) -> io::Result<()> {
-        if self.max_bytes == u64::MAX {
-            return Ok(());
-        }
+    /// Removes unused entries, least recently used first, until the size of the rest is at most
+    /// `compute_limit` of the current size. Returns whether it removed any.
+    pub fn evict_entries(&self, compute_limit: impl FnOnce(u64) -> u64) -> io::Result<bool> {
         let mut entries = Vec::new();
         for entry in fs_err::read_dir(&self.directory)? {
             let directory = entry?.path();
@@ -310,17 +317,20 @@ impl DerivedCache {
         }
         entries.sort_unstable();
         let mut total_bytes: u128 = entries.iter().map(|(_, bytes, _)| bytes).sum();
+        let max_bytes = compute_limit(total_bytes.try_into().unwrap_or(u64::MAX));
+        let mut has_evicted = false;
         for (_, bytes, directory) in entries {
-            if total_bytes > self.max_bytes.into()
+            if total_bytes > max_bytes.into()
                 && let Ok(manifest) = File::open(directory.join("manifest"))
                 && manifest.try_lock().is_ok()
                 && manifest.metadata()?.nlink() > 0
             {
                 self.remove_entry(&directory)?;
                 total_bytes -= bytes;
+                has_evicted = true;
             }
         }
-        Ok(())
+        Ok(has_evicted)
     }
 }
 

@@ -169,6 +169,10 @@ impl Builder {
         self.options.slot_count.saturating_add(download_count)
     }
 
+    pub(crate) fn has_profile(&self, profile: &SandboxProfile) -> bool {
+        self.profiles.read().contains(profile)
+    }
+
     pub(crate) fn get_publisher(&self) -> Publisher {
         Publisher::new(self.clone())
     }

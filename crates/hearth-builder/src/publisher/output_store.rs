@@ -11,6 +11,7 @@ use hearth_transfer::{run_blocking, run_disk_step};
 use parking_lot::Mutex;
 
 use crate::Content;
+use crate::disk_space::Evictable;
 
 /// Sizes are rounded up to file system blocks, which also bounds the number of entries.
 const BLOCK_BYTES: u64 = 4096;
@@ -145,7 +146,6 @@ impl OutputStore {
 
     /// Deletes the least recently used outputs that are not pinned, until the rest fit the budget.
     pub(crate) async fn evict_outputs(&self) {
-        let is_unpinned = |content: &PinnedOutput| Arc::strong_count(content) == 1;
         let mut evicted = self
             .outputs
             .lock()
@@ -160,6 +160,21 @@ impl OutputStore {
             .await;
         }
     }
+}
+
+impl Evictable for OutputStore {
+    fn shrink_cache(&self, compute_limit: &dyn Fn(u64) -> u64) -> io::Result<bool> {
+        let max_bytes = compute_limit(self.get_total_size());
+        let evicted = self.outputs.lock().evict_entries(max_bytes, is_unpinned);
+        for (_, content) in &evicted {
+            delete_content(content);
+        }
+        Ok(!evicted.is_empty())
+    }
+}
+
+fn is_unpinned(content: &PinnedOutput) -> bool {
+    Arc::strong_count(content) == 1
 }
 
 fn delete_content(content: &Content) {

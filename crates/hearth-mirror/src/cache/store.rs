@@ -127,14 +127,16 @@ impl CacheStore {
         self.usage
             .lock()
             .insert(id, (), metadata.len().next_multiple_of(BLOCK_BYTES));
-        self.evict_blobs(self.max_stored_bytes);
+        self.evict_blobs(|_| self.max_stored_bytes);
         metadata.len()
     }
 
-    /// Deletes the least recently used blobs beyond `max_bytes`, and returns their number. This blocks.
-    fn evict_blobs(&self, max_bytes: u64) -> usize {
+    /// Deletes the least recently used blobs beyond `compute_limit` of the stored size, and returns
+    /// their number. This blocks.
+    pub(super) fn evict_blobs(&self, compute_limit: impl FnOnce(u64) -> u64) -> usize {
         let evicted = {
             let mut usage = self.usage.lock();
+            let max_bytes = compute_limit(usage.get_total_size());
             let evicted = usage.evict_entries(max_bytes, |()| true);
             self.stored_bytes.set(usage.get_total_size() as i64);
             evicted
@@ -151,9 +153,8 @@ impl CacheStore {
     /// fails the health check. Returns the answer for the reader. This blocks.
     fn handle_write_error(&self, error: &io::Error, byte_count: u64) -> Fill {
         use io::ErrorKind::{QuotaExceeded, StorageFull};
-        let stored_bytes = self.usage.lock().get_total_size();
         if matches!(error.kind(), StorageFull | QuotaExceeded)
-            && self.evict_blobs(stored_bytes.saturating_sub(byte_count)) > 0
+            && self.evict_blobs(|stored_bytes| stored_bytes.saturating_sub(byte_count)) > 0
         {
             return Fill::Pending;
         }

@@ -113,6 +113,12 @@ impl VolunteerCache {
         self.store.register_metrics(registry);
     }
 
+    /// Deletes the least recently used blobs beyond `compute_limit` of the stored size, and returns
+    /// their number. This blocks.
+    pub fn evict_blobs(&self, compute_limit: impl FnOnce(u64) -> u64) -> usize {
+        self.store.evict_blobs(compute_limit)
+    }
+
     pub fn is_within_monthly_limit(&self) -> bool {
         self.accounts.charge_bytes(0).is_ok()
     }
