@@ -8,7 +8,7 @@
 use std::collections::HashMap;
 use std::io;
 
-use hearth_core::{ActionId, BlobId, ClosureId, Content, Format, Job, SANDBOX_VERSION};
+use hearth_core::{ActionId, BlobId, ClosureId, Content, Format, Job};
 use hearth_store::StoreError;
 
 use crate::Mirror;
@@ -194,7 +194,7 @@ fn classify_job(
     Ok(match &state.get_package(&origin.package)?.recipe.job {
         // The binary that built an older command may have had another executor or sandbox.
         Job::Command(job) => job.profile.get_seal_parameters().map(|_| {
-            if job.profile.get_version() == SANDBOX_VERSION && origin.format == Format::V3 {
+            if job.profile.get_features().pins_file_times && origin.format == Format::V3 {
                 EvictableCopies::Redundant
             } else {
                 EvictableCopies::Absent

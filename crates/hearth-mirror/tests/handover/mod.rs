@@ -31,7 +31,7 @@ fn create_earlier_profile() -> SandboxProfile {
     let SandboxProfile::Sealed(mut parameters) = SandboxProfile::default() else {
         panic!("the default profile is not `sealed`");
     };
-    parameters.version -= 1;
+    parameters.version = 2;
     SandboxProfile::Sealed(parameters)
 }
 
