@@ -8,12 +8,13 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{
-    ActionId, ChannelName, Entry, KeyIndex, ObjectId, decode, encode, hash_in_domain,
+    ActionId, ChannelName, Charter, Entry, KeyIndex, ObjectId, decode, encode, hash_in_domain,
 };
 use hearth_tlog::SignedCheckpoint;
+use hearth_verify::verify_cosigned_time;
 
-use crate::ReadError;
 use crate::index::{IndexEntry, IndexManifest, Run};
+use crate::{ReadError, Snapshot};
 
 /// The directory, and the URL prefix, of the evidence files within a mirror.
 pub const EVIDENCE_DIRECTORY: &str = "evidence";
@@ -26,6 +27,8 @@ pub(crate) const FRAME_HEADER_BYTES: usize = 10;
 /// The key of the entry that ends the stored head, and whose offset is the head's checksum. A reader
 /// that expects no checksum takes it for an entry of `History` that no lookup matches.
 const CHECKSUM_KEY: u64 = u64::MAX;
+/// A timestamp and an Ed25519 signature.
+const COSIGNATURE_BYTES: usize = 72;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum FileName {
@@ -106,6 +109,26 @@ impl Head {
 
     pub(crate) fn get_size(&self) -> u64 {
         self.checkpoint.checkpoint.size
+    }
+}
+
+impl Snapshot {
+    /// Returns the Unix time at which the checkpoint of a head was cosigned, from the start of that
+    /// file. Without `charter` it is the median of the unverified times.
+    pub fn read_cosigned_time(head_prefix: &[u8], charter: Option<&Charter>) -> Option<u64> {
+        let (_version, mut bytes) = head_prefix.split_first()?;
+        let checkpoint = SignedCheckpoint::deserialize(&mut bytes).ok()?;
+        if let Some(charter) = charter {
+            return verify_cosigned_time(&checkpoint, charter).ok()?.0;
+        }
+        let mut times: Vec<_> = checkpoint
+            .signatures
+            .iter()
+            .filter(|line| line.bytes.len() == COSIGNATURE_BYTES)
+            .filter_map(|line| line.get_timestamp())
+            .collect();
+        times.sort_unstable();
+        times.get(times.len() / 2).copied()
     }
 }
 

@@ -38,7 +38,7 @@ const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 /// For how long after a failed disk operation the mirror reports itself unhealthy.
 const DISK_ERROR_LIFETIME: Duration = Duration::from_secs(5);
 /// An idle log is cosigned every few seconds, so a mirror without a new checkpoint for this long lags.
-const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(30);
+pub(crate) const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(30);
 /// A request that falls further behind the insertions returns early.
 const MAX_BUFFERED_INSERTION_COUNT: usize = 4096;
 /// The blob cache is cleared this often, so its size follows the current load and not the uptime.

@@ -14,6 +14,7 @@ use axum::routing::get;
 use futures::future::BoxFuture;
 use hearth_blob::{BlobDirectory, Durability, Tree, get_blob_path};
 use hearth_core::BlobId;
+use hearth_evidence::fixture::TestLog;
 use hearth_io::{CancellationToken, Listener, build_client};
 use hearth_mirror::cache;
 use hearth_transfer::server::{BlobServer, Fill, ServerHooks};
@@ -87,8 +88,11 @@ async fn machines_behind_one_cache_download_a_slow_blob_once() {
         .unwrap();
     let request_count = Arc::new(AtomicUsize::new(0));
     let counter = request_count.clone();
-    let delay_response = from_fn(move |request, next: Next| {
-        counter.fetch_add(1, Relaxed);
+    let delay_response = from_fn(move |request: axum::extract::Request, next: Next| {
+        counter.fetch_add(
+            usize::from(request.uri().path() != "/evidence/head"),
+            Relaxed,
+        );
         async {
             // Longer than the cache holds a request.
             tokio::time::sleep(Duration::from_secs(3)).await;
@@ -180,4 +184,31 @@ async fn a_blob_that_is_evicted_right_after_its_fill_is_pending() {
     let url = start_server(BlobServer::new(directory, 0, Arc::new(EvictingHooks)).create_router());
     let (status, _) = fetch_head(format!("{url}/{}", get_blob_path(BlobId([0; 32])))).await;
     assert_eq!(status, 202);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn serves_no_evidence_of_a_lagging_upstream_although_the_current_one_is_slow() {
+    let mut log = TestLog::new(3, Default::default());
+    let root = tempfile::tempdir().unwrap();
+    let mut urls = Vec::new();
+    let mut heads = Vec::new();
+    for (cosigned_at, delay_ms) in [(1000, 0), (1060, 700)] {
+        log.admit_operators(1);
+        log.cosigned_at = Some(cosigned_at);
+        log.write_mirror(root.path());
+        let head = std::fs::read(root.path().join("evidence/head")).unwrap();
+        heads.push(head.clone());
+        urls.push(start_server(Router::new().fallback(async move || {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            head
+        })));
+    }
+    let (url, _root) = start_cache(urls);
+    let http = build_client(&Default::default()).unwrap();
+    for request in [
+        http.get(format!("{url}/evidence/head")),
+        http.post(format!("{url}/v1/bundle")),
+    ] {
+        assert!(request.send().await.unwrap().bytes().await.unwrap() == heads[1]);
+    }
 }

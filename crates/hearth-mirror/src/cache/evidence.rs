@@ -1,6 +1,7 @@
 //! Passes evidence requests through unchanged, so that a cache can be a client's only source.
 //! Only the client can judge evidence, because the verdict depends on its policy.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -18,9 +19,12 @@ use hearth_api::LogClient;
 use hearth_evidence::{BUNDLE_PATH, EVIDENCE_DIRECTORY, PACKAGES_PATH, SEARCH_PATH};
 use hearth_io::{HttpClient, HttpError, HttpUrl, Redirects};
 use hearth_transfer::Source;
-use tokio::time::timeout;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use super::cycles::get_upstream_headers;
+use super::freshness::{Freshness, PROBE_INTERVAL, probe_servers};
+use crate::node::MAX_CHECKPOINT_AGE;
 
 /// How long one upstream server may take to begin its response.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,6 +41,8 @@ pub(super) struct Upstream {
     /// The server that last answered a `GET`, and a `POST`. A client reads the files of one snapshot
     /// from one server.
     preferred_indexes: Arc<[AtomicUsize; 2]>,
+    /// `None` until the first probes have ended.
+    freshness: watch::Sender<Option<Freshness>>,
 }
 
 impl Upstream {
@@ -46,6 +52,7 @@ impl Upstream {
             urls: Arc::default(),
             log,
             preferred_indexes: Arc::default(),
+            freshness: watch::Sender::new(None),
         }
     }
 
@@ -63,6 +70,57 @@ impl Upstream {
     /// A mirror that fails may have been replaced.
     pub(super) fn report_failure(&self) {
         self.log.iter().for_each(LogClient::request_charter_refresh);
+    }
+
+    pub(super) async fn probe_forever(&self) -> Infallible {
+        loop {
+            let charter = self.log.as_ref().map(LogClient::get_charter);
+            let answers = probe_servers(&self.http, &self.get_urls(), charter.as_deref()).await;
+            self.freshness.send_modify(|freshness| {
+                freshness
+                    .get_or_insert_with(Freshness::new)
+                    .record_probes(answers);
+            });
+            if self.check_health().is_err() {
+                self.report_failure();
+            }
+            sleep(PROBE_INTERVAL).await;
+        }
+    }
+
+    /// Fails if the cache follows a network whose checkpoints no longer reach it. Other upstream
+    /// servers may be static copies.
+    pub(super) fn check_health(&self) -> Result<(), String> {
+        match self
+            .freshness
+            .borrow()
+            .as_ref()
+            .map(Freshness::get_checkpoint_age)
+        {
+            Some(age) if self.log.is_some() && age > MAX_CHECKPOINT_AGE => Err(format!(
+                "no new checkpoint from any upstream server for {} s",
+                age.as_secs()
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the indexes of those of `urls` that may serve evidence, starting at `first_index`.
+    async fn list_current_indexes(&self, urls: &[HttpUrl], first_index: usize) -> Vec<usize> {
+        let mut receiver = self.freshness.subscribe();
+        // A single server needs no comparison. `self` keeps the channel open.
+        let _ = receiver
+            .wait_for(|freshness| freshness.is_some() || urls.len() < 2)
+            .await;
+        let freshness = receiver.borrow();
+        (first_index..urls.len())
+            .chain(0..first_index)
+            .filter(|&index| {
+                freshness
+                    .iter()
+                    .all(|freshness| freshness.is_current(&urls[index]))
+            })
+            .collect()
     }
 
     pub(super) fn create_router(self) -> Router {
@@ -93,7 +151,8 @@ async fn forward_request(
     let mut refusal_status = None;
     let urls = upstream.get_urls();
     let first_index = preferred_index.load(Relaxed).min(urls.len());
-    let url_count = urls.len();
+    let indexes = upstream.list_current_indexes(&urls, first_index).await;
+    let url_count = indexes.len();
     let send_request = |index: usize| {
         let url = urls[index].join(path);
         let mut request = upstream
@@ -107,7 +166,7 @@ async fn forward_request(
         }
         async move { (index, timeout(RESPONSE_TIMEOUT, request.send()).await) }
     };
-    let mut indexes = (first_index..url_count).chain(0..first_index);
+    let mut indexes = indexes.into_iter();
     let mut requests = FuturesUnordered::new();
     loop {
         requests.extend(indexes.next().map(send_request));
@@ -132,7 +191,7 @@ async fn forward_request(
     upstream.report_failure();
     Err(HttpError::new(
         refusal_status.unwrap_or(StatusCode::SERVICE_UNAVAILABLE),
-        format!("none of {url_count} upstream servers answered {method} {path}"),
+        format!("none of {url_count} current upstream servers answered {method} {path}"),
     ))
 }
 

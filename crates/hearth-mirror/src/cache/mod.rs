@@ -4,6 +4,7 @@
 mod accounts;
 mod cycles;
 mod evidence;
+mod freshness;
 mod store;
 mod volunteer;
 
@@ -127,6 +128,7 @@ pub async fn serve(
     let mut registry = Registry::with_prefix("hearth_cache");
     server.register_metrics(&mut registry);
     store.register_metrics(&mut registry);
+    let monitored_upstream = upstream.clone();
     let router = server
         .create_router()
         .merge(evidence_router)
@@ -135,7 +137,7 @@ pub async fn serve(
             cycles::refuse_cycles,
         ))
         .merge(create_monitoring_router(registry, move || {
-            store.check_health()
+            store.check_health().and(monitored_upstream.check_health())
         }));
     tracing::info!(url = listener.get_url(), "cache is listening");
     let adopt_charter = |_| {
@@ -146,6 +148,7 @@ pub async fn serve(
     let follower = log.as_ref().map(|log| log.follow_charter(adopt_charter));
     tokio::select! {
         () = listener.serve(router, shutdown) => {}
+        never = upstream.probe_forever() => match never {},
         Some(never) = futures::future::OptionFuture::from(follower) => match never {},
     }
     Ok(())
