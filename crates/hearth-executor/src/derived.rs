@@ -321,8 +321,7 @@ impl DerivedCache {
         let mut has_evicted = false;
         for (_, bytes, directory) in entries {
             if total_bytes > max_bytes.into()
-                && let Ok(manifest) = File::open(directory.join("manifest"))
-                && manifest.try_lock().is_ok()
+                && let Ok(manifest) = hearth_io::fs::try_lock_file(&directory.join("manifest"))
                 && manifest.metadata()?.nlink() > 0
             {
                 self.remove_entry(&directory)?;
