@@ -188,7 +188,7 @@ async fn a_blob_that_is_evicted_right_after_its_fill_is_pending() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn serves_no_evidence_of_a_lagging_upstream_although_the_current_one_is_slow() {
-    let mut log = TestLog::new(3, Default::default());
+    let mut log = TestLog::new(3, hearth_core::DrawPolicy::DEFAULT);
     let root = tempfile::tempdir().unwrap();
     let mut urls = Vec::new();
     let mut heads = Vec::new();
