@@ -2,6 +2,8 @@
 
 import bisect
 import itertools
+import math
+import struct
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 
@@ -215,6 +217,26 @@ def is_unknown_package(install: Install) -> bool:
     return not install.uses_mirrors and "has no package" in install.message
 
 
+def check_seeds(_: History, log: FinalLog) -> Iterator[str]:
+    """Follows "Recomputing a seed" in docs/formats.md. No run changes the set of replicas."""
+    rules_leaf = bytes([1, formats.RULES]) + (3).to_bytes(4, "little")
+    if rules_leaf not in log.leaves:
+        yield "no leaf selects version 3 of the rules"
+        return
+    rules_index = log.leaves.index(rules_leaf)
+    majority_count = math.comb(len(log.replica_keys), len(log.replica_keys) // 2 + 1)
+    for index, leaf in enumerate(log.leaves[rules_index:], rules_index):
+        if leaf[1] != formats.SEED:
+            continue
+        schedule_index = formats.Reader(leaf, 2).read_integer(8)
+        root = log.tree.compute_root(0, max(schedule_index, rules_index) + 1)
+        seed_input = compute_blake3(formats.prefix_domain("seed-root-input", 1, log.network_id + leaf[2:10] + root))
+        divisor = 1.25 * majority_count if schedule_index > rules_index else math.inf
+        expected = formats.hash_seed_shares(seed_input, leaf)[:16] + struct.pack("<d", divisor) + b"divisor1"
+        if leaf[-32:] != expected:
+            yield f"leaf {index} has the seed {leaf[-32:].hex()}; expected {expected.hex()}"
+
+
 CHECKS = {
     "P1": check_installed_outputs,
     "P2": check_durability,
@@ -222,4 +244,5 @@ CHECKS = {
     "P4": check_completion,
     "P5": check_fetches,
     "stages": check_stages,
+    "seeds": check_seeds,
 }

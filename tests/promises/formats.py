@@ -1,6 +1,7 @@
 """Decoders for the formats of docs/formats.md and docs/blobs.md."""
 
 import base64
+import hashlib
 import os
 import struct
 import zlib
@@ -9,7 +10,7 @@ from pathlib import Path
 
 from primitives import compute_blake3, verify_signature
 
-DELEGATION, RELEASE, RECORD, SCHEDULE, BINDING = 3, 7, 10, 13, 14
+DELEGATION, RELEASE, SEED, RECORD, SCHEDULE, BINDING, RULES = 3, 7, 9, 10, 13, 14, 16
 RECORD_SUBMISSION = 8
 BASE, SERIAL = 0, 1
 # The first byte of an encoded content, and the number of bytes that follow it.
@@ -55,6 +56,14 @@ def prefix_domain(domain: str, version: int, value: bytes) -> bytes:
 
 def compute_network_id(genesis_leaf: bytes) -> bytes:
     return compute_blake3(prefix_domain("charter", 1, genesis_leaf[2:]))
+
+
+def hash_seed_shares(seed_input: bytes, seed_leaf: bytes) -> bytes:
+    """Derives each VRF output from the first element of its proof. `audit --log` verifies the proofs."""
+    reader = Reader(seed_leaf, 10)
+    shares = [reader.read_bytes(88) for _ in range(reader.read_integer(4))]
+    outputs = [hashlib.sha512(b"\xffc2sp.org/vrf-r255\x03" + share[8:40] + b"\0").digest() for share in shares]
+    return compute_blake3(prefix_domain("seed", 1, seed_input + seed_leaf[10:14] + b"".join(outputs)))
 
 
 def decode_entry_page(body: bytes) -> list[bytes]:

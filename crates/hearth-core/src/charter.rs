@@ -200,17 +200,9 @@ impl Charter {
         self.replicas.len() / 2 + 1
     }
 
-    /// Returns `policy` for one seed. A leader can choose among the seeds of all majorities
-    /// of the replicas, so they share `max_forgery_risk`.
+    /// Returns `policy` for one seed by the replicas of this *genesis* charter.
     pub fn to_single_seed(&self, policy: DrawPolicy) -> DrawPolicy {
-        let replica_count = self.replicas.len();
-        let majority_count = (0..self.get_majority().min(replica_count)).fold(1, |count, index| {
-            count * (replica_count - index) / (index + 1)
-        });
-        DrawPolicy {
-            max_forgery_risk: policy.max_forgery_risk / majority_count as f64,
-            ..policy
-        }
+        crate::RiskDivisor::from_amendments(self, &[]).divide_risk(policy)
     }
 
     /// Returns the key name in the cosignature lines of `replica`.

@@ -6,7 +6,9 @@ use hearth_core::{NetworkId, Seed, SeedEntry, SeedShare, VrfKey, VrfProof, hash_
 /// The message that replicas prove for one `Schedule` entry.
 pub type SeedInput = [u8; 32];
 
-pub(crate) fn compute_seed_input(
+/// Returns the input of an entry before version 3 of the rules. Its shares are also valid in other
+/// histories, so a replica only replays them.
+pub(crate) fn compute_leaf_input(
     network: &NetworkId,
     schedule_index: u64,
     leaf: &[u8],
@@ -15,6 +17,15 @@ pub(crate) fn compute_seed_input(
         "seed-input",
         &(network, schedule_index, hearth_tlog::hash_leaf(leaf)),
     )
+}
+
+/// `root` covers the `Schedule` entry and all before it, so a share is valid in only one history.
+pub(crate) fn compute_root_input(
+    network: &NetworkId,
+    schedule_index: u64,
+    root: &hearth_tlog::Hash,
+) -> SeedInput {
+    hash_in_domain("seed-root-input", &(network, schedule_index, root))
 }
 
 /// A share whose proof is valid for `key`.
@@ -73,6 +84,7 @@ impl SeedProposal {
         }
     }
 
+    /// The seed may state any divisor, which the state machine replaces with its own.
     pub(crate) fn is_valid(&self) -> bool {
         let shares = self.entry.shares.iter().zip(&self.keys);
         shares
@@ -81,7 +93,11 @@ impl SeedProposal {
             })
             .collect::<Option<Vec<_>>>()
             .is_some_and(|shares| {
-                Self::combine(self.entry.schedule_index, self.input, shares) == *self
+                let mut expected = Self::combine(self.entry.schedule_index, self.input, shares);
+                if let Some(divisor) = self.entry.seed.get_risk_divisor() {
+                    expected.entry.seed = expected.entry.seed.with_risk_divisor(divisor);
+                }
+                expected == *self
             })
     }
 }

@@ -274,9 +274,9 @@ impl<S: Store> State<S> {
         let charter = self.registry.get_charter_at(log_size);
         let (_, version) = self.registry.get_rules_version_at(log_size);
         let format = action.get_format();
-        let draw_clause =
+        let divisor =
             self.registry
-                .select_draw_clause(format, action.schedule_index, seed_index, charter);
+                .select_risk_divisor(format, action.schedule_index, seed_index, charter);
         let get_rule = |sequence| {
             self.registry.get_rule(
                 charter,
@@ -284,7 +284,7 @@ impl<S: Store> State<S> {
                 &action.platform,
                 format,
                 version,
-                draw_clause,
+                divisor,
             )
         };
         let rule = get_rule(action.roster_sequence);

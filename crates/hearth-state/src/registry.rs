@@ -7,7 +7,8 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashMapExt};
 use hearth_core::{
     Amendment, Charter, Entry, Format, KeyIndex, LATEST_RULES_VERSION, MultiSigned, OperatorId,
-    Platform, PublicKey, Roster, RosterUpdate, Signed, Subscription, TrustDomains,
+    Platform, PublicKey, ROOTED_SEED_RULES_VERSION, RiskDivisor, Roster, RosterUpdate, Seed,
+    Signed, Subscription, TrustDomains, have_same_seeds,
 };
 use hearth_store::StoreError;
 use hearth_verify::DrawRule;
@@ -33,23 +34,14 @@ impl BuilderKey {
 }
 
 /// A charter's sequence, a roster's sequence, a platform, an action's format, a version of the rules
-/// and the action's draw clause.
-type RuleKey = (u32, u32, Platform, Format, u32, DrawClause);
-
-/// The share of the target policy's risk that an action's order of operators may carry.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) enum DrawClause {
-    /// For a seed that precedes version 2 of the rules, and for formats 1 and 2.
-    WholeRisk,
-    /// [`Charter::to_single_seed`] of the charter with this sequence.
-    SingleSeed(u32),
-    /// Only the count clause applies.
-    Disabled,
-}
+/// and the action's divisor.
+type RuleKey = (u32, u32, Platform, Format, u32, RiskDivisor);
 
 pub struct Registry {
     /// Each charter, with the index of the leaf that made it current.
     charters: Vec<(u64, Arc<Charter>)>,
+    /// [`RiskDivisor::from_amendments`] for each of `charters`.
+    risk_divisors: Vec<RiskDivisor>,
     domains: TrustDomains,
     roster: Roster,
     amendments: Vec<MultiSigned<Amendment>>,
@@ -67,6 +59,7 @@ impl Registry {
     pub(crate) fn new(genesis: Charter) -> Self {
         Self {
             domains: TrustDomains::new(&genesis),
+            risk_divisors: vec![RiskDivisor::from_amendments(&genesis, &[])],
             charters: vec![(0, Arc::new(genesis))],
             roster: Roster::default(),
             amendments: Vec::new(),
@@ -86,10 +79,14 @@ impl Registry {
 
     /// Returns the charter whose replicas sign the checkpoint of `log_size` leaves.
     pub fn get_charter_at(&self, log_size: u64) -> &Arc<Charter> {
+        &self.charters[self.find_charter_index(log_size)].1
+    }
+
+    fn find_charter_index(&self, log_size: u64) -> usize {
         let count = self
             .charters
             .partition_point(|(index, _)| *index < log_size);
-        &self.charters[count.saturating_sub(1)].1
+        count.saturating_sub(1)
     }
 
     /// Returns every charter, from the genesis to the current one.
@@ -127,6 +124,14 @@ impl Registry {
             .unwrap_or_default()
     }
 
+    /// Returns the index of the leaf from which on a seed's input covers the tree's root.
+    pub fn find_rooted_seed_index(&self) -> Option<u64> {
+        self.rules_versions
+            .iter()
+            .find(|(_, version)| *version >= ROOTED_SEED_RULES_VERSION)
+            .map(|(index, _)| *index)
+    }
+
     /// Returns every builder key, indexed by [`KeyIndex`].
     pub fn get_keys(&self) -> &[BuilderKey] {
         &self.keys
@@ -153,36 +158,59 @@ impl Registry {
             platform,
             Format::LATEST,
             self.get_rules_version_at(u64::MAX).1,
-            self.select_draw_clause(Format::LATEST, u64::MAX, u64::MAX, self.get_charter()),
+            self.select_risk_divisor(Format::LATEST, u64::MAX, u64::MAX, self.get_charter()),
         )
     }
 
-    /// Returns the draw clause, under `charter`, of an action with these leaves. Other replicas offer
-    /// further seeds, and a policy that weighs votes otherwise is a further test of the same order.
-    /// Either would add to the risk. Policies that differ only in their bounds add none.
-    pub(crate) fn select_draw_clause(
+    /// Returns `seed` as the leaf `seed_index` holds it: from version 3 of the rules on, with its divisor.
+    pub fn tag_seed(&self, seed: Seed, schedule_index: u64, seed_index: u64) -> Seed {
+        if self.get_rules_version_at(seed_index).1 < ROOTED_SEED_RULES_VERSION {
+            return seed;
+        }
+        seed.with_risk_divisor(self.compute_seed_divisor(schedule_index, seed_index))
+    }
+
+    /// Other replicas than those at the `Schedule` entry offer further seeds, and so does version 3
+    /// of the rules for an earlier entry. Those seeds would add to the risk, so they carry none.
+    fn compute_seed_divisor(&self, schedule_index: u64, seed_index: u64) -> RiskDivisor {
+        let indexes = [schedule_index, seed_index];
+        let [schedule_version, seed_version] =
+            indexes.map(|size| self.get_rules_version_at(size).1);
+        let [scheduled, seeded] = indexes.map(|size| self.get_charter_at(size));
+        if scheduled.sequence != seeded.sequence
+            && !have_same_seeds(&scheduled.replicas, &seeded.replicas)
+        {
+            RiskDivisor::INFINITE
+        } else if schedule_version >= ROOTED_SEED_RULES_VERSION {
+            self.risk_divisors[self.find_charter_index(schedule_index)]
+        } else if seed_version >= ROOTED_SEED_RULES_VERSION {
+            RiskDivisor::INFINITE
+        } else {
+            RiskDivisor::count_majorities(scheduled.replicas.len())
+        }
+    }
+
+    /// Returns the divisor, under `charter`, of an action with these leaves. A policy that weighs
+    /// votes otherwise is a further test of the same order, which would add to the risk. Policies
+    /// that differ only in their bounds add none.
+    pub(crate) fn select_risk_divisor(
         &self,
         format: Format,
         schedule_index: u64,
         seed_index: u64,
         charter: &Charter,
-    ) -> DrawClause {
+    ) -> RiskDivisor {
         if format < Format::V3 || self.get_rules_version_at(seed_index).1 < 2 {
-            return DrawClause::WholeRisk;
+            return RiskDivisor::ONE;
         }
-        let [scheduled, seeded] =
-            [schedule_index, seed_index].map(|size| self.get_charter_at(size));
-        let list_keys = |charter: &Charter| {
-            BTreeMap::from_iter(charter.replicas.iter().map(|each| (each.id, each.vrf_key)))
-        };
-        let [first, current] = [scheduled, charter].map(|each| each.services.target_policy);
-        if (scheduled.sequence == seeded.sequence || list_keys(scheduled) == list_keys(seeded))
-            && first.max_colluding_fraction == current.max_colluding_fraction
+        let first = self.get_charter_at(schedule_index).services.target_policy;
+        let current = charter.services.target_policy;
+        if first.max_colluding_fraction == current.max_colluding_fraction
             && first.threshold == current.threshold
         {
-            DrawClause::SingleSeed(scheduled.sequence)
+            self.compute_seed_divisor(schedule_index, seed_index)
         } else {
-            DrawClause::Disabled
+            RiskDivisor::INFINITE
         }
     }
 
@@ -194,7 +222,7 @@ impl Registry {
         platform: &Platform,
         format: Format,
         version: u32,
-        draw_clause: DrawClause,
+        divisor: RiskDivisor,
     ) -> Arc<DrawRule> {
         let key = (
             charter.sequence,
@@ -202,7 +230,7 @@ impl Registry {
             platform.clone(),
             format,
             version,
-            draw_clause,
+            divisor,
         );
         self.rules.get(&key).unwrap_or_else(|| {
             let updates = self.roster_updates.iter().take(roster_sequence as usize);
@@ -212,15 +240,8 @@ impl Registry {
             let weights = operators
                 .values()
                 .map(|operator| operator.weights.get(platform).copied().unwrap_or(0));
-            let policy = charter.services.target_policy;
-            let create_rule = |policy| DrawRule::new(weights.collect(), &policy, format);
-            let rule = match draw_clause {
-                DrawClause::WholeRisk => create_rule(policy),
-                DrawClause::SingleSeed(sequence) => {
-                    create_rule(self.charters[sequence as usize].1.to_single_seed(policy))
-                }
-                DrawClause::Disabled => create_rule(policy).without_draw_clause(),
-            };
+            let policy = &charter.services.target_policy;
+            let rule = DrawRule::with_risk_divisor(weights.collect(), policy, format, divisor);
             let rule = Arc::new(rule.with_version(version));
             self.rules.insert(key, rule.clone());
             rule
@@ -239,6 +260,8 @@ impl Registry {
                     .push((index, Arc::new(charter.map_err(|_| refuse())?)));
                 self.domains.apply_change(&amendment.body.change);
                 self.amendments.push(amendment.clone());
+                let divisor = RiskDivisor::from_amendments(&self.charters[0].1, &self.amendments);
+                self.risk_divisors.push(divisor);
                 Event::Charter
             }
             Entry::Roster(update) => {

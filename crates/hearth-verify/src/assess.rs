@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hearth_core::{
     ActionId, Binding, Content, DrawPolicy, Format, KeyIndex, Level, OutputName, Platform, Recipe,
-    Record, Signable, VoteStatus, encode,
+    Record, RiskDivisor, Seed, Signable, VoteStatus, encode,
 };
 
 use crate::log_view::{ActionEntries, LogView};
@@ -22,8 +22,8 @@ pub(crate) struct Assessment {
     pub(crate) records: Vec<RecordReport>,
 }
 
-/// A roster's sequence, a platform, a format and an encoded [`DrawPolicy`].
-type RuleKey = (u32, Platform, Format, Vec<u8>);
+/// A roster's sequence, a platform, a format, an encoded [`DrawPolicy`] and a seed's divisor.
+type RuleKey = (u32, Platform, Format, Vec<u8>, RiskDivisor);
 
 /// Its results hold only once the signatures that it queues are verified.
 pub(crate) struct Assessor<'a> {
@@ -89,7 +89,7 @@ impl<'a> Assessor<'a> {
             draw: ActionDraw {
                 seed,
                 roster_sequence,
-                rule: self.get_rule(roster_sequence, recipe, target_policy)?,
+                rule: self.get_rule(seed, roster_sequence, recipe, target_policy)?,
                 later_rules: Vec::new(),
             },
             records: &records,
@@ -115,28 +115,33 @@ impl<'a> Assessor<'a> {
         })
     }
 
-    /// `target_policy` applies only if the client's policy has no draw rule.
+    /// `target_policy` applies only if the client's policy has no draw rule. A seed that states no
+    /// divisor keeps the whole risk, so that no earlier acceptance is withdrawn.
     fn get_rule(
         &mut self,
+        seed: Seed,
         roster_sequence: u32,
         recipe: &Recipe,
         target_policy: DrawPolicy,
     ) -> Result<Arc<DrawRule>, EvidenceError> {
         let policy = self.policy.draw.unwrap_or(target_policy);
+        let divisor = seed.get_risk_divisor().unwrap_or(RiskDivisor::ONE);
         let key = (
             roster_sequence,
             recipe.platform.clone(),
             recipe.get_format(),
             encode(&policy),
+            divisor,
         );
         if let Some(rule) = self.rules.get(&key) {
             return Ok(rule.clone());
         }
         let rule = Arc::new(
-            DrawRule::new(
+            DrawRule::with_risk_divisor(
                 self.view.get_weights(roster_sequence, &recipe.platform)?,
                 &policy,
                 recipe.get_format(),
+                divisor,
             )
             .with_any_version(),
         );
@@ -151,8 +156,18 @@ impl<'a> Assessor<'a> {
     ) -> Result<[Arc<DrawRule>; 2], EvidenceError> {
         let policy = self.view.charter.services.target_policy;
         Ok([
-            self.get_rule(resolved.draw.roster_sequence, resolved.recipe, policy)?,
-            self.get_rule(self.view.roster.sequence, resolved.recipe, policy)?,
+            self.get_rule(
+                resolved.draw.seed,
+                resolved.draw.roster_sequence,
+                resolved.recipe,
+                policy,
+            )?,
+            self.get_rule(
+                resolved.draw.seed,
+                self.view.roster.sequence,
+                resolved.recipe,
+                policy,
+            )?,
         ])
     }
 
@@ -394,7 +409,12 @@ impl<'a> Assessor<'a> {
         passes: impl Fn(Judge<'_>) -> bool,
     ) -> Result<bool, EvidenceError> {
         let draw = &resolved.draw;
-        let rule = self.get_rule(draw.roster_sequence, resolved.recipe, target_policy)?;
+        let rule = self.get_rule(
+            draw.seed,
+            draw.roster_sequence,
+            resolved.recipe,
+            target_policy,
+        )?;
         let judge = resolved.create_judge(&rule);
         if passes(judge) {
             return Ok(true);
@@ -416,7 +436,14 @@ impl<'a> Assessor<'a> {
     ) -> Result<Vec<Arc<DrawRule>>, EvidenceError> {
         (resolved.draw.roster_sequence..self.view.roster.sequence)
             .rev()
-            .map(|sequence| self.get_rule(sequence + 1, resolved.recipe, target_policy))
+            .map(|sequence| {
+                self.get_rule(
+                    resolved.draw.seed,
+                    sequence + 1,
+                    resolved.recipe,
+                    target_policy,
+                )
+            })
             .collect()
     }
 }

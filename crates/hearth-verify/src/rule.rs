@@ -2,7 +2,9 @@
 
 use std::fmt;
 
-use hearth_core::{ActionId, DrawPolicy, Format, LATEST_RULES_VERSION, OperatorId, Seed};
+use hearth_core::{
+    ActionId, DrawPolicy, Format, LATEST_RULES_VERSION, OperatorId, RiskDivisor, Seed,
+};
 
 use crate::draw::{DrawOrder, DrawTable};
 use crate::judge::Judge;
@@ -33,7 +35,8 @@ pub enum Passage {
 pub struct DrawRule {
     table: DrawTable,
     threshold: u32,
-    has_odds: bool,
+    /// The risk of one seed under the odds rule, or `None` under the score rule.
+    odds_risk: Option<f64>,
     colluder_count: usize,
     min_operators: u32,
     /// The least number of operators in a dispute proof, whatever `colluder_count` is.
@@ -51,12 +54,29 @@ impl DrawRule {
     /// `weights` is indexed by operator id, as `Roster::get_weights` returns it. `format` is the
     /// actions', and selects exactly one rule: accepting either would add their risks.
     pub fn new(weights: Vec<u32>, policy: &DrawPolicy, format: Format) -> Self {
+        Self::with_risk_divisor(weights, policy, format, RiskDivisor::ONE)
+    }
+
+    /// Returns the rule for one of the seeds among which a leader can choose. The odds rise by
+    /// `divisor`. A fixed threshold stays, so its risk does. Formats 1 and 2 ignore `divisor`.
+    pub fn with_risk_divisor(
+        weights: Vec<u32>,
+        policy: &DrawPolicy,
+        format: Format,
+        divisor: RiskDivisor,
+    ) -> Self {
+        let divisor = match format {
+            Format::V1 | Format::V2 => RiskDivisor::ONE,
+            Format::V3 => divisor,
+        };
+        let seed_policy = divisor.divide_risk(*policy).to_single_draw(format);
         let policy = policy.to_single_draw(format);
         let table = DrawTable::new(weights);
         let min_operators = policy.min_operators.max(1);
         let mut rule = Self {
             threshold: policy.threshold.unwrap_or(0).max(min_operators),
-            has_odds: format >= Format::V3 && policy.threshold.is_none(),
+            odds_risk: (format >= Format::V3 && policy.threshold.is_none())
+                .then_some(seed_policy.max_forgery_risk),
             colluder_count: count_colluders(table.operator_count(), policy.max_colluding_fraction),
             min_operators,
             min_dissenters: match format {
@@ -73,12 +93,14 @@ impl DrawRule {
             always_counts_repeats: false,
             table,
         };
-        if !rule.has_odds {
+        if divisor == RiskDivisor::INFINITE {
+            return rule.without_draw_clause();
+        } else if rule.odds_risk.is_none() {
             let model = RiskModel::new(rule.table.weights(), rule.colluder_count);
             if policy.threshold.is_none() {
                 rule.threshold = model.derive_threshold(min_operators, policy.max_forgery_risk);
             }
-            rule.forgery_risk = model.compute_risk(rule.threshold);
+            rule.forgery_risk = (model.compute_risk(rule.threshold) * divisor.to_f64()).min(1.0);
         } else if !rule.can_pass_below_count() {
             // This accepts the same sets, and is simpler to explain.
             return rule.without_draw_clause();
@@ -91,7 +113,9 @@ impl DrawRule {
     #[must_use]
     pub fn without_draw_clause(mut self) -> Self {
         self.threshold = self.count_threshold() as u32;
-        (self.has_odds, self.forgery_risk, self.quorum_size) = (false, 0.0, self.threshold);
+        self.odds_risk = None;
+        self.forgery_risk = 0.0;
+        self.quorum_size = self.threshold;
         self
     }
 
@@ -153,7 +177,7 @@ impl DrawRule {
     }
 
     fn estimate_quorum_size(&self) -> u32 {
-        if !self.has_odds {
+        if self.odds_risk.is_none() {
             return self.threshold.min(self.count_threshold() as u32);
         }
         let mut vote_count = 0;
@@ -182,7 +206,7 @@ impl DrawRule {
     }
 
     pub(crate) fn get_odds_risk(&self) -> Option<f64> {
-        self.has_odds.then_some(self.forgery_risk)
+        self.odds_risk
     }
 
     /// The typical number of votes that pass if no drawn operator is skipped.
@@ -195,7 +219,8 @@ impl DrawRule {
         self.colluder_count
     }
 
-    /// An upper bound on the probability per scheduled action that the colluders alone pass.
+    /// An upper bound on the probability per scheduled action that the colluders alone pass,
+    /// whichever seed the leader chooses.
     pub fn forgery_risk(&self) -> f64 {
         self.forgery_risk
     }

@@ -2,7 +2,9 @@
 
 use hearth_api::LogClient;
 use hearth_api::log::Receipt;
-use hearth_core::{ChannelName, Charter, Format, NetworkId, Roster, Submission, TrustDomains};
+use hearth_core::{
+    ChannelName, Charter, Format, NetworkId, RiskDivisor, Roster, Submission, TrustDomains,
+};
 
 use crate::context::Context;
 use crate::network::{Network, NetworkArguments, convert_log_error};
@@ -12,6 +14,7 @@ pub(crate) struct NetworkState {
     pub(crate) genesis: Charter,
     pub(crate) charter: Charter,
     pub(crate) domains: TrustDomains,
+    pub(crate) risk_divisor: RiskDivisor,
     pub(crate) roster: Roster,
     /// The channels whose latest release has an older format.
     pub(crate) old_format_channels: Vec<ChannelName>,
@@ -27,6 +30,7 @@ impl NetworkState {
         let (charter, roster, state) = log.fetch_heads().await.map_err(convert_log_error)?;
         Ok(Self {
             id: genesis.compute_network_id(),
+            risk_divisor: RiskDivisor::from_amendments(&genesis, &state.amendments),
             domains: state.derive_domains(&genesis),
             old_format_channels: state
                 .releases

@@ -15,6 +15,5 @@ the seed unique, but needs a distributed key generation at every change of the r
 
 **Tests.** `seed_choices.rs` in the tests of `hearth-state` and `hearth-evidence`, and tests/system/upgrade/upgrade_seeds_pending_schedule.py.
 
-**Still open.** A client whose policy is stricter than the target, or has a fixed threshold, does not divide its own risk. No bundle shows the version of the rules, since
-released clients fail on that leaf. So the client would divide it for old bindings too, and withdraw acceptances that it has shown. A lower `max_forgery_risk` has the
-same effect by choice. Expected failure: `a_stricter_policy_divides_its_own_risk_among_the_seeds`.
+**Later.** Under version 2 a client did not divide its own risk: no bundle showed the version of the rules, so it would have withdrawn earlier acceptances.
+Version 3 puts the divisor in the seed, and also covers a leader with several histories: see `journal/rooted-seeds.md`.

@@ -1,6 +1,6 @@
 //! Applies committed Raft commands to the state machine.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
@@ -162,8 +162,6 @@ impl Node {
         self.charter.send_if_modified(|current| {
             !Arc::ptr_eq(&std::mem::replace(current, charter.clone()), charter)
         });
-        let (_, rules_version) = machine.get_registry().get_rules_version_at(u64::MAX);
-        self.rules_version.store(rules_version, Relaxed);
         self.pending_seeds.send_if_modified(|current| {
             let is_changed = current != machine.get_pending_seeds();
             if is_changed {
@@ -171,6 +169,9 @@ impl Node {
             }
             is_changed
         });
+        // After the inputs, so that `prove_shares` never pairs this version with those of an earlier one.
+        let (_, rules_version) = machine.get_registry().get_rules_version_at(u64::MAX);
+        self.rules_version.store(rules_version, Release);
         self.size
             .send_if_modified(|current| std::mem::replace(current, size) != size);
         self.metrics.log_size.set(size as i64);

@@ -126,7 +126,7 @@ fn verify_shares(
 
 impl Node {
     fn has_latest_rules(&self) -> bool {
-        self.rules_version.load(Ordering::Relaxed) == LATEST_RULES_VERSION
+        self.rules_version.load(Ordering::Acquire) == LATEST_RULES_VERSION
     }
 
     /// Releases this replica's shares, only for schedules that it has applied: until then the
@@ -144,7 +144,7 @@ impl Node {
             NodeError::unavailable(format!("expected 1 to {MAX_SHARE_COUNT} schedules"))
         })?;
         self.wait_for_size(last_index.saturating_add(1)).await?;
-        // Older rules do not account for the leader's choice among the shares.
+        // A share under older rules would also be valid in other histories.
         if !self.has_latest_rules() {
             return Err(NodeError::unavailable(format!(
                 "a seed needs version {LATEST_RULES_VERSION} of the rules"

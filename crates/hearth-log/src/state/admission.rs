@@ -7,7 +7,7 @@ use hearth_api::log::Rejection;
 use hearth_core::{
     ChannelName, CharterError, Delegation, Entry, Format, MAX_ENTRY_BYTES, MAX_PACKAGE_BYTES,
     Object, ObjectBatch, ObjectId, OperatorId, Package, PublicKey, QuorumError, Release,
-    Revocation, RosterError, Schedule, Signed, Submission, Subscription, TrieLink,
+    Revocation, RosterError, Schedule, SeedEntry, Signed, Submission, Subscription, TrieLink,
 };
 use hearth_store::Key;
 
@@ -404,12 +404,24 @@ impl<S: LogStore> LogMachine<S> {
         require(is_majority, || {
             Rejection::Invalid("expected exactly a majority's shares, by replica id".into())
         })?;
-        Ok(Entry::Seed(entry.clone()))
+        let registry = self.get_registry();
+        require(
+            entry.seed.get_risk_divisor().is_none() || registry.find_rooted_seed_index().is_some(),
+            || {
+                Rejection::Invalid(
+                    "the seed states a risk divisor before version 3 of the rules".into(),
+                )
+            },
+        )?;
+        Ok(Entry::Seed(SeedEntry {
+            seed: registry.tag_seed(entry.seed, entry.schedule_index, self.state.get_size()),
+            ..entry.clone()
+        }))
     }
 
     /// Adds the VRF input and keys that `entry` must be valid for, if it names an unseeded
     /// schedule and current replicas.
-    pub(crate) fn describe_seed(&self, entry: &hearth_core::SeedEntry) -> Option<SeedProposal> {
+    pub(crate) fn describe_seed(&self, entry: &SeedEntry) -> Option<SeedProposal> {
         let replicas = &self.get_registry().get_charter().replicas;
         let find_key = |id| Some(replicas.iter().find(|replica| replica.id == id)?.vrf_key);
         Some(SeedProposal {

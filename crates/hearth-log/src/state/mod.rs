@@ -25,7 +25,7 @@ pub use records::MAX_RECORDS_PER_OPERATOR;
 use rows::SeedKey;
 pub use store::{LogStore, MemoryLogStore, StoreWithLeaves};
 
-use crate::seed::compute_seed_input;
+use crate::seed::{compute_leaf_input, compute_root_input};
 use crate::{Operation, SeedInput};
 
 /// 8.5 MB. An older signature is read from its leaf.
@@ -77,9 +77,7 @@ impl<S: LogStore> LogMachine<S> {
         if machine.state.get_size() == 0 {
             machine.append_entry(&entry)?;
         }
-        for index in machine.state.list_unseeded_schedules()? {
-            machine.request_seed(index)?;
-        }
+        machine.request_pending_seeds()?;
         Ok(machine)
     }
 
@@ -201,6 +199,8 @@ impl<S: LogStore> LogMachine<S> {
             .any(|event| matches!(event, Event::Scheduled(_)))
         {
             self.request_seed(index)?;
+        } else if self.get_registry().find_rooted_seed_index() == Some(index) {
+            self.request_pending_seeds()?;
         }
         for event in &events {
             if let Event::Bindable(action) = event {
@@ -210,9 +210,24 @@ impl<S: LogStore> LogMachine<S> {
         self.append_evidence(entry, &events)
     }
 
+    fn request_pending_seeds(&mut self) -> Result<(), StoreError> {
+        self.state
+            .list_unseeded_schedules()?
+            .into_iter()
+            .try_for_each(|index| self.request_seed(index))
+    }
+
+    /// The input of an entry that precedes version 3 of the rules covers that version's leaf too.
     fn request_seed(&mut self, schedule_index: u64) -> Result<(), StoreError> {
-        let leaf = self.get_store().read_leaf(schedule_index)?;
-        let input = compute_seed_input(self.state.get_network(), schedule_index, &leaf);
+        let network = self.state.get_network();
+        let store = self.get_store();
+        let input = match self.get_registry().find_rooted_seed_index() {
+            Some(rules_index) => {
+                let root = store.compute_prefix_root(schedule_index.max(rules_index) + 1)?;
+                compute_root_input(network, schedule_index, &root)
+            }
+            None => compute_leaf_input(network, schedule_index, &store.read_leaf(schedule_index)?),
+        };
         self.pending_seeds.insert(schedule_index, input);
         Ok(())
     }

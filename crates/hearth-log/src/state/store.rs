@@ -1,11 +1,15 @@
 //! What the state machine needs from storage: the state's rows, and the leaves.
 
 use hearth_store::{MemoryStore, RowKey, Store, StoreError};
+use hearth_tlog::{Frontier, Hash, hash_leaf};
 
 /// Reads observe every earlier write.
 pub trait LogStore: Store {
     fn count_leaves(&self) -> u64;
     fn read_leaf(&self, index: u64) -> Result<Vec<u8>, StoreError>;
+    /// Returns the root of the first `size` leaves, which are all of them or were present when the
+    /// store was opened.
+    fn compute_prefix_root(&self, size: u64) -> Result<Hash, StoreError>;
     /// `leaf` is at most [`hearth_core::MAX_ENTRY_BYTES`] long.
     fn append_leaf(&mut self, leaf: &[u8]);
 }
@@ -46,6 +50,14 @@ impl LogStore for MemoryLogStore {
     fn read_leaf(&self, index: u64) -> Result<Vec<u8>, StoreError> {
         let leaf = self.leaves.get(index as usize).cloned();
         leaf.ok_or_else(|| StoreError::Corrupt(format!("leaf {index} is missing")))
+    }
+
+    fn compute_prefix_root(&self, size: u64) -> Result<Hash, StoreError> {
+        let mut frontier = Frontier::default();
+        for index in 0..size {
+            frontier.push(hash_leaf(&self.read_leaf(index)?));
+        }
+        Ok(frontier.compute_root())
     }
 
     fn append_leaf(&mut self, leaf: &[u8]) {

@@ -164,6 +164,14 @@ impl LogStore for DiskLogStore {
         self.leaves.read_leaf(index)
     }
 
+    fn compute_prefix_root(&self, size: u64) -> Result<hearth_tlog::Hash, StoreError> {
+        if size == self.count_leaves() {
+            Ok(self.compute_root())
+        } else {
+            self.get_files().compute_root(size)
+        }
+    }
+
     fn append_leaf(&mut self, leaf: &[u8]) {
         self.leaves.append(leaf);
     }

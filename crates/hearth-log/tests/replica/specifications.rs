@@ -213,75 +213,118 @@ fn hash_parts(domain: &str, parts: &[&[u8]]) -> [u8; 32] {
     blake3::hash(&[b"hearth/", domain.as_bytes(), &[0, 1], &parts.concat()].concat()).into()
 }
 
-/// Follows "Recomputing a seed" on raw leaves, and compares every value with the page.
-#[test]
-fn the_documented_seed_example_is_what_the_log_derives() {
-    let network = Network::new(&["http://a", "http://b", "http://c"].map(String::from));
+fn create_example_network() -> Network {
+    Network::new(&["http://a", "http://b", "http://c"].map(String::from))
+}
+
+/// Returns the leaves of a log that ends with a `Schedule` entry and its seed.
+fn create_example_log(rules_version: Option<u32>) -> Vec<Vec<u8>> {
+    let network = create_example_network();
     let mut machine = LogMachine::open(&network.genesis, MemoryLogStore::default()).unwrap();
     let mut submissions: Vec<Submission> = network.create_registry(1);
     submissions.push(network.create_v1_schedule(0..1));
-    for submission in submissions {
-        machine
-            .apply_operation(&Operation::Submit(submission))
-            .unwrap()
-            .unwrap();
+    let rules = rules_version.map(Operation::Rules).into_iter();
+    for operation in rules.chain(submissions.into_iter().map(Operation::Submit)) {
+        machine.apply_operation(&operation).unwrap().unwrap();
     }
     let (&schedule_index, &input) = machine.get_pending_seeds().first_key_value().unwrap();
     let operation = network.create_seed(schedule_index, input, &[2, 0]);
-    machine.apply_operation(&operation).unwrap().unwrap();
-    let seed_index = schedule_index + 1;
-    let read_leaf = |index| machine.get_store().read_leaf(index).unwrap();
-    let schedule_leaf = read_leaf(schedule_index);
-    let seed_leaf = read_leaf(seed_index);
+    let seed_index = machine.apply_operation(&operation).unwrap().unwrap().index;
+    (0..=seed_index)
+        .map(|index| machine.get_store().read_leaf(index).unwrap())
+        .collect()
+}
 
-    let network_id = hash_parts("charter", &[&read_leaf(0)[2..]]);
-    let leaf_hash = Sha256::new_with_prefix([0])
-        .chain_update(&schedule_leaf)
-        .finalize();
-    let input = hash_parts("seed-input", &[&network_id, &seed_leaf[2..10], &leaf_hash]);
-    let (shares, seed) = seed_leaf[14..].as_chunks::<88>();
-    let mut values = vec![
-        network_id.to_vec(),
-        schedule_leaf.clone(),
-        input.to_vec(),
-        seed.to_vec(),
-    ];
+/// Verifies the shares of `seed_leaf`. Returns the hash of their outputs, and their keys and proofs.
+fn combine_shares(input: &[u8; 32], seed_leaf: &[u8]) -> ([u8; 32], Vec<Vec<u8>>) {
+    let replicas = create_example_network().genesis.replicas;
+    let mut values = Vec::new();
     let mut outputs = 2u32.to_le_bytes().to_vec();
-    for share in shares {
-        let key = network.genesis.replicas[usize::from(share[0])].vrf_key.0;
+    for share in seed_leaf[14..].as_chunks::<88>().0 {
+        let key = replicas[usize::from(share[0])].vrf_key.0;
         let proof = &share[8..];
         values.extend([key.to_vec(), proof.to_vec()]);
         let proof = vrf_r255::Proof::from_bytes(proof.try_into().unwrap()).unwrap();
-        outputs.extend(
-            vrf_r255::PublicKey::from_bytes(key)
-                .unwrap()
-                .verify(&input, &proof)
-                .unwrap(),
-        );
+        let key = vrf_r255::PublicKey::from_bytes(key).unwrap();
+        outputs.extend(key.verify(input, &proof).unwrap());
     }
-    assert_eq!(hash_parts("seed", &[&input, &outputs]), seed);
-    let Ok(Entry::Seed(SeedEntry { seed, .. })) = hearth_core::decode(&seed_leaf) else {
-        panic!("leaf {seed_index} is not a Seed entry");
-    };
-    let action = hash_parts("action", &[&schedule_leaf[2..18], &schedule_leaf[22..54]]);
-    assert_eq!(action, get_v1_action(0).0);
-    values.push(action.to_vec());
+    (hash_parts("seed", &[input, &outputs]), values)
+}
 
-    let page: String = include_str!("../../../../docs/formats.md")
+fn read_formats_page() -> String {
+    include_str!("../../../../docs/formats.md")
         .split_whitespace()
-        .collect();
+        .collect()
+}
+
+fn assert_documented(values: &[Vec<u8>]) {
+    let page = read_formats_page();
     let values: Vec<String> = values.iter().map(hex::encode).collect();
     assert!(
         values.iter().all(|value| page.contains(value)),
-        "{schedule_index} {values:#?}"
+        "{values:#?}"
     );
+}
+
+/// Follows "Recomputing a seed" on raw leaves, and compares every value with the page.
+#[test]
+fn the_documented_seed_example_is_what_the_log_derives() {
+    let leaves = create_example_log(None);
+    let [.., schedule_leaf, seed_leaf] = &leaves[..] else {
+        panic!("the log has fewer than two leaves");
+    };
+    let network_id = hash_parts("charter", &[&leaves[0][2..]]);
+    let leaf_hash = compute_tree_root(std::slice::from_ref(schedule_leaf));
+    let input = hash_parts("seed-input", &[&network_id, &seed_leaf[2..10], &leaf_hash]);
+    let (hash, mut values) = combine_shares(&input, seed_leaf);
+    values.extend([
+        network_id.to_vec(),
+        schedule_leaf.clone(),
+        input.to_vec(),
+        hash.to_vec(),
+    ]);
+    let Ok(Entry::Seed(SeedEntry { seed, .. })) = hearth_core::decode(seed_leaf) else {
+        panic!("the last leaf is not a Seed entry");
+    };
+    assert_eq!(seed.0, hash);
+    let action = hash_parts("action", &[&schedule_leaf[2..18], &schedule_leaf[22..54]]);
+    assert_eq!(action, get_v1_action(0).0);
+    values.push(action.to_vec());
+    assert_documented(&values);
     let table = hearth_verify::DrawTable::new(vec![1, 2, 3, 4, 5, 6]);
     let order: Vec<_> = table
         .draw(&seed, &get_v1_action(0))
         .map(|id| id.0.to_string())
         .collect();
     assert!(
-        page.contains(&format!("order{}", order.join(","))),
+        read_formats_page().contains(&format!("order{}", order.join(","))),
         "{order:?}"
     );
+}
+
+/// RFC 6962, section 2.1.
+fn compute_tree_root(leaves: &[Vec<u8>]) -> Vec<u8> {
+    let parts = match leaves {
+        [leaf] => [vec![0], leaf.clone(), Vec::new()],
+        _ => {
+            let (left, right) = leaves.split_at(leaves.len().next_power_of_two() / 2);
+            [vec![1], compute_tree_root(left), compute_tree_root(right)]
+        }
+    };
+    Sha256::digest(parts.concat()).to_vec()
+}
+
+#[test]
+fn the_documented_seed_example_of_version_3_is_what_the_log_derives() {
+    let leaves = create_example_log(Some(3));
+    let (seed_leaf, prefix) = leaves.split_last().unwrap();
+    let network_id = hash_parts("charter", &[&leaves[0][2..]]);
+    let root = compute_tree_root(prefix);
+    let input = hash_parts("seed-root-input", &[&network_id, &seed_leaf[2..10], &root]);
+    let (hash, mut values) = combine_shares(&input, seed_leaf);
+    let divisor: f64 = 3.0 * 1.25;
+    let seed = [&hash[..16], &divisor.to_le_bytes(), b"divisor1"].concat();
+    assert!(seed_leaf.ends_with(&seed));
+    values.extend([root, input.to_vec(), seed]);
+    assert_documented(&values);
 }

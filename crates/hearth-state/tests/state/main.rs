@@ -5,6 +5,7 @@ mod model;
 mod network;
 mod redraws;
 mod releases;
+mod replica_sets;
 mod rules;
 mod seed_choices;
 mod stages;

@@ -30,6 +30,20 @@ fn count_required_votes(network: &mut Network, action: ActionId) -> usize {
     index.unwrap() + 1
 }
 
+/// Returns the action, and the index of its `Schedule` entry.
+fn append_unseeded_schedule(network: &mut Network) -> (ActionId, u64) {
+    let id = network.find_id("library");
+    let log = &mut network.log;
+    let index = log.state.get_size();
+    let action = log.state.find_candidate(&id).unwrap().unwrap().action;
+    let schedule = Schedule {
+        actions: vec![(id, action)],
+        ..Schedule::default()
+    };
+    log.append_schedule(schedule).unwrap();
+    (action, index)
+}
+
 #[test]
 fn a_leader_that_picks_the_best_of_ten_seeds_stays_within_the_target_risk() {
     const RISK: f64 = 0.004;
@@ -69,15 +83,8 @@ fn an_earlier_draw_keeps_its_rule() {
 fn a_seed_of_other_replicas_than_the_schedule_had_needs_the_count_clause() {
     for (replica_count, expected) in [(5, 9), (4, 41)] {
         let mut network = create_network(400, 5, LATEST_RULES_VERSION);
-        let id = network.find_id("library");
-        let index = network.log.state.get_size();
+        let (action, index) = append_unseeded_schedule(&mut network);
         let log = &mut network.log;
-        let action = log.state.find_candidate(&id).unwrap().unwrap().action;
-        let schedule = Schedule {
-            actions: vec![(id, action)],
-            ..Schedule::default()
-        };
-        log.append_schedule(schedule).unwrap();
         let mut replicas = create_replicas(replica_count);
         replicas[0].url += ":7400";
         log.append_amendment(CharterChange::Replicas(replicas))
@@ -99,4 +106,16 @@ fn no_change_of_the_target_policy_gives_colluders_a_second_chance() {
     assert_eq!(count_votes(|each| each.threshold = Some(9)), 41);
     assert_eq!(count_votes(|each| each.max_forgery_risk = 1e-8), 10);
     assert_eq!(count_votes(|each| each.min_operators = 4), 9);
+}
+
+#[test]
+fn a_seed_after_the_rules_leaf_gives_an_earlier_schedule_no_second_draw() {
+    for (seed_version, expected) in [(2, 9), (3, 41)] {
+        let mut network = create_network(400, 5, 2);
+        let (action, index) = append_unseeded_schedule(&mut network);
+        network.log.append(Entry::Rules(seed_version)).unwrap();
+        network.log.append_seed(index, Seed([1; 32])).unwrap();
+        network.log.append(Entry::Rules(3)).unwrap();
+        assert_eq!(count_required_votes(&mut network, action), expected);
+    }
 }

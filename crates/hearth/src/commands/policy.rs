@@ -2,7 +2,7 @@ use std::fmt::Write;
 use std::path::Path;
 
 use hearth_client::{Settings, load_policy};
-use hearth_core::{Format, MAX_OPERATOR_COUNT, OperatorName, Platform, PublicKey};
+use hearth_core::{Format, MAX_OPERATOR_COUNT, OperatorName, Platform, PublicKey, RiskDivisor};
 use hearth_verify::{Detail, DrawRule, NamedRule, Policy, Query, VerifiedGraph, format_odds};
 use serde::Serialize;
 
@@ -131,8 +131,11 @@ fn explain_policy(
 ) -> Explanation {
     let operator_count = weights.iter().filter(|weight| **weight > 0).count();
     let mut warnings = Vec::new();
+    let divisor = graph.map_or(RiskDivisor::ONE, |graph| graph.risk_divisor);
+    let create_rule =
+        |policy| DrawRule::with_risk_divisor(weights.clone(), &policy, Format::LATEST, divisor);
     let draw = policy.draw.map(|parameters| {
-        let rule = DrawRule::new(weights.clone(), &parameters, Format::LATEST);
+        let rule = create_rule(parameters);
         if rule.forgery_risk() > parameters.to_single_draw(Format::LATEST).max_forgery_risk {
             warnings.push(format!(
                 "colluders can expect to forge {:.1} of every 40,000 actions under this policy",
@@ -146,11 +149,7 @@ fn explain_policy(
             ));
         }
         if let Some(graph) = graph {
-            let target = DrawRule::new(
-                weights,
-                &graph.charter.services.target_policy,
-                Format::LATEST,
-            );
+            let target = create_rule(graph.charter.services.target_policy);
             warnings.extend(describe_shortfall(&rule, &target));
         }
         DrawExplanation {

@@ -56,8 +56,8 @@ fn propose_update(
     let roster_file = RosterFile::read(file)?;
     let network = context.block_on(NetworkState::fetch(network, context))?;
     let policy = &network
-        .charter
-        .to_single_seed(network.charter.services.target_policy);
+        .risk_divisor
+        .divide_risk(network.charter.services.target_policy);
     let (update, plans, deferred_count) = roster_file.create_update(&network.roster, policy)?;
     for plan in plans {
         context.print_progress(format_args!(

@@ -1,0 +1,160 @@
+//! The seeds that a leader can obtain by showing different histories to different replicas.
+
+use std::collections::BTreeSet;
+
+use hearth_core::*;
+use hearth_log::*;
+
+use crate::support::*;
+
+/// The number of `Schedule` entries that list action 0.
+const ATTEMPT_COUNT: u32 = 40;
+
+fn create_network() -> Network {
+    Network::new(&[1, 2, 3, 4, 5].map(|port| format!("http://127.0.0.1:{port}")))
+}
+
+/// Returns the leaf index, or `None` after a rejection.
+fn apply_operation(machine: &mut LogMachine<impl LogStore>, operation: Operation) -> Option<u64> {
+    let network = *machine.get_state().get_network();
+    assert!(verify_operations(&network, std::slice::from_ref(&operation))[0]);
+    Some(machine.apply_operation(&operation).unwrap().ok()?.index)
+}
+
+fn create_common_prefix<S: LogStore>(network: &Network, version: u32, store: S) -> LogMachine<S> {
+    let mut machine = LogMachine::open(&network.genesis, store).unwrap();
+    apply_operation(&mut machine, Operation::Rules(version)).unwrap();
+    for submission in network.create_setup_with_packages(4, ATTEMPT_COUNT) {
+        apply_operation(&mut machine, Operation::Submit(submission)).unwrap();
+    }
+    machine
+}
+
+fn create_seed(network: &Network, machine: &LogMachine<impl LogStore>, index: u64) -> Operation {
+    network.create_seed(index, machine.get_pending_seeds()[&index], &[0, 1, 2])
+}
+
+fn get_seed(machine: &LogMachine<impl LogStore>) -> Option<Seed> {
+    let action = machine.get_state().get_action(&get_action(0)).unwrap()?;
+    action.seed.map(|(_, seed)| seed)
+}
+
+/// Replica 0 leads. Replicas 1 and 2 apply every `Schedule` entry under `schedule_version`, and give
+/// their shares under `share_version`. Replicas 3 and 4 stay at the common prefix, and then get one
+/// of those entries at its index. Returns how many seeds of action 0 they admit.
+fn count_admissible_seeds(schedule_version: u32, share_version: u32) -> usize {
+    let network = create_network();
+    let create_history =
+        || create_common_prefix(&network, schedule_version, MemoryLogStore::default());
+    let create_schedule = |action| Operation::Submit(network.create_schedule([0, action]));
+    let mut first_history = create_history();
+    let indexes: Vec<_> = (0..ATTEMPT_COUNT)
+        .map(|action| apply_operation(&mut first_history, create_schedule(action)).unwrap())
+        .collect();
+    apply_operation(&mut first_history, Operation::Rules(share_version)).unwrap();
+
+    let mut seeds = BTreeSet::new();
+    for (action, index) in (0..).zip(indexes) {
+        let mut second_history = create_history();
+        for size in second_history.get_state().get_size()..index {
+            let padding = network.create_delegation(0, 1_000 + size as u32);
+            apply_operation(&mut second_history, Operation::Submit(padding)).unwrap();
+        }
+        let schedule_index = apply_operation(&mut second_history, create_schedule(action));
+        assert_eq!(schedule_index, Some(index));
+        apply_operation(
+            &mut second_history,
+            create_seed(&network, &first_history, index),
+        );
+        seeds.extend(get_seed(&second_history));
+    }
+    seeds.len()
+}
+
+#[test]
+fn one_majority_gives_an_action_one_seed_in_all_histories() {
+    assert_eq!(
+        count_admissible_seeds(LATEST_RULES_VERSION, LATEST_RULES_VERSION),
+        1
+    );
+    assert_eq!(count_admissible_seeds(2, 2), ATTEMPT_COUNT as usize);
+}
+
+#[test]
+fn a_share_for_an_earlier_schedule_is_invalid_in_a_history_without_the_rules_leaf() {
+    assert_eq!(count_admissible_seeds(2, LATEST_RULES_VERSION), 0);
+}
+
+#[test]
+fn the_rules_version_at_the_schedule_decides_the_risk_across_a_restart() {
+    for (schedule_version, expected_divisor) in [(2, f64::INFINITY), (3, 12.5)] {
+        let network = create_network();
+        let directory = tempfile::tempdir().unwrap();
+        let open_store = || DiskLogStore::open(directory.path()).unwrap();
+        let mut machine = create_common_prefix(&network, schedule_version, open_store());
+        let schedule = Operation::Submit(network.create_schedule([0]));
+        let index = apply_operation(&mut machine, schedule).unwrap();
+        let first_seed = create_seed(&network, &machine, index);
+        apply_operation(&mut machine, Operation::Rules(3)).unwrap();
+        let delegation = Operation::Submit(network.create_delegation(0, 1_000));
+        apply_operation(&mut machine, delegation).unwrap();
+        let pending_seeds = machine.get_pending_seeds().clone();
+        machine.save().sync(1).unwrap();
+        drop(machine);
+
+        let mut machine = LogMachine::open(&network.genesis, open_store()).unwrap();
+        assert_eq!(*machine.get_pending_seeds(), pending_seeds);
+        let seed = create_seed(&network, &machine, index);
+        let is_first_seed_admitted = apply_operation(&mut machine, first_seed).is_some();
+        assert_eq!(is_first_seed_admitted, schedule_version == 3);
+        apply_operation(&mut machine, seed).unwrap();
+        let divisor = get_seed(&machine).unwrap().get_risk_divisor().unwrap();
+        assert_eq!(divisor.to_f64(), expected_divisor);
+    }
+}
+
+#[test]
+fn a_leader_cannot_choose_the_divisor_of_a_seed() {
+    for (version, expected_divisor) in [(2, None), (3, Some(12.5))] {
+        let network = create_network();
+        let mut machine = create_common_prefix(&network, version, MemoryLogStore::default());
+        let schedule = Operation::Submit(network.create_schedule([0]));
+        let index = apply_operation(&mut machine, schedule).unwrap();
+        let Operation::Seed(mut proposal) = create_seed(&network, &machine, index) else {
+            panic!("expected a seed");
+        };
+        proposal.entry.seed = proposal.entry.seed.with_risk_divisor(RiskDivisor::ONE);
+        apply_operation(&mut machine, Operation::Seed(proposal));
+        let divisor = get_seed(&machine).map(|seed| seed.get_risk_divisor().unwrap().to_f64());
+        assert_eq!(divisor, expected_divisor);
+    }
+}
+
+#[test]
+fn the_monitor_refuses_an_altered_seed_and_a_seed_of_another_history() {
+    let network = create_network();
+    let list_leaves = |padding_key| {
+        let mut machine = create_common_prefix(&network, 3, MemoryLogStore::default());
+        let padding = network.create_delegation(0, padding_key);
+        apply_operation(&mut machine, Operation::Submit(padding)).unwrap();
+        let schedule = Operation::Submit(network.create_schedule([0]));
+        let index = apply_operation(&mut machine, schedule).unwrap();
+        let seed = create_seed(&network, &machine, index);
+        let seed_index = apply_operation(&mut machine, seed).unwrap();
+        Vec::from_iter((0..=seed_index).map(|index| machine.get_store().read_leaf(index).unwrap()))
+    };
+    let mut prefix = list_leaves(1_000);
+    let seed_leaf = prefix.pop().unwrap();
+    let is_valid = |leaf: Vec<u8>| {
+        let mut auditor = Auditor::new(&network.genesis, MemoryLogStore::default()).unwrap();
+        auditor.replay_leaves(&prefix).unwrap();
+        auditor.replay_leaves(&[leaf]).is_ok() && auditor.finish().is_ok()
+    };
+    assert!(is_valid(seed_leaf.clone()));
+    assert!(!is_valid(list_leaves(1_001).pop().unwrap()));
+    for offset in seed_leaf.len() - size_of::<Seed>()..seed_leaf.len() {
+        let mut altered = seed_leaf.clone();
+        altered[offset] ^= 1;
+        assert!(!is_valid(altered), "byte {offset}");
+    }
+}
