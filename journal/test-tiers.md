@@ -1,7 +1,7 @@
 # Tiers of tests, and cores for each script
 
 **Problem.** CI refused two submissions for failures that did not repeat. It started 26 interop scripts at once, among them a model
-checker, two compilers and the timed fault tests, and then 24 system scripts at a time. Two apt scripts took 228 s there, and
+checker with its compilation, and the timed fault tests, and then 24 system scripts at a time. Two apt scripts took 228 s there, and
 take 114 s beside a load average of 100 to 200. A failure stopped the run, and the nodes' logs were deleted with their directories.
 
 **Measurement.** `wait4` on a script's PID namespace gives its CPU time. The 240 scripts of CI used 5,335 s of CPU in 7,985 s,

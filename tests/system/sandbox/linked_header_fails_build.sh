@@ -1,4 +1,5 @@
 #!/bin/bash
+# Needs: host network
 # X10 (a need is "an executable that a binary names"). Regression: 4ae497b passes.
 # Trigger: a runtime dependency installs include/shape.h as a symbolic link, as libpng does, and the header has an inline assert.
 # Its __FILE__ puts the path under /pkg/.search into the program.
@@ -6,8 +7,7 @@
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib/sandbox_programs.sh"
 install_command='ln -s'; is_control && install_command='cp'
-[ -d "${HEARTH_BASE_COLLECTION:-}" ] || fail_setup "HEARTH_BASE_COLLECTION is not a directory"
-cp -a "$HEARTH_BASE_COLLECTION/sources/toolchain" "$COLLECTION/sources/" || fail_setup "cannot copy the toolchain"
+"$(dirname "$0")/../../../examples/make-toolchain.sh" "$COLLECTION/sources/toolchain" gcc libc6-dev make || fail_setup "cannot make the toolchain"
 printf '[[package]]\nname = "root"\nversion = "1"\nimport = { path = "sources/toolchain" }\n' >"$COLLECTION/root.toml"
 write_recipe shape <<SCRIPT
 mkdir -p \$out/include/shape1; cd \$out/include
