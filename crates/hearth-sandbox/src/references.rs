@@ -3,6 +3,7 @@
 //! A mere mention of a path, as in debug data or a record of compiler flags, is not a need. The
 //! root is exempt, because the user's machine takes its role after installation.
 
+mod imports;
 mod lookup;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -99,6 +100,9 @@ pub(crate) fn list_missing_dependencies(
         if messages.len() >= MAX_REPORTED_COUNT {
             break;
         }
+    }
+    if build.profile.get_features().checks_imports {
+        messages.extend(checker.list_missing_modules(output_directory, &files)?);
     }
     messages.truncate(MAX_REPORTED_COUNT);
     Ok(messages)

@@ -35,11 +35,6 @@ ignored signal. A stop at the exit of every read has the same effect on signals.
 An `isolated` process [without threads now stops at every call](isolated_version_2_sees_no_result.md). The same was tried for threads, with the mode `handler-thread` of the tests' signals.c, which checks
 that the expected thread takes each signal. At a load average above 100, it failed 4 of 10 runs without those stops and 10 of 10 with them. So they change what old actions compute, and were removed.
 
-## The check of runtime needs ignores data files and imports
-
-Whether a program opens a file is undecidable: `use Answer` can be optional, or be served by the user's machine, and a path in a data file can be a mere record. Counting every mention would
-fail correct packages, such as those with debug data or recorded compiler flags, and the failure would be signed.
-
 ## A failed page in a call that the supervisor does not see
 
 `sandbox/failed_page_of_untrapped_call_is_signed`. Nearly every call takes a pointer, and returns EFAULT if that leads to an unreadable page of a mapped file. The kernel counts no such

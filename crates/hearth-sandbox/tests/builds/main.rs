@@ -2,6 +2,7 @@
 
 mod dependencies;
 mod host_faults;
+mod imports;
 mod isolation;
 mod limits;
 mod open_bugs;

@@ -1,10 +1,8 @@
 //! Expected failures. journal/bugs/sandbox/open_sandbox_bugs.md says why each bug stays.
 
 use hearth_core::SandboxProfile;
-use hearth_sandbox::Outcome;
 use rustix::process::Signal;
 
-use crate::dependencies::build_input;
 use crate::host_faults::run_with_error;
 use crate::signals::assert_signal_voids_run;
 use crate::{Fixture, ISOLATED_VERSION_2};
@@ -34,19 +32,6 @@ fn version_2_notices_a_failed_call_in_a_sealed_build() {
         libc::EIO,
     )
     .expect_err("EIO did not void the run");
-}
-
-#[test]
-#[should_panic(expected = "the import of a build dependency was accepted")]
-fn output_that_imports_a_module_of_a_build_dependency_fails() {
-    let mut fixture = Fixture::new(SandboxProfile::default());
-    build_input(&mut fixture, "module", "echo '1;' > $out/Answer.pm");
-    let script =
-        "printf '#!/usr/bin/perl\\nuse Answer;' > $out/tool; PERL5LIB=/pkg/module perl $out/tool";
-    assert!(
-        matches!(fixture.run_script(script).unwrap(), Outcome::Failure { .. }),
-        "the import of a build dependency was accepted"
-    );
 }
 
 #[test]
