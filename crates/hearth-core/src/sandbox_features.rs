@@ -67,6 +67,8 @@ define_features! {
         continues_transfers_exactly,
         /// A file that appears between a failed lookup and the first sleep ends a polling loop.
         records_failed_lookups,
+        /// The sleeps of a finished polling loop do not make an ancestor's next sleep a part of that loop.
+        confines_polling_loops,
         /// An `isolated` build's process is traced even if the build itself traces its parent.
         traces_detached_descendants,
         /// The timers of a program from before Go 1.14 advance the logical clock.

@@ -14,5 +14,13 @@ Discarding them at every exit would restore the race of sandbox/file_appears_bef
 
 **Test.** `sleep_counts_after_a_wait_for_the_producer_of_a_missing_file` and `sleep_counts_after_a_lookup_has_found_the_missing_file`.
 
-**Open.** The sleep is still lost if the script waits through a pipe (sandbox/wait_on_pipe_discards_later_sleep), if the producer exits between the lookup
-and the wait, or if a fork separates the failed lookup from the successful one.
+## A wait through a pipe
+
+The sleep was still lost if the script waited through a pipe. Removing the record of failed lookups would restore [the race that failed CI](file_appears_before_first_sleep.md).
+Instead a failed lookup backdates the watch only for the program that made it: a loop repeats its check, and `[ -f result ]` followed by `cat result` is no loop.
+A polling loop that ends also stops the watches that its sleeps started in its ancestors.
+
+**Tests.** `sleep_counts_if_another_program_reads_the_missing_file`, `sleep_counts_after_the_polling_loop_of_a_child`, and the scripts sandbox/wait_on_pipe_discards_later_sleep and sandbox/polling_child_discards_later_sleep.
+
+**Open.** `[ -f result ]; read line <pipe; sleep 2; [ -f result ]` still loses its sleep after a failed first check. One iteration of `until [ -f result ]; do read line <pipe; sleep 2; done`
+makes the same calls, so no rule serves both.

@@ -14,7 +14,17 @@
 
 In one of those eight runs a write deadline of 200 ms counted as 100 ms, which [has its own fix](go_wait_lacks_delay_before_call.md).
 
-**Open.** A timer or tick counts when it expires, even if the program stops it without receiving it. A goroutine that is delayed for a whole
-period just before `Stop` therefore gains that period. sandbox/go_timers_depend_on_load showed that rarely on a starved CPU, and now computes before `Stop`.
-Undoing the expiry at `Stop` was rejected by argument and not built: the callback has already read the wall clock for the channel's value, and `Stop`
-does not wait for the callback, so an empty channel does not show whether the value was received.
+## A timer that nothing receives
+
+**Symptom.** A goroutine that was delayed for a whole period just before `Stop` gained that period, in one of six starved runs.
+
+**Cause.** Before Go 1.23 the runtime sends to a timer's channel whether or not a goroutine waits, and the supervisor counted every send.
+
+**Fix.** In version 4, a send without a waiting receiver counts only once the channel is empty again. The sender alone reads the time of the expiry, as the channel's value.
+During the send an empty channel is ambiguous, so a breakpoint at the return of `time.sendTime` ends it, and other threads repeat their readings until then.
+
+Rejected by argument: a breakpoint in the receive, which every channel shares; and a marker in the channel's buffer, which a direct hand-off to a late receiver leaves in place.
+
+**Cost.** One more stop for each expiry and each `Stop`. While a value is buffered, every reading of the wall clock stops. Go before 1.17 keeps the old rule, because the result of the send is in no register.
+
+**Test.** sandbox/go_timers_depend_on_load.

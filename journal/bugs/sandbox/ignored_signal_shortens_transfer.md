@@ -12,4 +12,4 @@
 
 **Test.** `ignored_signal_shortens_no_transfer_under_a_descriptor_limit_of_zero`.
 
-**Open.** `pwritev2`, and MSG_WAITALL with MSG_PEEK, are still not continued; no fix was attempted. The script is expected to fail.
+Version 4 also continues `pwritev2` as it does `writev`, and repeats a TCP receive with MSG_WAITALL and MSG_PEEK from its start. The script checks all three.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: B9; docs/sandbox.md ("An ignored signal interrupts nothing"). Trigger: an ignored signal meets a partly complete
 # TCP transfer: a `write` under an RLIMIT_NOFILE of 0, a `pwritev2`, or a `recv` with MSG_WAITALL and MSG_PEEK.
 # Expected: the full count. Seen: a short count. CONTROL=1 sends no signal.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: X4, X5. Trigger: a script checks for a background job's file, reads the job's message from a pipe, runs `sleep 2`
 # and reads the file. Expected: the sleep reaches later dates and file times whether the job was fast or slow.
 # Seen: after a slow job, the failed lookup makes the sleep count as polling. CONTROL=1 makes the job fast in every build.

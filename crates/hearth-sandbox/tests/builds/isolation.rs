@@ -183,3 +183,20 @@ fn fifteen_hundred_inputs_are_mounted() {
         "1500\n"
     );
 }
+
+#[test]
+fn log_names_a_32_bit_program() {
+    // `exit(0)`, and an invalid instruction after its failure.
+    let code = r#"__asm__(".globl _start; _start: mov $1, %eax; xor %ebx, %ebx; int $0x80; ud2");"#;
+    for profile in list_profiles() {
+        let mut fixture = Fixture::new(profile);
+        fixture.add_c_program("program", code, &["-m32", "-nostdlib", "-static"]);
+        let log = fixture.read_log("! /src/program");
+        // A kernel without 32-bit support rejects the file.
+        assert!(
+            log.contains(r#""/src/program" is a 32-bit program"#)
+                || log.contains("Exec format error"),
+            "{log}"
+        );
+    }
+}

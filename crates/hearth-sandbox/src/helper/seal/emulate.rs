@@ -106,6 +106,7 @@ impl<'a, 'b> Call<'a, 'b> {
     ) -> io::Result<Self> {
         let registers = tracee.get_registers()?;
         task.process.borrow_mut().revoke_readings();
+        task.process.borrow_mut().count_received_timers(tracee);
         Ok(Self {
             shared,
             tracee,
@@ -302,6 +303,10 @@ impl<'a, 'b> Call<'a, 'b> {
         let encode_unlimited = || encode_words(&[libc::RLIM_INFINITY; 2]);
         Ok(match self.number {
             NOTIFICATION_CALL => self.handle_notification()?,
+            libc::SYS_clock_gettime if self.task.process.borrow().go_sends.is_blocking(tracee) => {
+                self.replace_call(libc::SYS_sched_yield, &[]);
+                Disposition::RunUntilExit(Completion::RepeatCall)
+            }
             libc::SYS_clock_gettime => {
                 let time = self.read_wall_clock();
                 write_result(second, &encode_words(&[time / SECOND, time % SECOND]), 0)
@@ -519,7 +524,7 @@ impl<'a, 'b> Call<'a, 'b> {
                 self.shared.disk_fault = check_partial_result(self.tracee, &mut registers);
                 let may_continue = event == stub::EVENT_SHORT_WRITE
                     && (registers.rax == INTERRUPTED_RESULT
-                        || has_transferred_data(self.tracee, &registers));
+                        || has_transferred_data(self.tracee, &registers, self.shared.features));
                 return Ok(if may_continue {
                     Disposition::RunUntilExit(Completion::ContinueWrite(Box::new(registers)))
                 } else {

@@ -10,7 +10,7 @@ use super::address_space::AddressSpace;
 use super::process::Task;
 use super::programs::Program;
 use super::stub::{DEFAULT_REGIONS, StubVariant};
-use super::tracee::{Tracee, decode_words};
+use super::tracee::{Registers, Tracee, decode_words};
 use super::waits::ThreadWaits;
 
 /// Most initial stacks fit in one read of this size.
@@ -33,8 +33,7 @@ pub(super) fn handle_exec(
     task.waits = ThreadWaits::default();
     task.cycle_count = 0;
     process.leave_address_space();
-    if registers.cs != CODE_SEGMENT_64 {
-        // The filter refuses every system call of a 32-bit program.
+    if report_32_bit_program(tracee, &registers) {
         return Ok(());
     }
     let stack = InitialStack::read(tracee, registers.rsp);
@@ -86,6 +85,20 @@ pub(super) fn handle_exec(
         AddressSpace::install_stub(shared, tracee, &process, vdso_address, &mut registers)?;
     process.address_space = Rc::new(RefCell::new(address_space));
     tracee.set_registers(&registers)
+}
+
+/// Call it after `execve`. Returns whether the program is a 32-bit one, and says so in the log: the filter
+/// refuses each of its system calls, so it can only crash.
+pub(super) fn report_32_bit_program(tracee: Tracee, registers: &Registers) -> bool {
+    if registers.cs == CODE_SEGMENT_64 {
+        return false;
+    }
+    let path = std::fs::read_link(format!("/proc/{}/exe", tracee.0)).unwrap_or_default();
+    let message =
+        format!("hearth: {path:?} is a 32-bit program, which cannot run in the sandbox\n");
+    // Init's standard output is the log, which is no part of the result.
+    let _ = rustix::io::write(io::stdout(), message.as_bytes());
+    true
 }
 
 fn occupies_default_regions(tracee: Tracee, entry_address: u64) -> bool {

@@ -13,6 +13,7 @@ use rustix::time::ClockId;
 
 use super::clock::WaitStart;
 use super::file_clock::{MILLISECOND, SECOND, read_clock};
+use super::go_sends::Expiry;
 use super::process::Process;
 use super::programs::Program;
 use super::tracee::{CodeWriter, Registers, Tracee};
@@ -21,6 +22,7 @@ const BREAKPOINT_INSTRUCTION: u8 = 0xcc;
 const CARRY_AND_ZERO_FLAGS: u64 = 0x41;
 /// Stopped timers are not reported. Beyond this many timers, the older half is discarded.
 const MAX_TIMER_COUNT: usize = 1 << 18;
+const MAX_SEND_FUNCTION_BYTES: u64 = 4096;
 const MAX_HEAP_INDEX: u64 = 1 << 28;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -38,6 +40,9 @@ enum TimerFunction {
     RequestTimer,
     RequestReset,
     RequestDeadline,
+    /// These defer an expiry until its value is received. The first has a breakpoint at each `ret`.
+    Send,
+    Stop,
     /// These serve Go before 1.14, where a goroutine runs the timers, and only a callback shows an expiry.
     StartCallback,
     StopCallback,
@@ -53,7 +58,11 @@ impl TimerFunction {
     fn is_optional(self) -> bool {
         matches!(
             self,
-            Self::RequestTimer | Self::RequestReset | Self::RequestDeadline
+            Self::RequestTimer
+                | Self::RequestReset
+                | Self::RequestDeadline
+                | Self::Send
+                | Self::Stop
         )
     }
 }
@@ -74,8 +83,9 @@ fn classify_function(name: &[u8]) -> Option<TimerFunction> {
         b"internal/poll.setDeadlineImpl" => TimerFunction::RequestDeadline,
         b"runtime.timerproc" => TimerFunction::ServeTimers,
         b"runtime.modtimer" => TimerFunction::Modify,
-        b"time.stopTimer" => TimerFunction::StopCallback,
-        b"runtime.goroutineReady" | b"time.sendTime" | b"time.goFunc" => TimerFunction::RunCallback,
+        b"time.stopTimer" => TimerFunction::Stop,
+        b"time.sendTime" => TimerFunction::Send,
+        b"runtime.goroutineReady" | b"time.goFunc" => TimerFunction::RunCallback,
         _ => return None,
     })
 }
@@ -89,15 +99,17 @@ fn select_functions(
     let has_goroutine =
         features.counts_go_timer_callbacks && has_function(TimerFunction::ServeTimers);
     let has_absolute_deadlines = has_goroutine && !has_function(TimerFunction::Modify);
+    let has_eager_sends = has_function(TimerFunction::ExpireOnProcessor);
     let selected = functions.iter().filter_map(move |&(address, function)| {
         let function = match function {
             TimerFunction::Start if has_goroutine => TimerFunction::StartCallback,
             TimerFunction::SetDeadline if has_absolute_deadlines => {
                 TimerFunction::SetAbsoluteDeadline
             }
-            TimerFunction::StopCallback | TimerFunction::RunCallback if !has_goroutine => {
-                return None;
-            }
+            TimerFunction::Stop if has_goroutine => TimerFunction::StopCallback,
+            TimerFunction::Send if has_goroutine => TimerFunction::RunCallback,
+            TimerFunction::Stop | TimerFunction::Send if !has_eager_sends => return None,
+            TimerFunction::RunCallback if !has_goroutine => return None,
             TimerFunction::ServeTimers | TimerFunction::Modify => return None,
             function if function.is_optional() && !features.ignores_go_timer_lateness => {
                 return None;
@@ -106,16 +118,14 @@ fn select_functions(
         };
         Some((address, function))
     });
-    (has_goroutine
-        || has_function(TimerFunction::Expire)
-        || has_function(TimerFunction::ExpireOnProcessor))
-    .then_some(selected)
+    (has_goroutine || has_function(TimerFunction::Expire) || has_eager_sends).then_some(selected)
 }
 
 pub(super) struct Breakpoint {
     function: TimerFunction,
-    /// The replaced `jbe` of the function's stack check.
-    jump: Instruction,
+    function_address: u64,
+    /// The replaced `jbe` of the function's stack check, or a `ret`.
+    instruction: Instruction,
     /// As before Go 1.17.
     has_stack_arguments: bool,
 }
@@ -134,21 +144,40 @@ pub(super) fn install_breakpoints(
     let mut breakpoints = Vec::new();
     for (address, function) in select_functions(&functions, program.features)? {
         match decode_stack_check(&tracee.read_memory(address, 32), address) {
-            Some((jump, has_stack_arguments)) => breakpoints.push(Breakpoint {
-                function,
-                jump,
-                has_stack_arguments,
-            }),
+            Some((jump, has_stack_arguments)) => {
+                let instructions = match function {
+                    // Before Go 1.17, the result of the send is in no register.
+                    TimerFunction::Send if has_stack_arguments => Vec::new(),
+                    TimerFunction::Send => list_returns(tracee, jump),
+                    _ => vec![jump],
+                };
+                breakpoints.extend(instructions.into_iter().map(|instruction| Breakpoint {
+                    function,
+                    function_address: address,
+                    instruction,
+                    has_stack_arguments,
+                }));
+            }
             None if function.is_optional() => {}
             None => return None,
         }
     }
     for breakpoint in &breakpoints {
         writer
-            .write_code(breakpoint.jump.ip(), &[BREAKPOINT_INSTRUCTION])
+            .write_code(breakpoint.instruction.ip(), &[BREAKPOINT_INSTRUCTION])
             .ok()?;
     }
     Some(breakpoints)
+}
+
+/// Returns each `ret` between the `jump` of a function's stack check and its target, which ends the function.
+fn list_returns(tracee: Tracee, jump: Instruction) -> Vec<Instruction> {
+    let length = jump.near_branch_target().saturating_sub(jump.next_ip());
+    let code = tracee.read_memory(jump.next_ip(), length.min(MAX_SEND_FUNCTION_BYTES) as usize);
+    Decoder::with_ip(64, &code, jump.next_ip(), DecoderOptions::NONE)
+        .into_iter()
+        .filter(|instruction| instruction.mnemonic() == Mnemonic::Ret)
+        .collect()
 }
 
 /// Returns the jump of the prologue `cmp REGISTER, [GOROUTINE + N]; jbe`, and whether the goroutine is in
@@ -233,20 +262,29 @@ pub(super) fn handle_breakpoint(
     let breakpoints = process.program.get_go_breakpoints().unwrap_or_default();
     let Some(&Breakpoint {
         function,
-        jump,
+        instruction,
         has_stack_arguments,
+        ..
     }) = breakpoints
         .iter()
-        .find(|each| each.jump.ip() + 1 == registers.rip)
+        .find(|breakpoint| breakpoint.instruction.ip() + 1 == registers.rip)
     else {
         return Ok(false);
     };
-    if registers.eflags & CARRY_AND_ZERO_FLAGS != 0 {
+    if function == TimerFunction::Send {
+        [registers.rip] = tracee.read_words(registers.rsp).unwrap_or_default();
+        registers.rsp += 8;
+    } else if registers.eflags & CARRY_AND_ZERO_FLAGS != 0 {
         // The function starts again on a larger stack.
-        registers.rip = jump.near_branch_target();
+        registers.rip = instruction.near_branch_target();
         return tracee.set_registers(&registers).map(|()| true);
+    } else if function != TimerFunction::ExpireOnProcessor && process.go_sends.is_blocking(tracee) {
+        // The thread stops here again.
+        registers.rip = instruction.ip();
+        return tracee.set_registers(&registers).map(|()| true);
+    } else {
+        registers.rip = instruction.next_ip();
     }
-    registers.rip = jump.next_ip();
     let Registers {
         rax,
         rbx,
@@ -294,6 +332,11 @@ impl TimerCall<'_> {
             .program
             .read_monotonic_reading(self.tracee)?
             .min(now);
+        if function == TimerFunction::Start {
+            let channel_address = read_timer_argument(self.tracee, first)?;
+            self.process.go_sends.discard_channel(channel_address);
+        }
+        self.process.count_received_timers(self.tracee);
         let request_key = TimerKey::RequestedTimer { goroutine };
         let mut take_duration = |when: u64| {
             self.process
@@ -318,6 +361,13 @@ impl TimerCall<'_> {
                 self.arm_timer(TimerKey::Sleep { goroutine }, now + first, first);
             }
             TimerFunction::Sleep | TimerFunction::ServeTimers | TimerFunction::Modify => {}
+            // The result of `selectnbsend`.
+            TimerFunction::Send => self.finish_send(first as u8 != 0)?,
+            // (timer)
+            TimerFunction::Stop => {
+                let channel_address = read_timer_argument(self.tracee, first)?;
+                self.process.go_sends.discard_stopped_timer(channel_address);
+            }
             // (timer), before Go 1.23
             TimerFunction::Start => {
                 let [_, when, period] = self.tracee.read_words(first)?;
@@ -442,7 +492,7 @@ impl TimerCall<'_> {
         // `testing/synctest` has a clock of its own, which starts in the year 2000.
         now.checked_sub(run_time)?;
         // From Go 1.25, a word that is 0 outside `testing/synctest` precedes `when`, which never is.
-        let ([0, when, period, _, _, argument] | [when, period, _, _, argument, _]) =
+        let ([0, when, period, callback, _, argument] | [when, period, callback, _, argument, _]) =
             self.tracee.read_words(address.wrapping_add(when_offset))?;
         let timers = &mut self.process.go_timers;
         let timer = [
@@ -461,14 +511,31 @@ impl TimerCall<'_> {
             })
         })?;
         // The runtime skips the ticks for which it is late.
-        let Some(skipped_count) = run_time.saturating_sub(when).checked_div(period) else {
-            self.finish_wait(timer, round_duration(timer.duration));
-            return Some(());
+        let (duration, next_timer) = match run_time.saturating_sub(when).checked_div(period) {
+            Some(skipped_count) => {
+                let (duration, next_timer) =
+                    self.advance_ticker(timer, period, (skipped_count + 1) * period);
+                (duration, Some(next_timer))
+            }
+            None => (round_duration(timer.duration), None),
         };
-        let key = TimerKey::Address(address);
-        let duration = (skipped_count + 1) * period;
-        let next_timer = self.finish_tick(timer, period, duration);
-        self.insert_timer(key, next_timer);
+        let next_tick = next_timer.map(|timer| (address, timer.monotonic_deadline));
+        let expiry = Expiry {
+            timer,
+            duration,
+            next_tick,
+        };
+        if !self.is_observed_send(callback)
+            || !self
+                .process
+                .go_sends
+                .defer_expiry(self.tracee, argument, expiry)
+        {
+            self.finish_wait(timer, duration);
+        }
+        if let Some(timer) = next_timer {
+            self.insert_timer(TimerKey::Address(address), self.restart_ticker(timer));
+        }
         Some(())
     }
 
@@ -494,38 +561,99 @@ impl TimerCall<'_> {
         let duration = next_when
             .checked_sub(when)
             .filter(|duration| *duration <= (now - when).saturating_add(period))?;
-        let next_timer = self.finish_tick(timer, period, duration);
+        let (duration, next_timer) = self.advance_ticker(timer, period, duration);
+        self.finish_wait(timer, duration);
+        let next_timer = self.restart_ticker(next_timer);
         self.process.go_callbacks.insert(key, (next_timer, period));
         Some(())
     }
 
-    /// Handles a tick that the next one follows after `real_duration`, and returns the timer of that.
-    fn finish_tick(&mut self, timer: GoTimer, period: u64, real_duration: u64) -> GoTimer {
-        let own_time = self.create_timer(0, period).start.own_time;
-        let elapsed = own_time.saturating_sub(timer.start.own_time);
+    /// Returns the logical duration of a tick that the next one follows after `real_duration`, and the timer of that.
+    fn advance_ticker(&self, timer: GoTimer, period: u64, real_duration: u64) -> (u64, GoTimer) {
+        let mut next_timer = self.create_timer(timer.monotonic_deadline + real_duration, period);
+        let elapsed = next_timer
+            .start
+            .own_time
+            .saturating_sub(timer.start.own_time);
         let max_duration = timer.skipped_duration + real_duration;
         let duration = if self.process.program.features.ignores_go_timer_lateness {
             compute_tick_duration(period, elapsed, max_duration)
         } else {
             real_duration
         };
-        self.finish_wait(timer, duration);
-        let mut next_timer = self.create_timer(timer.monotonic_deadline + real_duration, period);
         next_timer.start.own_time = timer.start.own_time + duration;
         next_timer.skipped_duration = max_duration.saturating_sub(duration);
-        next_timer
+        (duration, next_timer)
+    }
+
+    /// Returns `timer` with the shared time and the file time after the latest tick.
+    fn restart_ticker(&self, mut timer: GoTimer) -> GoTimer {
+        let own_time = timer.start.own_time;
+        timer.start = self.process.clock.start_wait(self.file_time);
+        timer.start.own_time = own_time;
+        timer
+    }
+
+    /// Handles the return of `time.sendTime`. A tick that a full channel has dropped is a skipped one.
+    fn finish_send(&mut self, has_succeeded: bool) -> Option<()> {
+        let expiry = self
+            .process
+            .go_sends
+            .finish_send(self.tracee, has_succeeded)?;
+        let (address, deadline) = expiry.next_tick?;
+        let timer = self
+            .process
+            .go_timers
+            .get_mut(&TimerKey::Address(address))
+            .filter(|timer| timer.monotonic_deadline == deadline)?;
+        timer.start.own_time -= expiry.duration;
+        timer.skipped_duration += expiry.duration;
+        Some(())
+    }
+
+    /// Returns whether the closure at `address` is `time.sendTime`, and its returns have breakpoints.
+    fn is_observed_send(&self, address: u64) -> bool {
+        let breakpoints = self
+            .process
+            .program
+            .get_go_breakpoints()
+            .unwrap_or_default();
+        self.tracee
+            .read_words(address)
+            .is_some_and(|[function_address]| {
+                breakpoints.iter().any(|breakpoint| {
+                    breakpoint.function == TimerFunction::Send
+                        && breakpoint.function_address == function_address
+                })
+            })
     }
 
     fn finish_wait(&mut self, timer: GoTimer, duration: u64) {
-        let process = &mut *self.process;
-        let end_time = timer.start.own_time + duration;
+        timer.finish_wait(self.process, self.tracee, duration);
+    }
+}
+
+impl GoTimer {
+    pub(super) fn get_end_time(self, duration: u64) -> u64 {
+        self.start.own_time + duration
+    }
+
+    pub(super) fn finish_wait(self, process: &mut Process, tracee: Tracee, duration: u64) {
+        let end_time = self.get_end_time(duration);
         process.timeout_end_time = process.timeout_end_time.max(end_time);
         process.clock.advance_own_time(end_time);
-        if round_duration(timer.duration) >= SECOND {
-            process.clock.finish_sleep(timer.start, duration);
-            process.start_watch(self.tracee, timer.real_start_time);
+        if round_duration(self.duration) >= SECOND {
+            process.clock.finish_sleep(self.start, duration);
+            process.start_watch(tracee, self.real_start_time);
         }
     }
+}
+
+/// Returns the callback's argument of the timer at `address`, from Go 1.14 to 1.22.
+fn read_timer_argument(tracee: Tracee, address: u64) -> Option<u64> {
+    tracee
+        .read_words::<6>(address)
+        .map(|[.., argument]| argument)
 }
 
 /// Returns the key in [`GoCallbacks`] and the period of the timer at `address`.

@@ -1,11 +1,12 @@
 //! The files that a process has looked up and not found.
 //!
 //! A file can appear between the first check of a polling loop and its first sleep. Only the failed
-//! lookup then distinguishes the loop from a deliberate sleep.
+//! lookup then distinguishes the loop from a deliberate sleep, and only if the same program repeats it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 
 use super::file_clock::to_nanoseconds;
 use super::programs::Program;
@@ -16,10 +17,34 @@ use super::tracee::Tracee;
 
 const MAX_LOOKUP_COUNT: usize = 32;
 
+#[derive(Clone)]
 struct FailedLookup {
     path: PathBuf,
+    /// The program that has made the lookup.
+    program: Rc<Program>,
     /// The number of children that the process had created before the lookup.
     child_count: u64,
+}
+
+/// For the path of each program, the earliest real change time of a file that it has not found.
+#[derive(Clone, Default)]
+pub(super) struct AppearanceTimes(BTreeMap<Vec<u8>, u64>);
+
+impl AppearanceTimes {
+    pub(super) fn get_time(&self, program: &Program) -> Option<u64> {
+        self.0.get(&program.path).copied()
+    }
+
+    fn add_time(&mut self, program_path: &[u8], time: u64) {
+        let entry = self.0.entry(program_path.to_owned()).or_insert(time);
+        *entry = time.min(*entry);
+    }
+
+    pub(super) fn merge_times(&mut self, other: &Self) {
+        for (program_path, time) in &other.0 {
+            self.add_time(program_path, *time);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -46,35 +71,46 @@ impl MissingFiles {
     }
 
     /// Takes the paths that the stub has recorded.
-    pub(super) fn collect_lookups(&mut self, tracee: Tracee, process_id: i32, program: &Program) {
+    pub(super) fn collect_lookups(
+        &mut self,
+        tracee: Tracee,
+        process_id: i32,
+        program: &Rc<Program>,
+    ) {
         let count = take_path_count(tracee, program);
         for index in count.saturating_sub(MISSING_PATH_SLOT_COUNT)..count {
             let offset = (index % MISSING_PATH_SLOT_COUNT * MISSING_PATH_BYTES) as u64;
             let address = program.get_variable_address(MISSING_PATHS_OFFSET + offset);
             if let Some(path) = tracee.read_path(process_id, libc::AT_FDCWD, address) {
-                self.add_lookup(path, self.child_count);
+                self.add_lookup(FailedLookup {
+                    path,
+                    program: Rc::clone(program),
+                    child_count: self.child_count,
+                });
             }
         }
     }
 
-    fn add_lookup(&mut self, path: PathBuf, child_count: u64) {
+    fn add_lookup(&mut self, lookup: FailedLookup) {
         if self.lookups.len() == MAX_LOOKUP_COUNT {
             self.lookups.pop_front();
         }
-        self.lookups.push_back(FailedLookup { path, child_count });
+        self.lookups.push_back(lookup);
     }
 
-    fn list_paths(&self) -> impl Iterator<Item = &PathBuf> {
+    fn list_lookups(&self) -> impl Iterator<Item = &FailedLookup> {
         self.lookups
             .iter()
             .filter(|lookup| lookup.child_count >= self.min_child_count)
-            .map(|lookup| &lookup.path)
     }
 
     pub(super) fn finish_child(&mut self, child: &Self) {
         self.running_children.remove(&child.child_index);
-        for path in child.list_paths() {
-            self.add_lookup(path.clone(), child.child_index);
+        for lookup in child.list_lookups() {
+            self.add_lookup(FailedLookup {
+                child_count: child.child_index,
+                ..lookup.clone()
+            });
         }
     }
 
@@ -103,20 +139,19 @@ impl MissingFiles {
         self.min_child_count = self.min_child_count.max(child_index + 1);
     }
 
-    /// Returns the earliest real change time of the missing files that exist now.
-    pub(super) fn find_first_change_time(&self) -> Option<u64> {
-        self.list_paths()
-            .filter_map(|path| Some((path, path.symlink_metadata().ok()?)))
+    /// Adds the change times of the missing files that exist now to `times`.
+    pub(super) fn add_appearance_times(&self, times: &mut AppearanceTimes) {
+        for FailedLookup { path, program, .. } in self.list_lookups() {
             // The stub does not report the creation of a link, which may be the process's own.
-            .filter(|(path, metadata)| {
-                metadata.is_file()
-                    && metadata.nlink() == 1
-                    && !path.ancestors().any(Path::is_symlink)
-            })
-            .map(|(_, metadata)| {
-                to_nanoseconds(metadata.ctime() as u64, metadata.ctime_nsec() as u64)
-            })
-            .min()
+            if let Ok(metadata) = path.symlink_metadata()
+                && metadata.is_file()
+                && metadata.nlink() == 1
+                && !path.ancestors().any(Path::is_symlink)
+            {
+                let time = to_nanoseconds(metadata.ctime() as u64, metadata.ctime_nsec() as u64);
+                times.add_time(&program.path, time);
+            }
+        }
     }
 }
 

@@ -16,6 +16,7 @@ mod emulate;
 mod exec;
 mod fault_mask;
 mod file_clock;
+mod go_sends;
 mod go_symbols;
 mod go_timers;
 mod input_locks;

@@ -9,8 +9,9 @@ use super::address_space::AddressSpace;
 use super::clock::{ProcessClock, READ_DURATION, WaitStart};
 use super::emulate::Completion;
 use super::fault_mask::FaultMask;
+use super::go_sends::GoSends;
 use super::go_timers::{GoCallbacks, GoTimers};
-use super::missing_files::MissingFiles;
+use super::missing_files::{AppearanceTimes, MissingFiles};
 use super::programs::Program;
 use super::random::RandomStream;
 use super::stub::{NEXT_READING_OFFSET, READING_LIMIT_OFFSET};
@@ -45,6 +46,7 @@ pub(super) struct Process {
     pub timers: Timers,
     pub go_timers: GoTimers,
     pub go_callbacks: GoCallbacks,
+    pub go_sends: GoSends,
     pub writer: WriterState,
     pub is_non_dumpable: bool,
     /// Its reads are trapped.
@@ -64,6 +66,10 @@ pub(super) struct Process {
     is_watch_inherited: bool,
     has_finished_parent_poll: bool,
     missing_files: MissingFiles,
+    /// For these programs, the watch starts earlier.
+    appearance_times: AppearanceTimes,
+    /// The real time at which the latest sleep of the process or a descendant began.
+    latest_sleep_start: u64,
     /// The parent's clocks at the fork.
     fork_time: WaitStart,
     has_executed: bool,
@@ -122,6 +128,7 @@ impl Task {
                 watch_start: parent.watch_start,
                 is_watch_inherited: parent.watch_start != 0,
                 missing_files: parent.missing_files.create_child(),
+                appearance_times: parent.appearance_times.clone(),
                 fork_time: parent.clock.start_child(file_time),
                 ..Process::default()
             }))
@@ -159,6 +166,7 @@ impl Process {
         self.writer = WriterState::default();
         self.go_timers.clear();
         self.go_callbacks.clear();
+        self.go_sends = GoSends::default();
         self.has_executed = true;
         self.has_forked = false;
         self.is_non_dumpable = false;
@@ -174,7 +182,11 @@ impl Process {
     pub(super) fn grant_readings(&mut self, time: u64) {
         // A child that has slept may exit at any moment.
         let has_sleeping_child = self.has_forked && self.watch_start != 0;
-        if self.clock.is_read_often() && self.timeout_end_time <= time && !has_sleeping_child {
+        if self.clock.is_read_often()
+            && self.timeout_end_time <= time
+            && !has_sleeping_child
+            && self.go_sends.is_empty()
+        {
             let limit = time + GRANTED_READING_COUNT * READ_DURATION;
             for (offset, value) in [
                 (NEXT_READING_OFFSET, time + READ_DURATION),
@@ -203,8 +215,10 @@ impl Process {
         }
     }
 
+    /// Returns the value for the stub of the current program.
     pub(super) fn get_watch_start(&self) -> u64 {
-        self.watch_start
+        let appearance_time = self.appearance_times.get_time(&self.program);
+        self.watch_start.min(appearance_time.unwrap_or(u64::MAX))
     }
 
     pub(super) fn collect_failed_lookups(&mut self, tracee: Tracee) {
@@ -244,28 +258,25 @@ impl Process {
     /// without a stop when this process exits.
     pub(super) fn start_watch(&mut self, tracee: Tracee, real_time: u64) {
         self.collect_failed_lookups(tracee);
-        let mut real_time = self.start_own_watch(real_time);
+        let mut appearance_times = AppearanceTimes::default();
+        self.start_own_watch(real_time, &mut appearance_times);
         for ancestor in self.list_ancestors() {
             let mut ancestor = ancestor.borrow_mut();
             ancestor.revoke_readings();
-            real_time = ancestor.start_own_watch(real_time);
+            ancestor.start_own_watch(real_time, &mut appearance_times);
         }
     }
 
-    /// Returns `real_time`, or the earlier time at which a file appeared that the process had not found.
-    fn start_own_watch(&mut self, real_time: u64) -> u64 {
-        let change_time = self
-            .missing_files
-            .find_first_change_time()
-            .unwrap_or(u64::MAX);
-        let real_time = real_time.min(change_time);
-        if std::mem::take(&mut self.is_watch_inherited)
-            || self.watch_start == 0
-            || change_time < self.watch_start
-        {
-            self.set_watch_start(real_time);
+    /// `appearance_times` has those of the sleeping descendant, and receives those of this process.
+    fn start_own_watch(&mut self, real_time: u64, appearance_times: &mut AppearanceTimes) {
+        self.missing_files.add_appearance_times(appearance_times);
+        if std::mem::take(&mut self.is_watch_inherited) || self.watch_start == 0 {
+            self.watch_start = real_time;
+            self.appearance_times = AppearanceTimes::default();
         }
-        real_time
+        self.appearance_times.merge_times(appearance_times);
+        self.latest_sleep_start = real_time;
+        self.set_watch_start(self.watch_start);
     }
 
     pub(super) fn stop_watch(&mut self) {
@@ -277,7 +288,7 @@ impl Process {
         self.watch_start = real_time;
         self.address_space
             .borrow_mut()
-            .set_watch_start(Tracee(self.id), real_time);
+            .set_watch_start(Tracee(self.id), self.get_watch_start());
     }
 
     /// Handles evidence that another process did something while this one slept.
@@ -285,9 +296,24 @@ impl Process {
         if self.watch_start != 0 {
             self.clock.finish_poll();
             self.has_finished_parent_poll |= self.is_watch_inherited;
+            if self.program.features.confines_polling_loops && !self.is_watch_inherited {
+                self.stop_ancestor_watches();
+            }
         }
         self.missing_files.discard_lookups();
         self.stop_watch();
+    }
+
+    /// Stops the watches that cover only the sleeps of this process's polling loop.
+    fn stop_ancestor_watches(&self) {
+        for ancestor in self.list_ancestors() {
+            let mut ancestor = ancestor.borrow_mut();
+            if ancestor.watch_start == self.watch_start
+                && ancestor.latest_sleep_start == self.latest_sleep_start
+            {
+                ancestor.stop_watch();
+            }
+        }
     }
 
     /// Finds out whether a program captures the standard output, as a shell does in `$(date)`.

@@ -22,7 +22,7 @@ use super::socket_timeouts::{get_message_flags, read_socket_timeout};
 use super::timed_calls::TimedCalls;
 use super::tracee::{Registers, SYSCALL_STOP_SIGNAL, Tracee, rewind_call};
 use super::transfers::{
-    has_transferred_data, is_blocking_stream, is_endless_read, is_file_copy,
+    has_transferred_data, is_blocking_stream, is_endless_read, is_file_copy, is_peek,
     skip_transferred_bytes, suppress_pipe_signal,
 };
 use super::waits::{RESTART_RESULTS, decode_time};
@@ -194,6 +194,9 @@ impl Restarts {
             {
                 result
             }
+            peeked_bytes if is_peek(&call.registers) => {
+                (result as i64).max(peeked_bytes as i64) as u64
+            }
             written_bytes => written_bytes + (result as i64).max(0) as u64,
         };
         // Another thread may dequeue the signal that has ended this part.
@@ -202,7 +205,7 @@ impl Restarts {
                 || (result as i64 > 0
                     || result == INTERRUPTED_RESULT
                     || RESTART_RESULTS.contains(&(result as i64)))
-                    && has_transferred_data(tracee, &call.registers)
+                    && has_transferred_data(tracee, &call.registers, self.features)
                     && is_transfer_interrupted(tracee, &call.registers, self.features))
         {
             call.buffer_end = Some(call.registers.rax);
@@ -330,7 +333,7 @@ impl Restarts {
             _ => tracee.get_registers()?,
         };
         let number = registers.orig_rax as c_long;
-        let has_data = has_transferred_data(tracee, &registers);
+        let has_data = has_transferred_data(tracee, &registers, self.features);
         if !(number >= 0 && registers.rax == INTERRUPTED_RESULT || has_data)
             || !is_spurious(&registers)
         {
@@ -373,6 +376,9 @@ impl Restarts {
         let mut remainder = registers;
         if registers.rax != INTERRUPTED_RESULT && !skip_transferred_bytes(tracee, &mut remainder) {
             return Ok(false);
+        }
+        if is_peek(&registers) {
+            remainder = registers;
         }
         let buffer_end =
             (remainder.orig_rax != registers.orig_rax).then(|| registers.rax + remainder.rdx);

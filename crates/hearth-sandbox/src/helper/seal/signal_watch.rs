@@ -17,6 +17,7 @@ use rustix::process::Pid;
 
 use super::call_results::{CallResults, add_signal_buffer, remove_signal_buffer};
 use super::detached::DetachedProcesses;
+use super::exec::report_32_bit_program;
 use super::receives::convert_receive;
 use super::restarts::Restarts;
 use super::sender_queries::SenderQueries;
@@ -316,6 +317,7 @@ impl SignalWatch {
             self.threaded_processes.insert(tracee);
         } else if event == libc::PTRACE_EVENT_EXEC {
             self.threaded_processes.remove(&tracee);
+            report_32_bit_program(tracee, &tracee.get_registers()?);
         }
         self.restarts.finish_call(tracee, status)?;
         let start_time = self.call_start_times.get(&tracee).copied();

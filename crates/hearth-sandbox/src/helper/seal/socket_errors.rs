@@ -29,7 +29,11 @@ fn is_tcp_socket(socket: &OwnedFd) -> bool {
 fn is_send(registers: &Registers) -> bool {
     matches!(
         registers.orig_rax as c_long,
-        libc::SYS_write | libc::SYS_writev | libc::SYS_sendto | libc::SYS_sendmsg
+        libc::SYS_write
+            | libc::SYS_writev
+            | libc::SYS_pwritev2
+            | libc::SYS_sendto
+            | libc::SYS_sendmsg
     )
 }
 
@@ -38,6 +42,19 @@ pub(super) fn is_tcp_send(tracee: Tracee, registers: &Registers) -> bool {
         && tracee
             .open_descriptor(registers.rdi)
             .is_some_and(|socket| is_tcp_socket(&socket))
+}
+
+/// Returns whether only a signal or a timeout can have shortened a receive with `MSG_PEEK` and `MSG_WAITALL`,
+/// and another starts at the same byte. On a Unix socket, such a call does not wait for more data.
+pub(super) fn can_repeat_peek(tracee: Tracee, descriptor: u64) -> bool {
+    tracee.open_descriptor(descriptor).is_some_and(|socket| {
+        let mut descriptors = [PollFd::new(&socket, PollFlags::RDHUP | PollFlags::PRI)];
+        let mut offset = [u32::MAX];
+        read_socket_option(&socket, libc::SO_PEEK_OFF, &mut offset);
+        is_tcp_socket(&socket)
+            && (offset[0] as i32) < 0
+            && poll(&mut descriptors, Some(&Timespec::default())) == Ok(0)
+    })
 }
 
 /// Returns how the incomplete transfer in `registers` continues.
@@ -80,18 +97,23 @@ pub(super) fn select_next_step(tracee: Tracee, registers: &Registers) -> NextSte
 /// POLLOUT needs a third of the buffer, but a send blocks only if none of it is free.
 fn is_send_buffer_full(socket: &OwnedFd) -> bool {
     let mut values = [0u32; libc::SK_MEMINFO_WMEM_QUEUED as usize + 1];
-    let mut length = size_of_val(&values) as libc::socklen_t;
+    read_socket_option(socket, libc::SO_MEMINFO, &mut values);
+    values[libc::SK_MEMINFO_WMEM_QUEUED as usize] >= values[libc::SK_MEMINFO_SNDBUF as usize]
+}
+
+/// Leaves `values` unchanged if `socket` has no such option.
+fn read_socket_option(socket: &OwnedFd, option: i32, values: &mut [u32]) {
+    let mut length = size_of_val(values) as libc::socklen_t;
     // SAFETY: the call writes at most `length` bytes.
     unsafe {
         libc::getsockopt(
             socket.as_raw_fd(),
             libc::SOL_SOCKET,
-            libc::SO_MEMINFO,
+            option,
             values.as_mut_ptr().cast(),
             &raw mut length,
         )
     };
-    values[libc::SK_MEMINFO_WMEM_QUEUED as usize] >= values[libc::SK_MEMINFO_SNDBUF as usize]
 }
 
 /// Returns a `poll` without a timeout for `events` on the descriptor of the call in `registers`.

@@ -2,6 +2,7 @@
 
 use std::os::fd::OwnedFd;
 
+use hearth_core::SandboxFeatures;
 use libc::c_long;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, fstat, major, tell};
@@ -10,22 +11,35 @@ use rustix::net::sockopt::socket_type;
 
 use super::random_device::is_connected_to_supervisor;
 use super::signals::read_limits;
+use super::socket_errors::can_repeat_peek;
+use super::socket_timeouts::get_message_flags;
 use super::tracee::{Registers, Tracee, decode_words};
 
 /// The major number of `/dev/zero`, `/dev/urandom` and the like.
 const MEMORY_DEVICE_MAJOR: u32 = 1;
 
 /// Returns whether the call in `registers` has transferred data, and is one that waits for all of it.
-pub(super) fn has_transferred_data(tracee: Tracee, registers: &Registers) -> bool {
+pub(super) fn has_transferred_data(
+    tracee: Tracee,
+    registers: &Registers,
+    features: SandboxFeatures,
+) -> bool {
     let waits_for_all = |flags: u64| {
-        flags as i32 & (libc::MSG_WAITALL | libc::MSG_PEEK | libc::MSG_OOB) == libc::MSG_WAITALL
+        flags as i32 & (libc::MSG_WAITALL | libc::MSG_OOB) == libc::MSG_WAITALL
             && is_stream_socket(tracee, registers.rdi)
+            && (!is_peek(registers)
+                || features.continues_transfers_exactly && can_repeat_peek(tracee, registers.rdi))
     };
     registers.rax as i64 > 0
         && match registers.orig_rax as c_long {
             libc::SYS_write | libc::SYS_writev | libc::SYS_sendto | libc::SYS_sendmsg => true,
             libc::SYS_read | libc::SYS_readv | libc::SYS_getrandom => {
                 is_endless_read(tracee, registers)
+            }
+            libc::SYS_pwritev2 => {
+                features.continues_transfers_exactly
+                    && registers.r9 as i32 & libc::RWF_NOWAIT == 0
+                    && is_blocking_stream(tracee, registers.rdi)
             }
             libc::SYS_copy_file_range => is_file_copy(tracee, registers),
             libc::SYS_sendfile => {
@@ -39,6 +53,14 @@ pub(super) fn has_transferred_data(tracee: Tracee, registers: &Registers) -> boo
             }
             _ => false,
         }
+}
+
+/// Returns whether the call in `registers` is a receive that consumes nothing. It repeats from its start.
+pub(super) fn is_peek(registers: &Registers) -> bool {
+    matches!(
+        registers.orig_rax as c_long,
+        libc::SYS_recvfrom | libc::SYS_recvmsg
+    ) && get_message_flags(registers) & libc::MSG_PEEK != 0
 }
 
 fn is_stream_socket(tracee: Tracee, descriptor: u64) -> bool {
@@ -152,7 +174,9 @@ pub(super) fn skip_transferred_bytes(tracee: Tracee, registers: &mut Registers) 
     let number = registers.orig_rax as c_long;
     let mut byte_count = registers.rax;
     let [_, _, vector_address, entry_count] = match number {
-        libc::SYS_readv | libc::SYS_writev => [0, 0, registers.rsi, registers.rdx],
+        libc::SYS_readv | libc::SYS_writev | libc::SYS_pwritev2 => {
+            [0, 0, registers.rsi, registers.rdx]
+        }
         libc::SYS_sendmsg | libc::SYS_recvmsg => {
             tracee.read_words(registers.rsi).unwrap_or_default()
         }
@@ -191,7 +215,7 @@ pub(super) fn skip_transferred_bytes(tracee: Tracee, registers: &mut Registers) 
         }
         registers.orig_rax = match number {
             libc::SYS_readv => libc::SYS_read,
-            libc::SYS_writev => libc::SYS_write,
+            libc::SYS_writev | libc::SYS_pwritev2 => libc::SYS_write,
             libc::SYS_sendmsg => libc::SYS_sendto,
             _ => libc::SYS_recvfrom,
         } as u64;

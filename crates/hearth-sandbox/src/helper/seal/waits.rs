@@ -174,6 +174,9 @@ impl Timers {
 impl Call<'_, '_> {
     pub(super) fn read_wall_clock(&mut self) -> u64 {
         let process = &mut *self.task.process.borrow_mut();
+        if let Some(time) = process.go_sends.get_sent_time(self.tracee) {
+            return time.max(process.clock.get_time());
+        }
         let monotonic_time = read_clock(ClockId::Monotonic);
         let address = process
             .program

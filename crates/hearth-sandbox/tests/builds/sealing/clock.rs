@@ -121,3 +121,21 @@ fn sleep_counts_after_a_lookup_has_found_the_missing_file() {
         "[ -f done ] || echo >&3; until [ -f done ]; do :; done; rm request",
     );
 }
+
+#[test]
+fn sleep_counts_if_another_program_reads_the_missing_file() {
+    let log = run_sealed(
+        "mkfifo request reply; exec 3<> request 4<> reply; echo ready > draft
+        (read -r line <&3; mv draft done; echo >&4) &
+        [ -f done ] || echo >&3; read -r line <&4; sleep 0.3; cat done; date +%1N",
+    );
+    assert_eq!(log, "ready\n3\n");
+}
+
+#[test]
+fn sleep_counts_after_the_polling_loop_of_a_child() {
+    assert_later_sleep_counts(
+        ":",
+        "(sleep 0.01; echo >&3; until [ -f done ]; do sleep 0.01; done; rm request)",
+    );
+}
