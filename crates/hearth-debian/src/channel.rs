@@ -11,19 +11,16 @@ use hearth_transfer::{Failure, FetchError, Fetcher};
 use hearth_verify::{Query, VerifiedGraph};
 use tokio::time::{Instant, timeout_at};
 
-use crate::archive_dependents::ArchiveDependents;
-use crate::archive_siblings::list_partial_sources;
+use crate::build_history::{BinaryHistory, Build, ChannelHistory, Offer, PackageHistory};
 use crate::control::Control;
-use crate::dependents::{list_breaking_builds, list_unsatisfied_builds, mark_replacers};
+use crate::dependents::{list_unsatisfied_builds, mark_replacers};
 use crate::dropped_builds::fetch_dropped_builds;
 use crate::extract::fetch_output_file;
 use crate::index::split_stanzas;
 use crate::installed::InstalledBinaries;
 use crate::release::{PackageState, ReleaseReader};
-use crate::siblings::{Candidate, Candidates, raise_with_siblings, remove_conflicting_builds};
-use crate::version::{
-    Build, ChannelHistory, Offer, PackageHistory, parse_version, strip_recipe_suffixes,
-};
+use crate::siblings::{Candidate, Candidates, remove_conflicting_builds};
+use crate::version::strip_recipe_suffixes;
 
 const MAX_CONCURRENT_FETCHES: usize = 32;
 /// The limit of the file `Packages` in an output.
@@ -50,8 +47,6 @@ pub struct ChannelIndex {
     /// The release, without any package.
     pub head: VerifiedGraph,
     pub(crate) binaries: Vec<Binary>,
-    /// The archive's files without which `binaries` would remove an installed dependent, by name.
-    pub(crate) replacements: HashMap<String, Control>,
 }
 
 impl ChannelIndex {
@@ -67,20 +62,17 @@ impl ChannelIndex {
             release_sequence,
             &InstalledBinaries::default(),
             None,
-            |_| HashMap::new(),
         )
         .await
     }
 
     /// With a `history`, it also reads the releases since that, and records their builds in it.
-    /// `fetch_archive_stanzas` returns the archive's stanzas of the given binaries.
     pub(crate) async fn fetch_with_history(
         client: &Client,
         channel: ChannelName,
         release_sequence: Option<u64>,
         installed: &InstalledBinaries,
         history: Option<&mut ChannelHistory>,
-        mut fetch_archive_stanzas: impl FnMut(&BTreeSet<String>) -> HashMap<String, Control>,
     ) -> anyhow::Result<Self> {
         let query = Query {
             release_sequence,
@@ -112,15 +104,12 @@ impl ChannelIndex {
                     last_sequence: state.sequence,
                     states: vec![state],
                     unsatisfied_builds: HashMap::new(),
-                    breaking_builds: HashMap::new(),
                     history,
                 },
             );
         }
         let fetcher = client.create_output_fetcher(&head.charter).await;
-        let mut queried_names = BTreeSet::new();
-        let mut archive = HashMap::<_, Control>::new();
-        let (mut binaries, replacements) = loop {
+        let mut binaries = loop {
             if reads_earlier_releases {
                 let reader = ReleaseReader {
                     platform: reader.platform.clone(),
@@ -136,61 +125,21 @@ impl ChannelIndex {
             .buffered(MAX_CONCURRENT_FETCHES)
             .try_concat()
             .await?;
-            let mut builds = list_unsatisfied_builds(&binaries, |package| {
+            let builds = list_unsatisfied_builds(&binaries, |package| {
                 let states = &searches[package].states;
                 states
                     .iter()
-                    .any(|state| !state.can_share_archive_version())
-                    .then(|| strip_recipe_suffixes(&states[0].recipe.version))
+                    .any(PackageState::has_own_version)
+                    .then(|| &*states[0].recipe.version)
             });
-            let are_offers_satisfied = builds.is_empty();
-            let histories = history
-                .values()
-                .chain(searches.values().map(|each| &each.history));
-            let mut archive_dependents = ArchiveDependents::new(&binaries, installed, histories);
-            if are_offers_satisfied {
-                builds =
-                    list_breaking_builds(&binaries, installed, &mut archive_dependents, |names| {
-                        let new_names = names
-                            .iter()
-                            .filter(|name| queried_names.insert((*name).clone()));
-                        archive.extend(fetch_archive_stanzas(&new_names.cloned().collect()));
-                        names
-                            .iter()
-                            .filter_map(|name| Some((name.clone(), archive.get(name)?.clone())))
-                            .collect()
-                    });
-            }
-            if builds.is_empty() {
-                let sources = list_partial_sources(&binaries);
-                let names = sources
-                    .iter()
-                    .flat_map(|source| &source.missing_names)
-                    .map(ToString::to_string)
-                    .filter(|name| queried_names.insert(name.clone()));
-                archive.extend(fetch_archive_stanzas(&names.collect()));
-                builds.extend(sources.iter().flat_map(|source| {
-                    source.list_conflicting_builds(&archive, &installed.controls)
-                }));
-            }
             if builds.is_empty() || !reads_earlier_releases {
-                break (binaries, archive_dependents.into_replacements());
-            }
-            if are_offers_satisfied {
-                // The fallbacks of `builds` may satisfy the builds that were skipped.
-                searches
-                    .values_mut()
-                    .for_each(|search| search.unsatisfied_builds.clear());
+                break binaries;
             }
             for (package, blob_id, cause) in builds {
                 let search = searches
                     .get_mut(&package)
                     .expect("each binary is from a search");
-                if are_offers_satisfied {
-                    search.breaking_builds.insert(blob_id, cause)
-                } else {
-                    search.unsatisfied_builds.insert(blob_id, cause)
-                };
+                search.unsatisfied_builds.insert(blob_id, cause);
             }
         };
         history.extend(
@@ -200,11 +149,7 @@ impl ChannelIndex {
         );
         binaries.extend(fetch_dropped_builds(&reader, &binaries, installed, history).await?);
         mark_replacers(&mut binaries, history, &installed.controls);
-        Ok(Self {
-            head,
-            binaries,
-            replacements,
-        })
+        Ok(Self { head, binaries })
     }
 }
 
@@ -262,8 +207,6 @@ struct PackageSearch<'a> {
     last_sequence: u64,
     /// Why each of these builds cannot be installed with the offers of another source.
     unsatisfied_builds: HashMap<BlobId, String>,
-    /// Why each of these builds cannot be installed with an installed binary or a file of the archive.
-    breaking_builds: HashMap<BlobId, String>,
     history: PackageHistory,
 }
 
@@ -271,9 +214,8 @@ impl PackageSearch<'_> {
     /// Returns the blob of the binary `name`, or why it may not be offered.
     fn find_blob(&self, state: &PackageState, name: &OutputName) -> Result<BlobRef, String> {
         let blob = state.find_offerable_blob(name, self.head)?;
-        self.breaking_builds
+        self.unsatisfied_builds
             .get(&blob.id)
-            .or(self.unsatisfied_builds.get(&blob.id))
             .cloned()
             .map_or(Ok(blob), Err)
     }
@@ -295,17 +237,12 @@ impl PackageSearch<'_> {
     }
 
     /// Whether `state` supplies all of its binaries among `names`, so that no sibling falls back past it.
-    /// Beside another architecture's instance, the archive's file has to agree with them.
     fn has_consistent_builds(&self, state: &PackageState, names: &BTreeSet<&OutputName>) -> bool {
         state
             .binaries
             .keys()
             .filter(|name| names.contains(name))
-            .all(|name| {
-                self.find_blob(state, name).is_ok()
-                    && (state.can_share_archive_version()
-                        || self.check_foreign_instances(state, name).is_ok())
-            })
+            .all(|name| self.find_blob(state, name).is_ok())
     }
 
     fn check_foreign_instances(
@@ -390,7 +327,7 @@ impl PackageSearch<'_> {
             let candidates = self.list_candidates(output, stanza_errors.get(&output.output));
             (output.output.as_str(), candidates)
         }));
-        remove_conflicting_builds(&mut candidates, &installed.controls);
+        remove_conflicting_builds(&mut candidates);
         let choices = Vec::from_iter(outputs.iter().map(|output| {
             let Candidates { builds, refusal } = candidates
                 .remove(output.output.as_str())
@@ -399,35 +336,13 @@ impl PackageSearch<'_> {
         }));
         let create_binary = |(output, (sequence, refusal)): (&OutputRef, _)| {
             let name = &output.output;
-            let foreign_architectures = installed
-                .foreign_instances
-                .list_architectures(name.as_str());
             let history = self.history.entry(name.clone()).or_default();
-            let installed = installed.controls.get(name.as_str());
-            let state = self
+            let build = self
                 .states
                 .iter()
-                .find(|state| Some(state.sequence) == sequence);
-            let build = state.and_then(|state| {
-                let offer = Offer {
-                    sequence: state.sequence,
-                    recipe_version: state.recipe.version.clone(),
-                    foreign_architectures,
-                };
-                let mut build = history.offer_build(
-                    state.binaries[name].as_ref().ok()?.id,
-                    offer,
-                    installed,
-                )?;
-                self.installed.foreign_instances.raise_above_rebuilds(
-                    name.as_str(),
-                    installed,
-                    &mut build,
-                    history,
-                );
-                Some(build)
-            });
-            history.remove_old_builds(build.as_ref(), installed);
+                .find(|state| Some(state.sequence) == sequence)
+                .and_then(|state| offer_build(history, state, name, installed));
+            history.remove_old_builds(build.as_ref(), installed.controls.get(name.as_str()));
             history.searched_sequences = searched_sequences.clone();
             Binary {
                 output: output.clone(),
@@ -435,9 +350,7 @@ impl PackageSearch<'_> {
                 build,
             }
         };
-        let mut binaries = Vec::from_iter(outputs.iter().zip(choices).map(create_binary));
-        raise_with_siblings(&mut binaries, &mut self.history, &installed.controls);
-        Ok(binaries)
+        Ok(outputs.iter().zip(choices).map(create_binary).collect())
     }
 
     fn list_candidates(&self, output: &OutputRef, stanza_error: Option<&String>) -> Candidates<'_> {
@@ -457,7 +370,6 @@ impl PackageSearch<'_> {
             Ok::<_, String>(Candidate {
                 sequence: state.sequence,
                 stanza: &build.stanza,
-                has_own_version: !state.can_share_archive_version(),
             })
         };
         let mut results = self.states.iter().map(find_candidate).peekable();
@@ -467,27 +379,6 @@ impl PackageSearch<'_> {
                 .and_then(|result| result.as_ref().err().cloned()),
             builds: results.flatten().collect(),
         }
-    }
-
-    /// Whether dpkg has a version of `name` that may be from the patch of `state`, and is not recorded.
-    fn may_be_installed(&self, state: &PackageState, name: &OutputName) -> bool {
-        self.installed
-            .controls
-            .get(name.as_str())
-            .is_some_and(|control| {
-                let version = control.get_value("Version");
-                let is_from_archive = |state: &PackageState| {
-                    strip_recipe_suffixes(&state.recipe.version) == control.get_source_version()
-                };
-                !state.can_share_archive_version()
-                    && parse_version(version)
-                        > parse_version(strip_recipe_suffixes(&state.recipe.version))
-                    && !self.states.iter().any(is_from_archive)
-                    && self
-                        .history
-                        .get(name)
-                        .is_none_or(|binary| binary.find_version(version).is_none())
-            })
     }
 
     /// Records the accepted builds of `states`. Returns the last cause for each binary that lacks a stanza.
@@ -505,9 +396,8 @@ impl PackageSearch<'_> {
                 if stanzas.contains_key(&blob.id) {
                     continue;
                 }
-                let is_obsolete = Some(state.sequence) < consistent_sequence
-                    && stanza_errors.is_empty()
-                    && !self.may_be_installed(state, name);
+                let is_obsolete =
+                    Some(state.sequence) < consistent_sequence && stanza_errors.is_empty();
                 let fetch = fetch_stanza(fetcher, state, name, blob, &mut all_stanzas);
                 let stanza = match self
                     .history
@@ -539,26 +429,38 @@ impl PackageSearch<'_> {
                 }
             }
         }
-        // A patch whose stanza is not known may have the version of a later one.
-        let mut ambiguous_names = BTreeSet::new();
         for state in self.states.iter().rev() {
             for (name, blob) in state.list_accepted_binaries() {
                 let history = self.history.entry(name.clone()).or_default();
-                let needs_revision = state.can_share_archive_version()
-                    || ambiguous_names.contains(name) && history.find_build(blob.id).is_none();
-                match stanzas.get(&blob.id) {
-                    Some(stanza) => {
-                        history.record_build(blob.id, state.sequence, stanza, needs_revision)
-                    }
-                    None if !needs_revision && !stanza_errors.contains_key(name) => {
-                        ambiguous_names.insert(name);
-                    }
-                    None => {}
+                if let Some(stanza) = stanzas.get(&blob.id) {
+                    let base_version = state.find_base_version(stanza);
+                    history.record_build(blob.id, state.sequence, stanza, base_version);
                 }
             }
         }
         Ok(stanza_errors)
     }
+}
+
+/// Returns the recorded build of `name` in `state`, as apt is to see it.
+pub(crate) fn offer_build(
+    history: &mut BinaryHistory,
+    state: &PackageState,
+    name: &OutputName,
+    installed: &InstalledBinaries,
+) -> Option<Build> {
+    let instances = &installed.foreign_instances;
+    let offer = Offer {
+        sequence: state.sequence,
+        recipe_version: state.recipe.version.clone(),
+        foreign_architectures: instances.list_architectures(name.as_str()),
+    };
+    history.offer_build(
+        name.as_str(),
+        state.binaries[name].as_ref().ok()?.id,
+        offer,
+        installed,
+    )
 }
 
 /// Whether no source could be asked for a blob. An index would then omit packages that exist.

@@ -52,7 +52,6 @@ fn search_reaches_the_newest_accepted_build_at_any_depth() {
             installed,
             states: vec![create_state(head, 200, false)],
             unsatisfied_builds: HashMap::new(),
-            breaking_builds: HashMap::new(),
             last_sequence: 200,
             history: PackageHistory::new(),
         };
@@ -80,7 +79,7 @@ async fn unavailable_obsolete_build_does_not_block_the_latest() {
         history
             .entry(name.clone())
             .or_default()
-            .record_build(blob.id, 2, &stanza, true);
+            .record_build(blob.id, 2, &stanza, None);
     }
     let silent_mirror = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", silent_mirror.local_addr().unwrap());
@@ -91,7 +90,6 @@ async fn unavailable_obsolete_build_does_not_block_the_latest() {
         installed,
         states,
         unsatisfied_builds: HashMap::new(),
-        breaking_builds: HashMap::new(),
         last_sequence: 1,
         history,
     };

@@ -8,7 +8,7 @@ use debian_control::lossy::Relation;
 use crate::ARCHITECTURE;
 use crate::index::matches_version;
 use crate::version::{
-    REPLACES_MARKER, REVISION_BOUND, find_sibling_bound, parse_version, split_revision,
+    REPLACES_MARKER, REVISION_BOUND, VersionLabel, is_lower, parse_version, split_revision,
     strip_revisions,
 };
 
@@ -124,15 +124,19 @@ impl Control {
         }
     }
 
-    /// Returns the version before [`Self::replace_version`].
-    pub(crate) fn get_built_version(&self) -> &str {
+    /// Returns the version for which a revision stands. See [`VersionLabel`].
+    pub(crate) fn get_base_version(&self) -> &str {
         let version = self.get_value("Version");
-        let prefix = format!("{} (= ", self.get_value("Package"));
-        self.get_value("Provides")
-            .rsplit(',')
+        self.list_provided_versions()
+            .last()
             .filter(|_| split_revision(version).1.is_some())
-            .find_map(|relation| relation.trim().strip_prefix(&prefix)?.strip_suffix(')'))
             .unwrap_or(strip_revisions(version))
+    }
+
+    /// Returns the versions of its own name in `Provides`.
+    pub(crate) fn list_provided_versions(&self) -> impl Iterator<Item = &str> {
+        self.list_relations(&["Provides"], self.get_value("Package"))
+            .filter_map(|text| text.split_once("(= ")?.1.trim_end().strip_suffix(')'))
     }
 
     pub(crate) fn get_source_name(&self) -> &str {
@@ -150,21 +154,6 @@ impl Control {
             })
     }
 
-    /// Whether a relation excludes every later version than that of this build, as a revision is.
-    pub(crate) fn excludes_sibling_revisions(&self) -> bool {
-        let bound = format!("(>> {})", self.get_value("Version"));
-        ["Breaks", "Conflicts"]
-            .iter()
-            .any(|key| self.get_value(key).contains(&bound))
-    }
-
-    /// Whether such a relation names the binary `sibling`.
-    pub(crate) fn excludes_later_version(&self, sibling: &str) -> bool {
-        let bound = format!("(>> {})", self.get_value("Version"));
-        self.list_relations(&["Breaks", "Conflicts"], sibling)
-            .any(|text| text.contains(&bound))
-    }
-
     /// Returns the binaries of which `Breaks` or `Conflicts` excludes every version above a bound.
     pub(crate) fn list_bounded_names(&self) -> impl Iterator<Item = &str> {
         ["Breaks", "Conflicts"]
@@ -173,29 +162,25 @@ impl Control {
             .filter_map(|text| text.split_once("(>> ")?.0.trim().split(':').next())
     }
 
-    /// Whether, as `version`, it breaks `sibling` only because that is shown above its built version.
-    pub(crate) fn breaks_revision(
+    /// Whether it breaks a sibling only because of that one's revision. `find_versions` returns the
+    /// shown and the base version of each instance of a binary.
+    pub(crate) fn breaks_revision<'a>(
         &self,
-        version: &str,
-        sibling: &str,
-        (shown_version, built_version): (&str, &str),
+        find_versions: impl Fn(&str) -> Vec<(&'a str, &'a str)>,
     ) -> bool {
-        let is_excluded = |control: &Self, version| {
-            control
-                .list_relations(&["Breaks", "Conflicts"], sibling)
-                .filter_map(|text| parse_version(text.split_once("(>> ")?.1.split_once(')')?.0))
-                .any(|bound| Some(bound) < parse_version(version))
-        };
-        if !is_excluded(self, shown_version) || is_excluded(self, built_version) {
-            return false;
-        }
-        let mut revised = self.clone();
-        revised.replace_version(version);
-        version == self.get_value("Version") || is_excluded(&revised, shown_version)
+        self.list_bounded_names().any(|name| {
+            let versions = find_versions(name);
+            self.list_relations(&["Breaks", "Conflicts"], name)
+                .filter_map(|text| Some(text.split_once("(>> ")?.1.split_once(')')?.0))
+                .any(|bound| {
+                    versions
+                        .iter()
+                        .any(|(shown, base)| is_lower(bound, shown) && !is_lower(bound, base))
+                })
+        })
     }
 
-    /// Whether `Replaces` misses a binary only because of its revision. `find_versions` returns the
-    /// shown and the built version of each instance of a binary.
+    /// Whether `Replaces` misses a binary only because of its revision. See [`Self::breaks_revision`].
     pub(crate) fn misses_replaced_revision<'a>(
         &self,
         find_versions: impl Fn(&str) -> Vec<(&'a str, &'a str)>,
@@ -208,7 +193,7 @@ impl Control {
                     |version| matches_version(&relation, parse_version(version).as_ref());
                 find_versions(&relation.name)
                     .into_iter()
-                    .any(|(shown, built)| is_match(built) && !is_match(shown))
+                    .any(|(shown, base)| is_match(base) && !is_match(shown))
             })
     }
 
@@ -216,14 +201,14 @@ impl Control {
         ["all", ARCHITECTURE].contains(&self.get_value("Architecture"))
     }
 
-    /// Whether `relation` matches the built version of this binary, or a name that it provides.
+    /// Whether `relation` matches the base version of this binary, or a name that it provides.
     pub(crate) fn matches_relation(&self, relation: &Relation) -> bool {
         let mut provided = self
             .list_relations(&["Provides"], &relation.name)
             .filter_map(|text| text.trim().parse::<Relation>().ok())
             .map(|each| each.version.map(|(_, version)| version.into()));
         relation.name == self.get_value("Package")
-            && matches_version(relation, parse_version(self.get_built_version()).as_ref())
+            && matches_version(relation, parse_version(self.get_base_version()).as_ref())
             || provided.any(|version| matches_version(relation, version.as_ref()))
     }
 
@@ -257,8 +242,9 @@ impl Control {
                 relations.map(|text| adopt_relation(text).unwrap_or(text.to_owned())),
             );
             if key == "Provides" {
-                // `get_built_version` reads the last one.
-                let mut versions = vec![&version, native.get_built_version()];
+                // `get_base_version` reads the last one.
+                let mut versions = vec![&*version];
+                versions.extend(native.list_provided_versions());
                 versions.dedup();
                 for version in versions {
                     let separator = if value.is_empty() { "" } else { ", " };
@@ -277,36 +263,26 @@ impl Control {
 
     /// The package then provides the version that it was built as, so an exact dependency on it
     /// holds and its unchanged siblings need no new version. `Source` keeps the source's version.
-    pub(crate) fn replace_version(&mut self, version: &str) {
-        let [name, built_version, source, provides] =
-            ["Package", "Version", "Source", "Provides"].map(|key| self.get_value(key).to_owned());
-        if !source.contains('(') {
-            let source = if source.is_empty() { &name } else { &source };
-            self.set_value("Source", format!("{source} ({built_version})"));
-        }
-        let separator = if provides.is_empty() { "" } else { ", " };
+    pub(crate) fn apply_label(mut self, label: &VersionLabel) -> Self {
+        let built_version = self.get_value("Version").to_owned();
+        let source_version = self.get_source_version().to_owned();
         self.set_value(
-            "Provides",
-            format!("{provides}{separator}{name} (= {built_version})"),
+            "Source",
+            format!("{} ({source_version})", self.get_source_name()),
         );
-        // A sibling's revision is not the later version that such a relation excludes.
-        let sibling_bound = find_sibling_bound(version);
-        let raised_version = sibling_bound
-            .as_deref()
-            .or(Some(strip_revisions(version)).filter(|base| *base != built_version));
-        for sibling_version in [self.get_source_version().to_owned(), built_version] {
-            let bound = format!("(>> {sibling_version})");
-            let new_bound = format!(
-                "(>> {}{REVISION_BOUND})",
-                raised_version.unwrap_or(&sibling_version)
-            );
-            for key in ["Breaks", "Conflicts"] {
-                if self.get_value(key).contains(&bound) {
-                    self.set_value(key, self.get_value(key).replace(&bound, &new_bound));
-                }
+        self.add_provided_versions(&label.provided_versions);
+        for version in [&source_version, &built_version] {
+            // A sibling's revision is not the later version that such a relation excludes.
+            let bound = format!("(>> {version})");
+            let new_bound = format!("(>> {version}{REVISION_BOUND})");
+            self.edit_conflicts(|text| Some(text.replace(&bound, &new_bound)));
+            // Nor is it an earlier one if the label replaces a patch's version.
+            if is_lower(&label.version, &built_version) {
+                let bound = format!("(<< {version})");
+                self.edit_conflicts(|text| (!text.contains(&bound)).then(|| text.to_owned()));
             }
         }
-        if version.contains(REPLACES_MARKER) {
+        if label.version.contains(REPLACES_MARKER) {
             let relations = self.get_value("Replaces");
             let names = relations.split(',').filter_map(|text| {
                 Some(text.split_once("(<=").or(text.split_once("(="))?.0.trim())
@@ -316,7 +292,51 @@ impl Control {
                 self.set_value("Replaces", value);
             }
         }
-        self.set_value("Version", version.to_owned());
+        self.set_value("Version", label.version.clone());
+        self
+    }
+
+    /// Provides its own name, and each name that it provides at the built version, at each of `versions`.
+    fn add_provided_versions(&mut self, versions: &[String]) {
+        let [name, built_version, provides] =
+            ["Package", "Version", "Provides"].map(|key| self.get_value(key));
+        let suffix = format!(" (= {built_version})");
+        let mut relations = Vec::from_iter((!provides.is_empty()).then(|| provides.to_owned()));
+        for other_name in provides
+            .split(',')
+            .filter_map(|text| text.trim().strip_suffix(&suffix))
+        {
+            let other_versions = versions.iter().filter(|version| *version != built_version);
+            relations.extend(other_versions.map(|version| format!("{other_name} (= {version})")));
+        }
+        relations.extend(
+            versions
+                .iter()
+                .map(|version| format!("{name} (= {version})")),
+        );
+        relations.extend(versions.is_empty().then(|| format!("{name}{suffix}")));
+        self.set_value("Provides", relations.join(", "));
+    }
+
+    /// Makes this the index stanza of a file that is listed as `alias`. A sibling's alias exceeds every upper
+    /// bound, so those are left to dpkg, which sees the file's own fields.
+    pub(crate) fn apply_alias(&mut self, alias: &str) {
+        self.edit_conflicts(|text| (!text.contains("(>> ")).then(|| text.to_owned()));
+        self.set_value("Version", alias.to_owned());
+    }
+
+    /// Replaces each relation in `Breaks` and `Conflicts` with the result of `edit`, or removes it.
+    fn edit_conflicts(&mut self, edit: impl Fn(&str) -> Option<String>) {
+        self.0.retain_mut(|(key, value)| {
+            if !["breaks", "conflicts"].contains(&&*key.to_ascii_lowercase()) {
+                return true;
+            }
+            *value = Vec::from_iter(value.split(',').filter_map(&edit))
+                .join(",")
+                .trim()
+                .to_owned();
+            !value.is_empty()
+        });
     }
 }
 
@@ -403,11 +423,27 @@ mod tests {
             ("Source: s (0.5)", "s (0.5)", "app (= 1)"),
         ] {
             let text = format_stanza(&format!("Breaks: a (<< 1), a (>> 1)\n{fields}"));
-            let mut control = Control::parse(&text).unwrap();
-            control.replace_version("1+~r2");
+            let control = Control::parse(&text)
+                .unwrap()
+                .apply_label(&VersionLabel::parse("1+~r2"));
             let values = ["Version", "Source", "Provides"].map(|key| control.get_value(key));
             assert_eq!(values, ["1+~r2", source, provides]);
             assert_eq!(control.get_value("Breaks"), "a (<< 1), a (>> 1+~s)");
         }
+    }
+
+    #[test]
+    fn label_below_a_patchs_version_satisfies_relations_to_both() {
+        let text = "Package: app\nVersion: 1+local1\nProvides: abi (= 1+local1), other
+Breaks: data (<< 1+local1), old (<< 0.5)\nConflicts: data (<< 1+local1)";
+        let label = VersionLabel::parse("1+~r2=1+local1=1");
+        let control = Control::parse(text).unwrap().apply_label(&label);
+        assert_eq!(
+            control.to_string(),
+            "Package: app\nVersion: 1+~r2
+Provides: abi (= 1+local1), other, abi (= 1), app (= 1+local1), app (= 1)
+Breaks: old (<< 0.5)\nSource: app (1+local1)\n"
+        );
+        assert_eq!(control.get_base_version(), "1");
     }
 }

@@ -5,6 +5,7 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use anyhow::{Context, bail};
 
 use crate::control::Control;
+use crate::version::VersionLabel;
 
 /// The limit of the control member after decompression.
 pub(crate) const MAX_CONTROL_BYTES: u64 = 256 << 20;
@@ -19,15 +20,15 @@ pub(crate) fn compute_revised_size(built_size: u64) -> u64 {
     (built_size + built_size / 256 + 2048).next_multiple_of(2)
 }
 
-/// Copies the `.deb` of `built_size` bytes from `input` to `output`, with `version` in its control file.
+/// Copies the `.deb` of `built_size` bytes from `input` to `output`, with `label` in its control file.
 /// The copy ends with `built_sha256`.
 pub(crate) fn replace_deb_version(
     input: impl Read,
     (built_size, built_sha256): (u64, &str),
-    version: &str,
+    label: &VersionLabel,
     output: impl Write,
 ) -> anyhow::Result<()> {
-    let edit_control = |control: &mut Control| control.replace_version(version);
+    let edit_control = |control: &mut Control| *control = control.clone().apply_label(label);
     rewrite_deb(
         input,
         (built_size, built_sha256),
@@ -199,7 +200,7 @@ mod tests {
             replace_deb_version(
                 &built[..],
                 (built.len() as u64, &sha256),
-                "1+~r2",
+                &VersionLabel::parse("1+~r2"),
                 &mut revised,
             )
             .unwrap();

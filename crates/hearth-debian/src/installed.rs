@@ -1,6 +1,6 @@
 //! What dpkg has installed on this machine.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::path::Path;
 
 use hearth_io::fs::ignore_not_found;
@@ -16,11 +16,7 @@ pub(crate) struct InstalledBinaries {
     pub controls: HashMap<String, Control>,
     pub foreign_instances: ForeignInstances,
     /// The binaries of other architectures that are not `Multi-Arch: same`.
-    pub foreign_programs: Vec<Control>,
-    /// The binaries that a hold or apt's preferences keep from the archive's other versions.
-    pub pinned_names: BTreeSet<String>,
-    /// The binaries, installed or not, that apt's preferences keep from the channel's version.
-    pub excluded_names: BTreeSet<String>,
+    foreign_programs: Vec<Control>,
 }
 
 impl InstalledBinaries {
@@ -44,9 +40,6 @@ impl InstalledBinaries {
                 continue;
             }
             let name = control.get_value("Package").to_owned();
-            if control.get_value("Status").starts_with("hold ") {
-                binaries.pinned_names.insert(name.clone());
-            }
             if control.is_native() {
                 binaries.controls.insert(name, control);
             } else if control.get_value("Multi-Arch") == "same" {
@@ -57,5 +50,10 @@ impl InstalledBinaries {
             }
         }
         binaries
+    }
+
+    /// Returns one instance of each installed binary.
+    pub(crate) fn list_controls(&self) -> impl Iterator<Item = &Control> {
+        self.controls.values().chain(&self.foreign_programs)
     }
 }

@@ -1,4 +1,5 @@
-//! Finds the patch behind an installed version that neither the history nor apt's sources have.
+//! Finds the patch that has set an installed version which neither the history nor apt's sources have.
+//! See [`crate::own_version`].
 //!
 //! dpkg does not record to which of Debian's versions a patch was applied. After the loss of the history,
 //! only the channel's earlier releases show that for a source that it has dropped.
@@ -12,10 +13,11 @@ use hearth_core::{OutputName, PackageName, Platform};
 use hearth_verify::VerifiedGraph;
 use serde::{Deserialize, Serialize};
 
+use crate::build_history::ChannelHistory;
 use crate::channel::fetch_stanza;
 use crate::control::Control;
+use crate::own_version::find_archive_version;
 use crate::release::ReleaseReader;
-use crate::version::{ChannelHistory, strip_recipe_suffixes};
 
 /// The next `apt update` resumes a search that exceeds this.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,22 +28,18 @@ pub(crate) struct PatchSearch {
     pub built_version: String,
     /// The release to read next, or 0 once the search has ended.
     pub next_sequence: u64,
-    /// The version of the archive's source, if a patch of it has produced `built_version`.
+    /// The version of the archive's binary, if a patch of it has produced `built_version`.
     pub patched_version: Option<String>,
-    /// The last release that has that patch.
-    #[serde(default)]
-    pub found_sequence: Option<u64>,
 }
 
 /// Records a [`PatchSearch`] in `history` for each of `installed` that it does not have as an offer.
-/// It keeps the progress after an error too. Returns whether it has found a patch of a binary with
-/// a recorded build, whose offer may depend on that.
+/// It keeps the progress after an error too.
 pub(crate) async fn search_installed_patches(
     client: &Client,
     head: &VerifiedGraph,
     installed: impl Iterator<Item = &Control>,
     history: &mut ChannelHistory,
-) -> anyhow::Result<bool> {
+) -> anyhow::Result<()> {
     let mut searches = Vec::from_iter(installed.filter_map(|control| {
         let source: PackageName = control.get_source_name().parse().ok()?;
         let name: OutputName = control.get_value("Package").parse().ok()?;
@@ -54,28 +52,24 @@ pub(crate) async fn search_installed_patches(
         }
         let search = binary
             .and_then(|binary| binary.patch_search.clone())
-            .filter(|search| search.built_version == control.get_built_version())
+            .filter(|search| search.built_version == control.get_base_version())
             .unwrap_or_else(|| PatchSearch {
-                built_version: control.get_built_version().to_owned(),
+                built_version: control.get_base_version().to_owned(),
                 next_sequence: head.release.sequence,
                 patched_version: None,
-                found_sequence: None,
             });
         (search.next_sequence > 0).then_some((source, name, search))
     }));
     if searches.is_empty() {
-        return Ok(false);
+        return Ok(());
     }
     let result =
         tokio::time::timeout(SEARCH_TIMEOUT, read_releases(client, head, &mut searches)).await;
-    let mut may_change_offers = false;
     for (source, name, search) in searches {
         let binary = history.entry(source).or_default().entry(name).or_default();
-        may_change_offers |= search.found_sequence.is_some() && !binary.builds.is_empty();
         binary.patch_search = Some(search);
     }
-    result.context("the search of earlier releases continues in the next `apt update`")??;
-    Ok(may_change_offers)
+    result.context("the search of earlier releases continues in the next `apt update`")?
 }
 
 async fn read_releases(
@@ -103,17 +97,14 @@ async fn read_releases(
             .fetch_existing_packages(&Vec::from_iter(sources))
             .await?;
         let mut states = reader.fetch_states(packages).await?;
-        states.retain(|state| !state.can_share_archive_version());
+        states.retain(|state| state.has_own_version());
         for (source, name, search) in current {
             if let Some(state) = states.iter().find(|state| state.recipe.name == *source)
                 && let Some(Ok(blob)) = state.binaries.get(name)
-                && fetch_stanza(&fetcher, state, name, *blob, &mut None)
-                    .await?
-                    .get_value("Version")
-                    == search.built_version
+                && let stanza = fetch_stanza(&fetcher, state, name, *blob, &mut None).await?
+                && stanza.get_value("Version") == search.built_version
             {
-                search.patched_version = Some(strip_recipe_suffixes(&state.recipe.version).into());
-                search.found_sequence = Some(sequence);
+                search.patched_version = find_archive_version(&stanza, &state.recipe.version);
                 search.next_sequence = 0;
             } else {
                 search.next_sequence -= 1;

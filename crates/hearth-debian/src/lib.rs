@@ -1,11 +1,10 @@
 //! Debian on Hearth: recipes from an archive's sources, and a channel's outputs for apt.
 //!
-//! `docs/debian.md` is the manual.
+//! `docs/debian.md` and `docs/apt.md` are the manual.
 
 mod archive;
-mod archive_dependents;
-mod archive_siblings;
 mod bootstrap;
+mod build_history;
 mod channel;
 mod compare;
 mod control;
@@ -22,6 +21,7 @@ mod kept_sources;
 mod link;
 mod method;
 mod overrides;
+mod own_version;
 mod patch;
 #[cfg(test)]
 mod patch_script_tests;
@@ -30,8 +30,6 @@ mod rebuild;
 mod recipe;
 mod recipe_directory;
 mod recipe_size;
-#[cfg(test)]
-mod relation_tests;
 mod release;
 mod resolve;
 mod shared_layer;

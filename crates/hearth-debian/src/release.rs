@@ -13,6 +13,8 @@ use hearth_evidence::{FetchError, LookupError, SearchRequest, search_packages};
 use hearth_io::SourceLocation;
 use hearth_verify::{Freshness, Query, Status, VerifiedGraph};
 
+use crate::control::Control;
+use crate::own_version::find_base_version;
 use crate::recipe::BOOTSTRAP_NAME;
 
 /// Bounds the size of each evidence bundle.
@@ -122,9 +124,14 @@ impl PackageState {
         self.has_source("patch") || self.has_source("versionless_patch")
     }
 
-    /// Only a patch's own version is known to be higher than the archive's. A handwritten recipe may have any.
-    pub(crate) fn can_share_archive_version(&self) -> bool {
-        !(self.has_source("file0") && self.has_source("patch"))
+    /// Whether an earlier importer has let the patch set the version. See [`crate::own_version`].
+    pub(crate) fn has_own_version(&self) -> bool {
+        self.has_source("file0") && self.has_source("patch")
+    }
+
+    /// Returns the base version of its binary `stanza`, if that is not the built one.
+    pub(crate) fn find_base_version(&self, stanza: &Control) -> Option<String> {
+        find_base_version(stanza, &self.recipe.version).filter(|_| self.has_own_version())
     }
 
     fn has_source(&self, name: &str) -> bool {

@@ -1,7 +1,7 @@
 //! Finds the builds that apt shows under a version, and the advisories that yank them.
 //!
-//! A revision names a release that has the build, on every machine. A version without one comes from
-//! a patch's changelog entry, which a correction may repeat.
+//! A revision names a release that has the build, on every machine. Earlier methods showed a patch's
+//! own version without one, which a correction may repeat. See [`crate::own_version`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -378,7 +378,8 @@ impl VersionSearch<'_> {
             .collect()
     }
 
-    /// Returns those of `files`, which are of one release, that have a valid stanza, with its version.
+    /// Returns those of `files`, which are of one release, that have a valid stanza, with its base
+    /// version, or with the patch's own if that is the requested one.
     async fn fetch_built_versions<'a>(
         &self,
         files: Vec<Match<'a>>,
@@ -401,7 +402,11 @@ impl VersionSearch<'_> {
                         .binaries
                         .keys()
                         .any(|name| stanza.depends_on(name.as_str()));
-                    versions.push((file, stanza.get_value("Version").to_owned()));
+                    let base_version = file.state.find_base_version(&stanza);
+                    let version = base_version
+                        .filter(|_| !self.apt_version.starts_with(stanza.get_value("Version")))
+                        .unwrap_or_else(|| stanza.get_value("Version").to_owned());
+                    versions.push((file, version));
                 }
                 Err(error) if error.is::<FetchError>() => return Err(error),
                 Err(_) => {}
@@ -417,10 +422,7 @@ impl VersionSearch<'_> {
     ) -> anyhow::Result<Vec<Match<'a>>> {
         let mut matches = Vec::new();
         let mut seen_versions = BTreeSet::new();
-        for state in states
-            .iter()
-            .filter(|state| !state.can_share_archive_version())
-        {
+        for state in states.iter().filter(|state| state.has_own_version()) {
             let mut files = self.list_files(state);
             files.retain(|file| seen_versions.insert((file.binary, &state.recipe.version)));
             let versions = self.fetch_built_versions(files).await?.into_iter();

@@ -1,38 +1,49 @@
-//! Reads Debian's archive through apt, which verifies it. [`super::archive_offers`] selects the files.
+//! Reads Debian's archive through apt, which verifies it. [`super::offers`] selects the files.
 
 use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, bail};
-use debian_control::lossy::Relation;
-use serde::{Deserialize, Serialize};
 
+use super::archive_lists::{ArchiveListing, summarize_lists};
 use super::message::Message;
-use super::pins::list_excluded_names;
 use super::privileges::run_program;
 use super::setup::read_apt_path;
 use super::worker::hash_file;
 use crate::ARCHITECTURE;
-use crate::archive_dependents::PROVIDER_PREFIX;
 use crate::control::Control;
 use crate::index::split_stanzas;
 use crate::version::parse_version;
 
 /// apt does not upgrade to a version of a lower priority, such as a backport.
 const MIN_PRIORITY: i32 = 500;
+/// The running update may replace a list between two runs of `apt-cache`.
+const MAX_ATTEMPT_COUNT: u32 = 3;
+
+/// Sends a query to the parent process, which has [`answer_cache_query`] answer it.
+pub(super) type QuerySender<'a> = dyn FnMut(Message) -> anyhow::Result<Message> + 'a;
 
 /// Returns the stanza of the archive's highest version of each of `names`. The name of a binary of
-/// another architecture is `NAME:ARCHITECTURE`. `send_query` reaches [`answer_cache_query`].
+/// another architecture is `NAME:ARCHITECTURE`.
 pub(super) fn fetch_archive_stanzas(
     names: &BTreeSet<String>,
-    mut send_query: impl FnMut(Message) -> anyhow::Result<Message>,
+    send_query: &mut QuerySender<'_>,
 ) -> anyhow::Result<HashMap<String, Control>> {
     if names.is_empty() {
         return Ok(HashMap::new());
     }
+    (1..MAX_ATTEMPT_COUNT)
+        .find_map(|_| query_archive_stanzas(names, send_query).ok())
+        .map_or_else(|| query_archive_stanzas(names, send_query), Ok)
+}
+
+fn query_archive_stanzas(
+    names: &BTreeSet<String>,
+    send_query: &mut QuerySender<'_>,
+) -> anyhow::Result<HashMap<String, Control>> {
     let mut query_cache = |operation: &str, arguments: Vec<String>| {
-        run_cache_query(operation, &arguments.join(" "), &mut send_query)
+        run_cache_query(operation, &arguments.join(" "), send_query)
     };
     let policies = split_policies(&query_cache("policy", names.iter().cloned().collect())?);
     let has_several_priorities = policies.iter().any(|(_, policy)| {
@@ -74,107 +85,18 @@ pub(super) fn fetch_archive_stanzas(
     Ok(stanzas)
 }
 
-/// Like [`fetch_archive_stanzas`], but `keys` may also have relations after [`PROVIDER_PREFIX`].
-pub(super) fn fetch_stanzas_and_providers(
-    keys: &BTreeSet<String>,
-    mut send_query: impl FnMut(Message) -> anyhow::Result<Message>,
-) -> anyhow::Result<HashMap<String, Control>> {
-    let (provider_keys, names): (BTreeSet<_>, _) = keys
-        .iter()
-        .cloned()
-        .partition(|key| key.starts_with(PROVIDER_PREFIX));
-    let mut stanzas = fetch_archive_stanzas(&names, &mut send_query)?;
-    for key in provider_keys {
-        let Ok(relation) = key[PROVIDER_PREFIX.len()..].parse::<Relation>() else {
-            continue;
-        };
-        let text = run_cache_query("showpkg", &relation.name, &mut send_query)?;
-        let (_, rows) = text.split_once("\nReverse Provides:").unwrap_or_default();
-        let names = rows
-            .lines()
-            .filter_map(|row| Some(row.split_whitespace().next()?.to_owned()));
-        let provider = fetch_archive_stanzas(&names.collect(), &mut send_query)?
-            .into_iter()
-            .filter(|(_, control)| control.matches_relation(&relation))
-            .min_by(|(left, _), (right, _)| left.cmp(right));
-        stanzas.extend(provider.map(|(_, control)| (key, control)));
-    }
-    Ok(stanzas)
-}
-
-/// Has the parent process run [`list_excluded_names`].
-pub(super) fn fetch_excluded_names(
-    offers: &str,
-    send_query: impl FnMut(Message) -> anyhow::Result<Message>,
-) -> anyhow::Result<BTreeSet<String>> {
-    let text = run_cache_query("excluded", offers, send_query)?;
-    Ok(serde_json::from_str(&text)?)
-}
-
-/// Returns `Package`, `Replaces`, `Breaks` and `Conflicts` of each of apt's candidates in which they have a
-/// bound that a revision may exceed.
-pub(super) fn fetch_bounded_relations(
-    send_query: impl FnMut(Message) -> anyhow::Result<Message>,
-) -> anyhow::Result<Vec<Control>> {
-    split_stanzas(&run_cache_query("dumpavail", "", send_query)?)
-        .map(Control::parse)
-        .collect()
-}
-
-/// What apt's policy shows about the installed binaries. The names have no architecture.
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct InstalledPolicies {
-    /// Their version is in none of the archive's indexes, and is above one that is.
-    pub unlisted_names: BTreeSet<String>,
-    /// apt prefers their version to the archive's others because of its priority.
-    pub pinned_names: BTreeSet<String>,
-}
-
-pub(super) fn fetch_installed_policies(
-    names: &[String],
-    send_query: impl FnMut(Message) -> anyhow::Result<Message>,
-) -> anyhow::Result<InstalledPolicies> {
-    let text = run_cache_query("installed", &names.join(" "), send_query)?;
-    Ok(serde_json::from_str(&text)?)
-}
-
-fn parse_installed_policies(policies: &str) -> InstalledPolicies {
-    let mut result = InstalledPolicies::default();
-    for (name, policy) in split_policies(policies) {
-        let find_value = |prefix| policy.lines().find_map(|line| line.strip_prefix(prefix));
-        let [installed, candidate] =
-            ["  Installed: ", "  Candidate: "].map(|prefix| parse_version(find_value(prefix)?));
-        if installed.is_none() {
-            continue;
-        }
-        let name = name.split(':').next().unwrap_or_default();
-        let entries = parse_version_table(&policy);
-        let versions = Vec::from_iter(
-            entries
-                .iter()
-                .filter_map(|entry| parse_version(entry.version))
-                .map(Some),
-        );
-        if !versions.contains(&installed) && versions.iter().any(|each| *each < installed) {
-            result.unlisted_names.insert(name.to_owned());
-        }
-        let priority = find_value(" *** ").and_then(|text| text.rsplit(' ').next()?.parse().ok());
-        let has_update = entries.iter().any(|entry| {
-            entry.priority >= MIN_PRIORITY && parse_version(entry.version) > installed
-        });
-        if candidate <= installed && has_update
-            || entries.iter().all(|entry| Some(entry.priority) < priority)
-        {
-            result.pinned_names.insert(name.to_owned());
-        }
-    }
-    result
+pub(super) fn fetch_archive_listing(
+    send_query: &mut QuerySender<'_>,
+) -> anyhow::Result<ArchiveListing> {
+    Ok(ArchiveListing::parse(&run_cache_query(
+        "summary", "", send_query,
+    )?))
 }
 
 fn run_cache_query(
     operation: &str,
     argument: &str,
-    mut send_query: impl FnMut(Message) -> anyhow::Result<Message>,
+    send_query: &mut QuerySender<'_>,
 ) -> anyhow::Result<String> {
     let fields = [("Operation", operation), ("Argument", argument)];
     let answer = send_query(Message::new("900 Cache Query", &fields))?;
@@ -182,44 +104,20 @@ fn run_cache_query(
         .map_err(anyhow::Error::msg)
 }
 
-fn select_bounded_relations(stanzas: &str) -> String {
-    let format_relations = |text: &str| {
-        let control = Control::parse(text).ok()?;
-        let fields = ["Package", "Replaces", "Breaks", "Conflicts"]
-            .map(|key| format!("{key}: {}\n", control.get_value(key)));
-        (control.get_value("Replaces").contains('=') || control.list_bounded_names().count() > 0)
-            .then(|| fields.concat() + "\n")
-    };
-    split_stanzas(stanzas)
-        .filter(|text| text.contains("\nReplaces:") || text.contains("(>> "))
-        .filter_map(format_relations)
-        .collect()
-}
-
-/// Runs `apt-cache` for a worker, whose user may be unable to read apt's sources and preferences.
+/// Reads apt's lists for a worker, whose user may be unable to read apt's sources and preferences.
 pub(super) fn answer_cache_query(query: &Message) -> anyhow::Result<Message> {
     let operation = query.get_field("Operation")?;
     let argument = query.get_field("Argument")?;
-    let (operation, filter_output): (_, fn(&str) -> String) = match operation {
-        "policy" | "show" | "showpkg" | "excluded" => (operation, str::to_owned),
-        "dumpavail" => (operation, select_bounded_relations),
-        "installed" => ("policy", |text| {
-            serde_json::json!(parse_installed_policies(text)).to_string()
-        }),
-        _ => bail!("invalid apt-cache operation {operation:?}"),
-    };
     let mut command = create_apt_command("apt-cache");
     let arguments = [operation, "--"]
         .into_iter()
         .chain(argument.split_whitespace());
     let result = match operation {
         "show" => run_without_channels(&mut command, arguments),
-        "excluded" => {
-            list_excluded_names(argument).map(|names| serde_json::json!(names).to_string())
-        }
-        _ => run_program(command.args(arguments)),
+        "policy" => run_program(command.args(arguments)),
+        "summary" => summarize_lists(),
+        _ => bail!("invalid cache operation {operation:?}"),
     }
-    .map(|text| filter_output(&text))
     .map_err(|error| format!("{error:#}"));
     Ok(Message::new(
         "901 Cache Result",
@@ -261,7 +159,7 @@ pub(super) fn fetch_archive_binary(
 }
 
 /// The command leaves the cache of the running apt alone.
-pub(super) fn create_apt_command(program: &str) -> Command {
+fn create_apt_command(program: &str) -> Command {
     let mut command = Command::new(program);
     command
         .env("LC_ALL", "C")
@@ -270,13 +168,13 @@ pub(super) fn create_apt_command(program: &str) -> Command {
 }
 
 /// apt, too, uses /tmp if TMPDIR is unusable.
-pub(super) fn create_temporary_directory() -> std::io::Result<tempfile::TempDir> {
+fn create_temporary_directory() -> std::io::Result<tempfile::TempDir> {
     tempfile::tempdir().or_else(|_| tempfile::tempdir_in("/tmp"))
 }
 
 /// Runs the apt `command` without the channels' sources. apt resolves `NAME=VERSION` to the first source
 /// that has this version, and a patch may have that of Debian's next upload.
-pub(super) fn run_without_channels<'a>(
+fn run_without_channels<'a>(
     command: &mut Command,
     arguments: impl IntoIterator<Item = &'a str>,
 ) -> anyhow::Result<String> {
@@ -303,7 +201,7 @@ pub(super) fn run_without_channels<'a>(
 }
 
 /// Returns each name in the output of `apt-cache policy NAME...`, with its part of that.
-pub(super) fn split_policies(policies: &str) -> Vec<(String, String)> {
+fn split_policies(policies: &str) -> Vec<(String, String)> {
     Vec::from_iter(policies.lines())
         .chunk_by(|_, next| next.starts_with(' '))
         .filter_map(|lines| Some((lines[0].strip_suffix(':')?.to_owned(), lines.join("\n"))))
@@ -389,38 +287,6 @@ fn list_archive_versions<'a>(policy: &'a str, index_table: &'a str) -> Vec<&'a s
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn binary_is_pinned_if_its_priority_excludes_the_archives_version() {
-        for (priority, candidate, archive_version, expected) in [
-            (100, 3, 3, false),
-            (100, 2, 1, false),
-            (1001, 2, 3, true),
-            (1001, 2, 1, true),
-        ] {
-            let policies = parse_installed_policies(&format!(
-                "tool:\n  Installed: 2\n  Candidate: {candidate}\n  Version table:
- *** 2 {priority}\n        100 /var/lib/dpkg/status
-     {archive_version} 500\n        500 http://mirror.invalid trixie/main amd64 Packages\n"
-            ));
-            assert_eq!(policies.pinned_names.contains("tool"), expected);
-            assert_eq!(
-                policies.unlisted_names.contains("tool"),
-                archive_version < 2
-            );
-        }
-    }
-
-    #[test]
-    fn later_version_in_a_suite_of_low_priority_is_no_pin() {
-        let policies = parse_installed_policies(
-            "tool:\n  Installed: 2\n  Candidate: 2\n  Version table:
-     3 1\n          1 http://mirror.invalid experimental/main amd64 Packages
- *** 2 100\n        100 /var/lib/dpkg/status
-     1 500\n        500 http://mirror.invalid trixie/main amd64 Packages\n",
-        );
-        assert!(policies.pinned_names.is_empty());
-    }
 
     #[test]
     fn shared_version_does_not_make_another_release_preferred() {

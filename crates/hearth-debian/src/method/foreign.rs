@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use anyhow::bail;
 use hearth_core::OutputRef;
 
+use crate::build_history::Build;
 use crate::control::{ARCHIVE_VERSION_KEY, Control};
-use crate::version::{BinaryHistory, Build, parse_version};
-use crate::version_order::Version;
+use crate::version::{is_lower, parse_version};
 
 /// The other architectures of each name.
 #[derive(Default)]
@@ -20,8 +20,6 @@ pub(crate) struct ForeignInstances(HashMap<String, BTreeMap<String, Instance>>);
 struct Instance {
     installed: Control,
     archive_stanza: Option<Control>,
-    /// The archive's version of the same binary for amd64.
-    native_archive_version: Option<Version>,
 }
 
 impl ForeignInstances {
@@ -34,20 +32,18 @@ impl ForeignInstances {
             Instance {
                 installed: control.clone(),
                 archive_stanza: None,
-                native_archive_version: None,
             },
         );
     }
 
-    /// Returns `NAME:ARCHITECTURE` and `NAME` of each instance.
+    /// Returns `NAME:ARCHITECTURE` of each instance.
     pub(super) fn list_names(&self) -> BTreeSet<String> {
         self.0
             .iter()
             .flat_map(|(name, instances)| {
                 instances
                     .keys()
-                    .map(move |each| format!("{name}:{each}"))
-                    .chain([name.clone()])
+                    .map(move |architecture| format!("{name}:{architecture}"))
             })
             .collect()
     }
@@ -56,9 +52,6 @@ impl ForeignInstances {
         for (name, instances) in &mut self.0 {
             for (architecture, instance) in instances {
                 instance.archive_stanza = stanzas.remove(&format!("{name}:{architecture}"));
-                instance.native_archive_version = stanzas
-                    .get(name)
-                    .and_then(|stanza| parse_version(stanza.get_value("Version")));
             }
         }
     }
@@ -88,61 +81,43 @@ impl ForeignInstances {
             .collect()
     }
 
-    /// Whether an instance of `name` is installed as `version`, which hides a later file of the
-    /// archive. See [`Control::adopt_versions`].
-    pub(crate) fn has_hidden_rebuild(&self, name: &str, version: &str) -> bool {
-        self.0
-            .get(name)
-            .into_iter()
-            .flat_map(BTreeMap::values)
-            .any(|instance| {
-                instance.archive_stanza.as_ref().is_some_and(|stanza| {
-                    let installed_version = instance.installed.get_value(ARCHIVE_VERSION_KEY);
-                    let archive_version = parse_version(stanza.get_value("Version"));
-                    instance.installed.get_value("Version") == version
-                        && !installed_version.is_empty()
-                        && parse_version(installed_version) < archive_version
-                        && archive_version < parse_version(version)
-                })
-            })
+    /// Whether the archive has a later file for an instance of `name`. See [`Control::adopt_versions`].
+    pub(crate) fn has_pending_rebuild(&self, name: &str) -> bool {
+        self.list_instances(name).any(
+            |Instance {
+                 installed,
+                 archive_stanza,
+             }| {
+                // Earlier methods recorded the archive's version only in `Provides`.
+                let installed_version = Some(installed.get_value(ARCHIVE_VERSION_KEY))
+                    .filter(|version| !version.is_empty())
+                    .or(installed.list_provided_versions().next())
+                    .unwrap_or(installed.get_value("Version"));
+                archive_stanza
+                    .as_ref()
+                    .is_some_and(|stanza| is_lower(installed_version, stanza.get_value("Version")))
+            },
+        )
     }
 
-    /// Returns the highest version of the archive's rebuilds that apt prefers to `build` only for another
-    /// architecture. Its candidates for `name` then differ, so it upgrades no instance.
-    fn find_higher_rebuild(&self, name: &str, build: &Build) -> Option<&str> {
-        let source_version = build.offer.as_ref()?.get_source_version();
-        let offered_version = parse_version(&build.apt_version);
-        self.0
-            .get(name)?
-            .values()
-            .filter(|instance| instance.native_archive_version < offered_version)
+    /// Returns the highest version above `native_version` of the archive's builds of `source_version` for
+    /// the instances of `name`. apt's candidates would then differ, so it would upgrade no instance.
+    pub(crate) fn find_higher_rebuild(
+        &self,
+        name: &str,
+        source_version: &str,
+        native_version: &str,
+    ) -> Option<&str> {
+        self.list_instances(name)
             .filter_map(|instance| instance.archive_stanza.as_ref())
             .filter(|stanza| stanza.get_source_version() == source_version)
             .map(|stanza| stanza.get_value("Version"))
             .max_by_key(|version| parse_version(version))
-            .filter(|version| parse_version(version) > offered_version)
+            .filter(|version| is_lower(native_version, version))
     }
 
-    /// Raises the offered `build` of `name` above [`Self::find_higher_rebuild`], unless it is below the
-    /// `installed` version. Otherwise it gets another revision if [`Self::has_hidden_rebuild`].
-    pub(crate) fn raise_above_rebuilds(
-        &self,
-        name: &str,
-        installed: Option<&Control>,
-        build: &mut Build,
-        history: &mut BinaryHistory,
-    ) {
-        let version = build.apt_version.clone();
-        let is_native_candidate = installed.is_some_and(|control| {
-            control.is_native()
-                && parse_version(control.get_value("Version")) <= parse_version(&version)
-        });
-        if is_native_candidate && let Some(rebuild_version) = self.find_higher_rebuild(name, build)
-        {
-            history.raise_build(build, rebuild_version);
-        } else if self.has_hidden_rebuild(name, &version) {
-            history.raise_build(build, &version);
-        }
+    fn list_instances(&self, name: &str) -> impl Iterator<Item = &Instance> {
+        self.0.get(name).into_iter().flat_map(BTreeMap::values)
     }
 
     /// Fails if `binary` has an instance that apt was not offered together with `build`.

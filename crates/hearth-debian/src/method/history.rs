@@ -8,7 +8,7 @@ use hearth_core::ChannelName;
 use hearth_io::fs::{ignore_not_found, write_durable};
 
 use super::privileges::get_state_directory;
-use crate::version::{Build, ChannelHistory};
+use crate::build_history::{Build, ChannelHistory};
 
 const DIRECTORY_NAME: &str = "builds-1";
 
@@ -59,7 +59,8 @@ impl HistoryFile {
 
     /// Returns the history with the builds of the network's other channels before its own. The machine
     /// may have installed those before a change of channel.
-    pub(super) fn merge_other_channels(mut self) -> anyhow::Result<ChannelHistory> {
+    pub(super) fn merge_other_channels(&self) -> anyhow::Result<ChannelHistory> {
+        let mut history = self.history.clone();
         let directory = self.path.with_file_name("");
         for entry in ignore_not_found(fs_err::read_dir(&directory))?
             .into_iter()
@@ -76,7 +77,7 @@ impl HistoryFile {
                 continue;
             };
             for (package, binaries) in Self::read_from_directory(&directory, &channel)?.history {
-                let own_binaries = self.history.entry(package).or_default();
+                let own_binaries = history.entry(package).or_default();
                 for (name, binary) in binaries {
                     own_binaries
                         .entry(name)
@@ -86,7 +87,7 @@ impl HistoryFile {
                 }
             }
         }
-        Ok(self.history)
+        Ok(history)
     }
 
     pub(super) fn write(&self) -> anyhow::Result<()> {
@@ -98,14 +99,19 @@ impl HistoryFile {
     }
 }
 
-/// Returns the date for the `Release` that apt requests as `lists/partial/NAME`: the current time, unless
-/// its copy `lists/NAME` has a later date. apt silently ignores a `Release` that is dated before that.
-pub(super) fn compute_release_date(destination: &Path) -> anyhow::Result<String> {
+/// Returns apt's copy `lists/NAME` of the `Release` that it requests as `lists/partial/NAME`, or an empty text.
+pub(super) fn read_previous_release(destination: &Path) -> anyhow::Result<String> {
     let path = destination
         .with_file_name("..")
         .join(destination.file_name().unwrap_or_default());
     let bytes = ignore_not_found(fs_err::read(path))?.unwrap_or_default();
-    let date = String::from_utf8_lossy(&bytes)
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
+}
+
+/// Returns the date for the `Release` at `destination`: the current time, unless apt's copy has a later
+/// date. apt silently ignores a `Release` that is dated before that.
+pub(super) fn compute_release_date(destination: &Path) -> anyhow::Result<String> {
+    let date = read_previous_release(destination)?
         .lines()
         .filter_map(|line| httpdate::parse_http_date(line.strip_prefix("Date: ")?).ok())
         .fold(SystemTime::now(), SystemTime::max);

@@ -16,11 +16,12 @@ use super::privileges::{drop_privileges, open_client};
 use super::setup::read_apt_option;
 use super::worker::{hash_file, list_release_warnings};
 use crate::ARCHITECTURE;
+use crate::build_history::{BinaryHistory, Build, ChannelHistory};
 use crate::control::Control;
 use crate::deb::read_built_sha256;
 use crate::installed::InstalledBinaries;
 use crate::release::{MAX_QUERY_PACKAGE_COUNT, find_blob_to_install};
-use crate::version::{ARCHIVE_REVISION, BinaryHistory, Build, ChannelHistory, split_revision};
+use crate::version::{ARCHIVE_REVISION, split_revision};
 
 struct CachedFile {
     path: PathBuf,
@@ -67,8 +68,9 @@ pub async fn check_apt_files(
     let installed = InstalledBinaries::read(read_apt_option("Dir::State::status/f")?.as_ref())?;
     let user = read_apt_option("APT::Sandbox::User")?;
     let client = open_client(home)?;
-    let history = HistoryFile::read(&client, channel)?.history;
-    let all_channels = HistoryFile::read(&client, channel)?.merge_other_channels()?;
+    let file = HistoryFile::read(&client, channel)?;
+    let all_channels = file.merge_other_channels()?;
+    let history = file.history;
     ensure!(
         !history.is_empty() || !has_revision,
         "the builds of the channel {channel} are not known: run `apt update`"

@@ -4,15 +4,18 @@
 //! process for each `HOME`, which drops its privileges before it reads from the network. For a file
 //! of the archive it runs apt, which does the same.
 
-mod archive_offers;
+mod archive_lists;
 mod archive_update;
 mod foreign;
 mod history;
 mod hook;
+mod index_entry;
+mod installed_builds;
 mod message;
 #[cfg(test)]
 mod model_tests;
-mod pins;
+mod offers;
+mod packages_file;
 mod privileges;
 mod setup;
 mod worker;
@@ -27,6 +30,7 @@ use anyhow::{Context, ensure};
 use hearth_core::ChannelName;
 
 use crate::foreign_deb::convert_foreign_deb;
+use crate::version::VersionLabel;
 use archive_update::{answer_cache_query, fetch_archive_binary};
 pub(crate) use foreign::ForeignInstances;
 pub use hook::check_apt_files;
@@ -127,7 +131,7 @@ fn serve_request(
                 .and_then(|text| text.split_once('='))
                 .with_context(|| format!("expected VERSION=VERSION.deb, got {versions}"))?;
             fetch_archive_binary(name, archive_version, path, user, |file, sha256| {
-                write_revised_file(file, sha256, version, path)
+                write_revised_file(file, sha256, &VersionLabel::parse(version), path)
             })?
         }
         ["foreign", name, archive_version, native_name] => {

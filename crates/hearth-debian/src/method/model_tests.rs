@@ -1,19 +1,22 @@
-//! Checks the invariants of [`super::archive_offers`] on seeded histories of a channel, an archive and a machine.
+//! Checks the invariants of [`super::offers`] on seeded histories of a channel, an archive and a machine.
 
 use std::collections::{BTreeMap, HashMap};
 
-use hearth_core::BlobRef;
+use hearth_core::{BlobId, BlobRef};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use super::archive_offers::{ArchiveOffers, must_omit_build};
+use super::archive_lists::ArchiveListing;
+use super::offers::OfferSelector;
+use crate::build_history::{ChannelHistory, Offer};
 use crate::channel::Binary;
 use crate::control::Control;
 use crate::dependents::mark_replacers;
 use crate::index::matches_version;
 use crate::installed::InstalledBinaries;
-use crate::siblings::{list_versioned_relations, raise_with_siblings, violates_relation};
-use crate::version::{ChannelHistory, Offer, parse_version};
+use crate::own_version::find_base_version;
+use crate::siblings::list_versioned_relations;
+use crate::version::{VersionLabel, is_lower, parse_version};
 
 /// The binaries of the source `demo`. `@` stands for its version.
 const DEMO_STANZAS: [&str; 3] = [
@@ -23,17 +26,23 @@ const DEMO_STANZAS: [&str; 3] = [
 ];
 /// The binary of another source in the channel. `LIB` stands for the version that it was built against.
 const APP_STANZA: &str = "Package: app\nDepends: lib (>= LIB)";
-/// The binaries that only the archive has.
-const OTHER_STANZAS: [&str; 3] = [
+/// The binaries that only the archive has. `LIB` stands for its version of `lib`.
+const OTHER_STANZAS: [&str; 4] = [
     "Package: successor\nReplaces: tool (<= 1-1)",
     "Package: extension\nBreaks: successor (<< @), successor (>> @)",
     "Package: theme\nConflicts: extension (>> @)",
+    "Package: viewer\nDepends: lib (= LIB)",
 ];
 
-/// The field `Fixes` counts the security updates that a file has.
-fn create_control(stanza: &str, version: &str, fix_count: u32) -> Control {
-    let text = format!("{stanza}\nVersion: @\nArchitecture: amd64\nFixes: {fix_count}");
+/// The field `Fixes` counts the security updates that a file has, and `Patch` identifies its patch.
+fn create_control(stanza: &str, version: &str, fix_count: u32, patch_id: u64) -> Control {
+    let text =
+        format!("{stanza}\nVersion: @\nArchitecture: amd64\nFixes: {fix_count}\nPatch: {patch_id}");
     Control::parse(&text.replace('@', version)).unwrap()
+}
+
+fn compute_blob_id(control: &Control) -> BlobId {
+    BlobRef::from_nar(control.to_string().as_bytes()).id
 }
 
 fn format_archive_version(fix_count: u32) -> String {
@@ -41,9 +50,42 @@ fn format_archive_version(fix_count: u32) -> String {
 }
 
 /// The source `demo` in a release.
+#[derive(Clone, Default)]
 struct Recipe {
     fix_count: u32,
-    patch_version: Option<String>,
+    /// 0 without a patch.
+    patch_id: u64,
+    /// The version that an earlier importer has let the patch set.
+    own_version: Option<String>,
+}
+
+impl Recipe {
+    /// Returns each build with its recipe's version.
+    fn list_builds(&self) -> Vec<(Control, String)> {
+        let archive_version = format_archive_version(self.fix_count);
+        let version = self.own_version.as_ref().unwrap_or(&archive_version);
+        let suffix = if self.patch_id > 0 {
+            "+patch.0123abcd"
+        } else {
+            ""
+        };
+        let mut builds = Vec::from(DEMO_STANZAS.map(|stanza| {
+            let control = create_control(stanza, version, self.fix_count, self.patch_id);
+            (control, format!("{archive_version}{suffix}"))
+        }));
+        let app = create_control(&APP_STANZA.replace("LIB", version), "5-1", 0, self.patch_id);
+        builds.push((app, "5-1".to_owned()));
+        builds
+    }
+}
+
+/// A file in one of apt's sources.
+#[derive(Clone)]
+struct Candidate {
+    /// What apt sees.
+    stanza: Control,
+    /// What dpkg records.
+    control: Control,
 }
 
 #[derive(Default)]
@@ -51,193 +93,305 @@ struct Model {
     archive_fix_count: u32,
     /// How often Debian has rebuilt the current version for i386 alone.
     i386_rebuild_count: u32,
-    /// How often the channel has changed the content of `tool` alone.
-    tool_rebuild_count: u32,
-    /// Whether `tool` accepts later versions of `lib`, and so is offered without it.
-    accepts_later_library: bool,
-    /// Whether `lib` is withheld while its installed i386 instance has no file of the recipe's version.
-    checks_foreign_instances: bool,
-    offers_app: bool,
     sequence: u64,
-    /// `None` once the channel has dropped the source.
+    /// `None` once the channel has dropped the sources.
     recipe: Option<Recipe>,
     history: ChannelHistory,
     /// By name, which ends with `:i386` for that architecture.
-    installed: BTreeMap<&'static str, Control>,
+    installed: BTreeMap<String, Control>,
+    /// How many stanzas the method has requested from `apt-cache`.
+    query_count: usize,
 }
 
 impl Model {
-    fn list_demo_stanzas(&self) -> [String; 3] {
-        let operator = if self.accepts_later_library {
-            "(>="
-        } else {
-            "(="
+    /// Returns a machine on which c4c34014 has installed `names`, with a patch that sets `own_version`.
+    fn with_own_version(names: &[&str], own_version: &str) -> Self {
+        let recipe = Recipe {
+            fix_count: 0,
+            patch_id: 1,
+            own_version: Some(own_version.to_owned()),
         };
-        DEMO_STANZAS.map(|stanza| stanza.replace("(=", operator))
+        let mut model = Self {
+            sequence: 1,
+            recipe: Some(recipe.clone()),
+            ..Self::default()
+        };
+        model.installed = model.list_archive_files();
+        let mut history = serde_json::json!({});
+        for (mut control, recipe_version) in recipe.list_builds() {
+            let name = control.get_value("Package").to_owned();
+            let apt_version = if name == "app" {
+                "5-1+~r1"
+            } else {
+                own_version
+            };
+            history[control.get_source_name()][&name] = serde_json::json!({"builds": [{
+                "blob_id": compute_blob_id(&control), "sequence": 1, "stanza": control.to_string(),
+                "built_version": control.get_value("Version"), "apt_version": apt_version,
+                "offer": {"sequence": 1, "recipe_version": recipe_version},
+            }]});
+            if name == "app" {
+                control = control.apply_label(&VersionLabel::parse(apt_version));
+            } else if name == "lib" {
+                model
+                    .installed
+                    .get_mut("lib:i386")
+                    .unwrap()
+                    .adopt_versions(&control);
+            }
+            model.installed.insert(name, control);
+        }
+        model.history = serde_json::from_value(history).unwrap();
+        model.installed.retain(|name, _| names.contains(&&**name));
+        model
     }
 
-    fn create_i386_file(&self, fix_count: u32) -> Control {
-        let source_version = format_archive_version(fix_count);
-        let version = format!("{source_version}+b{}", self.i386_rebuild_count).replace("+b0", "");
-        let mut file = create_control(DEMO_STANZAS[0], &version, fix_count);
-        file.set_value("Architecture", "i386".into());
-        file.set_value("Source", format!("demo ({source_version})"));
-        file.set_value("Rebuilds", self.i386_rebuild_count.to_string());
-        file
+    fn list_archive_files(&self) -> BTreeMap<String, Control> {
+        let fix_count = self.archive_fix_count;
+        let version = format_archive_version(fix_count);
+        let demo_files = DEMO_STANZAS.map(|stanza| create_control(stanza, &version, fix_count, 0));
+        let other_files = OTHER_STANZAS.map(|stanza| {
+            create_control(
+                &stanza.replace("LIB", &version),
+                &format!("1.{fix_count}"),
+                fix_count,
+                0,
+            )
+        });
+        let app = create_control(&APP_STANZA.replace("LIB", "1-1"), "5-1", 0, 0);
+        let i386_version = format!("{version}+b{}", self.i386_rebuild_count).replace("+b0", "");
+        let mut i386_file = create_control(DEMO_STANZAS[0], &i386_version, fix_count, 0);
+        i386_file.set_value("Architecture", "i386".into());
+        i386_file.set_value("Source", format!("demo ({version})"));
+        i386_file.set_value("Rebuilds", self.i386_rebuild_count.to_string());
+        demo_files
+            .into_iter()
+            .chain(other_files)
+            .chain([app, i386_file])
+            .map(|control| (format_name(&control), control))
+            .collect()
     }
 
     fn offer_builds(&mut self, installed: &InstalledBinaries) -> Vec<Binary> {
-        let Some(recipe) = &self.recipe else {
-            return Vec::new();
-        };
-        let instances = &installed.foreign_instances;
-        let installed = &installed.controls;
-        let archive_version = format_archive_version(recipe.fix_count);
-        let (version, suffix) = match &recipe.patch_version {
-            Some(version) => (version, "+patch.0123abcd"),
-            None => (&archive_version, ""),
-        };
-        let mut stanzas = Vec::from(self.list_demo_stanzas());
-        stanzas[1] += &format!("\nRebuilds: {}", self.tool_rebuild_count);
-        let withholds_library = self.checks_foreign_instances
-            && instances
-                .list_archive_stanzas("lib", &archive_version)
-                .is_err();
-        if withholds_library {
-            let tool = create_control(&stanzas[1], version, 0);
-            let is_compatible =
-                !violates_relation(&tool, "lib", installed["lib"].get_built_version());
-            stanzas.retain(|stanza| is_compatible && stanza != DEMO_STANZAS[0]);
-        }
-        let mut offer_build = |control: Control, recipe_version: String| {
-            let source = control.get_source_name();
-            let name = control.get_value("Package");
-            let id = BlobRef::from_nar(control.to_string().as_bytes()).id;
+        let mut binaries = Vec::new();
+        for (control, recipe_version) in self.recipe.iter().flat_map(Recipe::list_builds) {
+            let [source, name] = [control.get_source_name(), control.get_value("Package")];
+            let blob_id = compute_blob_id(&control);
             let package_history = self.history.entry(source.parse().unwrap()).or_default();
             let history = package_history.entry(name.parse().unwrap()).or_default();
-            history.record_build(
-                id,
-                self.sequence,
-                &control,
-                !recipe_version.contains("+patch"),
-            );
+            let base_version = find_base_version(&control, &recipe_version);
+            history.record_build(blob_id, self.sequence, &control, base_version);
             let offer = Offer {
                 sequence: self.sequence,
                 recipe_version,
                 foreign_architectures: Vec::new(),
             };
-            let mut build = history.offer_build(id, offer, installed.get(name)).unwrap();
-            instances.raise_above_rebuilds(name, installed.get(name), &mut build, history);
-            Binary {
+            binaries.push(Binary {
                 output: format!("{source}:{name}").parse().unwrap(),
                 refusal: None,
-                build: Some(build),
-            }
-        };
-        let mut binaries = Vec::from_iter(stanzas.iter().map(|stanza| {
-            let control = create_control(stanza, version, recipe.fix_count);
-            offer_build(control, format!("{archive_version}{suffix}"))
-        }));
-        let app = offer_build(
-            create_control(&APP_STANZA.replace("LIB", version), "5-1", 0),
-            "5-1".into(),
-        );
-        let package_history = self.history.entry("demo".parse().unwrap()).or_default();
-        raise_with_siblings(&mut binaries, package_history, installed);
-        binaries.extend((self.offers_app && !withholds_library).then_some(app));
-        mark_replacers(&mut binaries, &mut self.history, installed);
+                build: history.offer_build(name, blob_id, offer, installed),
+            });
+        }
+        mark_replacers(&mut binaries, &mut self.history, &installed.controls);
         binaries
     }
 
-    /// Returns the highest version of each binary after an `apt update`.
-    fn list_candidates(&mut self) -> BTreeMap<String, Control> {
+    /// Returns the highest version of each binary after an `apt update`, and the warnings.
+    fn list_candidates(&mut self) -> (BTreeMap<String, Candidate>, Vec<String>) {
         let status = self
             .installed
             .values()
             .map(|control| format!("{control}Status: install ok installed\n\n"));
         let mut installed = InstalledBinaries::parse(&String::from_iter(status));
-        let fix_count = self.archive_fix_count;
-        let i386_file = ("lib:i386".to_owned(), self.create_i386_file(fix_count));
-        let native_file = create_control(
-            DEMO_STANZAS[0],
-            &format_archive_version(fix_count),
-            fix_count,
-        );
+        let archive = self.list_archive_files();
         installed
             .foreign_instances
-            .set_archive_stanzas([i386_file, ("lib".to_owned(), native_file)].into());
+            .set_archive_stanzas(HashMap::from_iter(archive.clone()));
         let binaries = self.offer_builds(&installed);
-        let builds = BTreeMap::from_iter(
-            binaries
-                .iter()
-                .map(|each| (each.output.output.as_str(), each.build.as_ref().unwrap())),
-        );
-        let mut archive = [
-            self.list_demo_stanzas()
-                .map(|each| create_control(&each, &format_archive_version(fix_count), fix_count)),
-            OTHER_STANZAS.map(|each| create_control(each, &format!("1.{fix_count}"), fix_count)),
-        ]
-        .concat();
-        archive.push(create_control(
-            &APP_STANZA.replace("LIB", "1-1"),
-            "5-1",
-            fix_count,
-        ));
-        let offers = ArchiveOffers::new(&self.history, &installed, &builds);
-        let mut names = offers.list_names(&archive);
+        let summary = String::from_iter(archive.values().map(|control| format!("{control}\n")));
+        let selector = OfferSelector::new(&binaries, &installed, &self.history, &self.history);
+        let names = selector.list_archive_names(&ArchiveListing::parse(&summary));
+        self.query_count += names.len();
         let stanzas = HashMap::from_iter(
-            archive
-                .iter()
-                .filter_map(|each| Some((names.take(each.get_value("Package"))?, each.clone()))),
+            names
+                .into_iter()
+                .map(|name| (name.clone(), archive[&name].clone())),
         );
-        let revise = |mut control: Control, version: &str| {
-            if version != control.get_value("Version") {
-                control.replace_version(version);
-            }
-            control
-        };
-        let versions = offers.select_versions(&stanzas, &HashMap::new());
-        let from_channel = builds
-            .iter()
-            .filter(|(name, build)| {
-                versions.get(**name).is_none_or(|version| {
-                    !must_omit_build(&build.apt_version, &stanzas[**name], version)
-                })
-            })
-            .map(|(_, each)| revise(Control::parse(&each.stanza).unwrap(), &each.apt_version));
-        let from_archive = versions
-            .iter()
-            .map(|(name, version)| revise(stanzas[*name].clone(), version));
-        let mut files = Vec::new();
-        for control in from_channel.chain(from_archive).chain(archive.clone()) {
-            let name = control.get_value("Package").to_owned();
-            if name == "lib" {
-                let fix_count = control.get_value("Fixes").parse().unwrap();
-                let mut instance = self.create_i386_file(fix_count);
-                instance.adopt_versions(&control);
-                files.push(("lib:i386".to_owned(), instance));
-            }
-            files.push((name, control));
+        let offers = selector.select_offers(&stanzas).unwrap();
+        let mut files = Vec::from_iter(archive.values().map(|control| (control.clone(), None)));
+        for entry in offers.builds.values().chain(offers.archive_files.values()) {
+            files.extend(
+                entry
+                    .list_controls()
+                    .into_iter()
+                    .map(|control| (control, entry.alias.clone())),
+            );
         }
         files.extend(
             self.installed
-                .iter()
-                .map(|(name, each)| (name.to_string(), each.clone())),
+                .values()
+                .map(|control| (control.clone(), None)),
         );
-        files.sort_by_key(|(_, control)| parse_version(control.get_value("Version")));
-        BTreeMap::from_iter(files)
+        let mut candidates = Vec::from_iter(files.into_iter().map(|(control, alias)| {
+            let mut stanza = control.clone();
+            alias.inspect(|alias| stanza.apply_alias(alias));
+            (format_name(&control), Candidate { stanza, control })
+        }));
+        candidates
+            .sort_by_key(|(_, candidate)| parse_version(candidate.stanza.get_value("Version")));
+        (BTreeMap::from_iter(candidates), offers.warnings)
+    }
+
+    /// Installs the candidates of `names`, and checks that neither apt nor dpkg would remove one.
+    fn upgrade_binaries(&mut self, names: &[&str], context: &str) -> Vec<String> {
+        let (mut candidates, warnings) = self.list_candidates();
+        candidates.retain(|name, _| names.contains(&&**name));
+        let stanzas = candidates
+            .iter()
+            .map(|(name, candidate)| (name.clone(), candidate.stanza.clone()));
+        assert_installable(&stanzas.collect(), context);
+        self.installed = BTreeMap::from_iter(
+            candidates
+                .into_iter()
+                .map(|(name, candidate)| (name, candidate.control)),
+        );
+        assert_installable(&self.installed, context);
+        warnings
+    }
+
+    /// Has the channel or Debian make one change.
+    fn apply_random_change(&mut self, random: &mut StdRng, has_earlier_importer: bool) {
+        self.sequence += 1;
+        let mut recipe = Recipe {
+            fix_count: self.archive_fix_count,
+            patch_id: self.sequence,
+            own_version: None,
+        };
+        match random.random_range(0..10) {
+            0 => self.recipe = None,
+            1 => {
+                recipe.patch_id = 0;
+                self.recipe = Some(recipe);
+            }
+            2..5 => {
+                recipe.own_version =
+                    has_earlier_importer.then(|| select_own_version(random, recipe.fix_count));
+                self.recipe = Some(recipe);
+            }
+            5 | 6 => self.i386_rebuild_count += 1,
+            7 | 8 => {
+                self.archive_fix_count += 1;
+                self.i386_rebuild_count = 0;
+            }
+            _ => {}
+        }
+    }
+
+    /// Upgrades `names`, and checks that they then have every change.
+    fn check_upgrade(&mut self, names: &[&str], context: &str) {
+        let previous_library = self.installed.get("lib").cloned();
+        self.upgrade_binaries(names, context);
+        let format_installed = |model: &Self| {
+            String::from_iter(
+                model
+                    .installed
+                    .values()
+                    .map(|control| format!("\n{control}")),
+            )
+        };
+        let status = format_installed(self);
+        let context = &format!("{context}\n{status}");
+        let current_recipe = self
+            .recipe
+            .as_ref()
+            .filter(|recipe| recipe.fix_count == self.archive_fix_count);
+        for (name, control) in self.installed.iter().filter(|(name, _)| *name != "app") {
+            assert_eq!(
+                control.get_value("Fixes"),
+                self.archive_fix_count.to_string(),
+                "{context}"
+            );
+            if let Some(recipe) = current_recipe
+                && ["lib", "tool", "plugin"].contains(&&**name)
+            {
+                assert_eq!(
+                    control.get_value("Patch"),
+                    recipe.patch_id.to_string(),
+                    "{context}"
+                );
+            }
+        }
+        if let Some(library) = self.installed.get("lib") {
+            let version = library.get_value("Version");
+            let next_update = format_archive_version(self.archive_fix_count + 1);
+            let is_unchanged =
+                previous_library.is_some_and(|old| old.get_value("Version") == version);
+            assert!(
+                is_lower(version, &next_update) || is_unchanged && self.recipe.is_none(),
+                "{context}"
+            );
+            let instance = self.installed.get("lib:i386");
+            assert!(
+                instance.is_none_or(|instance| instance.get_value("Version") == version),
+                "{context}"
+            );
+        }
+        if let Some(instance) = self.installed.get("lib:i386") {
+            assert_eq!(
+                instance.get_value("Rebuilds"),
+                self.i386_rebuild_count.to_string(),
+                "{context}"
+            );
+        }
+        self.upgrade_binaries(names, context);
+        assert!(
+            format_installed(self) == status,
+            "{context}\nis replaced with{}",
+            format_installed(self)
+        );
     }
 }
 
-fn assert_installable(candidates: &BTreeMap<String, Control>, context: &str) {
-    for control in candidates.values() {
+fn format_name(control: &Control) -> String {
+    let suffix = if control.is_native() { "" } else { ":i386" };
+    format!("{}{suffix}", control.get_value("Package"))
+}
+
+/// Returns a version that a patch could set above the archive's of `fix_count`.
+fn select_own_version(random: &mut StdRng, fix_count: u32) -> String {
+    let archive_version = format_archive_version(fix_count);
+    match random.random_range(0..3) {
+        0 => format!("{archive_version}+local1"),
+        1 => format!("1:{archive_version}"),
+        _ => "1-1.1".to_owned(),
+    }
+}
+
+fn select_names(random: &mut StdRng) -> Vec<&'static str> {
+    let mut names = vec![
+        "tool",
+        "plugin",
+        "app",
+        "lib:i386",
+        "successor",
+        "extension",
+        "theme",
+    ];
+    names.retain(|_| random.random_bool(0.6));
+    names.push("lib");
+    names
+}
+
+fn assert_installable(controls: &BTreeMap<String, Control>, context: &str) {
+    for control in controls.values() {
         for (relation, is_required) in list_versioned_relations(control) {
-            let Some(other) = candidates.get(&relation.name) else {
+            let Some(other) = controls.get(&relation.name) else {
                 assert!(!is_required, "{context}\n{control}");
                 continue;
             };
-            let is_match = [other.get_value("Version"), other.get_built_version()]
-                .iter()
+            let is_match = other
+                .list_provided_versions()
+                .chain([other.get_value("Version")])
                 .any(|version| matches_version(&relation, parse_version(version).as_ref()));
             assert_eq!(is_match, is_required, "{context}\n{control}\n{other}");
         }
@@ -245,185 +399,128 @@ fn assert_installable(candidates: &BTreeMap<String, Control>, context: &str) {
 }
 
 #[test]
-fn full_upgrade_installs_every_security_update_and_removes_nothing() {
-    for seed in 0..200 {
+fn one_full_upgrade_installs_every_change_and_removes_nothing() {
+    for seed in 0..100 {
         let mut random = StdRng::seed_from_u64(seed);
-        let mut model = Model::default();
-        for step in 0..12 {
-            let fix_count = model.archive_fix_count;
-            let create_recipe = |patch_version| {
-                Some(Recipe {
-                    fix_count,
-                    patch_version,
-                })
-            };
-            model.sequence += 1;
-            match random.random_range(0..7) {
-                0 => model.recipe = None,
-                1 => model.recipe = create_recipe(None),
-                2 => {
-                    model.recipe =
-                        create_recipe(Some(format_archive_version(fix_count) + "+local1"))
-                }
-                3 => model.recipe = create_recipe(Some("2-1".into())),
-                4 | 5 => model.archive_fix_count += 1,
-                _ => {}
-            }
-            let candidates = model.list_candidates();
-            let context = format!("seed {seed}, step {step}");
-            let archive_version = format_archive_version(model.archive_fix_count);
-            let has_dropped_patch = model.recipe.is_none()
-                && ["lib", "tool", "plugin"]
-                    .iter()
-                    .any(|name| candidates[*name].get_built_version() != archive_version);
-            let mut selected = candidates.clone();
-            selected.retain(|name, _| !has_dropped_patch || model.installed.contains_key(&**name));
-            assert_installable(&selected, &context);
-            let instances = ["lib", "lib:i386"];
-            let [native, foreign] = instances.map(|name| candidates[name].get_value("Version"));
-            let has_both = instances
-                .iter()
-                .all(|name| model.installed.contains_key(name));
-            assert!(
-                native == foreign || !has_both,
-                "{context}: {native} {foreign}"
-            );
-            let has_later_upstream = model
-                .recipe
-                .as_ref()
-                .is_some_and(|recipe| recipe.patch_version.as_deref() == Some("2-1"));
-            for (name, control) in candidates.iter().filter(|_| !has_later_upstream) {
-                // The method offers the i386 file only while that instance is installed.
-                if name == "lib:i386" && !model.installed.contains_key("lib:i386") {
-                    continue;
-                }
-                let expected = model.archive_fix_count.to_string();
-                assert_eq!(control.get_value("Fixes"), expected, "{context}\n{control}");
-            }
-            if random.random_bool(0.7) {
-                for name in [
-                    "lib",
-                    "lib:i386",
-                    "tool",
-                    "plugin",
-                    "successor",
-                    "extension",
-                    "theme",
-                ] {
-                    let is_installable = match name {
-                        _ if has_dropped_patch => false,
-                        "tool" => model.installed.contains_key("lib"),
-                        "lib" | "lib:i386" => native == foreign,
-                        _ => true,
-                    };
-                    if model.installed.contains_key(name)
-                        || is_installable && random.random_bool(0.2)
-                    {
-                        model.installed.insert(name, candidates[name].clone());
-                    }
-                }
+        let mut model = Model {
+            sequence: 1,
+            recipe: Some(Recipe::default()),
+            ..Model::default()
+        };
+        let names = [select_names(&mut random), vec!["viewer"]].concat();
+        model.installed = model.list_archive_files();
+        model.installed.retain(|name, _| names.contains(&&**name));
+        model.list_candidates();
+        for step in 0..16 {
+            model.apply_random_change(&mut random, false);
+            model.list_candidates();
+            if random.random_bool(0.6) {
+                model.check_upgrade(&names, &format!("seed {seed}, step {step}"));
             }
         }
     }
 }
 
-/// Every binary is installed for each of its architectures, or else for amd64 alone.
 #[test]
-fn one_full_upgrade_installs_compatible_files_and_every_i386_rebuild() {
-    for seed in 0..100 {
+fn machine_with_a_patchs_own_version_follows_every_change_and_removes_nothing() {
+    for seed in 0..150 {
         let mut random = StdRng::seed_from_u64(seed);
-        let mut model = Model {
-            accepts_later_library: random.random_bool(0.5),
-            checks_foreign_instances: true,
-            offers_app: true,
-            ..Model::default()
-        };
-        let names = &["lib", "tool", "plugin", "app", "lib:i386"][..random.random_range(4..6)];
-        let upgrade_binaries = |model: &mut Model| {
-            let candidates = model.list_candidates();
-            model.installed =
-                BTreeMap::from_iter(names.iter().map(|name| (*name, candidates[*name].clone())));
-            Vec::from_iter(model.installed.values().map(Control::to_string))
-        };
-        upgrade_binaries(&mut model);
-        for step in 0..16 {
-            let fix_count = model.archive_fix_count;
-            let patch_versions = [
-                None,
-                Some(format_archive_version(fix_count) + "+local1"),
-                Some(format_archive_version(fix_count + 1)),
-                Some("2-1".into()),
-                Some("2-2".into()),
-                Some(format!("1:{}", format_archive_version(fix_count))),
-            ];
-            model.sequence += 1;
-            match random.random_range(0..12) {
-                index @ 0..6 => {
-                    model.recipe = Some(Recipe {
-                        fix_count,
-                        patch_version: patch_versions[index].clone(),
-                    })
-                }
-                9 => model.recipe = None,
-                6 => model.tool_rebuild_count += 1,
-                7 | 8 => model.i386_rebuild_count += 1,
-                _ => (model.archive_fix_count, model.i386_rebuild_count) = (fix_count + 1, 0),
-            }
+        let names = select_names(&mut random);
+        let mut model = Model::with_own_version(&names, &select_own_version(&mut random, 0));
+        let last_old_step = random.random_range(0..5);
+        for step in 0..10 {
+            model.apply_random_change(&mut random, step < last_old_step);
             model.list_candidates();
-            if random.random_bool(0.4) {
-                continue;
+            if random.random_bool(0.5) {
+                model.check_upgrade(&names, &format!("seed {seed}, step {step}"));
             }
-            let stanzas = upgrade_binaries(&mut model);
-            let context = format!("seed {seed}, step {step}\n{}", stanzas.join("\n"));
-            let installed = &model.installed;
-            let files = installed
-                .iter()
-                .map(|(name, each)| (name.to_string(), each.clone()));
-            assert_installable(&files.collect(), &context);
-            let library = &installed["lib"];
-            for name in ["tool", "app"] {
-                let version = library.get_built_version();
-                assert!(
-                    !violates_relation(&installed[name], "lib", version),
-                    "{context}"
-                );
-            }
-            if !library.get_built_version().starts_with('2') {
-                let expected = model.archive_fix_count.to_string();
-                assert_eq!(library.get_value("Fixes"), expected, "{context}");
-            }
-            if let Some(instance) = installed.get("lib:i386") {
-                let file = model.create_i386_file(model.archive_fix_count);
-                let [version, native_version, archive_version] =
-                    [instance, library, &file].map(|each| parse_version(each.get_value("Version")));
-                assert!(version == native_version, "{context}");
-                let is_current = instance.get_value("Rebuilds") == file.get_value("Rebuilds");
-                assert!(is_current || version < archive_version, "{context}");
-                // apt keeps an offered build back if its candidate for i386 is the archive's file.
-                let is_offered = model
-                    .recipe
-                    .as_ref()
-                    .is_some_and(|recipe| recipe.fix_count == model.archive_fix_count);
-                assert!(!is_offered || version >= archive_version, "{context}");
-            }
-            // dpkg's status does not distinguish the archive's file from a patch with its version.
-            let mut builds = model
-                .history
-                .values()
-                .flatten()
-                .flat_map(|(_, each)| &each.builds);
-            let archive_version = format_archive_version(model.archive_fix_count);
-            let stanzas = if builds.any(|build| build.has_version(&archive_version)) {
-                upgrade_binaries(&mut model)
-            } else {
-                stanzas
-            };
-            let next_stanzas = upgrade_binaries(&mut model);
-            assert!(
-                next_stanzas == stanzas,
-                "{context}\nis replaced with\n{}",
-                next_stanzas.join("\n")
-            );
         }
     }
+}
+
+#[test]
+fn patch_with_its_own_version_satisfies_an_exact_dependent_from_the_archive() {
+    let mut model = Model::with_own_version(&["lib", "tool"], "1-1+local1");
+    model.upgrade_binaries(&["lib", "tool", "viewer"], "");
+    let library = &model.installed["lib"];
+    assert_eq!(
+        ["Version", "Patch"].map(|key| library.get_value(key)),
+        ["1-1+~r1", "1"]
+    );
+}
+
+#[test]
+fn later_upstream_release_stays_while_it_is_offered_or_required() {
+    for (names, is_offered, expected_version, expected_warning) in [
+        (&["lib", "tool"][..], true, "2-0+~r1", ""),
+        (
+            &["lib", "tool"],
+            false,
+            "1-1+deb13u1+~r0",
+            "replaces the patched lib",
+        ),
+        (
+            &["lib", "app"],
+            false,
+            "2-1",
+            "since app requires lib (>= 2-1)",
+        ),
+    ] {
+        let mut model = Model::with_own_version(names, "2-1");
+        model.recipe.take_if(|_| !is_offered);
+        model.archive_fix_count = 1;
+        let warnings = model.upgrade_binaries(names, "").concat();
+        assert_eq!(
+            model.installed["lib"].get_value("Version"),
+            expected_version
+        );
+        assert!(warnings.contains(expected_warning), "{warnings}");
+    }
+}
+
+#[test]
+fn revision_hides_no_update_and_defeats_no_replaces() {
+    let mut model = Model {
+        sequence: 1,
+        recipe: Some(Recipe::default()),
+        ..Model::default()
+    };
+    model.upgrade_binaries(&["lib", "tool", "successor"], "");
+    assert_eq!(
+        model.installed["successor"].get_value("Replaces"),
+        "tool (<= 1-1), tool"
+    );
+
+    let installed = InstalledBinaries::parse(&format!(
+        "{}Status: install ok installed",
+        model.installed["lib"]
+    ));
+    let binaries = model.offer_builds(&installed);
+    let selector = OfferSelector::new(&binaries, &installed, &model.history, &model.history);
+    let update = create_control(DEMO_STANZAS[0], "1-1a", 1, 0);
+    let names = selector.list_archive_names(&ArchiveListing::parse(&update.to_string()));
+    let archive = HashMap::from_iter(names.into_iter().map(|name| (name, update.clone())));
+    let offers = selector.select_offers(&archive).unwrap();
+    assert!(!offers.builds.contains_key("lib"));
+    assert_eq!(
+        offers.archive_files["lib"].get_listed_version(),
+        "1-1+~r1+~really1.1a+~r0"
+    );
+}
+
+#[test]
+fn current_patch_needs_no_query_of_apts_policy() {
+    let recipe = Recipe {
+        fix_count: 1,
+        patch_id: 1,
+        own_version: None,
+    };
+    let mut model = Model {
+        archive_fix_count: 1,
+        sequence: 1,
+        recipe: Some(recipe),
+        ..Model::default()
+    };
+    model.check_upgrade(&["lib", "app", "viewer"], "");
+    assert_eq!(model.query_count, 0);
 }

@@ -3,19 +3,16 @@
 //! | File in `HOME/CHANNEL` | Content |
 //! |---|---|
 //! | `Release`, `Packages` | the newest installable build of each binary |
-//! | `SEQUENCE_SOURCE_BINARY.deb` | that output, if the policy accepts it at the time of the request |
-//! | `SEQUENCE_SOURCE_BINARY=VERSION.deb` | the same, with that version in its control file |
-//! | `archive_BINARY_ARCHIVE-VERSION=VERSION.deb` | an update from the archive, with `VERSION` in its control file; the parent process serves it |
+//! | `SEQUENCE_SOURCE_BINARY=LABEL.deb` | that output with a [`VersionLabel`], if the policy accepts it at the time of the request |
+//! | `archive_BINARY_ARCHIVE-VERSION=LABEL.deb` | a file from the archive with that label; the parent process serves it |
 //! | `foreign_BINARY:ARCHITECTURE_ARCHIVE-VERSION_FILE` | a file from the archive that dpkg accepts beside `FILE`; the parent process serves it |
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::io::{BufRead, BufReader, BufWriter, Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, anyhow, bail};
-use hearth_client::{
-    Client, ClientError, format_old_format_warning, format_recency_warning, get_unix_seconds,
-};
+use hearth_client::{Client, ClientError, format_old_format_warning, format_recency_warning};
 use hearth_core::{ChannelName, OutputRef};
 use hearth_io::fs::ignore_not_found;
 use hearth_transfer::Fetcher;
@@ -23,26 +20,18 @@ use hearth_verify::{Query, VerifiedGraph};
 use sha2::{Digest, Sha256};
 
 use super::Uri;
-use super::archive_offers::{ArchiveOffers, must_omit_build};
-use super::archive_update::{
-    fetch_archive_stanzas, fetch_bounded_relations, fetch_excluded_names, fetch_installed_policies,
-    fetch_stanzas_and_providers,
-};
-use super::history::{HistoryFile, compute_release_date};
+use super::history::{HistoryFile, compute_release_date, read_previous_release};
 use super::message::Message;
+use super::packages_file::PackagesGenerator;
 use super::privileges::{drop_privileges, open_client};
 use crate::ARCHITECTURE;
 use crate::archive::compute_sha256;
-use crate::channel::{Binary, ChannelIndex};
-use crate::control::Control;
-use crate::deb::{compute_revised_size, replace_deb_version};
+use crate::deb::replace_deb_version;
 use crate::extract::fetch_output_file;
 use crate::installed::InstalledBinaries;
-use crate::installed_patches::search_installed_patches;
 use crate::release::find_blob_to_install;
-use crate::version::{ChannelHistory, Offer};
+use crate::version::VersionLabel;
 
-const MAX_REFUSAL_WARNING_COUNT: usize = 10;
 /// apt's default for `Acquire::Retries`.
 const DEFAULT_RETRY_COUNT: u32 = 3;
 
@@ -147,7 +136,7 @@ impl<R: BufRead, W: Write> Worker<R, W> {
             ("Release", _) | ("Packages", None) => {
                 Message::with_text("102 Status", uri, &format!("Verifying channel {channel}"))
                     .write(&mut self.output)?;
-                let result = self.fetch_packages_file(client, &channel).await;
+                let result = self.fetch_packages_file(client, &channel, path).await;
                 let copy = result
                     .as_ref()
                     .cloned()
@@ -178,161 +167,26 @@ impl<R: BufRead, W: Write> Worker<R, W> {
         .write(&mut self.output)
     }
 
-    /// The history is on stable storage before apt sees a version that it assigned.
+    /// `destination` is the path of the requested file.
     async fn fetch_packages_file(
         &mut self,
         client: &Client,
         channel: &ChannelName,
+        destination: &Path,
     ) -> anyhow::Result<String> {
-        let mut file = HistoryFile::read(client, channel)?;
-        let names = self.installed.foreign_instances.list_names();
-        let stanzas = self.query_archive(|send| fetch_archive_stanzas(&names, send));
-        self.installed
-            .foreign_instances
-            .set_archive_stanzas(stanzas);
-        let names = Vec::from_iter(self.installed.controls.keys().cloned().chain(names));
-        let policies = self.query_archive(|send| fetch_installed_policies(&names, send));
-        self.installed.pinned_names.extend(policies.pinned_names);
-        let mut index = self.fetch_index(client, channel, &mut file.history).await?;
-        let unlisted = policies
-            .unlisted_names
-            .iter()
-            .filter_map(|name| self.installed.controls.get(name));
-        let result =
-            search_installed_patches(client, &index.head, unlisted, &mut file.history).await;
-        if self.warn_on_error(result) {
-            index = self.fetch_index(client, channel, &mut file.history).await?;
-        }
-        file.write()?;
-        self.warnings.extend(list_warnings(&index));
-        let mut packages = String::new();
-        let mut builds = BTreeMap::new();
-        let mut build_stanzas = Vec::new();
-        for Binary { output, build, .. } in &index.binaries {
-            let OutputRef { package, output } = output;
-            if let Some(build) = build {
-                let stem = format!("{}_{package}_{output}", build.sequence);
-                let version = build.offer.as_ref().map_or("", Offer::get_source_version);
-                let instances = self
-                    .installed
-                    .foreign_instances
-                    .list_archive_stanzas(output.as_str(), version)
-                    .map_err(anyhow::Error::msg)?;
-                let text = format_stanzas(
-                    channel,
-                    Control::parse(&build.stanza)?,
-                    stem,
-                    &build.apt_version,
-                    &instances,
-                )?;
-                build_stanzas.push((output.as_str(), &build.apt_version, text));
-                builds.insert(output.as_str(), build);
-            }
-        }
-        let history = file.merge_other_channels()?;
-        let relations = self.query_archive(|send| fetch_bounded_relations(send));
-        let names = ArchiveOffers::new(&history, &self.installed, &builds).list_names(&relations);
-        let mut archive = self.query_archive(|send| fetch_archive_stanzas(&names, send));
-        archive.extend(index.replacements.clone());
-        let offers = ArchiveOffers::new(&history, &self.installed, &builds);
-        for (name, version) in offers.select_versions(&archive, &index.replacements) {
-            let control = &archive[name];
-            let archive_version = control.get_value("Version");
-            match self
-                .installed
-                .foreign_instances
-                .list_archive_stanzas(name, control.get_source_version())
-            {
-                Ok(instances) => {
-                    build_stanzas.retain(|(other, build_version, _)| {
-                        *other != name || !must_omit_build(build_version, control, &version)
-                    });
-                    let stem = format!("archive_{name}_{archive_version}");
-                    packages +=
-                        &format_stanzas(channel, control.clone(), stem, &version, &instances)?;
-                    self.warnings.extend(offers.format_warning(name, control));
-                }
-                Err(cause) => self.warnings.push(format!(
-                    "not offered: the archive's {name} {archive_version} {cause}"
-                )),
-            }
-        }
-        Ok(String::from_iter(build_stanzas.into_iter().map(|(.., text)| text)) + &packages)
-    }
-
-    /// Selects the builds again if apt's preferences exclude one of them.
-    async fn fetch_index(
-        &mut self,
-        client: &Client,
-        channel: &ChannelName,
-        history: &mut ChannelHistory,
-    ) -> anyhow::Result<ChannelIndex> {
-        let previous_history = history.clone();
-        let index = self.select_builds(client, channel, history).await?;
-        let mut offers = String::new();
-        let mut has_upgrade = false;
-        for Binary { output, build, .. } in &index.binaries {
-            if let Some(build) = build {
-                offers += &format!("{}={} ", output.output, build.apt_version);
-                has_upgrade |= self
-                    .installed
-                    .controls
-                    .get(output.output.as_str())
-                    .is_some_and(|old| old.get_value("Version") != build.apt_version);
-            }
-        }
-        if has_upgrade {
-            let names = self.query_archive(|send| fetch_excluded_names(&offers, send));
-            if !names.is_empty() {
-                self.installed.excluded_names = names;
-                *history = previous_history;
-                let result = self.select_builds(client, channel, history).await;
-                self.installed.excluded_names.clear();
-                return result;
-            }
-        }
-        Ok(index)
-    }
-
-    async fn select_builds(
-        &mut self,
-        client: &Client,
-        channel: &ChannelName,
-        history: &mut ChannelHistory,
-    ) -> anyhow::Result<ChannelIndex> {
-        let installed = std::mem::take(&mut self.installed);
-        let result = ChannelIndex::fetch_with_history(
+        let mut generator = PackagesGenerator {
             client,
-            channel.clone(),
-            None,
-            &installed,
-            Some(history),
-            |names| self.query_archive(|send| fetch_stanzas_and_providers(names, send)),
-        )
-        .await;
-        self.installed = installed;
-        result
-    }
-
-    fn query_archive<T: Default>(
-        &mut self,
-        fetch: impl FnOnce(&mut dyn FnMut(Message) -> anyhow::Result<Message>) -> anyhow::Result<T>,
-    ) -> T {
-        let mut send_query = |query: Message| {
-            query.write(&mut self.output)?;
-            Message::read(&mut self.input)?.context("the method's parent process has exited")
+            channel,
+            installed: &mut self.installed,
+            warnings: &mut self.warnings,
+            send_query: &mut |query: Message| {
+                query.write(&mut self.output)?;
+                Message::read(&mut self.input)?.context("the method's parent process has exited")
+            },
         };
-        let result = fetch(&mut send_query);
-        self.warn_on_error(result)
-    }
-
-    fn warn_on_error<T: Default>(&mut self, result: anyhow::Result<T>) -> T {
-        result.unwrap_or_else(|error| {
-            self.warnings.push(format!(
-                "a version may hide an update from the archive: {error:#}"
-            ));
-            T::default()
-        })
+        generator
+            .generate_text(&read_previous_release(destination)?)
+            .await
     }
 
     /// Returns the SHA-256 of the file as it was built, because the index cannot know any other.
@@ -394,7 +248,7 @@ impl<R: BufRead, W: Write> Worker<R, W> {
         .await?;
         let sha256 = hash_file(path)?;
         if let Some(version) = version {
-            write_revised_file(path, &sha256, version, path)
+            write_revised_file(path, &sha256, &VersionLabel::parse(version), path)
                 .with_context(|| format!("cannot give {output} the version {version}"))?;
         }
         Ok(sha256)
@@ -405,7 +259,7 @@ impl<R: BufRead, W: Write> Worker<R, W> {
 pub(super) fn write_revised_file(
     built_path: &Path,
     built_sha256: &str,
-    version: &str,
+    label: &VersionLabel,
     path: &Path,
 ) -> anyhow::Result<()> {
     let built_file = fs_err::File::open(built_path)?;
@@ -413,7 +267,7 @@ pub(super) fn write_revised_file(
     replace_deb_version(
         BufReader::new(built_file),
         (size, built_sha256),
-        version,
+        label,
         BufWriter::new(create_destination(path)?),
     )
 }
@@ -434,65 +288,6 @@ pub(super) fn list_release_warnings(graph: &VerifiedGraph) -> impl Iterator<Item
     format_recency_warning(graph)
         .into_iter()
         .chain(old_format_warning)
-}
-
-fn list_warnings(index: &ChannelIndex) -> Vec<String> {
-    let describe_refusal = |binary: &Binary| {
-        let refusal = binary.refusal.as_ref()?;
-        Some(match &binary.build {
-            Some(build) => format!("offered from release {}: {refusal}", build.sequence),
-            None => format!("not offered: {refusal}"),
-        })
-    };
-    let mut warnings = Vec::from_iter(BTreeSet::from_iter(
-        index.binaries.iter().filter_map(describe_refusal),
-    ));
-    if let Some(omitted_count @ 1..) = warnings.len().checked_sub(MAX_REFUSAL_WARNING_COUNT) {
-        warnings.truncate(MAX_REFUSAL_WARNING_COUNT);
-        warnings.push(format!(
-            "and {omitted_count} more refusals; see `hearth status`"
-        ));
-    }
-    warnings.extend(list_release_warnings(&index.head));
-    if index.head.is_stale(get_unix_seconds()) {
-        warnings.push(format!(
-            "release {} has expired",
-            index.head.release.sequence
-        ));
-    }
-    warnings
-}
-
-/// `stem` is the file's name, without the version and the extension. `instances` are the archive's
-/// stanzas of its other architectures.
-fn format_stanzas(
-    channel: &ChannelName,
-    mut control: Control,
-    mut stem: String,
-    apt_version: &str,
-    instances: &[&Control],
-) -> anyhow::Result<String> {
-    if apt_version != control.get_value("Version") {
-        control.replace_version(apt_version);
-        control.set_value(
-            "Size",
-            compute_revised_size(control.get_value("Size").parse()?).to_string(),
-        );
-        stem += &format!("={apt_version}");
-    }
-    let mut text = format!("{control}Filename: {channel}/{stem}.deb\n\n");
-    for &instance in instances {
-        let [name, architecture, version, size] =
-            ["Package", "Architecture", "Version", "Size"].map(|key| instance.get_value(key));
-        let size = size.parse::<u64>()? + control.get_value("Size").parse::<u64>()?;
-        let mut instance = instance.clone();
-        instance.adopt_versions(&control);
-        instance.set_value("Size", compute_revised_size(size).to_string());
-        text += &format!(
-            "{instance}Filename: {channel}/foreign_{name}:{architecture}_{version}_{stem}.deb\n\n"
-        );
-    }
-    Ok(text)
 }
 
 fn format_release(channel: &ChannelName, date: &str, packages: &str) -> String {
