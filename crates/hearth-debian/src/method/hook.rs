@@ -13,7 +13,7 @@ use hearth_verify::Query;
 
 use super::history::HistoryFile;
 use super::privileges::{drop_privileges, open_client};
-use super::setup::read_apt_option;
+use super::setup::{read_apt_configuration, read_apt_option};
 use super::worker::{hash_file, list_release_warnings};
 use crate::ARCHITECTURE;
 use crate::build_history::{BinaryHistory, Build, ChannelHistory};
@@ -67,7 +67,7 @@ pub async fn check_apt_files(
     }
     let installed = InstalledBinaries::read(read_apt_option("Dir::State::status/f")?.as_ref())?;
     let user = read_apt_option("APT::Sandbox::User")?;
-    let client = open_client(home)?;
+    let client = open_client(home, &read_apt_configuration()?)?;
     let file = HistoryFile::read(&client, channel)?;
     let all_channels = file.merge_other_channels()?;
     let history = file.history;

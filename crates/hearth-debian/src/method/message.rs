@@ -81,12 +81,30 @@ impl Message {
             .with_context(|| format!("apt's request lacks the field {key}"))
     }
 
-    /// Returns an option of `601 Configuration`.
-    pub(super) fn find_option(&self, name: &str) -> Option<&str> {
+    /// Returns the name and the value of each option of `601 Configuration`, both percent-encoded.
+    fn list_options(&self) -> impl Iterator<Item = (&str, &str)> {
         self.lines
             .iter()
             .filter_map(|line| line.strip_prefix("Config-Item: ")?.split_once('='))
+    }
+
+    pub(super) fn find_option(&self, name: &str) -> Option<&str> {
+        self.list_options()
             .find_map(|(key, value)| key.eq_ignore_ascii_case(name).then_some(value))
+    }
+
+    /// Returns the decoded value of the option `name`, and of each `name::HOST` with its host.
+    pub(super) fn list_scoped_options(&self, name: &str) -> Vec<(Option<String>, String)> {
+        let parse_option = |(key, value): (&str, &str)| {
+            let (prefix, suffix) = key.split_at_checked(name.len())?;
+            let host = suffix.strip_prefix("::").map(str::to_owned);
+            let value = percent_encoding::percent_decode_str(value).decode_utf8_lossy();
+            (prefix.eq_ignore_ascii_case(name)
+                && (host.is_some() || suffix.is_empty())
+                && !value.is_empty())
+            .then(|| (host, value.into_owned()))
+        };
+        self.list_options().filter_map(parse_option).collect()
     }
 
     /// apt clears this option if that user cannot write the destination.

@@ -9,6 +9,7 @@ mod archive_update;
 mod foreign;
 mod history;
 mod hook;
+mod http_options;
 mod index_entry;
 mod installed_builds;
 mod message;

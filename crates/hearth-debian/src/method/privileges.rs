@@ -7,20 +7,27 @@ use std::process::Command;
 
 use anyhow::{Context, ensure};
 use hearth_client::{Client, Directories};
-use hearth_io::SourceLocation;
+use hearth_io::{SourceLocation, build_client};
+
+use super::http_options::read_http_options;
+use super::message::Message;
 
 pub(super) fn get_state_directory(home: &Path) -> PathBuf {
     home.join("apt")
 }
 
-/// Opens the client of `home`, with its state in `home/apt`. That becomes the working directory,
+/// Opens the client of `home` under apt's `configuration`, with its state in `home/apt`. That becomes the working directory,
 /// because the sandbox user may be unable to traverse `home`, and must not write to the rest of it.
-pub(super) fn open_client(home: &Path) -> anyhow::Result<Client> {
+pub(super) fn open_client(home: &Path, configuration: &Message) -> anyhow::Result<Client> {
     let own_directories = Directories::under(home);
     let client = Client::open(&Directories {
         config: own_directories.config,
         ..Directories::under(Path::new("."))
-    })?;
+    })?
+    .with_http(
+        build_client(&read_http_options(configuration))
+            .context("cannot apply apt's HTTP options")?,
+    );
     let state_directory = get_state_directory(home);
     if !state_directory.try_exists()? {
         // The method starts from what this client has verified, so that no answer goes backward.

@@ -3,10 +3,11 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use hearth_core::ChannelName;
 use hearth_io::fs::{ignore_not_found, replace_symlink, write_durable};
 
+use super::message::Message;
 use super::privileges::run_program;
 
 /// The priority that `APT::Default-Release` gives to Debian's files.
@@ -66,6 +67,14 @@ pub fn set_up_apt(home: &Path, channel: &ChannelName, program: &Path) -> anyhow:
 
 pub(super) fn read_apt_path(name: &str) -> anyhow::Result<PathBuf> {
     Ok(std::path::absolute(read_apt_option(&format!("{name}/d"))?)?)
+}
+
+/// Returns the options of apt's configuration files, as apt sends them to a method.
+pub(super) fn read_apt_configuration() -> anyhow::Result<Message> {
+    let format = "--format=Config-Item: %F=%V%n";
+    let items = run_program(Command::new("apt-config").args(["dump", "--no-empty", format]))?;
+    Message::read(&mut format!("601 Configuration\n{items}\n").as_bytes())?
+        .context("apt-config printed no options")
 }
 
 /// Returns an empty text for an option that is not set.

@@ -67,7 +67,7 @@ pub async fn serve_apt_worker(
         installed: InstalledBinaries::default(),
         warnings: Vec::new(),
     };
-    let client = open_client(home).and_then(|client| {
+    let client = open_client(home, &configuration).and_then(|client| {
         let status_path =
             configuration.get_path_option(&["Dir", "Dir::State", "Dir::State::status"]);
         worker.installed = InstalledBinaries::read(&status_path)?;

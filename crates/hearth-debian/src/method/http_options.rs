@@ -1,0 +1,178 @@
+//! Applies apt's proxies, certificate authorities and credentials to the method's HTTP client.
+//!
+//! apt-transport-http(1), apt-transport-https(1) and apt_auth.conf(5) define the options.
+
+use std::path::PathBuf;
+
+use hearth_io::{ClientOptions, Netrc, ProxyRule};
+use reqwest::Url;
+
+use super::message::Message;
+
+/// The scheme of a request, with the scope of an option that applies to it. The first has precedence.
+const SCOPES: [(&str, &str); 3] = [("https", "https"), ("https", "http"), ("http", "http")];
+/// A proxy for all hosts cannot reach a cache or a devnet on this machine.
+const LOOPBACK_HOSTS: &str = "localhost,127.0.0.0/8,::1";
+
+/// Returns the options for apt's `configuration`. Only root may be able to read their files.
+pub(super) fn read_http_options(configuration: &Message) -> ClientOptions {
+    let netrc = read_credentials(configuration);
+    let no_proxy = std::env::var("no_proxy").unwrap_or_default();
+    let mut options = ClientOptions {
+        proxy_rules: list_proxy_rules(configuration, &netrc, &no_proxy),
+        netrc,
+        ..ClientOptions::default()
+    };
+    for scope in ["https", "http"] {
+        let settings = configuration.list_scoped_options(&format!("Acquire::{scope}::CAInfo"));
+        // As in apt, a missing file affects only the hosts that need it.
+        let paths = settings.into_iter().map(|(_, path)| PathBuf::from(path));
+        options.ca_files.extend(paths.filter(|path| path.is_file()));
+    }
+    options
+}
+
+/// apt, too, skips a file that it cannot read.
+fn read_credentials(configuration: &Message) -> Netrc {
+    let get_path = |name| configuration.get_path_option(&["Dir", "Dir::Etc", name]);
+    let entries = fs_err::read_dir(get_path("Dir::Etc::netrcparts"))
+        .into_iter()
+        .flatten();
+    let mut paths = Vec::from_iter(entries.flatten().map(|entry| entry.path()));
+    paths.retain(|path| {
+        path.extension()
+            .is_some_and(|extension| extension == "conf")
+    });
+    paths.sort();
+    let mut netrc = Netrc::default();
+    for path in [get_path("Dir::Etc::netrc")].into_iter().chain(paths) {
+        netrc.append_file(&path).ok();
+    }
+    netrc
+}
+
+/// Returns the rules for single hosts, and then those for all.
+fn list_proxy_rules(configuration: &Message, netrc: &Netrc, no_proxy: &str) -> Vec<ProxyRule> {
+    let mut rules = Vec::new();
+    for (scheme, scope) in SCOPES {
+        for (host, value) in configuration.list_scoped_options(&format!("Acquire::{scope}::Proxy"))
+        {
+            let loopback_hosts = if host.is_none() { LOOPBACK_HOSTS } else { "" };
+            rules.push(ProxyRule {
+                scheme: Some(scheme.to_owned()),
+                host,
+                proxy_url: parse_proxy(&value, netrc),
+                excluded_hosts: format!("{loopback_hosts},{no_proxy}"),
+            });
+        }
+    }
+    rules.sort_by_key(|rule| rule.host.is_none());
+    rules
+}
+
+/// Returns the proxy's URL with its credentials, or `None` for a direct connection. apt takes each
+/// value without a host for that, such as `DIRECT` and the customary `false`.
+fn parse_proxy(value: &str, netrc: &Netrc) -> Option<String> {
+    if !value.contains("://") {
+        return None;
+    }
+    // The client reports an invalid URL.
+    let Ok(mut url) = value.parse::<Url>() else {
+        return Some(value.to_owned());
+    };
+    if url.username().is_empty()
+        && let Some((login, password)) = netrc.find_login(&url)
+    {
+        // `Url` takes a `%` for the start of an escape.
+        url.set_username(&login.replace('%', "%25")).ok()?;
+        url.set_password(Some(&password.replace('%', "%25"))).ok()?;
+    }
+    Some(url.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_configuration(items: &[&str]) -> Message {
+        let fields = Vec::from_iter(items.iter().map(|item| ("Config-Item", *item)));
+        Message::new("601 Configuration", &fields)
+    }
+
+    #[test]
+    fn option_for_a_host_precedes_those_for_all_and_https_defaults_to_http() {
+        let configuration = create_configuration(&[
+            "Acquire::http::Proxy=http://general.test:3128",
+            "Acquire::http::Proxy-Auto-Detect=/bin/detect",
+            "acquire::http::proxy::direct.test=DIRECT",
+            "Acquire::http::Proxy::unset.test=",
+            "Acquire::https::Proxy=socks5h://user:a%2540b@secure.test:1080",
+        ]);
+        let mut netrc = Netrc::default();
+        netrc.append_text("machine http://general.test:3128 login user password 5%@");
+        let rules = list_proxy_rules(&configuration, &netrc, "internal.test");
+        let descriptions = rules.iter().map(|rule| {
+            [&rule.scheme, &rule.host, &rule.proxy_url]
+                .map(|field| field.as_deref().unwrap_or("-"))
+                .join(" ")
+        });
+        assert_eq!(
+            Vec::from_iter(descriptions),
+            [
+                "https direct.test -",
+                "http direct.test -",
+                "https - socks5h://user:a%40b@secure.test:1080",
+                "https - http://user:5%25%40@general.test:3128/",
+                "http - http://user:5%25%40@general.test:3128/",
+            ]
+        );
+        assert!(
+            rules
+                .iter()
+                .all(|rule| rule.excluded_hosts.ends_with(",internal.test"))
+        );
+    }
+
+    #[test]
+    fn credentials_and_certificates_come_from_apts_files() {
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path().display();
+        fs_err::create_dir_all(directory.path().join("etc/parts")).unwrap();
+        for (name, text) in [
+            ("auth.conf", "machine first.test login main password 1"),
+            ("parts/2.conf", "machine second.test login later password 2"),
+            (
+                "parts/1.conf",
+                "machine first.test login part password 3\nmachine second.test login earlier password 4",
+            ),
+            (
+                "parts/0.conf.bak",
+                "machine second.test login backup password 5",
+            ),
+            ("ca.pem", ""),
+        ] {
+            fs_err::write(directory.path().join("etc").join(name), text).unwrap();
+        }
+        let options = read_http_options(&create_configuration(&[
+            &format!("Dir={root}"),
+            "Dir::Etc=etc",
+            "Dir::Etc::netrc=auth.conf",
+            "Dir::Etc::netrcparts=parts",
+            &format!("Acquire::https::CaInfo::first.test={root}/etc/ca.pem"),
+            &format!("Acquire::https::CaInfo::other.test={root}/etc/missing.pem"),
+        ]));
+        for (url, expected) in [
+            ("https://first.test/", "main"),
+            ("https://second.test/", "earlier"),
+        ] {
+            assert_eq!(
+                options.netrc.find_login(&url.parse().unwrap()).unwrap().0,
+                expected
+            );
+        }
+        assert_eq!(
+            options.ca_files.last(),
+            Some(&directory.path().join("etc/ca.pem"))
+        );
+    }
+}
