@@ -54,11 +54,33 @@ both i386 packages. dpkg has no way to accept unequal versions. Revising the arc
 nobody made, so the method reads dpkg's status and withholds such a binary, from the index and again at each download. That left
 the library unpatched; `bugs/debian/i386_library_misses_patch.md` has the correction.
 
-## A changelog version above the security update
+## A patch does not set the version
 
-Showing a patched `1.2-3+local1` as `1.2-3+~rN` would let every security update win. It was rejected by argument: `apt upgrade` would then
-silently remove a patch whose author chose a version to prevent that, `Breaks: sibling (<< 1.2-3+local1)` would make the siblings
-uninstallable, and a machine that has `+local1` from f65d1ca would never get its correction. Without an entry, the update wins.
+Up to c4c34014 a changelog entry set it, so that `apt upgrade` would not remove a patch. `+local1` is above `+deb13u1`, so it hid security
+updates, and it satisfies no `(= 1.2-3)`, so apt removed exact dependents. The repairs raised every later version above the installed one, offered
+the archive's files under raised versions, and predicted apt's resolver to hold a patch back. That took five suffixes and two to five runs of
+`apt-cache` in each update. Ten bugs were still open, each with pins, providers or i386, and the offers depended on a reachable channel.
 
-That choice outlived the patch: every later version was raised above it, on every machine. `bugs/debian/local_version_hides_security_update.md`
-has the correction. `bugs/debian/patched_version_hides_security_update.md` then let the update replace the patch itself.
+Now the build leaves the entry out. To refuse it would break every patch that `dch --local` or `debdiff` wrote. Only two kinds are refused, since
+they would be wrong without their version: a later upstream release, and a literal relation to the entry. The costs: any update by Debian removes a
+patch until the next import, and a dependent that fails to rebuild no longer holds back its library.
+
+### Machines and releases that have such a version
+
+| Option | Result |
+|---|---|
+| keep raising every later version above `+local1` | the machine never returns to Debian's order, so all of the logic stays. Rejected by argument |
+| a pin above 1000, which makes apt downgrade | `apt-get -y` fails without `--allow-downgrades`. Rejected by argument |
+| edit dpkg's status | it bypasses dpkg's journal and the maintainer scripts. Rejected by argument |
+| do not offer the old releases' builds | a new machine would lack the patch until the next import. Rejected by argument |
+| **a higher version in the index only** | dpkg records the file's own version, and the alias is gone after the next update. That was the fault of this option above, and is its purpose here |
+
+apt checks a dependent against the alias, and dpkg checks none when it replaces a library. So the new file provides `+local1` while anything requires
+it. Replacing those dependents instead would fail for one that is held, pinned or locally built. apt's hash of a version omits `Provides`, so a
+change there causes no reinstall. It includes `Replaces`, which is why `+~x` stays: a wider `Replaces` under an unchanged version would be reinstalled
+from apt's cache forever.
+
+### Reading the archive
+
+Each run of `apt-cache` rebuilds apt's cache. The method now scans apt's lists itself, and runs `apt-cache` only for a binary that may need an entry,
+or while a library of another architecture is installed.

@@ -192,21 +192,21 @@ jq -e --arg version "$archive_version" --arg sha256 "$built_sha256" 'INDEX(.bina
   (.sl | .version == $version and .sha256 == $sha256 and (.result == "identical" or .archive_sha256 != .sha256))' comparison.json >/dev/null ||
   report_failure "unexpected comparison: $(cat comparison.json)"
 
-# Writes a debdiff whose quilt patch puts the text "$1" into the program. Its changelog entry has today's date.
+# Writes a debdiff whose quilt patch puts the text "$1" into the program. Its changelog entry must not set the version.
 write_patch() {
   rm -rf b && cp -a a b
   echo "const char test_text[] = \"$1\";" >>b/sl.c
   diff -u a/sl.c b/sl.c >b/debian/patches/test.patch || true
   cp a/sl.c b/sl.c
   echo test.patch >>b/debian/patches/series
-  printf 'sl (%s) unstable; urgency=low\n\n  * Test.\n\n -- Test <test@example.org>  %s\n\n' "$patched_version" "$(date -R)" |
+  printf 'sl (%s) unstable; urgency=low\n\n  * Test.\n\n -- Test <test@example.org>  %s\n\n' "$archive_version+test1" "$(date -R)" |
     cat - a/debian/changelog >b/debian/changelog
   diff -ruN a b >collection/patches/sl.patch || true
 }
 signal_builders() { jq '.nodes[] | select(.role == "builder").pid' network/devnet.json | xargs kill "-$1"; }
 grep '^sources\.file' collection/debian/packages/sl.toml | cut -d '"' -f 2 | xargs curl --fail --silent --show-error --location --remote-name-all
 dpkg-source --no-check --extract sl_*.dsc a >/dev/null
-patched_version=$archive_version+test1
+patched_version=$archive_version+~r2
 
 # Applies the difference from `a` to `b` as a build does, in `build/sl`.
 apply_difference() {
@@ -282,7 +282,7 @@ write_patch "second fix"
 import_sources
 echo original >collection/sources/library
 run_as_publisher publish collection --wait --timeout 300
-wait_until has_candidate sl "$patched_version+~r3"
+wait_until has_candidate sl "$archive_version+~r3"
 wait_until has_candidate app '1:1+~r3'
 run_apt upgrade
 grep -q 'second fix' root/usr/games/sl || report_failure "sl lacks its corrected patch"

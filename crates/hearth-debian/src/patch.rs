@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use hearth_core::format_patch_suffix;
 use hearth_io::WithHint;
 use hearth_io::fs::ignore_not_found;
 
 use crate::archive::compute_sha256;
 use crate::recipe::find_value;
-use crate::version_order::Version;
+use crate::version::is_later_upstream;
 
 /// Separates the archive's version from the patch's digest in a recipe's version.
 pub(crate) const PATCH_MARKER: &str = "+patch";
@@ -18,20 +18,12 @@ pub(crate) const PATCH_MARKER: &str = "+patch";
 pub(crate) struct Patch {
     /// Ends the recipe's version, so that the yank of one patch does not cover another.
     pub version_suffix: String,
-    /// The version in the first line of `debian/changelog` before the patch, if a hunk shows it.
-    pub old_version: Option<Version>,
-    /// The same after the patch.
-    pub new_version: Option<Version>,
 }
 
 impl Patch {
-    /// Fails for a unified diff of which `patch` would skip a part and still succeed.
+    /// Fails for a unified diff of which `patch` would skip a part and still succeed, and for one that
+    /// needs the version of its changelog entry.
     pub(crate) fn parse(bytes: &[u8]) -> anyhow::Result<Self> {
-        let mut patch = Self {
-            version_suffix: format_patch_suffix(&compute_sha256(bytes)),
-            old_version: None,
-            new_version: None,
-        };
         let text = String::from_utf8_lossy(bytes);
         let mut lines = text.lines().peekable();
         let mut path = None;
@@ -40,6 +32,10 @@ impl Patch {
         let mut roots = BTreeSet::new();
         let mut comments = Vec::new();
         let mut is_from_diff = false;
+        // The first version in `debian/changelog` before and after the patch, if a hunk shows it.
+        let mut old_version = None;
+        let mut new_version = None;
+        let mut packaging_lines = Vec::new();
         while let Some(line) = lines.next() {
             let header = line.strip_prefix("--- ").or(line.strip_prefix("+++ "));
             roots.extend(
@@ -60,10 +56,14 @@ impl Patch {
                 );
                 if start <= 1 && matches!(path, Some((_, "debian/changelog"))) {
                     // A later diff in the file starts from the result of the first.
-                    if patch.new_version.is_none() {
-                        patch.old_version = old_lines.first().copied().and_then(parse_heading);
+                    if new_version.is_none() {
+                        old_version = old_lines.first().copied().and_then(parse_heading);
                     }
-                    patch.new_version = new_lines.first().copied().and_then(parse_heading);
+                    new_version = new_lines.first().copied().and_then(parse_heading);
+                } else if path.is_some_and(|(_, path)| {
+                    path.starts_with("debian/") && path != "debian/changelog"
+                }) {
+                    packaging_lines.extend(new_lines);
                 }
                 hunk_count += 1;
             } else if line.starts_with("diff -") {
@@ -94,8 +94,42 @@ impl Patch {
             return Err(create_omission_error(line));
         }
         ensure!(hunk_count > 0, "it has no hunk of a unified diff");
-        Ok(patch)
+        if let Some(version) = new_version.filter(|_| new_version != old_version) {
+            check_changelog_entry(version, old_version, &packaging_lines)?;
+        }
+        Ok(Self {
+            version_suffix: format_patch_suffix(&compute_sha256(bytes)),
+        })
     }
+}
+
+/// The build leaves out the changelog entry `version`, so the binaries keep the archive's version. Fails if
+/// that would misname their upstream release, or violate a relation among the patch's `packaging_lines`.
+fn check_changelog_entry(
+    version: &str,
+    old_version: Option<&str>,
+    packaging_lines: &[&str],
+) -> anyhow::Result<()> {
+    ensure!(
+        old_version.is_none_or(|old_version| !is_later_upstream(version, old_version)),
+        "its changelog entry {version} is a later upstream release, which the archive's next update would \
+         replace with the earlier one; import that release as SOURCE/SUITE, from a suite that has it"
+    );
+    let has_relation = |line: &str| {
+        line.match_indices(version).any(|(index, _)| {
+            line[..index].trim_end().ends_with(['=', '<', '>'])
+                && line[index + version.len()..]
+                    .trim_start_matches(['~', ' '])
+                    .starts_with(')')
+        })
+    };
+    if let Some(line) = packaging_lines.iter().find(|line| has_relation(line)) {
+        bail!(
+            "a relation names its changelog entry {version}, but the binaries keep the archive's version; \
+             use ${{binary:Version}} or ${{source:Version}} instead: {line:?}"
+        );
+    }
+    Ok(())
 }
 
 /// Whether `line` is one of diff's English messages on a difference for which it prints no hunk.
@@ -164,8 +198,8 @@ fn parse_hunk<'a>(
 }
 
 /// Parses `SOURCE (VERSION) DISTRIBUTION; ...`.
-fn parse_heading(line: &str) -> Option<Version> {
-    line.split_once(" (")?.1.split_once(')')?.0.parse().ok()
+fn parse_heading(line: &str) -> Option<&str> {
+    Some(line.split_once(" (")?.1.split_once(')')?.0)
 }
 
 /// Returns each source's patch in the collection `directory`. Any other file there is an error,

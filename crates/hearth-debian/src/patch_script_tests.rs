@@ -338,14 +338,50 @@ fn binary_of_another_build_type_fails_the_build() {
 }
 
 #[test]
-fn consecutive_diffs_span_both_changelog_entries() {
-    let text = String::from_iter([(1, 2), (2, 3)].map(|(old, new)| {
-        format!("--- a/debian/changelog\n+++ b/debian/changelog\n@@ -1 +1,2 @@\n+demo ({new})\n demo ({old})\n")
-    }));
-    let patch = crate::patch::Patch::parse(text.as_bytes()).unwrap();
-    assert_eq!(
-        [patch.old_version, patch.new_version],
-        ["1", "3"].map(crate::version::parse_version)
+fn patch_that_needs_the_version_of_its_changelog_entry_is_an_error() {
+    for (versions, control_line, expected) in [
+        (
+            ["1-1", "1-1+local1", "1-1+local2"],
+            "Depends: lib (>= 1-1)",
+            "",
+        ),
+        (
+            ["1-1", "2-1", "2-1+local1"],
+            "Section: misc",
+            "later upstream release",
+        ),
+        (
+            ["1-1", "1-1.1", "1-1.2"],
+            "Breaks: data (<< 1-1.2~)",
+            "a relation names",
+        ),
+    ] {
+        let mut text =
+            format!("--- a/debian/control\n+++ b/debian/control\n@@ -0,0 +1 @@\n+{control_line}\n");
+        for (old, new) in versions.iter().zip(&versions[1..]) {
+            text += &format!(
+                "--- a/debian/changelog\n+++ b/debian/changelog\n@@ -1 +1,2 @@\n+demo ({new})\n demo ({old})\n"
+            );
+        }
+        match crate::patch::Patch::parse(text.as_bytes()) {
+            Ok(_) => assert_eq!(expected, ""),
+            Err(error) => assert!(
+                !expected.is_empty() && error.to_string().contains(expected),
+                "{error}"
+            ),
+        }
+    }
+}
+
+#[test]
+fn quilt_patch_that_sets_the_version_fails_the_build() {
+    Workspace::new("3.0 (quilt)\n", "original\n").expect_error(
+        "tar -czf demo_1.orig.tar.gz demo/file; dpkg-source --build demo; mkdir files; mv demo_* files
+        cp -a demo b; cp -a demo c; sed -i 1s/1-1/1-1+local1/ c/debian/changelog; mkdir -p b/debian/patches
+        diff -u demo/debian/changelog c/debian/changelog >b/debian/patches/version || true
+        echo version >>b/debian/patches/series; diff -ruN demo b >own.patch || true
+        cd demo; apply_versionless_patch ~/own.patch",
+        "changes the version",
     );
 }
 

@@ -190,15 +190,6 @@ impl<'a> Formatter<'a> {
             Some((number, _)) => format!("{}+b{number}", source.version),
             None => source.version.to_string(),
         };
-        // An entry that is for another version of the source, or not an upgrade, is left out.
-        let has_own_version = patch.is_some_and(|patch| {
-            patch
-                .old_version
-                .as_ref()
-                .is_none_or(|version| *version == source.version)
-                && patch.new_version > archive_version.parse().ok()
-        });
-        let rebuild = rebuild.filter(|_| !has_own_version);
         let version = archive_version.clone() + patch.map_or("", |patch| &patch.version_suffix);
         let main_binary = binaries
             .iter()
@@ -268,12 +259,8 @@ impl<'a> Formatter<'a> {
             text += &format!("sources.file{position} = {}\n", format_download(file));
         }
         if patch.is_some() {
-            let key = if has_own_version {
-                "sources.patch"
-            } else {
-                "sources.versionless_patch"
-            };
-            text += &format_local_path(key, &format!("../../patches/{}.patch", source.name));
+            let path = format!("../../patches/{}.patch", source.name);
+            text += &format_local_path("sources.versionless_patch", &path);
             let path = format!("../sources/{}", compute_data_file_name(&PATCH_SCRIPT));
             text += &format_local_path("sources.functions", &path);
         }

@@ -363,28 +363,18 @@ fn binary_only_rebuild_keeps_its_version_until_a_patch_replaces_it() {
     );
 
     let mut versions = BTreeSet::new();
-    for (old_version, new_version, has_own_version) in [
-        ("1", "1+fix1", true),
-        ("1", "1+fix2", true),
-        ("1", "1+a1", false),
-        ("0.9", "2", false),
-    ] {
+    for (old_version, new_version) in [("1", "1+fix1"), ("1", "1+fix2"), ("0.9", "0.9+fix1")] {
         fixture.write_file("patches/app.patch", &format_patch(old_version, new_version));
         fixture.import_all();
         let package = fixture.read_package("app");
         assert!(versions.insert(package["version"].to_string()));
         let sources = &package["command"]["sources"];
         let arguments = &package["command"]["arguments"];
-        let name = if has_own_version {
-            "patch"
-        } else {
-            "versionless_patch"
-        };
-        assert_eq!(sources[name]["path"], "../../patches/app.patch".into());
         assert_eq!(
-            arguments.get("rebuild_version"),
-            (!has_own_version).then_some(&"1+b2".into())
+            sources["versionless_patch"]["path"],
+            "../../patches/app.patch".into()
         );
+        assert_eq!(arguments["rebuild_version"], "1+b2".into());
     }
 }
 
@@ -397,7 +387,7 @@ fn format_patch(old_version: &str, new_version: &str) -> String {
 
 #[test]
 fn patch_that_would_be_left_out_is_an_error() {
-    let valid = format_patch("1", "2");
+    let valid = format_patch("1", "1+fix2");
     for (name, text, expected) in [
         ("libxml.patch", valid.clone(), "libxml.patch"),
         ("app.diff", valid.clone(), "app.diff"),
@@ -447,7 +437,7 @@ fn patch_that_would_be_left_out_is_an_error() {
 
 #[test]
 fn annotations_of_debdiff_are_no_omission() {
-    let hunks = format_patch("1", "2");
+    let hunks = format_patch("1", "1+fix2");
     for annotation in ["only in patch2:\nunchanged:", "reverted:", "Index: x\n===="] {
         let text = format!("diff -u a/x b/x\n{hunks}{annotation}\n{hunks}");
         crate::patch::Patch::parse(text.as_bytes()).unwrap();
@@ -461,8 +451,8 @@ fn added_or_changed_patch_needs_an_import() {
     fixture.import_all();
     fixture.write_file("patches/README.md", "");
     for text in [
-        format_patch("1", "2"),
-        format_patch("1", "3").replace('\n', "\r\n"),
+        format_patch("1", "1+fix2"),
+        format_patch("1", "1+fix3").replace('\n', "\r\n"),
     ] {
         fixture.write_file("patches/app.patch", &text);
         let error = fixture.check_import().unwrap_err();

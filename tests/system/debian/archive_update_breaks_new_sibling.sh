@@ -7,6 +7,7 @@
 # CONTROL=1 publishes the patch without a changelog entry.
 # shellcheck source=/dev/null disable=SC2154,SC2016,SC2034
 . "$(dirname "$0")/../lib/debian_demo.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 set_up_demo 'tool\nArchitecture: any' 'plugin\nArchitecture: all\nBreaks: tool (<< ${source:Version}), tool (>> ${source:Version})'
 echo patched >b/files/tool/content
 is_control || add_changelog_entry b demo 1.0-1+local1

@@ -1,13 +1,14 @@
 #!/bin/bash
 # CI: required
 # Promise: docs/debian.md#versions, of the archive's update under a raised version: "apt downloads and verifies that file as usual."
-# Trigger: the archive needs a password, which is in auth.conf with the recommended mode 600. A machine has a raised version of `tool`.
+# Trigger: the archive needs a password, which is in auth.conf with the recommended mode 600. A machine has `tool` 1.0-1+local1 from c4c34014.
 # Debian updates `tool` and `editor`. The methods run as _apt, as by default.
 # Expected: `apt-get full-upgrade` installs both. With 4ae497b it installs `editor`.
 # Got: the method runs `apt-get download` as _apt, which cannot read auth.conf. Every upgrade fails and installs nothing.
 # CONTROL=1 makes auth.conf readable for everyone.
 # shellcheck source=/dev/null disable=SC2154,SC2016,SC2034
 . "$(dirname "$0")/../lib/debian_demo.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 set_up_demo 'tool\nArchitecture: any'
 build_binary main editor 1 amd64
 sign_suite main
@@ -35,8 +36,6 @@ chmod 644 "$apt_root/etc/apt/auth.conf"
 is_control || chmod 600 "$apt_root/etc/apt/auth.conf"
 update_apt_lists
 install_packages tool editor
-publish_without_patch
-upgrade_packages
 echo 'echo secured >files/tool/content' >sources/demo/build.sh
 build_binary main editor 2 amd64
 upload_security_update

@@ -19,7 +19,7 @@ update_apt_lists
 install_packages libdemo1:i386
 update_apt_lists
 install_packages --download-only libdemo1:i386
-is_control || yank_version libdemo1 1.0-1+local1
+is_control || yank_version libdemo1 1.0-1+~r1
 apt-get full-upgrade -y >upgrade.log 2>&1
 expected=original
 ! is_control || expected=faulty

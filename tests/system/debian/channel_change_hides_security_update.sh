@@ -8,6 +8,7 @@
 # CI: required
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_dropped_patches.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 set_up_demo 'tool\nArchitecture: any'
 publish_without_patch
 promote_release() { hearth -q promote staging stable >promote.log 2>&1 || report_setup_error "promote failed: $(cat promote.log)"; sleep 3; }

@@ -6,6 +6,7 @@
 # Got: the channel offers the earlier libdemo1 with the new libdemo-common, so apt removes the library and the program.
 # CONTROL=1 makes the patch reproducible.
 . "$(dirname "$0")/../lib/debian.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 start_devnet 4
 create_archive
 dependency='\nArchitecture: any\nDepends: libdemo-common (= ${source:Version})'

@@ -7,6 +7,7 @@
 # CONTROL=1 keeps `application` in the channel.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_dropped_patches.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 set_up_demo 'libdemo1\nArchitecture: any'
 create_source application 1.0-1 'application\nArchitecture: any\nDepends: ${shlibs:Depends}'
 sed -i '1a Build-Depends: libdemo1' sources/application/debian/control

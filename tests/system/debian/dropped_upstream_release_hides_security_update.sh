@@ -6,6 +6,7 @@
 # CONTROL=1 names the patch 1.0-1+local1.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib/debian_dropped_patches.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 if is_control; then install_and_drop_patch 1.0-1+local1; else install_and_drop_patch 1.1-1; fi
 check_security_update
 report_pass "tool $(get_installed_version tool) has the update"

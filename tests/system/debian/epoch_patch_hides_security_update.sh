@@ -7,6 +7,7 @@
 # CONTROL=1 omits the epoch.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_dropped_patches.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 set_up_demo 'tool\nArchitecture: any'
 echo patched >b/files/tool/content
 version=1:1.0-1+local1

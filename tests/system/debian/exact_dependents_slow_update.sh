@@ -1,7 +1,8 @@
 #!/bin/bash
-# Promise: D3. Trigger: 30 installed binaries of the archive require libdemo1 (= 1.0-1), so 1.0-1+local1 is held back.
-# Expected: `apt-get update` runs apt-cache fewer than 30 times.
-# Seen: twice for each dependent. Each run parses all lists again, so with Debian's 66,000 binaries an update takes 60 s instead of 5 s.
+# Promise: D3 and D6.
+# Trigger: 30 installed binaries of the archive require libdemo1 (= 1.0-1), which the channel patches.
+# Expected: `apt-get update` offers the patch without running apt-cache, each run of which parses all lists again.
+# CI: required
 # CONTROL=1 has one dependent.
 # shellcheck source=/dev/null disable=SC2154
 . "$(dirname "$0")/../lib/debian_dropped_patches.sh"
@@ -17,7 +18,7 @@ echo patched >b/files/libdemo1/content
 add_changelog_entry b demo 1.0-1+local1
 publish_patch
 strace -f -z --seccomp-bpf -e trace=execve -o trace.log apt-get update >update.log 2>&1
-grep -q 'would remove plugin' update.log || report_setup_error "the patch is not held back: $(tail -n 3 update.log)"
+[ "$(get_offered_version libdemo1)" = 1.0-1+~r2 ] || report_failure "the patch is not offered: $(tail -n 3 update.log)"
 run_count=$(grep -c 'execve("[^"]*/apt-cache"' trace.log)
-((run_count < 30)) || report_failure "apt-get update ran apt-cache $run_count times"
+((run_count == 0)) || report_failure "apt-get update ran apt-cache $run_count times"
 report_pass "apt-get update ran apt-cache $run_count times"

@@ -7,6 +7,7 @@
 # CONTROL=1 keeps libdemo1 reproducible.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_dropped_patches.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 operator_count=4 set_up_demo 'libdemo1\nArchitecture: any' 'tool\nArchitecture: any\nDepends: libdemo1 (>= ${source:Upstream-Version})'
 echo 1.3 | tee b/files/{libdemo1,tool}/content
 add_changelog_entry b demo 1.3-1

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Promise: D6, and "A machine keeps the patched build of a dropped source until the archive's next update" in docs/debian.md.
-# Trigger: both instances of libdemo1 and an exact dependent are installed as 1.0-1+local1. The channel drops the source. Debian rebuilds
+# Trigger: both instances of libdemo1 and an exact dependent are installed with a patch. The channel drops the source. Debian rebuilds
 # it for i386 alone three times, and the patch is yanked before the third.
 # Expected: apt installs each rebuild and removes nothing. The amd64 file keeps its patch until the yank.
 # Seen: the installed version hides every rebuild.
@@ -38,7 +38,7 @@ check_rebuild() {
 check_rebuild b1 patched
 check_rebuild b2 patched
 if ! is_control; then
-  yank_version libdemo1 1.0-1+local1 --release 1
+  yank_version libdemo1 1.0-1+~r1 --release 1
   check_rebuild b3 original
 fi
 upgrade_packages

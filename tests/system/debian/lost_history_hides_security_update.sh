@@ -7,6 +7,7 @@
 # CONTROL=1 keeps HOME/apt.
 # shellcheck source=/dev/null disable=SC2154
 . "$(dirname "$0")/../lib/debian_dropped_patches.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 install_and_drop_patch 1.0-1+local1
 build_binary private custom 1+local1 amd64
 install_packages ./archive/pool/private/custom_1+local1_amd64.deb

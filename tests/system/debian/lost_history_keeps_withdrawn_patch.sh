@@ -8,6 +8,7 @@
 # CONTROL=1 keeps HOME/apt.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_dropped_patches.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 install_and_drop_patch 1.0-1+local1
 is_control || rm -r "$apt_root/hearth/apt" || report_setup_error "HOME/apt is missing"
 unpack_source archive/pool/main/demo_1.0-1.dsc

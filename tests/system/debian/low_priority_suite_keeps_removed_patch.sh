@@ -6,6 +6,7 @@
 # CONTROL=1 leaves that suite empty.
 # shellcheck source=/dev/null disable=SC2154
 . "$(dirname "$0")/../lib/debian_rebuilt_dependents.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 install_rebuilt_dependent
 is_control || build_binary experimental application 2.0-1 amd64 'Depends: libdemo1 (>= 1.0)'
 sign_suite experimental

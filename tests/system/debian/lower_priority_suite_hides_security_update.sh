@@ -9,6 +9,7 @@
 # CONTROL=1 omits `testing` from apt's sources.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_i386.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 set_up_demo 'tool\nArchitecture: any'
 build_binary testing tool 1.0-2 amd64 'Source: demo'
 sign_suite testing

@@ -6,6 +6,7 @@
 # CONTROL=1 creates the directory.
 # shellcheck source=/dev/null disable=SC2154
 . "$(dirname "$0")/../lib/debian_dropped_patches.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 set_up_demo 'tool\nArchitecture: any'
 echo patched >b/files/tool/content
 add_changelog_entry b demo 1.0-1+local1

@@ -10,6 +10,7 @@
 # CONTROL=1 keeps the source's name.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib/debian_irreproducible.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 new_source=successor
 ! is_control || new_source=demo
 set_up_demo 'tool\nArchitecture: any'

@@ -6,6 +6,7 @@
 # CONTROL=1 uses 1.2-1 instead of the native 1.2.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_dropped_patches.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 start_devnet
 create_archive
 version=1.2

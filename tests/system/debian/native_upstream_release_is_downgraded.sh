@@ -8,6 +8,7 @@
 # CONTROL=1 names the release 1.3.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_i386.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 start_devnet
 create_archive
 create_source demo 1.2 'tool\nArchitecture: any'

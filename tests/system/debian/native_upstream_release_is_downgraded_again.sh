@@ -6,6 +6,7 @@
 # CONTROL=1 uses 0.20230101 and 0.20240101.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_dropped_patches.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 start_devnet
 create_archive
 old_version=${OLD_VERSION:-0~20230101} new_version=${NEW_VERSION:-0~20240101}

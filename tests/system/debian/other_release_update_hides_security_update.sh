@@ -9,6 +9,7 @@
 # CONTROL=1 omits `next-security` from apt's sources.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_demo.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 set_up_demo 'tool\nArchitecture: any'
 build_binary next-security tool 1.0-2+deb14u1 amd64 'Source: demo'
 sign_suite next-security

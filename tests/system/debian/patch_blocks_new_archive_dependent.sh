@@ -6,6 +6,7 @@
 # Seen: apt exits 100 with "unmet dependencies".
 # Cause: the patched build does not provide 1.0-1, and apt does not downgrade an installed library unless the command names it.
 # CONTROL=1 publishes the patch without a changelog entry.
+# CI: required
 # shellcheck source=/dev/null disable=SC2154
 . "$(dirname "$0")/../lib/debian_demo.sh"
 set_up_demo 'libdemo1\nArchitecture: any'

@@ -7,6 +7,7 @@
 # CONTROL=1 omits the changelog entry.
 # shellcheck source=/dev/null disable=SC2154,SC2016,SC2034
 . "$(dirname "$0")/../lib/debian_demo.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 set_up_demo 'tool\nArchitecture: any'
 create_source other 1.0-1 'other\nArchitecture: any'
 upload_source main other

@@ -4,6 +4,7 @@
 # by name, and conflicts with the installed `other`.
 # Expected: `apt-get full-upgrade` removes nothing. Seen: it removes `other`, and `apt-get update` gives no warning.
 # CONTROL=1 omits the first provider.
+# CI: required
 # shellcheck source=/dev/null disable=SC2154
 . "$(dirname "$0")/../lib/debian_rebuilt_dependents.sh"
 install_exact_dependent

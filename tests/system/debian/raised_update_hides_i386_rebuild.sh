@@ -4,6 +4,7 @@
 # Expected: apt installs the rebuilt i386 file.
 # Seen: it keeps the old one.
 # CONTROL=1 omits the security update, so that the rebuilds are of 1.0-1.
+# CI: required
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_dropped_patches.sh"
 set_up_demo 'libdemo1\nArchitecture: any\nMulti-Arch: same' 'tool\nArchitecture: any\nDepends: libdemo1 (= ${binary:Version})'

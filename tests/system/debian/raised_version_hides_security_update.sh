@@ -8,6 +8,7 @@
 # CONTROL=1 publishes the patch without a changelog entry.
 # shellcheck source=/dev/null disable=SC2154
 . "$(dirname "$0")/../lib/debian.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 # The method may read the archive's lists before the same update has replaced them.
 expect_upgrade() {
   update_apt_lists

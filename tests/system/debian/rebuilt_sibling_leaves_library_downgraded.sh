@@ -7,6 +7,7 @@
 # CONTROL=1 omits the rebuild.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_dropped_patches.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 set_up_demo 'libdemo1\nArchitecture: any\nMulti-Arch: same' 'tool\nArchitecture: any\nDepends: libdemo1 (>= ${source:Upstream-Version})'
 build_i386_library 1.0-1 original
 sign_suite main

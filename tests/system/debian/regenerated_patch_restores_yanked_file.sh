@@ -14,7 +14,7 @@ set_up_demo "tool\nArchitecture: any$relation" 'data\nArchitecture: all'
 echo faulty >b/files/tool/content
 add_changelog_entry b demo 1.0-1+local1
 publish_patch
-yank_version tool 1.0-1+local1
+yank_version tool 1.0-1+~r1
 touch b/files/tool/content
 write_patch demo
 import_sources demo

@@ -6,6 +6,7 @@
 # Got: `data` gets a revision that the unrevised `tool` breaks, so apt cannot have both.
 # CONTROL=1 leaves out the Breaks field.
 . "$(dirname "$0")/../lib/debian.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 start_devnet
 create_archive
 breaks='\nBreaks: data (<< ${source:Version}), data (>> ${source:Version})'

@@ -7,6 +7,7 @@
 # CONTROL=1 lets `application` build.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_dropped_patches.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 # Usage: publish_library_patch VERSION CONTENT
 publish_library_patch() {
   echo "$2" >b/files/libdemo1/content

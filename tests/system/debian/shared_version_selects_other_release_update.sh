@@ -7,6 +7,7 @@
 # CONTROL=1 omits tool 1.0-1 from the next release.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_dropped_patches.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 set_up_demo 'tool\nArchitecture: any'
 mkdir -p archive/pool/next trees/tool/usr/share/tool
 is_control || cp archive/pool/main/tool_1.0-1_amd64.deb archive/pool/next/

@@ -8,6 +8,7 @@
 # CONTROL=1 updates once.
 # shellcheck source=/dev/null disable=SC2154,SC2016,SC2034
 . "$(dirname "$0")/../lib/debian_demo.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 operator_count=4
 set_up_demo 'tool\nArchitecture: any\nDepends: libdemo1 (= ${binary:Version})' 'libdemo1\nArchitecture: any'
 echo fixed >b/files/tool/content

@@ -5,6 +5,7 @@
 # Expected: --undo without --release reports the ambiguity, until only one of the patches is yanked.
 # shellcheck source=/dev/null disable=SC2154,SC2016,SC2034
 . "$(dirname "$0")/../lib/debian_demo.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 undo_yank() {
   hearth yank --undo demo 1.0-1+local1 --channel staging "$@" >undo.log 2>&1
 }

@@ -1,8 +1,7 @@
 #!/bin/bash
-# Promise: D6, and invariant 4 in hearth-debian/src/method/archive_offers.rs.
-# Trigger: the channel's `application` requires libdemo1 (>= 1.0-1+local1), a patch of another source. Debian releases 1.0-1+deb13u1.
-# Expected: `application` returns to the archive's file with the library, once, and both return to the channel after the next import.
-# Seen: the library loses the patch under the version 1.0-1+local1+~r0, and the `application` that needs the patch stays.
+# Promise: D6, and docs/apt.md#versions.
+# Trigger: the channel's `application` is built against a patched library of another source. Debian releases 1.0-1+deb13u1.
+# Expected: the library takes the update, `application` stays, and both have the patch after the next import.
 # CONTROL=1 omits the security update.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_dropped_patches.sh"
@@ -16,10 +15,10 @@ BUILD
 upload_source main application
 sign_suite main
 import_sources demo application
-# Usage: check_upgrade CONTENT
+# Usage: check_upgrade LIBRARY_CONTENT
 check_upgrade() {
   upgrade_packages
-  [ "$(read_content application) $(read_content libdemo1)" = "$1 $1" ] ||
+  [ "$(read_content application) $(read_content libdemo1)" = "patched $1" ] ||
     report_failure "application is built for the $(read_content application) library, and libdemo1 is $(read_content libdemo1); expected $1"
   upgrade_packages
   grep -q '^0 upgraded' upgrade.log || report_failure "an upgrade without a change installed $(get_installed_version application)"

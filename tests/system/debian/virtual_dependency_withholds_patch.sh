@@ -7,6 +7,7 @@
 # CONTROL=1 makes `plugin` 2 name the provider.
 # shellcheck source=/dev/null disable=SC2154
 . "$(dirname "$0")/../lib/debian_rebuilt_dependents.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 install_exact_dependent
 dependency=mail-transport-agent
 is_control && dependency=mailer

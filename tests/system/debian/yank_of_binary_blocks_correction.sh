@@ -1,7 +1,7 @@
 #!/bin/bash
 # Promise: D8, "A yank of a patched binary covers every build with that patch, but not its correction."
 # Trigger: `tool` depends on libdemo1 (= ${binary:Version}). A patch of the library breaks `tool`, and the maintainer yanks
-# `tool 1.0-1+local1`. The corrected patch has the same changelog entry, and changes only the library.
+# `tool 1.0-1+~r2`. The corrected patch has the same changelog entry, and changes only the library.
 # Expected: a machine with the faulty library gets the correction, as with 4ae497b.
 # Got: the unchanged file of `tool` stays yanked, so the corrected library is withheld too. The machine keeps the faulty one.
 # CONTROL=1 yanks by the source's name.
@@ -15,7 +15,7 @@ publish_patch
 create_apt_root
 update_apt_lists
 install_packages tool
-if is_control; then yank_version demo 1.0-1+local1; else yank_version tool 1.0-1+local1; fi
+if is_control; then yank_version demo 1.0-1+~r2; else yank_version tool 1.0-1+~r2; fi
 echo corrected >b/files/libdemo1/content
 publish_patch
 upgrade_packages

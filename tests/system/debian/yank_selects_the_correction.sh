@@ -1,8 +1,8 @@
 #!/bin/bash
 # CI: required
 # Promise: D8, "A yank of a patched binary covers every build with that patch, but not its correction."
-# Trigger: release 1 has a faulty patch, which apt shows as 1.0-1+local1. Release 2 drops the source. Release 3 has it again with the
-# corrected patch, which the same machine shows as 1.0-1+local1+~r3. The maintainer yanks 1.0-1+local1.
+# Trigger: release 1 has a faulty patch, which apt shows as 1.0-1+~r1. Release 2 drops the source. Release 3 has it again with the
+# corrected patch, which the same machine shows as 1.0-1+~r3. The maintainer yanks 1.0-1+~r1.
 # Expected: the faulty patch is yanked (or the command fails), and the machine gets the correction.
 # Got: the correction is yanked instead, and apt offers the faulty patch.
 # CONTROL=1 leaves out release 2.

@@ -9,6 +9,7 @@
 # CONTROL=1 omits the yank.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib/debian_irreproducible.sh"
+. "$(dirname "$0")/../lib/debian_own_versions.sh"
 start_devnet
 create_archive
 create_source demo 1.0-1 'libdemo1\nArchitecture: any'

@@ -1,6 +1,5 @@
 # shellcheck shell=sh disable=SC2154,SC2164
 output_directory=$out
-epoch=$SOURCE_DATE_EPOCH
 export DEB_BUILD_OPTIONS="parallel=$JOBS${build_options:+ $build_options}" LC_ALL=C.UTF-8 LANG=C.UTF-8
 export PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin:/usr/games
 unset out script JOBS SOURCE_DATE_EPOCH LDFLAGS LD_RUN_PATH CPATH LIBRARY_PATH PKG_CONFIG_PATH CMAKE_PREFIX_PATH
@@ -42,17 +41,12 @@ for build_type in $build_types; do
   dpkg-source --no-check --no-copy --extract /build/files/*.dsc "$directory"
   cd "$directory"
   if [ -f /src/versionless_patch ]; then apply_versionless_patch /src/versionless_patch; fi
-  if [ -f /src/patch ]; then
-    apply_patch /src/patch
-    # dpkg clamps file times to the changelog's date, which must not be after the clock's start.
-    if [ "$(dpkg-parsechangelog -S Timestamp)" -gt "$epoch" ]; then export SOURCE_DATE_EPOCH="$epoch"; fi
-  fi
   if [ "$rebuild_version" ] && [ "$build_type" = any ]; then
     print_rebuild_entry | cat - debian/changelog >/build/changelog
     mv /build/changelog debian/changelog
   fi
   dpkg-buildpackage --build="$build_type" --no-sign
-  if [ -f /src/patch ] || [ -f /src/versionless_patch ]; then check_patched_build; fi
+  if [ -f /src/versionless_patch ]; then check_patched_build; fi
 done
 
 # Each binary's output has its own stanza, and `out` has all of them.

@@ -123,10 +123,12 @@ remove_hunks() {
     $_ = "" unless /^(@@|diff --git) /m'
 }
 
-# Applies the file $1 without its hunks for debian/changelog.
+# Applies the file $1 without its hunks for debian/changelog. A version of its own could hide the archive's next update.
 apply_versionless_patch() {
   remove_hunks debian/changelog <"$1" >"$HOME"/versionless.patch
   apply_patch "$HOME"/versionless.patch
+  [ "$(sed 1q debian/changelog)" = "$(sed 1q "$HOME"/a/debian/changelog)" ] ||
+    report_error "the patch changes the version in debian/changelog indirectly; remove that change"
 }
 
 # Prints the fields of the control file $2 that decide whether the binary $1 is built.
