@@ -204,6 +204,9 @@ pub struct ReplicaStatus {
     pub role: String,
     pub leader_id: Option<u64>,
     pub term: u64,
+    /// The number of the last accepted loss of data, or 0. Terms start again in each epoch.
+    #[serde(default)]
+    pub epoch: u64,
     /// The replicas that vote. After an amendment it converges to the charter's.
     pub voter_ids: BTreeSet<u64>,
     /// Why the replica answers no query yet, or why its signatures do not count.

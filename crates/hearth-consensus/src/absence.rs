@@ -14,10 +14,10 @@ use hearth_io::fs::{ignore_not_found, read_limited, write_durable};
 
 use crate::Consensus;
 use crate::frame::{encode_checksummed, strip_checksum};
-use crate::recovery_rule::{LossAcceptance, Phase, Report};
+use crate::recovery_rule::{Phase, Report};
 
 const FILE_NAME: &str = "absences";
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const MAX_FILE_BYTES: u64 = 1 << 20;
 
 /// One declaration. `nonce` distinguishes it from a later one about the same replica.
@@ -32,42 +32,46 @@ pub(crate) struct Absence {
 pub(crate) struct Absences {
     declared: BTreeSet<Absence>,
     ended: BTreeSet<Absence>,
-    /// The latest accepted loss. It is saved and sent with the declarations, which could otherwise
-    /// resume the log in the abandoned epoch. This copy covers no lost disk.
-    pub acceptance: LossAcceptance,
 }
 
 impl Absences {
-    pub(crate) fn from_ids(replica_ids: &BTreeSet<u64>, acceptance: LossAcceptance) -> Self {
-        let declare = |&replica_id| Absence {
-            replica_id,
-            nonce: rand::random(),
-        };
+    pub(crate) fn from_ids(replica_ids: &BTreeSet<u64>, nonce: u64) -> Self {
+        let declare = |&replica_id| Absence { replica_id, nonce };
         Self {
             declared: replica_ids.iter().map(declare).collect(),
             ended: BTreeSet::new(),
-            acceptance,
         }
     }
 
-    /// A damaged file counts as a lost one. The peers' copies replace it during recovery.
-    pub(crate) fn read(directory: &Path) -> io::Result<Self> {
+    /// `last_term` is that of the log's last entry. A damaged file counts as a lost one, and the
+    /// peers' copies replace it during recovery.
+    pub(crate) fn read(directory: &Path, last_term: u64) -> io::Result<Self> {
         let bytes = ignore_not_found(read_limited(&directory.join(FILE_NAME), MAX_FILE_BYTES))?;
         match bytes
             .as_deref()
             .and_then(|bytes| strip_checksum(0, bytes)?.split_first())
         {
-            Some((&VERSION, content)) => borsh::from_slice(content),
-            // Earlier versions lack a suffix of `acceptance`, whose default is all zeros.
-            Some((1..VERSION, content)) => {
-                let padding = hearth_io::wire::encode(&LossAcceptance::default());
-                Self::deserialize(&mut &[content, &padding].concat()[..])
+            Some((&(1 | VERSION), content)) => borsh::from_slice(content),
+            // These also hold the first term of a clock epoch. If the log has not reached it, the
+            // declarations were made for an accepted loss, and must not resume the log without one.
+            Some((2..VERSION, mut content)) => {
+                let (absences, epoch_term) = <(Self, u64)>::deserialize(&mut content)?;
+                Ok(if epoch_term <= last_term {
+                    absences
+                } else {
+                    Self::default()
+                })
             }
             Some((version, _)) => Err(io::Error::other(format!(
                 "unsupported version {version} of `{FILE_NAME}`: this program reads version {VERSION}"
             ))),
             None => Ok(Self::default()),
         }
+    }
+
+    pub(crate) fn write(&self, directory: &Path) -> io::Result<()> {
+        let bytes = encode_checksummed(0, &(VERSION, self));
+        write_durable(&directory.join(FILE_NAME), &bytes)
     }
 
     pub(crate) fn list_absent_ids(&self) -> BTreeSet<u64> {
@@ -96,35 +100,19 @@ impl Consensus {
         self.0.absences.read().await.list_absent_ids()
     }
 
+    /// Lets the group recover without `replica_ids`, each of which counts as a lost disk. The caller
+    /// states that they and any replicas that were restored from a backup are together a minority.
+    pub async fn declare_lost(&self, replica_ids: &BTreeSet<u64>) -> io::Result<()> {
+        let declared = Absences::from_ids(replica_ids, rand::random());
+        self.merge_absences(&declared).await.map(drop)
+    }
+
     /// Saves the union of this replica's absences and `other`, and returns it. No request of an
-    /// absent replica is in progress afterwards. A running replica that has missed the acceptance
-    /// of a loss, or whose log it does not admit, recovers again.
+    /// absent replica is in progress afterwards.
     pub(crate) async fn merge_absences(&self, other: &Absences) -> io::Result<Absences> {
-        let guard = &self.0.epoch_guard;
-        let ballot = other.acceptance.get_ballot();
-        if self.is_named_by(&other.acceptance) {
-            guard.allow_epoch(ballot.get_epoch());
-        }
-        let merged = self.save_absences(other).await?;
-        self.0.transport.record_acceptance(&merged.acceptance);
-        if self.get_raft().is_ok() {
-            guard.check_ballot(ballot).map_err(io::Error::other)?;
-            guard
-                .check_log(&merged.acceptance)
-                .map_err(io::Error::other)?;
-        }
-        Ok(merged)
-    }
-
-    pub(crate) fn is_named_by(&self, acceptance: &LossAcceptance) -> bool {
-        acceptance.incarnations.get(&self.0.transport.config.id) == Some(&self.0.incarnation)
-    }
-
-    async fn save_absences(&self, other: &Absences) -> io::Result<Absences> {
         let merge = |own: &Absences| Absences {
             declared: &own.declared | &other.declared,
             ended: &own.ended | &other.ended,
-            acceptance: (&own.acceptance).max(&other.acceptance).clone(),
         };
         let current = self.0.absences.read().await.clone();
         if merge(&current) == current {
@@ -133,9 +121,9 @@ impl Consensus {
         // The task holds the lock, so that a cancelled request cannot reorder two writes.
         let mut own = self.0.absences.clone().write_owned().await;
         let merged = merge(&own);
-        let path = self.0.transport.config.directory.join(FILE_NAME);
+        let directory = self.0.transport.config.directory.clone();
         tokio::task::spawn_blocking(move || {
-            write_durable(&path, &encode_checksummed(0, &(VERSION, &merged)))?;
+            merged.write(&directory)?;
             tracing::info!(ids = ?merged.list_absent_ids(), "the replicas that are declared lost changed");
             own.clone_from(&merged);
             Ok(merged)
@@ -149,22 +137,26 @@ mod tests {
     use super::*;
 
     #[test]
-    fn files_of_earlier_versions_keep_their_fields() {
+    fn files_of_earlier_versions_keep_their_declarations_unless_an_acceptance_is_pending() {
         let directory = tempfile::tempdir().unwrap();
         let read_file = |bytes: Vec<u8>| {
             write_durable(&directory.path().join(FILE_NAME), &bytes).unwrap();
-            Absences::read(directory.path()).unwrap()
+            Absences::read(directory.path(), 7).unwrap()
         };
-        let mut expected = Absences::from_ids(&[5].into(), LossAcceptance::default());
-        let sets = (expected.declared.clone(), expected.ended.clone());
-        assert_eq!(read_file(encode_checksummed(0, &(1u8, &sets))), expected);
-        expected.acceptance.term = 7;
+        let expected = Absences::from_ids(&[5].into(), 9);
         assert_eq!(
-            read_file(encode_checksummed(0, &(2u8, &sets, 7u64))),
+            read_file(encode_checksummed(0, &(1u8, &expected))),
             expected
         );
-        expected.acceptance.incarnations.insert(1, 2);
-        let content = (3u8, &sets, 7u64, &expected.acceptance.incarnations);
+        let content = (2u8, &expected, 7u64);
         assert_eq!(read_file(encode_checksummed(0, &content)), expected);
+        let incarnations = vec![(1u64, 2u64)];
+        let content = (3u8, &expected, 7u64, &incarnations);
+        assert_eq!(read_file(encode_checksummed(0, &content)), expected);
+        let content = (3u8, &expected, 8u64, &incarnations);
+        assert_eq!(
+            read_file(encode_checksummed(0, &content)),
+            Absences::default()
+        );
     }
 }

@@ -18,7 +18,7 @@ const SCHEME: &str = "Hearth-Peer-2 ";
 
 #[derive(Clone, Copy)]
 pub(crate) struct PairKey {
-    network: NetworkId,
+    group_id: NetworkId,
     key: [u8; 32],
 }
 
@@ -49,20 +49,20 @@ impl Credential {
 
 impl PairKey {
     /// Returns `None` if `peer` is not a curve point of prime order.
-    pub(crate) fn derive(network: &NetworkId, own: &SecretKey, peer: &PublicKey) -> Option<Self> {
+    pub(crate) fn derive(group_id: &NetworkId, own: &SecretKey, peer: &PublicKey) -> Option<Self> {
         let mut secret_key = [0; 32];
         let mut public_key = [0; 32];
         let key_pair = [&own.expose_seed()[..], &own.public_key().0].concat();
         crypto_sign_ed25519_sk_to_curve25519(&mut secret_key, key_pair.first_chunk()?);
         crypto_sign_ed25519_pk_to_curve25519(&mut public_key, &peer.0).ok()?;
         Some(Self {
-            network: *network,
+            group_id: *group_id,
             key: crypto_box_beforenm(&public_key, &secret_key).ok()?,
         })
     }
 
     pub(crate) fn seal(&self, purpose: Purpose<'_>, mut message: Vec<u8>) -> Vec<u8> {
-        message.extend(hearth_io::wire::encode(&(self.network, purpose)));
+        message.extend(hearth_io::wire::encode(&(self.group_id, purpose)));
         let (mut mac, nonce): (Mac, Nonce) = (Mac::default(), rand::random());
         crypto_box_detached_afternm_inplace(&mut message, &mut mac, &nonce, &self.key);
         message.extend(mac.iter().chain(&nonce));
@@ -74,7 +74,7 @@ impl PairKey {
         let (ciphertext, mac) = sealed.split_last_chunk()?;
         let mut message = ciphertext.to_vec();
         crypto_box_open_detached_afternm_inplace(&mut message, mac, nonce, &self.key).ok()?;
-        let suffix = hearth_io::wire::encode(&(self.network, purpose));
+        let suffix = hearth_io::wire::encode(&(self.group_id, purpose));
         message.truncate(message.strip_suffix(&suffix[..])?.len());
         Some(message)
     }

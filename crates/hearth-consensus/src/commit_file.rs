@@ -27,8 +27,21 @@ pub(crate) fn read_committed(directory: &Path) -> Option<Position> {
     (version == VERSION).then_some(position)
 }
 
+pub(crate) fn write_committed(directory: &Path, position: Position) -> std::io::Result<()> {
+    let bytes = encode_checksummed(0, &(VERSION, position));
+    write_durable(&directory.join(FILE_NAME), &bytes)
+}
+
 impl Consensus {
-    /// Removes a saved position that the recovered log lacks, which follows an accepted loss.
+    /// Returns an index up to which this replica's log is known to be committed. It blocks.
+    pub fn read_committed_index(&self) -> u64 {
+        let saved = read_committed(&self.0.transport.config.directory);
+        let positions = &self.0.store.lock_state().positions;
+        let saved = saved.filter(|saved| positions.get(saved.index) == Some(*saved));
+        saved.map_or(0, |saved| saved.index)
+    }
+
+    /// Removes a saved position that the recovered log lacks, because a later clock epoch abandoned it.
     pub(crate) fn remove_abandoned_committed(&self) -> std::io::Result<()> {
         let directory = &self.0.transport.config.directory;
         if let Some(saved) = read_committed(directory)
@@ -46,10 +59,7 @@ impl Consensus {
         let directory = self.0.transport.config.directory.clone();
         let save = move || match position {
             Some(position) if index > 0 && read_committed(&directory) != Some(position) => {
-                write_durable(
-                    &directory.join(FILE_NAME),
-                    &encode_checksummed(0, &(VERSION, position)),
-                )
+                write_committed(&directory, position)
             }
             _ => Ok(()),
         };

@@ -22,6 +22,8 @@ pub(crate) const UNCOMPARED_STATUS: StatusCode = StatusCode::PRECONDITION_FAILED
 #[derive(Default)]
 pub(crate) struct Comparison {
     pub state: Mutex<ComparisonState>,
+    /// Ends the run, so that the replica recovers again.
+    pub fork_detected: tokio::sync::Notify,
 }
 
 #[derive(Default)]
@@ -82,7 +84,7 @@ impl Consensus {
             "the sender lacks the applied entry {applied_index}"
         );
         if lacks_applied_entry || self.0.store.compute_prefix_checksum(last).await? != checksum {
-            self.0.epoch_guard.history_abandoned.notify_one();
+            self.0.comparison.fork_detected.notify_one();
             return Err(ForkError(last.index.max(applied_index)).into());
         }
         self.0.comparison.state.lock().verified = Some((membership, own.last));

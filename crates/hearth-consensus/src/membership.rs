@@ -26,6 +26,10 @@ fn choose_next_voters(current_ids: &BTreeSet<u64>, desired_ids: &BTreeSet<u64>) 
         .collect()
 }
 
+fn count_tolerated_losses(voter_ids: &BTreeSet<u64>) -> usize {
+    voter_ids.len().saturating_sub(1) / 2
+}
+
 impl Consensus {
     pub(crate) async fn maintain_membership(&self, raft: &Raft) -> Infallible {
         loop {
@@ -43,8 +47,7 @@ impl Consensus {
     }
 
     /// A replica that missed a membership change would otherwise refuse a new member as its leader.
-    /// The probes also notice the return of a replica that is declared lost, and a later epoch of
-    /// the discovered members.
+    /// The probes also notice the return of a replica that is declared lost.
     pub(crate) async fn discover_members(&self, raft: &Raft) -> Infallible {
         let get_last_contact = || raft.metrics().borrow_watched().last_leader_contact;
         loop {
@@ -53,10 +56,7 @@ impl Consensus {
             let has_no_leader =
                 self.get_status().role != Role::Leader && get_last_contact() == last_contact;
             let absent_ids = self.list_absent_ids().await;
-            let has_discovered_members = !self.0.transport.discovered_members.lock().is_empty();
-            if (has_no_leader
-                || has_discovered_members
-                || !absent_ids.is_disjoint(&self.0.transport.list_peer_ids()))
+            if (has_no_leader || !absent_ids.is_disjoint(&self.0.transport.list_peer_ids()))
                 && let Err(error) = self.probe_peers().await
             {
                 tracing::warn!(%error, "cannot save the replicas that are declared lost");
@@ -114,8 +114,8 @@ impl Consensus {
         Ok(())
     }
 
-    /// Whether the added voters have caught up, a majority of `target_ids` is live, and no earlier
-    /// voter blocks the change.
+    /// Whether the added voters have caught up, a majority of `target_ids` is live, and enough
+    /// earlier voters know of the change.
     fn can_change_voters(
         &self,
         raft: &Raft,
@@ -137,9 +137,18 @@ impl Consensus {
                 .is_some_and(|log_id| log_id.index >= index)
         };
         let live_ids = target_ids.iter().filter(|id| !self.has_peer_failed(**id));
+        let holder_ids = target_ids
+            .intersection(current_ids)
+            .filter(|id| has_stored(**id, required_index));
+        // A removed voter may be erased or declared lost. With the restored disks that the group
+        // tolerates, the others would then recover by themselves unless one knows of the change.
+        let is_removal_known = current_ids.is_subset(target_ids)
+            || current_ids.len() == 1
+            || holder_ids.count() > count_tolerated_losses(target_ids);
         target_ids
             .difference(current_ids)
             .all(|id| has_stored(*id, required_index))
+            && is_removal_known
             && live_ids.count() > target_ids.len() / 2
             && self.list_growth_blockers(target_ids, has_stored).is_empty()
     }
@@ -154,7 +163,6 @@ impl Consensus {
         target_ids: &BTreeSet<u64>,
         has_stored: impl Fn(u64, u64) -> bool,
     ) -> BTreeSet<u64> {
-        let count_tolerated_losses = |ids: &BTreeSet<u64>| ids.len().saturating_sub(1) / 2;
         let state = self.0.store.lock_state();
         let current_ids = state.get_membership(u64::MAX).1.get_voter_ids();
         let loss_count = count_tolerated_losses(target_ids);

@@ -1,6 +1,5 @@
 //! The requests between replicas, and their responses.
 
-use std::collections::BTreeSet;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,7 +7,7 @@ use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint};
 
 use crate::absence::Absences;
-use crate::recovery_rule::{LossAcceptance, Report};
+use crate::recovery_rule::Report;
 use crate::types::{Ballot, Entry, Position, Positions, RaftTypes, Vote};
 
 /// A random value that a replica replaces whenever a peer starts to recover. See `server.rs`.
@@ -79,18 +78,6 @@ pub(crate) struct AppendRequest {
 impl AppendRequest {
     pub(crate) fn count_bytes(&self) -> usize {
         self.entries.iter().map(Entry::get_size).sum()
-    }
-
-    /// Whether a leader of a later epoch contradicts the log `own`. The entries in conflict may have
-    /// been committed and applied, which Raft cannot undo.
-    pub(crate) fn abandons_entries(&self, own: &Positions) -> bool {
-        let mut positions = self
-            .entries
-            .iter()
-            .map(|entry| entry.position)
-            .chain(self.previous);
-        self.vote.ballot.get_epoch() > own.last.ballot.get_epoch()
-            && positions.any(|sent| own.get(sent.index).is_some_and(|held| held != sent))
     }
 
     pub(crate) fn get_last_position(&self) -> Option<Position> {
@@ -192,5 +179,4 @@ pub(crate) struct ProbeResponse {
     pub positions: Positions,
     pub applied_index: u64,
     pub absences: Absences,
-    pub loss_acceptances: BTreeSet<LossAcceptance>,
 }

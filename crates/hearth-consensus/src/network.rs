@@ -16,11 +16,10 @@ use openraft::raft::{self, AppendEntriesRequest, AppendResult, SnapshotResponse,
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 
-use crate::epoch::EpochGuard;
 use crate::messages::{AppendRequest, AppendResponse, Fence, Request, VoteResponse};
 use crate::pipeline::{compute_timeout, pipeline_requests};
 use crate::transport::Transport;
-use crate::types::{Ballot, Member, RaftTypes, RaftVote, Vote};
+use crate::types::{Ballot, Member, RaftTypes, RaftVote};
 
 /// A voter answers only after its disk has the vote.
 const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -49,15 +48,13 @@ impl Fences {
 #[derive(Clone)]
 pub(crate) struct Network {
     transport: Arc<Transport>,
-    epoch_guard: Arc<EpochGuard>,
     fences: Arc<Mutex<Fences>>,
 }
 
 impl Network {
-    pub(crate) fn new(transport: Arc<Transport>, epoch_guard: Arc<EpochGuard>) -> Self {
+    pub(crate) fn new(transport: Arc<Transport>) -> Self {
         Self {
             transport,
-            epoch_guard,
             fences: Arc::default(),
         }
     }
@@ -98,21 +95,6 @@ impl Link {
         result.map_err(|error| Unreachable::new(&error).into())
     }
 
-    fn check_peer_vote(&self, vote: Vote) -> Result<(), Unreachable<RaftTypes>> {
-        self.network
-            .epoch_guard
-            .check_ballot(vote.ballot)
-            .map_err(|error| Unreachable::new(&error))
-    }
-
-    async fn send_append(&self, request: Request, timeout: Duration) -> RpcResult<AppendResponse> {
-        let response = self.call(request, timeout).await?;
-        if let AppendResponse::HigherVote(vote) = response {
-            self.check_peer_vote(vote)?;
-        }
-        Ok(response)
-    }
-
     async fn request_vote(&self, request: Request) -> RpcResult<raft::VoteResponse<RaftTypes>> {
         let response: VoteResponse = self.call(request, VOTE_TIMEOUT).await?;
         self.network
@@ -123,7 +105,6 @@ impl Link {
         let decision = response
             .decision
             .ok_or_else(|| Unreachable::new(&std::io::Error::other("stale fence")))?;
-        self.check_peer_vote(decision.vote)?;
         Ok(raft::VoteResponse::new(
             RaftVote::from(decision.vote),
             decision.last.map(Into::into),
@@ -142,7 +123,7 @@ impl RaftNetworkV2<RaftTypes> for Link {
     ) -> RpcResult<AppendResult<RaftTypes>> {
         let request = AppendRequest::from(rpc);
         let timeout = compute_timeout(request.count_bytes());
-        let response = self.send_append(Request::Append(request), timeout).await?;
+        let response: AppendResponse = self.call(Request::Append(request), timeout).await?;
         Ok(response.into())
     }
 
@@ -156,7 +137,7 @@ impl RaftNetworkV2<RaftTypes> for Link {
     {
         let link = &*self;
         let responses = pipeline_requests(input.map(Into::into), |request, timeout| {
-            link.send_append(request, timeout)
+            link.call::<AppendResponse>(request, timeout)
         });
         Box::pin(std::future::ready(Ok(responses.map_ok(Into::into).boxed())))
     }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
-use hearth_core::{NetworkId, PublicKey, SecretKey};
+use hearth_core::{NetworkId, SecretKey};
 use hearth_io::CancellationToken;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ServerState, SnapshotPolicy};
@@ -20,13 +20,10 @@ use crate::absence::Absences;
 use crate::apply::{Applier, Progress, SharedStateMachine};
 use crate::comparison::Comparison;
 use crate::election_backoff::ElectionBackoff;
-use crate::epoch::EpochGuard;
 use crate::handover::Activity;
 use crate::messages::Request;
 use crate::network::Network;
-use crate::override_file::remove_override;
 use crate::raft_store::RaftStore;
-use crate::recovery_rule::{DiskState, LossAcceptance};
 use crate::requests::{ConsensusError, READ_BARRIER_TIMEOUT, to_unavailable};
 use crate::segments::clear_quarantine;
 use crate::server::FenceState;
@@ -49,10 +46,11 @@ const MAX_PENDING_BYTES: usize = 128 << 20;
 pub struct Config {
     /// Holds the segments and the vote, and nothing else.
     pub directory: PathBuf,
-    pub network: NetworkId,
+    /// Replicas with another one refuse this replica, and so does a directory that another has used.
+    pub group_id: NetworkId,
     pub id: u64,
     pub key: SecretKey,
-    /// The members of the genesis charter, the same on every replica. A later replica is not among them.
+    /// The founders of the group, the same on every replica. A later replica is not among them.
     pub genesis_members: Vec<Member>,
     /// The members of the newest known charter. A replica with an empty disk asks them too.
     pub known_members: Vec<Member>,
@@ -87,9 +85,6 @@ pub(crate) struct Shared {
     pub fence: tokio::sync::Mutex<FenceState>,
     /// Held for reading while a peer's append or vote request is handled.
     pub absences: Arc<tokio::sync::RwLock<Absences>>,
-    /// Those that name `incarnation`. They are never saved.
-    pub loss_acceptances: Mutex<BTreeSet<LossAcceptance>>,
-    pub epoch_guard: Arc<EpochGuard>,
     pub comparison: Comparison,
     /// One bit for each recent sample, the newest lowest.
     pub stall_samples: AtomicU32,
@@ -106,23 +101,6 @@ pub(crate) struct Shared {
     pub read_index: tokio::sync::Mutex<Option<(Instant, Result<u64, ConsensusError>)>>,
 }
 
-/// Lets a process that an accepted loss has made recover again keep its incarnation, to which the
-/// operator's consent is bound. It applies only if the vote and the log are unchanged.
-#[derive(Debug, Clone, Copy)]
-pub struct Continuation {
-    incarnation: u64,
-    disk: (DiskState, Vote, Position),
-}
-
-fn describe_disk(store: &Store) -> (DiskState, Vote, Position) {
-    let state = store.lock_state();
-    (
-        state.vote_file.disk_state,
-        state.vote_file.vote,
-        state.positions.last,
-    )
-}
-
 /// A cloneable handle. The directory stays locked until [`Self::run`] returns or the last clone is
 /// dropped.
 #[derive(Clone)]
@@ -136,7 +114,7 @@ fn create_raft_config() -> openraft::Config {
         // Fences are learned in the pre-vote round.
         enable_pre_vote: Some(true),
         enable_leader_restore: Some(false),
-        // Recovery keeps acknowledged entries, except after an operator accepts data loss.
+        // A leader must not stop because a follower has lost entries that it acknowledged.
         allow_log_reversion: Some(true),
         snapshot_policy: SnapshotPolicy::Never,
         max_payload_entries: 8192,
@@ -148,38 +126,16 @@ fn create_raft_config() -> openraft::Config {
 impl Consensus {
     /// Locks the directory and verifies every segment. It blocks, and contacts no peer.
     pub fn open(config: Config) -> anyhow::Result<Self> {
-        Self::open_with_continuation(config, None)
-    }
-
-    /// Returns `None` unless the saved acceptance names this replica, and the log has no entry of
-    /// its epoch. Call it after [`Self::run`].
-    pub async fn get_continuation(&self) -> Option<Continuation> {
-        let acceptance = &self.0.absences.read().await.acceptance;
-        let disk @ (_, _, last) = describe_disk(&self.0.store);
-        (self.is_named_by(acceptance) && last.ballot.term < acceptance.term).then_some(
-            Continuation {
-                incarnation: self.0.incarnation,
-                disk,
-            },
-        )
-    }
-
-    /// As [`Self::open`], for a process that has already run this replica.
-    pub fn open_with_continuation(
-        config: Config,
-        continuation: Option<Continuation>,
-    ) -> anyhow::Result<Self> {
         let store = Store::open(
             &config.directory,
-            config.network,
+            config.group_id,
             Membership::from_voters(&config.genesis_members),
         );
         let store =
             Arc::new(store.with_context(|| {
                 format!("cannot open the log in {}", config.directory.display())
             })?);
-        remove_override(&config.directory)?;
-        let continuation = continuation.filter(|each| each.disk == describe_disk(&store));
+        let last_term = store.lock_state().positions.last.ballot.term;
         let progress = watch::Sender::new(Progress {
             applied_index: 0,
             desired_members: config.known_members.clone(),
@@ -196,9 +152,7 @@ impl Consensus {
                 .get_voter_ids(),
         };
         Ok(Self(Arc::new(Shared {
-            absences: Arc::new(Absences::read(&config.directory)?.into()),
-            loss_acceptances: Mutex::default(),
-            epoch_guard: Arc::new(EpochGuard::new(store.clone())),
+            absences: Arc::new(Absences::read(&config.directory, last_term)?.into()),
             comparison: Comparison::default(),
             stall_samples: 0.into(),
             activity: Mutex::default(),
@@ -206,7 +160,7 @@ impl Consensus {
             election_backoff: ElectionBackoff::new(0, Instant::now()).into(),
             transport: Arc::new(Transport::new(config, store.clone(), progress.subscribe())?),
             store,
-            incarnation: continuation.map_or_else(rand::random, |each| each.incarnation),
+            incarnation: rand::random(),
             fence: FenceState::new().into(),
             progress,
             raft: Mutex::new(None),
@@ -258,10 +212,10 @@ impl Consensus {
             progress,
             ..
         } = &*self.0;
-        let previous_epoch = store.lock_state().vote_file.vote.ballot.get_epoch();
+        let previous_epoch = store.lock_state().vote_file.vote.ballot.get_clock_epoch();
         clear_quarantine(
             &transport.config.directory,
-            recovered.ballot.get_epoch() > previous_epoch,
+            recovered.ballot.get_clock_epoch() > previous_epoch,
         )?;
         self.remove_abandoned_committed()?;
         store
@@ -289,27 +243,21 @@ impl Consensus {
         let start = Raft::new(
             transport.config.id,
             Arc::new(create_raft_config().validate()?),
-            Network::new(transport.clone(), self.0.epoch_guard.clone()),
+            Network::new(transport.clone()),
             log,
             applier,
         );
         let Some(raft) = shutdown.run_until_cancelled(start).await.transpose()? else {
             return Ok(());
         };
-        // An acceptance can arrive after the recovery has chosen its log. The lock orders this check
-        // with that of `merge_absences`, and a failure ends the `select!` below.
-        let absences = self.0.absences.read().await;
-        if self.0.epoch_guard.check_log(&absences.acceptance).is_ok() {
-            *self.0.raft.lock() = Some(raft.clone());
-        }
-        drop(absences);
+        *self.0.raft.lock() = Some(raft.clone());
         tracing::info!(peer_ids = ?recovered.peer_ids, "recovered");
         let last_contact = Mutex::new(Instant::now());
         let result = tokio::select! {
             biased;
             () = shutdown.cancelled() => Ok(()),
             error = store.wait_for_failure() => Err(error),
-            () = self.0.epoch_guard.history_abandoned.notified() => Err(RestartReason::HistoryAbandoned.into()),
+            () = self.0.comparison.fork_detected.notified() => Err(RestartReason::ForkDetected.into()),
             error = self.publish_status(&raft, &last_contact) => Err(error),
             never = self.monitor_contact(&last_contact) => match never {},
             never = self.maintain_membership(&raft) => match never {},
@@ -400,7 +348,8 @@ impl Consensus {
         }
     }
 
-    pub(crate) fn set_waiting_for(&self, description: String) {
+    /// Sets what the status says while the replica recovers.
+    pub fn set_waiting_for(&self, description: String) {
         if self.0.status.borrow().waiting_for.as_ref() != Some(&description) {
             tracing::info!("recovery is waiting for {description}");
             self.0
@@ -439,18 +388,24 @@ impl Consensus {
         self.0.progress.borrow().applied_index
     }
 
-    /// The epoch of entry `index`, or of the last entry if the log is shorter.
-    pub fn get_entry_epoch(&self, index: u64) -> u64 {
+    /// The clock epoch of entry `index`, or of the last entry if the log is shorter.
+    pub fn get_entry_clock_epoch(&self, index: u64) -> u64 {
         let positions = &self.0.store.lock_state().positions;
         positions
             .get(index)
             .unwrap_or(positions.last)
             .ballot
-            .get_epoch()
+            .get_clock_epoch()
     }
 
-    pub fn get_last_index(&self) -> u64 {
-        self.0.store.lock_state().positions.last.index
+    pub fn get_last_position(&self) -> Position {
+        self.0.store.lock_state().positions.last
+    }
+
+    /// The voters of the last membership entry, which may be uncommitted.
+    pub fn list_logged_voter_ids(&self) -> BTreeSet<u64> {
+        let state = self.0.store.lock_state();
+        state.get_membership(u64::MAX).1.get_voter_ids()
     }
 
     /// The URL under which this replica reaches replica `id`.
@@ -462,17 +417,6 @@ impl Consensus {
     /// the previous call. The caller vouches for their keys. Only the log decides who votes.
     pub fn set_discovered_members(&self, members: Vec<Member>) {
         *self.0.transport.discovered_members.lock() = members;
-    }
-
-    /// Whether the last membership entry of the log lists `key`.
-    pub fn has_member_key(&self, key: PublicKey) -> bool {
-        let state = self.0.store.lock_state();
-        state
-            .get_membership(u64::MAX)
-            .1
-            .members
-            .values()
-            .any(|member| member.key == key)
     }
 
     pub fn list_peer_ids(&self) -> BTreeSet<u64> {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use futures::stream::FuturesUnordered;
@@ -12,10 +12,8 @@ use crate::Consensus;
 use crate::absence::Absences;
 use crate::commit_file::read_committed;
 use crate::messages::{ProbeResponse, Request};
-use crate::override_file::{acknowledge_override, read_override, refuse_override};
 use crate::recovery_rule::{
-    LossAcceptance, Phase, Plan, Report, Wait, check_epoch_start, list_incarnations, plan_from_all,
-    plan_from_leader,
+    Phase, Plan, Report, Wait, list_incarnations, plan_from_all, plan_from_leader,
 };
 use crate::segments::archive_tail;
 use crate::types::{Ballot, Entry, Member, Positions};
@@ -41,9 +39,9 @@ pub struct Recovered {
 }
 
 impl Recovered {
-    /// The epoch in which the replica will run.
-    pub fn get_epoch(&self) -> u64 {
-        self.ballot.get_epoch()
+    /// The clock epoch in which the replica will run.
+    pub fn get_clock_epoch(&self) -> u64 {
+        self.ballot.get_clock_epoch()
     }
 }
 
@@ -53,9 +51,9 @@ pub enum RestartReason {
     /// Delete the derived state, and call [`Consensus::recover`] again. The log is unchanged.
     #[error("the index derives from Raft entries that were lost")]
     DerivedStateLost,
-    /// Open the directory again. The next recovery archives abandoned entries, or names the fork.
-    #[error("the log of this replica may be a fork, or abandoned by an accepted loss of data")]
-    HistoryAbandoned,
+    /// Open the directory again. The next recovery names the fork.
+    #[error("the log of this replica may be a fork")]
+    ForkDetected,
 }
 
 #[derive(Default)]
@@ -77,13 +75,8 @@ impl Round {
     }
 
     fn describe_wait(&self, wait: &Wait) -> String {
-        let precondition = match LossAcceptance::from_reports(&self.reports, 0).check_quorum() {
-            Ok(()) => String::new(),
-            Err(error) => format!(" once more voters answer: {error}"),
-        };
         match wait {
             Wait::SecondRound => "a second answer from every replica".to_owned(),
-            Wait::NextEpoch => "a new epoch for the members of the most advanced log".to_owned(),
             Wait::LaterMembers => {
                 "a message from any replica that joined after the last entry of this log".to_owned()
             }
@@ -101,10 +94,10 @@ impl Round {
                 )
             }
             Wait::NotFounded(ids) => format!(
-                "an operator: no replica that answers holds an entry, and replicas {ids:?} are absent or have lost their disks; start or restore a replica that holds the log, or start an empty log with `hearth replica declare-lost --accept-data-loss`{precondition}"
+                "an operator: no replica that answers holds an entry, and replicas {ids:?} are absent or have lost their disks; start or restore a replica that holds the log, or resume from the mirrors with `hearth replica declare-lost --accept-data-loss`"
             ),
             Wait::MajorityLost(ids) => format!(
-                "an operator: replicas {ids:?} are a majority and have lost their disks, so acknowledged entries may be missing; restore a disk, or run `hearth replica declare-lost --accept-data-loss`{precondition}"
+                "an operator: replicas {ids:?} are a majority and have lost their disks, so acknowledged entries may be missing; restore a disk, or run `hearth replica declare-lost --accept-data-loss`"
             ),
         }
     }
@@ -176,33 +169,6 @@ impl Consensus {
             .collect()
     }
 
-    /// Returns what the operator's pending override declares, if it can take effect.
-    async fn receive_override(&self) -> std::io::Result<Option<Absences>> {
-        let directory = &self.0.transport.config.directory;
-        let Some(recovery_override) = read_override(directory) else {
-            return Ok(None);
-        };
-        let mut acceptance = None;
-        if recovery_override.accept_data_loss {
-            let reports = self.probe_peers().await?.reports;
-            let unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-            let candidate = LossAcceptance::from_reports(&reports, unix_seconds);
-            if let Err(error) = candidate.check_quorum() {
-                refuse_override(directory, &error.to_string());
-                return Ok(None);
-            }
-            acceptance = Some(candidate);
-        }
-        if !acknowledge_override(directory, &recovery_override) {
-            return Ok(None);
-        }
-        self.0.loss_acceptances.lock().extend(acceptance.clone());
-        Ok(Some(Absences::from_ids(
-            &recovery_override.lost_replica_ids,
-            acceptance.unwrap_or_default(),
-        )))
-    }
-
     async fn repeat_recovery_rounds(
         &self,
         derived_index: u64,
@@ -212,28 +178,21 @@ impl Consensus {
         let mut previous_incarnations = BTreeMap::new();
         let mut retry_delay = MIN_RETRY_DELAY;
         loop {
-            let absences = self.receive_override().await?.unwrap_or_default();
-            let acceptance = self.merge_absences(&absences).await?.acceptance;
             let is_listening = Instant::now() < listen_deadline;
             let round = self.probe_peers().await?;
-            let has_new_acceptance = self.0.absences.read().await.acceptance != acceptance;
             let counted_ids = &round.absent_ids | &round.reports.keys().copied().collect();
             let missing_later_ids = self.list_missing_later_ids(&counted_ids);
             let leader_plan = plan_from_leader(config.id, &round.reports);
             let has_leader = leader_plan.is_some();
             let decision = match leader_plan {
                 Some(plan) => Ok(plan),
-                None if has_new_acceptance => Err(Wait::SecondRound),
                 None => plan_from_all(
                     config.id,
                     &round.reports,
                     &previous_incarnations,
                     &round.absent_ids,
-                    &self.0.loss_acceptances.lock(),
                 )
                 .and_then(|plan| {
-                    let source = &round.reports[&plan.source_id];
-                    check_epoch_start(source, &round.reports, &round.absent_ids, &acceptance)?;
                     if !missing_later_ids.is_empty() {
                         return Err(Wait::MissingReplicas(missing_later_ids));
                     }
@@ -274,13 +233,6 @@ impl Consensus {
                     self.set_waiting_for(round.describe_wait(&wait));
                     if matches!(wait, Wait::SecondRound | Wait::LaterMembers) {
                         retry_delay = MIN_RETRY_DELAY;
-                    } else if wait == Wait::NextEpoch {
-                        let next = acceptance.create_successor(&round.reports);
-                        // The two sides of a fork can end at the same position.
-                        if next.membership != acceptance.membership {
-                            self.merge_absences(&Absences::from_ids(&BTreeSet::new(), next))
-                                .await?;
-                        }
                     }
                 }
             }
@@ -292,11 +244,8 @@ impl Consensus {
     /// Returns the last index of the recovered log that this replica, or one with the log of its
     /// source, has applied. The source itself may still be recovering.
     fn find_committed_index(&self, round: &Round, source_id: u64) -> u64 {
-        let saved = read_committed(&self.0.transport.config.directory);
+        let saved_index = self.read_committed_index();
         let own = &self.0.store.lock_state().positions;
-        let saved_index = saved
-            .filter(|saved| own.get(saved.index) == Some(*saved))
-            .map_or(0, |saved| saved.index);
         let common_index = own.find_last_common_index(&round.positions[&source_id]);
         let source = &round.reports[&source_id];
         round
@@ -315,14 +264,6 @@ impl Consensus {
         let state = self.0.store.lock_state();
         let vote = state.vote_file.vote;
         let is_leader = vote.is_elected && vote.ballot.replica_id == self.0.transport.config.id;
-        let min_ballot = Ballot {
-            term: if is_running {
-                0
-            } else {
-                absences.acceptance.term
-            },
-            replica_id: 0,
-        };
         let report = Report {
             incarnation: self.0.incarnation,
             phase: match (is_running, is_leader) {
@@ -331,7 +272,7 @@ impl Consensus {
                 (true, true) => Phase::Leading,
             },
             disk_state: state.vote_file.disk_state,
-            ballot: vote.ballot.max(min_ballot),
+            ballot: vote.ballot,
             last: state.positions.last,
             membership: state.get_membership(u64::MAX).1.clone(),
         };
@@ -340,7 +281,6 @@ impl Consensus {
             positions: state.positions.clone(),
             applied_index,
             absences,
-            loss_acceptances: self.0.loss_acceptances.lock().clone(),
         }
     }
 
@@ -380,11 +320,6 @@ impl Consensus {
                     );
                     absences.record_report(id, &response.report);
                     self.merge_absences(&response.absences).await?;
-                    let acceptances = response
-                        .loss_acceptances
-                        .iter()
-                        .filter(|each| self.is_named_by(each));
-                    self.0.loss_acceptances.lock().extend(acceptances.cloned());
                     round.insert(id, response);
                 }
                 Err(error) => drop(
@@ -459,18 +394,18 @@ impl Consensus {
         };
         let mut last_index = own.find_last_common_index(source);
         if let Some(committed) = read_committed(&self.0.transport.config.directory) {
-            // Only an accepted loss replaces committed entries.
+            // Only a later clock epoch replaces committed entries.
             ensure!(
                 committed.index <= last_index
                     || own.get(committed.index) != Some(committed)
-                    || committed.ballot.get_epoch() < source.last.ballot.get_epoch(),
+                    || committed.ballot.get_clock_epoch() < source.last.ballot.get_clock_epoch(),
                 ForkError(last_index + 1)
             );
         }
         // Checked first, because after a crash nothing would show that the log had changed.
         ensure!(derived_index <= last_index, RestartReason::DerivedStateLost);
         if last_index < own.last.index
-            && own.last.ballot.get_epoch() < source.last.ballot.get_epoch()
+            && own.last.ballot.get_clock_epoch() < source.last.ballot.get_clock_epoch()
         {
             let directory = self.0.transport.config.directory.clone();
             tokio::task::spawn_blocking(move || archive_tail(&directory, last_index + 1)).await??;

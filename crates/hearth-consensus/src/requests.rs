@@ -118,17 +118,7 @@ impl Consensus {
                     .map_err(to_unavailable)
             }
         };
-        let own_epoch = self.0.store.lock_state().positions.last.ballot.get_epoch();
-        // The entries of an earlier epoch may be abandoned, whatever their indexes are.
-        let result = result.and_then(|position| {
-            if position.ballot.get_epoch() > own_epoch {
-                Err(to_unavailable(
-                    "this replica holds no entry of the leader's epoch",
-                ))
-            } else {
-                Ok(position.index)
-            }
-        });
+        let result = result.map(|position| position.index);
         *last = Some((requested, result.clone()));
         result
     }

@@ -20,6 +20,7 @@ use hearth_io::wire::encode;
 use hearth_io::{Borsh, HttpError};
 use openraft::raft::{self, VoteRequest};
 
+use crate::Consensus;
 use crate::absence::Absences;
 use crate::authentication::{Credential, Purpose};
 use crate::messages::{
@@ -27,7 +28,6 @@ use crate::messages::{
 };
 use crate::transport::{LARGE_REQUEST_BYTES, MAX_BODY_BYTES, MEMBERS_PATH, PEER_PATH};
 use crate::types::{Position, Raft, RaftTypes, Vote};
-use crate::{Consensus, RestartReason};
 
 /// How long a pipelined append waits for its predecessor, unless the leader disconnects first.
 const REORDER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -173,25 +173,13 @@ impl Consensus {
                 "replica {sender_id} is declared lost, and must first follow another leader"
             )));
         }
-        if let Some(ballot) = request.get_ballot() {
+        if request.get_ballot().is_some() {
             self.get_raft_for_peer()?;
-            self.0
-                .epoch_guard
-                .check_ballot(ballot)
-                .map_err(HttpError::unavailable)?;
             self.check_common_history(sender_id, membership, &request)?;
         }
         Ok(match request {
             Request::Append(request) | Request::PipelinedAppend(request) => {
-                let response = self.append_entries(request).await?;
-                // The entries can be those of an abandoned leader, with another membership.
-                if let Some(absences) = &absences {
-                    self.0
-                        .epoch_guard
-                        .check_log(&absences.acceptance)
-                        .map_err(HttpError::unavailable)?;
-                }
-                response
+                self.append_entries(request).await?
             }
             Request::CountStalls => {
                 // A recovering replica cannot help to elect a successor.
@@ -274,10 +262,6 @@ impl Consensus {
 
     async fn append_entries(&self, request: AppendRequest) -> Result<Vec<u8>, HttpError> {
         let raft = self.get_raft_for_peer()?;
-        if request.abandons_entries(&self.0.store.lock_state().positions) {
-            self.0.epoch_guard.history_abandoned.notify_one();
-            return Err(HttpError::unavailable(RestartReason::HistoryAbandoned));
-        }
         self.0
             .activity
             .lock()

@@ -138,22 +138,22 @@ pub(crate) struct Store {
 impl Store {
     pub(crate) fn open(
         directory: &Path,
-        network: NetworkId,
+        group_id: NetworkId,
         genesis: Membership,
     ) -> anyhow::Result<Self> {
         let lock = DirectoryLock::acquire(directory)?;
         remove_temporary_files(directory)?;
         evict_last_segment(directory)?;
         let vote_file = VoteFile::read(directory)?.unwrap_or_else(|disk_state| VoteFile {
-            network,
+            group_id,
             vote: Vote::default(),
             disk_state,
         });
         ensure!(
-            vote_file.network == network,
-            "{} belongs to network {}, but the trust file describes network {network}",
+            vote_file.group_id == group_id,
+            "{} belongs to network or epoch {}, but the trust file and the certificate describe {group_id}",
             directory.display(),
-            vote_file.network
+            vote_file.group_id
         );
         let mut state = LogState {
             vote_file,

@@ -1,6 +1,6 @@
 //! Sends authenticated requests to peers, and knows who the peers are.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -16,7 +16,6 @@ use crate::apply::Progress;
 use crate::authentication::{PairKey, Purpose};
 use crate::comparison::UNCOMPARED_STATUS;
 use crate::messages::Request;
-use crate::recovery_rule::LossAcceptance;
 use crate::store::Store;
 use crate::types::{Member, Membership, Position};
 use crate::{Config, MAX_PEER_MESSAGE_BYTES};
@@ -56,8 +55,6 @@ pub(crate) struct Transport {
     progress: watch::Receiver<Progress>,
     /// The membership of the most advanced log that a peer has reported, with that log's end.
     reported: Mutex<Option<(Position, Membership)>>,
-    /// The term of the latest accepted loss, and the voters that must answer before its epoch starts.
-    epoch_voters: Mutex<(u64, BTreeMap<u64, Member>)>,
     /// Those of [`crate::Consensus::require_later_members`], until the recovery ends.
     pub later_members: Mutex<Vec<Member>>,
     pub discovered_members: Mutex<Vec<Member>>,
@@ -85,7 +82,6 @@ impl Transport {
             store,
             progress,
             reported: Mutex::default(),
-            epoch_voters: Mutex::default(),
             later_members: Mutex::default(),
             discovered_members: Mutex::default(),
             is_leader_silent: false.into(),
@@ -106,33 +102,11 @@ impl Transport {
         }
     }
 
-    /// Makes the voters of `acceptance` peers, although they may be retired, until the log has an
-    /// entry of its epoch.
-    pub(crate) fn record_acceptance(&self, acceptance: &LossAcceptance) {
-        let state = self.store.lock_state();
-        let (term, voters) = &mut *self.epoch_voters.lock();
-        if acceptance.term < *term || acceptance.term <= state.positions.last.ballot.term {
-            return;
-        }
-        *term = acceptance.term;
-        // A successor holds only the ids of the earlier voters, so their keys come from the log or
-        // from an earlier call.
-        let memberships = state.memberships.iter().map(|(_, membership)| membership);
-        for membership in memberships.chain([&acceptance.membership]) {
-            voters.extend(membership.members.clone());
-        }
-        voters.retain(|id, _| acceptance.list_voter_sets().any(|ids| ids.contains(id)));
-    }
-
     /// Visits the members, later sources overriding earlier ones. A removed replica is a member
     /// until its removal is applied.
     fn visit_members(&self, mut visit: impl FnMut(&Member)) {
         let state = self.store.lock_state();
         let progress = self.progress.borrow();
-        let (term, voters) = &*self.epoch_voters.lock();
-        if *term > state.positions.last.ballot.term {
-            voters.values().for_each(&mut visit);
-        }
         self.later_members.lock().iter().for_each(&mut visit);
         // The index is 0 until recovery has finished, and the genesis members may have been removed.
         if progress.applied_index > 0 {
@@ -189,7 +163,7 @@ impl Transport {
             .get(&id)
             .and_then(|failure| candidates.iter().rfind(|member| member.url != failure.url));
         let member = candidates.last()?;
-        let derive = || PairKey::derive(&self.config.network, &self.config.key, &member.key);
+        let derive = || PairKey::derive(&self.config.group_id, &self.config.key, &member.key);
         let key = (*self
             .pair_keys
             .lock()

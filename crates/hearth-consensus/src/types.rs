@@ -65,19 +65,21 @@ impl From<&hearth_core::Replica> for Member {
     Hash,
     BorshSerialize,
     BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
 )]
 pub struct Ballot {
     pub term: u64,
     pub replica_id: u64,
 }
 
-/// An accepted loss of data starts a new epoch, whose terms exceed all those of the history that
-/// it abandons.
-pub(crate) const TERMS_PER_EPOCH: u64 = 1 << 32;
+/// Before epochs had certificates, an accepted loss raised the term to a multiple of this, which it
+/// took from the clock. Such a *clock epoch* still outranks a backup that precedes it.
+pub(crate) const TERMS_PER_CLOCK_EPOCH: u64 = 1 << 32;
 
 impl Ballot {
-    pub(crate) fn get_epoch(self) -> u64 {
-        self.term / TERMS_PER_EPOCH
+    pub(crate) fn get_clock_epoch(self) -> u64 {
+        self.term / TERMS_PER_CLOCK_EPOCH
     }
 }
 
@@ -137,6 +139,8 @@ impl From<Vote> for RaftVote {
     Hash,
     BorshSerialize,
     BorshDeserialize,
+    serde::Serialize,
+    serde::Deserialize,
 )]
 pub struct Position {
     pub ballot: Ballot,

@@ -17,7 +17,7 @@ const MAX_FILE_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct VoteFile {
-    pub network: NetworkId,
+    pub group_id: NetworkId,
     pub vote: Vote,
     /// Stays `Empty` or `Damaged` across restarts until a recovery completes.
     pub disk_state: DiskState,

@@ -100,7 +100,7 @@ impl Model for Group {
             Step::Recover { id } => {
                 let own_id = id as u64;
                 let incarnations = list_incarnations(&reports);
-                let plan = plan_from_all(own_id, &reports, &incarnations, &[].into(), &[].into());
+                let plan = plan_from_all(own_id, &reports, &incarnations, &[].into());
                 let source_id = plan.ok()?.source_id;
                 let pairs = previous.logs[id]
                     .iter()

@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hearth_consensus::{
-    ConsensusError, MAX_COMMAND_BYTES, RecoveryOverride, Role, check_directory,
-    submit_recovery_override,
+    ConsensusError, MAX_COMMAND_BYTES, Role, check_directory, create_founder_directory,
 };
 use support::{Group, MEMBERS_PREFIX, wait_until};
 
@@ -41,17 +40,9 @@ async fn wait_for_reason(group: &Group, id: u64, reason: &str) {
 }
 
 impl Group {
-    fn declare_lost(&self, id: u64, lost_ids: &[u64], accept_data_loss: bool) {
-        let recovery_override = RecoveryOverride {
-            lost_replica_ids: lost_ids.iter().copied().collect(),
-            accept_data_loss,
-        };
-        submit_recovery_override(
-            &self.get_directory(id),
-            &recovery_override,
-            Duration::from_secs(60),
-        )
-        .unwrap();
+    async fn declare_lost(&self, id: u64, lost_id: u64) {
+        let consensus = &self.replicas[&id].consensus;
+        consensus.declare_lost(&[lost_id].into()).await.unwrap();
     }
 
     /// Stops every replica, empties the disks of `wiped_ids` and starts `started_ids`.
@@ -234,8 +225,6 @@ async fn losing_a_majority_of_disks_needs_an_operator() {
     for id in 0..3 {
         wait_for_reason(&group, id, "--accept-data-loss").await;
     }
-    group.declare_lost(0, &[], true);
-    group.assert_commands(&["a"]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -249,7 +238,7 @@ async fn lost_replica_is_declared_and_replaced() {
     for id in 0..2 {
         group.start_replica(id);
     }
-    group.declare_lost(0, &[2], false);
+    group.declare_lost(0, 2).await;
     group.start_replica(3);
     group.commit([MEMBERS_PREFIX, &[0, 1, 3]].concat()).await;
     let expected_ids = BTreeSet::from([0, 1, 3]);
@@ -394,7 +383,7 @@ async fn one_declaration_survives_restarts_and_ends_when_the_replica_returns() {
     };
     restart_four(&mut group).await;
     wait_for_reason(&group, 1, "`hearth replica declare-lost 4 ").await;
-    group.declare_lost(1, &[4], false);
+    group.declare_lost(1, 4).await;
     group.assert_commands(&["a"]).await;
     restart_four(&mut group).await;
     group.commit("b").await;
@@ -453,7 +442,7 @@ async fn start_with_command(replica_count: u8) -> Group {
 async fn only_founding_starts_an_empty_log() {
     let mut group = start_with_command(3).await;
     group.restart_replicas(&[0, 1], &[0, 1]).await;
-    group.declare_lost(0, &[2], false);
+    group.declare_lost(0, 2).await;
     wait_for_reason(&group, 0, "no replica that answers holds an entry").await;
     group.restart_replicas(&[0, 1, 2], &[0, 1, 2]).await;
     wait_for_reason(&group, 0, "no replica that answers holds an entry").await;
@@ -464,119 +453,6 @@ async fn a_sole_founder_with_an_empty_disk_does_not_found_again() {
     let mut group = start_with_command(1).await;
     group.restart_replicas(&[0], &[0]).await;
     wait_for_reason(&group, 0, "no replica that answers holds an entry").await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_override_never_applies_to_a_later_outage() {
-    let mut group = start_with_command(3).await;
-    let directory = group.get_directory(0);
-    let timeout = Duration::from_millis(100);
-    assert!(submit_recovery_override(&directory, &RecoveryOverride::default(), timeout).is_err());
-    let path = directory.join("recovery-override.toml");
-    assert!(!path.exists());
-    std::fs::write(&path, "lost_replica_ids = [2]").unwrap();
-    let writer_file = std::fs::File::open(path).unwrap();
-    writer_file.lock().unwrap();
-    group.restart_replicas(&[], &[0, 1]).await;
-    wait_for_reason(&group, 0, "an answer from replica 2").await;
-    assert!(
-        group.replicas[&0]
-            .consensus
-            .list_absent_ids()
-            .await
-            .is_empty()
-    );
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn one_acceptance_reaches_every_replica_and_covers_no_later_loss() {
-    let mut group = start_with_command(5).await;
-    group
-        .restart_replicas(&[0, 1, 2, 3], &[0, 1, 2, 3, 4])
-        .await;
-    wait_for_reason(&group, 4, "--accept-data-loss").await;
-    group.declare_lost(4, &[], true);
-    group.assert_commands(&["a"]).await;
-    for id in 0..3 {
-        group.stop_replica(id).await.unwrap();
-        std::fs::remove_dir_all(group.get_directory(id)).unwrap();
-    }
-    (0..3).for_each(|id| group.start_replica(id));
-    wait_for_reason(&group, 0, "--accept-data-loss").await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_acceptance_is_refused_until_a_majority_of_the_voters_answers() {
-    let mut group = start_with_command(3).await;
-    group.restart_replicas(&[0, 1], &[0]).await;
-    let recovery_override = RecoveryOverride {
-        lost_replica_ids: [1, 2].into(),
-        accept_data_loss: true,
-    };
-    wait_until("the refusal names its cause", async || {
-        let timeout = Duration::from_millis(500);
-        let result = submit_recovery_override(&group.get_directory(0), &recovery_override, timeout);
-        result
-            .unwrap_err()
-            .to_string()
-            .contains("voters {0, 1, 2}, of which only {0} answered")
-    })
-    .await;
-    let consensus = &group.replicas[&0].consensus;
-    assert!(consensus.list_absent_ids().await.is_empty());
-    assert_eq!(consensus.get_status().role, Role::Recovering);
-    (1..3).for_each(|id| group.start_replica(id));
-    wait_for_reason(&group, 0, "--accept-data-loss").await;
-    group.declare_lost(0, &[], true);
-    group.assert_commands(&["a"]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_recovery_probes_the_retired_voters_of_an_acceptance() {
-    let mut group = start_with_command(3).await;
-    group.stop_replica(1).await.unwrap();
-    group.start_replica(3);
-    change_voters(&group, &[0, 2, 3]).await;
-    group.commit("b").await;
-    group.assert_commands(&["a", "b"]).await;
-    group.restart_replicas(&[0], &[0, 1]).await;
-    // The retired replica stays in recovery, so the epoch gets no entry.
-    group.replicas[&0].unanswered_ids.lock().push(1);
-    let _retired = group.replicas.remove(&1).unwrap();
-    group.declare_lost(0, &[2], true);
-    wait_until("replica 0 has recovered", async || {
-        group.replicas[&0].consensus.get_status().role != Role::Recovering
-    })
-    .await;
-    (2..4).for_each(|id| group.start_replica(id));
-    wait_until("the next epoch restarts replica 0", async || {
-        group.replicas[&0].task.is_finished()
-    })
-    .await;
-    group.stop_replica(0).await.unwrap_err();
-    group.start_replica(0);
-    group.assert_commands(&["a", "b"]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_returning_replica_archives_the_abandoned_history() {
-    let mut group = start_with_command(3).await;
-    for _ in 0..3 {
-        group.restart_replicas(&[], &[0, 1, 2]).await;
-        group.assert_commands(&["a"]).await;
-    }
-    group.restart_replicas(&[0, 1], &[0, 1]).await;
-    group.declare_lost(0, &[2], true);
-    group.commit("b").await;
-    group.restart_replicas(&[], &[0, 1, 2]).await;
-    group.assert_commands(&["b"]).await;
-    let mut entries = group.get_directory(2).read_dir().unwrap().flatten();
-    assert!(entries.any(|entry| {
-        entry
-            .file_name()
-            .to_string_lossy()
-            .starts_with("abandoned-")
-    }));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -596,44 +472,6 @@ async fn a_corrupt_or_missing_last_entry_is_damage_once_committed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_second_accepted_loss_outranks_a_first_that_no_replica_remembers() {
-    let mut group = start_with_command(3).await;
-    group.restart_replicas(&[0, 1], &[0, 1, 2]).await;
-    wait_for_reason(&group, 0, "--accept-data-loss").await;
-    group.declare_lost(0, &[], true);
-    for _ in 0..3 {
-        group.assert_commands(&["a"]).await;
-        group.restart_replicas(&[], &[0, 1, 2]).await;
-    }
-    // Epochs count seconds.
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    group.restart_replicas(&[0, 1], &[0, 1]).await;
-    group.declare_lost(0, &[2], true);
-    group.commit("b").await;
-    group.restart_replicas(&[], &[0, 1, 2]).await;
-    group.assert_commands(&["b"]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_replica_of_an_abandoned_epoch_passes_no_barrier() {
-    let mut group = start_with_command(3).await;
-    let leader_id = group.wait_for_leader().await;
-    let other_id = (leader_id + 1) % 3;
-    let absent_id = (leader_id + 2) % 3;
-    let absent = group.replicas.remove(&absent_id).unwrap();
-    absent.is_unreachable.store(true, Relaxed);
-    // The absent replica asks only its former leader, so that one must win the election.
-    let ids = [leader_id, other_id];
-    wait_until("the former leader leads the new epoch", async || {
-        group.restart_replicas(&ids, &ids).await;
-        group.declare_lost(leader_id, &[absent_id], true);
-        group.wait_for_leader().await == leader_id
-    })
-    .await;
-    assert!(absent.consensus.wait_for_read_barrier().await.is_err());
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_recovery_keeps_committed_entries_that_a_fork_of_the_same_epoch_lacks() {
     let mut group = start_with_command(3).await;
     group.restart_replicas(&[], &[]).await;
@@ -646,7 +484,7 @@ async fn a_recovery_keeps_committed_entries_that_a_fork_of_the_same_epoch_lacks(
     group.restart_replicas(&[], &[]).await;
     (0..2).for_each(|id| copy_directory(&backup, &group.get_directory(id)));
     group.restart_replicas(&[], &[0, 1]).await;
-    group.declare_lost(0, &[2], false);
+    group.declare_lost(0, 2).await;
     wait_until("the fork has the higher term", async || {
         group.assert_commands(&["a"]).await;
         group.restart_replicas(&[], &[0, 1]).await;
@@ -659,31 +497,41 @@ async fn a_recovery_keeps_committed_entries_that_a_fork_of_the_same_epoch_lacks(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn replicas_that_abandoned_entries_added_do_not_continue_them_in_the_new_epoch() {
+async fn founders_start_with_a_given_log_and_refuse_a_replica_of_another_group() {
     let mut group = start_with_command(3).await;
-    (3..5).for_each(|id| group.start_replica(id));
-    for ids in [[0, 1, 3], [0, 3, 4]] {
-        change_voters(&group, &ids).await;
+    let abandoned = group.replicas.remove(&2).unwrap();
+    group.restart_replicas(&[0, 1], &[]).await;
+    group.group_id.0[0] ^= 1;
+    for id in 0..2 {
+        let directory = group.get_directory(id);
+        let group_id = group.group_id;
+        let members = group.members[..3].to_vec();
+        let create = move || {
+            let commands = [Ok(Bytes::from("base"))].into_iter();
+            create_founder_directory(&directory, group_id, &members, &[2].into(), commands)
+        };
+        tokio::task::spawn_blocking(create).await.unwrap().unwrap();
+        group.start_replica(id);
     }
-    let added = [3, 4].map(|id| group.replicas.remove(&id).unwrap());
-    group.restart_replicas(&[0, 1, 2], &[0, 1, 2]).await;
-    wait_for_reason(&group, 0, "--accept-data-loss").await;
-    group.declare_lost(0, &[], true);
     group.commit("b").await;
-    group.assert_commands(&["b"]).await;
-    group.replicas[&0]
-        .consensus
-        .set_discovered_members(group.members.clone());
-    wait_until("an added replica must recover again", async || {
-        added.iter().any(|replica| replica.task.is_finished())
-    })
-    .await;
-    let term = group.replicas[&0].consensus.get_status().term;
-    for replica in &added {
-        assert!(replica.consensus.get_status().term >> 32 < term >> 32);
-        assert!(replica.consensus.wait_for_read_barrier().await.is_err());
-    }
-    group.assert_commands(&["b"]).await;
+    group.assert_commands(&["base", "b"]).await;
+    assert!(abandoned.consensus.wait_for_read_barrier().await.is_err());
+    assert_eq!(*abandoned.commands.lock().last().unwrap(), "a");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replacement_in_a_group_of_three_waits_for_both_remaining_voters() {
+    let mut group = start_with_command(3).await;
+    group.stop_replica(1).await.unwrap();
+    group.start_replica(3);
+    group.commit([MEMBERS_PREFIX, &[0, 1, 3]].concat()).await;
+    group.assert_commands(&["a"]).await;
+    // The leader would change the voters within this time.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let voter_ids = group.replicas[&0].consensus.list_logged_voter_ids();
+    assert_eq!(voter_ids, [0, 1, 2].into());
+    group.start_replica(1);
+    change_voters(&group, &[0, 1, 3]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -693,9 +541,17 @@ async fn a_replica_that_missed_a_replacement_elects_the_new_member_without_a_rec
     let lagging_id = (leader_id + 1) % 3;
     let replaced_id = (leader_id + 2) % 3;
     let lagging = group.replicas.remove(&lagging_id).unwrap();
+    let voter_ids = [leader_id as u8, lagging_id as u8, 3];
+    let command = [MEMBERS_PREFIX, &voter_ids].concat().into();
+    let leader = &group.replicas[&leader_id].consensus;
+    let index = leader.propose(command).await.unwrap().index;
+    wait_until("the entry that adds the learner", async || {
+        lagging.consensus.get_applied_index() > index
+    })
+    .await;
     lagging.is_unreachable.store(true, Relaxed);
     group.start_replica(3);
-    change_voters(&group, &[leader_id as u8, lagging_id as u8, 3]).await;
+    change_voters(&group, &voter_ids).await;
     group.commit("b").await;
     for id in [leader_id, replaced_id] {
         group.stop_replica(id).await.unwrap();

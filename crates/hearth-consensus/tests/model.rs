@@ -343,7 +343,6 @@ impl Group {
                         .has_absent_replica()
                         .then_some(ABSENT_ID as u64),
                 ),
-                &BTreeSet::new(),
             )
             .ok()?
         };

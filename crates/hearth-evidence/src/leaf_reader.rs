@@ -1,13 +1,15 @@
-//! Reads the published leaves in order, for the mirror's own state.
+//! Reads the published leaves in order, for the mirror's own state, or from another machine.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hearth_tlog::{Hash, hash_leaf};
+use hearth_io::{CancellationToken, HttpClient, HttpUrl};
+use hearth_tlog::{Hash, SignedCheckpoint, hash_leaf};
 use tokio::time::timeout;
 
-use crate::layout::{FRAME_HEADER_BYTES, FileName, Head};
+use crate::files::{BufferBudget, FileSource, HttpFiles};
+use crate::layout::{EVIDENCE_DIRECTORY, FRAME_HEADER_BYTES, FileName, Head};
 use crate::{EvidenceService, ReadError, Snapshot};
 
 const MAX_PAGE_BYTES: u64 = 1 << 20;
@@ -58,6 +60,48 @@ impl EvidenceService {
             next_offset,
             is_current: has_caught_up && end == Some(next_offset),
         })
+    }
+}
+
+/// Reads every leaf under a mirror's current checkpoint. Neither is verified. Use it from a blocking
+/// thread only.
+pub struct LeafReader {
+    files: Arc<dyn FileSource>,
+    head: Arc<Head>,
+    offset: u64,
+}
+
+impl LeafReader {
+    pub fn open(
+        http: HttpClient,
+        mirror_url: &HttpUrl,
+        cancellation: CancellationToken,
+    ) -> Result<Self, ReadError> {
+        let files: Arc<dyn FileSource> = Arc::new(HttpFiles {
+            http,
+            url: mirror_url.join(EVIDENCE_DIRECTORY),
+            runtime: tokio::runtime::Handle::current(),
+            received_bytes: BufferBudget::default().create_counter(),
+            cancellation,
+        });
+        Ok(Self {
+            head: Snapshot::read_head(files.clone())?.head,
+            files,
+            offset: 0,
+        })
+    }
+
+    pub fn get_checkpoint(&self) -> &SignedCheckpoint {
+        &self.head.checkpoint
+    }
+
+    /// Returns at least one leaf, and fails after the last.
+    pub fn read_page(&mut self) -> Result<Vec<Vec<u8>>, ReadError> {
+        // A snapshot limits the bytes that it reads.
+        let mut snapshot = Snapshot::new(self.files.clone(), self.head.clone(), Arc::default());
+        let (leaves, next_offset) = snapshot.read_frames(self.offset)?;
+        self.offset = next_offset;
+        Ok(leaves)
     }
 }
 

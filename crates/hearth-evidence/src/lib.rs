@@ -34,7 +34,7 @@ pub use confirm::confirm_yanks;
 pub use error::{FetchError, LookupError, ReadError, WriteError};
 pub use fetch::{GraphFetcher, Preview, Recency, fetch_graph};
 pub use layout::EVIDENCE_DIRECTORY;
-pub use leaf_reader::LeafPage;
+pub use leaf_reader::{LeafPage, LeafReader};
 pub use search::{PackageSummary, SearchRequest, search_packages};
 pub use service::{BUNDLE_PATH, EvidenceService, PACKAGES_PATH, SEARCH_PATH, fetch_served_size};
 pub use snapshot::Snapshot;

@@ -118,6 +118,23 @@ impl<S: LogStore + Send> Auditor<S> {
         }
     }
 
+    /// As [`Self::replay_leaves`], but returns the operations that give `leaves`.
+    pub(crate) fn recover_operations(
+        &mut self,
+        leaves: &[Vec<u8>],
+    ) -> Result<&[Operation], AuditError> {
+        self.replay_leaves(leaves)?;
+        Ok(&self.unverified.0)
+    }
+
+    pub(crate) fn get_machine_mut(&mut self) -> &mut LogMachine<S> {
+        &mut self.machine
+    }
+
+    pub(crate) fn into_machine(self) -> LogMachine<S> {
+        self.machine
+    }
+
     /// Completes the checks of the leaves replayed so far.
     pub fn finish(&mut self) -> Result<LogAudit, AuditError> {
         self.replay_leaves(&[])?;

@@ -162,6 +162,10 @@ pub fn check_directory(
         problems: raft.problems,
     };
     report.problems.extend(index_problem);
+    let epoch_error = crate::epoch::read_certificate(&layout.raft_directory, genesis).err();
+    report
+        .problems
+        .extend(epoch_error.map(|error| format!("{error:#}")));
     let fork_error = layout::check_fork_marker(data_directory).err();
     report
         .problems

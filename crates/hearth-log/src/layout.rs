@@ -5,15 +5,15 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use hearth_io::fs::{ignore_not_found, sync_directory, write_durable};
-use hearth_io::{WithHint, remove_tree};
+use hearth_io::remove_tree;
 
-const FOUNDING_MARKER_NAME: &str = "founding";
+pub(crate) const FOUNDING_MARKER_NAME: &str = "founding";
 const FORK_MARKER_NAME: &str = "forked";
 
 pub struct Layout {
     pub raft_directory: PathBuf,
     pub index_directory: PathBuf,
-    /// Where `fsck` rebuilds the index for comparison.
+    /// Where `fsck` and the proposal of an epoch replay the log.
     pub scratch_directory: PathBuf,
 }
 
@@ -37,17 +37,6 @@ impl Layout {
 /// choose the data directory. A copy of this marker may be deployed again after the log has grown.
 pub fn mark_founder(key_directory: &Path) -> io::Result<()> {
     write_durable(&key_directory.join(FOUNDING_MARKER_NAME), &[])
-}
-
-/// Moves the marker of [`mark_founder`], if there is one, into the data directory.
-pub(crate) fn move_founding_marker(config: &crate::Config) -> anyhow::Result<()> {
-    let path = std::path::absolute(&config.key_file)?.with_file_name(FOUNDING_MARKER_NAME);
-    if path.try_exists()? {
-        Layout::new(&config.data_directory).write_founding_marker()?;
-        fs_err::remove_file(&path).with_hint("delete that file, and start the replica again")?;
-        sync_directory(&path.with_file_name(""))?;
-    }
-    Ok(())
 }
 
 pub(crate) fn write_fork_marker(data_directory: &Path, cause: &str) -> io::Result<()> {

@@ -5,23 +5,27 @@
 
 mod audit;
 mod config;
+mod epoch;
 mod fsck;
 mod keys;
 mod layout;
 mod node;
 mod operation;
+mod recovery_request;
 mod seed;
 mod state;
 mod storage;
 
 pub use audit::{AuditError, Auditor, Dissenter, LogAudit, audit_log};
 pub use config::{Config, CosignerConfig, Options, Quota};
+pub use epoch::{Base, Epoch, SignerState};
 pub use fsck::{FsckReport, check_directory};
 pub use hearth_store::StoreError;
 pub use keys::{ReplicaKeys, describe_replica};
 pub use layout::{Layout, mark_founder};
 pub use node::run;
 pub use operation::{Operation, verify_operations};
+pub use recovery_request::{EpochProposal, LossDeclaration, RecoveryClient};
 pub use seed::{SeedInput, SeedProposal, VerifiedShare};
 pub use state::{LogMachine, LogStore, MAX_RECORDS_PER_OPERATOR, MemoryLogStore, StoreWithLeaves};
 pub use storage::DiskLogStore;

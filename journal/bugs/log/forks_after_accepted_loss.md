@@ -1,5 +1,7 @@
 # log/forks_after_accepted_loss
 
+Certificates have since replaced every fix below, and the clock: [log-epochs.md](../../log-epochs.md).
+
 Found by the model checker and by reasoning, during the fixes of log/returning_replica_erases_new_entries and
 log/restart_after_accepted_loss_keeps_epoch. Absent replicas could fork the log after `--accept-data-loss` in three ways.
 
@@ -43,7 +45,7 @@ wipes c although every clock is right.
 **What remains.** If the second acceptance's clock is not later than the first's was, the first history can still win.
 The second's entries are then archived, not deleted. The swap above is the proof: with a wrong clock, the run in which the first
 history must lose has the same disks and messages as a run with right clocks in which it must win. Stopping in both would let any stale
-disk stop a log whose clocks are right. tests/system/log/second_loss_with_earlier_clock.py is the expected failure.
+disk stop a log whose clocks are right.
 
 **Test:** `a_second_accepted_loss_outranks_a_first_that_no_replica_remembers` in crates/hearth-consensus/tests/group.rs, and
 `WithoutClock` in loss_model.rs.

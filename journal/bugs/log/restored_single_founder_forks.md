@@ -21,4 +21,4 @@ until the first contact.
 **Cost.** A start of the whole log takes 3 s longer. The first start of a devnet or a benchmark does not wait.
 
 **Test:** the script, and tests/system/log/refounded_log_outlasts_contact.py for the late contact.
-tests/system/log/fork_before_first_contact.py is the expected failure.
+tests/system/log/replaced_machines_found_second_log.py is the expected failure.

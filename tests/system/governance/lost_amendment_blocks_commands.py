@@ -28,10 +28,7 @@ for name in replicas[1:]:
     shutil.rmtree(f"network/{name}/data")
 network.start_nodes(*replicas, wait=False)
 assert wait_until(lambda: all(b"an operator" in network.fetch_health(name)[1] for name in replicas))
-for name in replicas:
-    # 4ae497b needs the command on every replica.
-    if not wait_for_health(network, [name], 3):
-        network.run("replica", "declare-lost", "--accept-data-loss", "--data-directory", f"network/{name}/data", check=False)
+network.run("replica", "declare-lost", "--accept-data-loss", "--without-mirror", network.get_url("mirror-1"), "--data-directory", "network/log-1/data")
 assert wait_for_health(network, replicas), "the log did not resume"
 for path in list(Path().rglob("amendments")):
     path.unlink()

@@ -4,7 +4,6 @@ import re
 import shutil
 import signal
 import subprocess
-import time
 
 import log_replicas as log
 
@@ -24,7 +23,7 @@ def add_publisher_key(devnet):
 def redeploy_founders(founders):
     for replica in founders:
         shutil.rmtree(replica.data_directory)
-        (replica.directory / "founding").touch()
+        log.restore_founding_marker(replica)
     log.start_replicas(founders)
 
 
@@ -54,12 +53,10 @@ def abandon_log(devnet, founders, added, publisher):
     for replica in founders:
         shutil.rmtree(replica.data_directory)
     log.start_replicas(founders)
-    devnet.run_hearth("replica", "declare-lost", "--accept-data-loss", "--data-directory", founders[0].data_directory)
+    devnet.accept_loss(founders[0])
     log.append_advisory(founders, publisher, "after-the-loss")
     devnet.replicas = list(founders)
     devnet.wait_for_health()
-    # The founders exchange commit statements every second.
-    time.sleep(3)
 
 
 def serves_yank(replica):
@@ -97,6 +94,24 @@ def restore_backup(replica):
 
 def serves_version(replica, version):
     return replica.is_healthy() and version.encode() in log.send_request(replica.url + "/v1/entries?start=0")[1]
+
+
+def finish_replacement(devnet, lagging):
+    """Waits until the new replica is a voter, and leaves the stopped replica `lagging` with the disk that it has now.
+    The leader may wait for that replica, so it runs meanwhile and is then restored."""
+    shutil.rmtree(lagging.directory / "backup", ignore_errors=True)
+    shutil.copytree(lagging.data_directory, lagging.directory / "backup")
+    lagging.start_process()
+    devnet.wait_for_voters()
+    lagging.stop_process()
+    restore_backup(lagging)
+
+
+def wait_for_learner(leader, follower, new, publisher):
+    """Returns once `follower` has acknowledged the entry that adds `new`, which has not started."""
+    log.require(log.wait_until(lambda: new.url.encode() in log.send_request(follower.url + "/v1/members")[1], 30), "the follower does not list the new replica")
+    index = log.append_advisory([leader], publisher, "after-the-amendment")
+    log.require(log.wait_until(lambda: follower.get_status().get("log_size", 0) > index, 30), "the follower lags")
 
 
 def declare_retired_replica(devnet, founders, new, publisher):

@@ -27,6 +27,13 @@ def start_replicas(replicas):
     require(wait_until(lambda: all(replica.get_status() for replica in replicas), 30), "a replica does not listen")
 
 
+def restore_founding_marker(replica):
+    """Returns the key directory of `replica` to its state before the first start, as on a new machine."""
+    for path in replica.directory.glob("founded-*"):
+        path.unlink()
+    (replica.directory / "founding").touch()
+
+
 def append_advisory(replicas, publisher, version):
     """Returns the acknowledged leaf index of a yank of `version`."""
     submission = publisher.sign_advisory("stable", "package", version, True)

@@ -70,7 +70,8 @@ class Network:
         self.binary, self.processes, self.operators, self.slot_count = binary or HEARTH, {}, [], slot_count
         atexit.register(self.clean_up)
         os.environ.update(HEARTH_TRUST_FILE=str(self.directory / "network/trust.toml"),
-                          HEARTH_PUBLISHER_KEY_FILE=str(self.directory / "network/keys/publisher.key"))
+                          HEARTH_PUBLISHER_KEY_FILE=str(self.directory / "network/keys/publisher.key"),
+                          HEARTH_CURATOR_KEY_FILE=str(self.directory / "network/keys/curator.key"))
         counts = {"log": replica_count, "scheduler": scheduler_count, "mirror": mirror_count}
         names = [f"{role}-{number}" for role, count in counts.items() for number in range(1, count + 1)]
         self.run("network", "create", "--origin", "example.org/hearth", "--directory", "network", *options,

@@ -22,7 +22,7 @@ def check_promise(devnet):
     for replica in founders:
         shutil.rmtree(replica.data_directory)
     log.start_replicas(founders)
-    devnet.run_hearth("replica", "declare-lost", "--accept-data-loss", "--data-directory", founders[0].data_directory)
+    devnet.accept_loss(founders[0])
     log.append_advisory(founders, publisher, "after-the-loss")
     devnet.wait_for_health(founders)
 

@@ -31,7 +31,7 @@ def check_promise(devnet):
     for replica in founders:
         shutil.rmtree(replica.data_directory)
     start_replicas(founders)
-    devnet.run_hearth("replica", "declare-lost", "--accept-data-loss", "--data-directory", founders[0].data_directory)
+    devnet.accept_loss(founders[0])
     append_advisory(founders, publisher, "after-the-loss")
     if IS_CONTROL:
         added.pop().stop_process()

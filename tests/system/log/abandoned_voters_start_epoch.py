@@ -29,7 +29,7 @@ def check_promise(devnet):
     for replica in resumed:
         shutil.rmtree(replica.data_directory)
     log.start_replicas(resumed)
-    devnet.run_hearth("replica", "declare-lost", 1, "--accept-data-loss", "--data-directory", resumed[0].data_directory)
+    devnet.accept_loss(resumed[0], 1)
     log.require(wait_for_recovery(resumed), "founders 2 and 3 did not recover")
     set_partitions((resumed[:1], resumed[1:]))
     for replica in abandoned:

@@ -20,7 +20,7 @@ def check_promise(devnet):
     for replica in replicas:
         replica.start_process()
     require(wait_until(lambda: "an operator" in (replicas[0].get_status().get("waiting_for") or ""), 30), "replica 1 does not wait for an operator")
-    print(devnet.run_hearth("replica", "declare-lost", "--accept-data-loss", "--data-directory", replicas[0].data_directory).stdout)
+    print(devnet.accept_loss(replicas[0]).stdout)
     has_resumed = wait_until(lambda: all(replica.is_healthy() for replica in replicas), 40)
     print(devnet.run_hearth("replica", "status").stdout)
     return bool(has_resumed), f"roles after the command: {[replica.get_status().get('role') for replica in replicas]}"

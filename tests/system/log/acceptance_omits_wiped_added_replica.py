@@ -23,7 +23,7 @@ def check_promise(devnet):
     time.sleep(6)
 
     def accept_loss(*lost_ids, replica=founder):
-        return devnet.run_hearth("replica", "declare-lost", *lost_ids, "--accept-data-loss", "--data-directory", replica.data_directory, check=False)
+        return devnet.accept_loss(replica, *lost_ids, check=False)
 
     result = accept_loss() if log.IS_CONTROL else accept_loss(2, 3)
     log.require(not result.returncode or "of which only {1} answered" in result.stderr, result.stderr)

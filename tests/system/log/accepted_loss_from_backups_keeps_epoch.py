@@ -30,10 +30,10 @@ def check_promise(devnet):
         if not (IS_CONTROL and replica is restored[2]):
             (replica.directory / "backup").rename(replica.data_directory)
     start_replicas(restored)
-    devnet.run_hearth("replica", "declare-lost", 4, 5, "--accept-data-loss", "--data-directory", restored[0].data_directory)
+    devnet.accept_loss(restored[0], 4, 5)
     devnet.wait_for_health(restored)
     index = append_advisory(restored, publisher, "after-the-loss")
-    term = restored[0].get_status()["term"]
+    epoch = restored[0].get_status()["epoch"]
     stop_replicas(restored)
     start_replicas(replicas[3:])
     start_replicas(restored)
@@ -41,7 +41,7 @@ def check_promise(devnet):
     holder_ids = [each.replica_id for each in replicas if any(b"after-the-loss" in leaf for leaf in each.read_leaves())]
     archive_count = sum(len(list(each.data_directory.glob("raft/abandoned-*"))) for each in replicas)
     return len(holder_ids) == 5, (
-        f"the log resumed in term {term}; replicas {holder_ids} serve the yank acknowledged as leaf {index}; {archive_count} archives"
+        f"the log resumed in epoch {epoch}; replicas {holder_ids} serve the yank acknowledged as leaf {index}; {archive_count} archives"
     )
 
 

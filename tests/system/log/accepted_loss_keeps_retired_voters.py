@@ -27,13 +27,14 @@ def check_promise(devnet):
     for _ in range(3):
         time.sleep(5)
         if hint := re.search(r"declare-lost ([\d ]+|--accept-data-loss)", founder.get_status().get("waiting_for") or ""):
-            result = devnet.run_hearth("replica", "declare-lost", *hint[1].split(), "--data-directory", founder.data_directory, check=False)
+            options = devnet.list_acceptance_options() if hint[1].startswith("--") else hint[1].split()
+            result = devnet.run_hearth("replica", "declare-lost", *options, "--data-directory", founder.data_directory, check=False)
             if result.returncode:
                 log.require("of which only {1} answered" in result.stderr, result.stderr)
                 shutil.rmtree(others[0].data_directory)
                 devnet.replicas = [founder, others[0]]
                 log.start_replicas(others[:1])
-                devnet.run_hearth("replica", "declare-lost", "--accept-data-loss", "--data-directory", founder.data_directory)
+                devnet.accept_loss(founder)
                 break
     if acknowledges_append(devnet.replicas, publisher, "after-the-loss", 30):
         return True, "the log resumed"

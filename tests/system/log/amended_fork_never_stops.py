@@ -32,7 +32,7 @@ def check_promise(devnet):
     log.stop_replicas(replicas)
     for replica in founders:
         shutil.rmtree(replica.data_directory)
-        (replica.directory / "founding").touch()
+        log.restore_founding_marker(replica)
     log.start_replicas(founders)
     devnet.wait_for_health(founders)
     if not log.IS_CONTROL:

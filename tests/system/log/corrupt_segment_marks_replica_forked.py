@@ -20,7 +20,7 @@ def check_promise(devnet):
         shutil.rmtree(replica.data_directory)
     log.start_replicas(replicas)
     log.require(log.wait_until(lambda: "an operator" in (replicas[0].get_status().get("waiting_for") or ""), 30), "replica 1 does not wait")
-    devnet.run_hearth("replica", "declare-lost", "--accept-data-loss", "--data-directory", replicas[0].data_directory)
+    devnet.accept_loss(replicas[0])
     devnet.wait_for_health()
     log.append_advisory(replicas, publisher, "after-the-loss")
 

@@ -19,7 +19,7 @@ def check_promise(devnet):
     for replica in resumed:
         shutil.rmtree(replica.data_directory)
     log.start_replicas(resumed)
-    devnet.run_hearth("replica", "declare-lost", 3, "--accept-data-loss", "--data-directory", resumed[0].data_directory)
+    devnet.accept_loss(resumed[0], 3)
     for index in range(5):
         log.append_advisory(resumed, publisher, f"resumed-{index}")
     for delay_ms in range(0, 121, 3):

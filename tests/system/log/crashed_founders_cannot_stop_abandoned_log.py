@@ -2,7 +2,7 @@
 # Promise: B2, L1, O6; docs/recovery.md: "A replica that returns with the abandoned history therefore cannot outrank it."
 # Trigger: founders 2 and 3 are replaced by replicas 4 and 5. Those are paused, and the founders resume with `--accept-data-loss`,
 #   acknowledge a yank and crash. Only founder 1 loses its disk. Replicas 4 and 5 continue, and founder 1 starts first.
-# Expected: the commit statements that founders 2 and 3 have saved stop replicas 4 and 5.
+# Expected: the certificate that founders 2 and 3 have saved stops replicas 4 and 5.
 # Got: the abandoned log acknowledges appends without end, founders 2 and 3 are refused, and no replica serves the yank.
 # CONTROL=1 keeps the disk of founder 1.
 # CI: required
@@ -17,7 +17,7 @@ def check_promise(devnet):
     founders, publisher = list(log.start_grown_log(devnet, 3)), log.Publisher(devnet)
     added = [replace_replica(devnet, founder) for founder in founders[1:]]
     abandon_log(devnet, founders, added, publisher)
-    log.require(all((each.data_directory / "commit-statements").exists() for each in founders), "a founder saved no commit statement")
+    log.require(all((each.data_directory / "raft/certificate").exists() for each in founders), "a founder saved no certificate")
     log.stop_replicas(founders)
     if not log.IS_CONTROL:
         shutil.rmtree(founders[0].data_directory)

@@ -9,7 +9,7 @@
 import signal
 
 import log_replicas as log
-from log_recovery import back_up_replica, declare_retired_replica
+from log_recovery import back_up_replica, declare_retired_replica, finish_replacement
 
 
 def check_promise(devnet):
@@ -21,6 +21,7 @@ def check_promise(devnet):
     log.require(has_learner, "founder 2 does not list replica 4")
     founders[1].stop_process(signal.SIGTERM)
     new.start_process()
+    finish_replacement(devnet, founders[1])
     return declare_retired_replica(devnet, founders, new, publisher)
 
 

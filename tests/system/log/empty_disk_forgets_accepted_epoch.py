@@ -2,8 +2,8 @@
 # CI: required
 # Promise: O7, L1.
 # Trigger: replica 1 loses its disk, 2 to 4 are restored from backups, and 5 is unavailable. With 1 to 3 up, the operator runs
-#   `declare-lost 5 --accept-data-loss`. Replicas 2 and 3 are restored again, so only replica 1 has saved it. Then 1 to 4 restart.
-# Expected: the log resumes in a new epoch.
+#   `declare-lost 4 5 --accept-data-loss`. Replicas 2 and 3 are restored again, so only replica 1 has saved it. Then 1 to 4 restart.
+# Expected: the log does not resume in the old epoch. Three disks lack the new one, so it needs another acceptance.
 # Got: the saved declaration resumes it in the old epoch, which the abandoned log of replica 5 can outrank.
 # CONTROL=1 restores replica 1 too.
 import shutil
@@ -22,17 +22,20 @@ def check_promise(devnet):
     for replica in replicas[1:3]:
         shutil.copytree(replica.data_directory, replica.directory / "backup")
     start_replicas(replicas[:3])
-    devnet.run_hearth("replica", "declare-lost", 5, "--accept-data-loss", "--data-directory", replicas[0].data_directory)
-    require(wait_until((replicas[0].data_directory / "raft/absences").exists, 30), "the declaration was not saved")
+    devnet.accept_loss(replicas[0], 4, 5)
     time.sleep(0.5)
     stop_replicas(replicas[:3])
     for replica in replicas[1:3]:
         shutil.rmtree(replica.data_directory)
         (replica.directory / "backup").rename(replica.data_directory)
     start_replicas(replicas[:4])
+    if wait_until(lambda: any(replica.is_healthy() for replica in replicas[:4]), 10):
+        return False, f"the log resumed unaided: {[replica.get_status() for replica in replicas[:4]]}"
+    require(wait_until(lambda: all(replica.get_status().get("epoch") == 1 for replica in replicas[:4]), 30), "a replica lacks the certificate")
+    devnet.accept_loss(replicas[0], 5)
     append_advisory(replicas[:4], publisher, "after-the-loss")
-    term = max(replica.get_status()["term"] for replica in replicas[:4])
-    return term > 2**32, f"the log resumed in term {term}"
+    epoch = max(replica.get_status().get("epoch", 0) for replica in replicas[:4])
+    return epoch == 2, f"the log resumed in epoch {epoch}"
 
 
 run_case(check_promise)

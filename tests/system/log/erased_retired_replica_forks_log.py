@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Promise: B2, L1, O6.
-# Trigger: founder 2 stops just before founder 3 is replaced by replica 4. Founder 1 is restored from an earlier backup, which is the only
-#   lost disk of the current replicas. The retired founder starts with an erased data directory, and founders 1 and 2 start while
+# Trigger: founder 3 is replaced by replica 4. Founder 2 is restored to just before that, and founder 1 from an earlier
+#   backup. The retired founder starts with an erased data directory, and founders 1 and 2 start while
 #   they cannot connect to replica 4. That replica runs, and can connect to all of them. The operator runs no command.
 # Expected: the founders learn of replica 4 from its offers while they listen, and wait for it.
 # Got: they list its amendment, but serve a log without its acknowledged yank, and acknowledge another in it.
@@ -14,7 +14,7 @@ import subprocess
 import time
 
 import log_replicas as log
-from log_recovery import acknowledges_append, back_up_replica, is_forked, restore_backup, serves_version
+from log_recovery import acknowledges_append, back_up_replica, finish_replacement, is_forked, restore_backup, serves_version
 
 
 def check_promise(devnet):
@@ -28,7 +28,7 @@ def check_promise(devnet):
     # The leader refuses the amendment once a request to the paused founder has timed out.
     devnet.submit_offered_replacement(retired, new, keys, before_submission=lambda: lagging.process.send_signal(signal.SIGSTOP))
     lagging.stop_process()
-    log.require(log.wait_until(lambda: new.get_status().get("voter_ids") == [1, 2, 4], 60), "the replacement did not finish")
+    finish_replacement(devnet, lagging)
     retired.stop_process()
     log.append_advisory([restored, new], publisher, "first-log")
     # Replica 4 collects its commit statements within a second.

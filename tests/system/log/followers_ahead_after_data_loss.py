@@ -29,7 +29,8 @@ def check_promise(devnet):
     for node in devnet.nodes:
         node.start_process()
     require(wait_until(lambda: "an operator" in (replicas[0].get_status().get("waiting_for") or ""), 30), "replica 1 does not wait for an operator")
-    devnet.run_hearth("replica", "declare-lost", "--accept-data-loss", "--data-directory", replicas[0].data_directory)
+    require(wait_until(lambda: all(send_request(mirror.url + "/health")[0] for mirror in devnet.list_nodes("mirror")), 30), "a mirror does not listen")
+    devnet.accept_loss(replicas[0])
     devnet.wait_for_health()
     os.environ["HEARTH_HOME"] = str(devnet.work_directory / "new_home")
     devnet.run_hearth("init", "--trust-file", devnet.directory / "trust.toml", "--channel", "stable")

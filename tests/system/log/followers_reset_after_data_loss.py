@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Promise: O7; the reset of schedulers and mirrors in docs/recovery.md.
-# Trigger: as in ../log/followers_ahead_after_data_loss.py. Each node whose /health names the loss is then reset.
+# Trigger: as in ../log/followers_ahead_after_data_loss.py, but without the mirrors. Each node whose /health names the loss is then reset.
 # Expected: every scheduler and mirror names it, and afterwards a new package installs.
 # Got: none names it.
 # CONTROL=1 loses no entry, and resets no node.
@@ -27,7 +27,7 @@ def check_promise(devnet):
     for node in devnet.nodes:
         node.start_process()
     require(wait_until(lambda: "an operator" in (replicas[0].get_status().get("waiting_for") or ""), 30), "replica 1 does not wait for an operator")
-    devnet.run_hearth("replica", "declare-lost", "--accept-data-loss", "--data-directory", replicas[0].data_directory)
+    devnet.accept_loss(replicas[0], *(f"--without-mirror={mirror.url}" for mirror in devnet.list_nodes("mirror")))
     devnet.wait_for_health()
     followers = devnet.list_nodes("scheduler") + devnet.list_nodes("mirror")
     for node in [] if IS_CONTROL else followers:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Promise: B2, L1, and docs/recovery.md#what-to-do (`--accept-data-loss` "fails, and declares nothing, unless a majority ... answers within those 10 s").
+# Promise: B2, L1, and docs/recovery.md#what-to-do (`--accept-data-loss` "fails, and declares nothing, unless a majority ... answers").
 # Trigger: during an outage, replica 1 has lost its disk and is the only one that runs. The operator starts
 #   `declare-lost 3 --accept-data-loss` on it, and aborts it with SIGINT while it waits. 15 s later replica 2 starts with its intact disk,
 #   which lacks the last yank. Replica 3, which holds that yank, starts 8 s after it.
@@ -25,7 +25,7 @@ def check_promise(devnet):
     shutil.rmtree(wiped.data_directory)
     log.start_replicas([wiped])
     # A background job of a shell inherits an ignored SIGINT.
-    arguments = ["env", "--default-signal", "hearth", "replica", "declare-lost", "3", "--accept-data-loss", "--data-directory", wiped.data_directory]
+    arguments = ["env", "--default-signal", "hearth", "replica", "declare-lost", "3", *devnet.list_acceptance_options(), "--data-directory", wiped.data_directory]
     command = subprocess.Popen(arguments)
     time.sleep(3)
     if not log.IS_CONTROL:
@@ -38,7 +38,7 @@ def check_promise(devnet):
     devnet.wait_for_health()
     log.append_advisory(replicas, publisher, "later")
     holder_ids = [each.replica_id for each in replicas if log.wait_until(lambda replica=each: serves_version(replica, "acknowledged"), 3)]
-    epoch = wiped.get_status()["term"] >> 32
+    epoch = wiped.get_status()["epoch"]
     return len(holder_ids) == 3, f"the command exited with {command.returncode}; the log is in epoch {epoch}, and replicas {holder_ids} serve the acknowledged yank"
 
 

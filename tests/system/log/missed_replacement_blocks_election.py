@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 # Promise: O1 ("Five replicas survive two failures"), B3 (queries catch up within 30 s after a partition heals), O8.
-# Trigger: two followers are cut off while a third replica is replaced and retired. The two other founders then fail,
+# Trigger: one follower is cut off while two other replicas are replaced and retired. The two other founders then fail,
 #   and the partition heals. No disk is lost, and no surviving replica restarts.
-#   With FAULT=one_follower, one follower is cut off during two replacements instead.
 # Expected: the three survivors are a connected majority of the voters, so they elect a leader.
 # Got: there is no leader until a failed founder returns. Only a new replica has the newest log, and a follower that
 #   missed the amendment answers its requests with 403 "not a member".
@@ -35,10 +34,9 @@ def check_promise(devnet):
     devnet.start_network()
     leader = devnet.find_leader()
     other_founder, *followers = (replica for replica in devnet.replicas if replica is not leader)
-    lagging_count = 1 if os.environ.get("FAULT") == "one_follower" else 2
-    lagging = followers[:lagging_count]
+    lagging = followers[:1]
     cut_off_replicas(lagging)
-    for old in followers[lagging_count:]:
+    for old in followers[1:]:
         new, keys = devnet.create_replica()
         new.start_process()
         devnet.submit_offered_replacement(old, new, keys)

@@ -11,7 +11,7 @@ import signal
 import time
 
 import log_replicas as log
-from log_recovery import acknowledges_append
+from log_recovery import acknowledges_append, wait_for_learner
 from replica_downlink import Downlink, grow_log
 
 RESET_SECONDS = float(os.environ.get("RESET_SECONDS", "inf"))
@@ -28,6 +28,7 @@ def check_promise(devnet):
     old = next(each for each in replicas if each not in (leader, follower))
     devnet.wait_for_health()
     devnet.submit_replacement(old, new, keys)
+    wait_for_learner(leader, follower, new, publisher)
     if not log.IS_CONTROL:
         follower.process.send_signal(signal.SIGSTOP)
     new.start_process()

@@ -11,7 +11,7 @@ import subprocess
 import time
 
 import log_replicas as log
-from log_recovery import acknowledges_append
+from log_recovery import acknowledges_append, wait_for_learner
 
 
 def reject_packets(table, rule):
@@ -42,6 +42,7 @@ def check_promise(devnet):
     inbound_rule = f"tcp dport {follower.url.rsplit(':', 1)[1]}"
 
     devnet.submit_replacement(old, new, keys)
+    wait_for_learner(leader, follower, new, publisher)
     if not log.IS_CONTROL:
         reject_packets("partition", inbound_rule)
     new.start_process()

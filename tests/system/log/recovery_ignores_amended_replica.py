@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Promise: B2, L1, O6, O7.
-# Trigger: founder 3 is replaced by replica 4. Founder 2 crashes after it has applied that amendment, and before the entry that adds
-#   the learner. Founder 1 is restored from an earlier backup, which is the only lost disk of the current replicas. Both start while
+# Trigger: founder 3 is replaced by replica 4. Founder 2 is restored to after it applied that amendment, and before the entry that adds
+#   the learner. Founder 1 is restored from an earlier backup. Both start while
 #   replica 4 is paused. The retired founder 3 starts with an erased data directory, or with DECLARE_RETIRED=1 is declared lost.
 # Expected: the founders wait for replica 4, which their charter lists, and which holds an acknowledged yank.
 # Got: they serve a log without that yank, and acknowledge another in it. The fork can outlast the return of replica 4.
@@ -13,7 +13,7 @@ import threading
 import time
 
 import log_replicas as log
-from log_recovery import acknowledges_append, back_up_replica, is_forked, restore_backup, serves_version
+from log_recovery import acknowledges_append, back_up_replica, finish_replacement, is_forked, restore_backup, serves_version
 
 
 def kill_after_listing(replica, path, url):
@@ -37,7 +37,7 @@ def check_promise(devnet, remaining_attempt_count=4):
     new.start_process()
     devnet.submit_replacement(retired, new, keys)
     killer.join()
-    log.require(log.wait_until(lambda: new.get_status().get("voter_ids") == [1, 2, 4], 60), "the replacement did not finish")
+    finish_replacement(devnet, lagging)
     # The amendment holds the URL once, and so does each later membership entry.
     url_count = sum(each.read_bytes().count(new.url.encode()) for each in lagging.data_directory.glob("raft/*.segment"))
     if url_count != 1 and not log.IS_CONTROL:

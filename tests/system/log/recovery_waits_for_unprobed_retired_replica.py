@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Promise: O7 ("`declare-lost` is run once ... and is safe if the replica returns"), O6.
 # Trigger: founder 2 of five replicas stops and is replaced. During an outage founders 1 and 3 lose their disks, and founder 2 starts again.
-#   The operator declares the other voters lost and accepts the loss. Founder 3 cannot open connections, so the epoch gets no entry.
+#   The operator declares the other voters lost and accepts the loss. Founder 3 then cannot open connections.
 #   The other current replicas then return with intact disks.
 # Expected: the log resumes.
 # Got: they wait for "replica 2 (not asked yet)", which is running and which they never probe.
@@ -25,14 +25,14 @@ def check_promise(devnet):
     for replica in wiped:
         shutil.rmtree(replica.data_directory)
     log.start_replicas([*wiped, retired])
-    devnet.run_hearth("replica", "declare-lost", 5, "--accept-data-loss", "--data-directory", first.data_directory)
+    devnet.accept_loss(first, 4, 5)
     if not log.IS_CONTROL:
         rule = f"meta skgid {FIRST_GROUP_ID + third.replica_id} tcp sport != {third.url.rpartition(':')[2]} drop"
         subprocess.run(["nft", f"table inet one_way {{ chain output {{ type filter hook output priority 0; {rule}; }}; }}"], check=True)
-    devnet.run_hearth("replica", "declare-lost", 4, "--data-directory", first.data_directory)
     time.sleep(5)
     log.start_replicas([each for each in devnet.replicas if each not in wiped])
-    if acknowledges_append(devnet.replicas, publisher, "after-the-return", 40):
+    # The epoch has given up the replacement, so founder 2 is a member and may lead.
+    if acknowledges_append(devnet.nodes, publisher, "after-the-return", 40):
         return True, "the log resumed"
     reasons = {each.replica_id: (each.get_status().get("waiting_for") or "").partition(";")[0] for each in devnet.replicas}
     return False, f"the log is down 40 s after every current replica returned; they wait for {reasons}"

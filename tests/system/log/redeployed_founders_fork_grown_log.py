@@ -9,7 +9,7 @@
 import shutil
 
 from log_devnet import IS_CONTROL, Publisher, run_case, wait_until
-from log_replicas import append_advisory, start_grown_log, start_replicas, stop_replicas
+from log_replicas import append_advisory, restore_founding_marker, start_grown_log, start_replicas, stop_replicas
 
 
 def check_promise(devnet):
@@ -19,7 +19,7 @@ def check_promise(devnet):
     for replica in replicas[:3]:
         shutil.rmtree(replica.data_directory)
         if not IS_CONTROL:
-            (replica.directory / "founding").touch()
+            restore_founding_marker(replica)
     for replica in replicas[3:]:
         replica.start_process()
     wait_until(lambda: all(replica.get_status() for replica in replicas[3:]), 5)

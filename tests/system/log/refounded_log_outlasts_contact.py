@@ -7,7 +7,7 @@
 import shutil
 
 from log_devnet import IS_CONTROL, Publisher, require, run_case, wait_until
-from log_replicas import append_advisory, start_grown_log, start_replicas, stop_replicas
+from log_replicas import append_advisory, restore_founding_marker, start_grown_log, start_replicas, stop_replicas
 
 
 def check_promise(devnet):
@@ -19,7 +19,7 @@ def check_promise(devnet):
     for replica in founders:
         shutil.rmtree(replica.data_directory)
         if not IS_CONTROL:
-            (replica.directory / "founding").touch()
+            restore_founding_marker(replica)
     start_replicas(founders)
     if not IS_CONTROL:
         devnet.wait_for_health(founders)
@@ -37,7 +37,7 @@ def check_promise(devnet):
         shutil.rmtree(replica.data_directory)
     start_replicas(replicas)
     require(wait_until(lambda: "are a majority" in founders[0].get_status()["waiting_for"], 30), "replica 1 does not wait for an operator")
-    devnet.run_hearth("replica", "declare-lost", "--accept-data-loss", "--data-directory", founders[0].data_directory)
+    devnet.accept_loss(founders[0])
     devnet.wait_for_health()
     has_yank = any(b"before-the-loss" in leaf for leaf in founders[0].read_leaves())
     return has_yank, f"the resumed log serves the earlier yank: {has_yank}; replica 1 had logged: {message}"

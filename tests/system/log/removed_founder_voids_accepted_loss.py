@@ -25,7 +25,7 @@ def check_promise(devnet):
     time.sleep(3)
 
     def accept_loss():
-        devnet.run_hearth("replica", "declare-lost", "--accept-data-loss", "--data-directory", founders[0].data_directory)
+        devnet.accept_loss(founders[0])
         return acknowledges_append(devnet.replicas, publisher, "after-the-loss", 30)
 
     if accept_loss():

@@ -75,8 +75,7 @@ def check_promise(devnet):
     outcome = "the log returned"
     if not wait_until(lambda: all(replica.is_healthy() for replica in devnet.replicas), 25):
         outcome = f"the log waited for {target.get_status().get('waiting_for')!r}; after --accept-data-loss"
-        for replica in devnet.replicas:
-            devnet.run_hearth("replica", "declare-lost", "--accept-data-loss", "--data-directory", replica.data_directory)
+        devnet.accept_loss(target)
     leaves = devnet.find_leader().read_leaves()
     lost_count = sum(index >= len(leaves) or leaves[index][2:] != submission[1:] for index, submission in acknowledged)
     return lost_count == 0, f"{outcome}, {lost_count} of {len(acknowledged)} acknowledged entries are missing"

@@ -45,7 +45,7 @@ def check_promise(devnet):
     for replica in others:
         replica.start_process()
     require(wait_until(lambda: all(replica.get_status() for replica in others), 30), "the replicas do not listen")
-    devnet.run_hearth("replica", "declare-lost", 3, "--accept-data-loss", "--data-directory", replicas[0].data_directory)
+    devnet.accept_loss(replicas[0], 3)
     devnet.wait_for_health(others)
     devnet.publish_package("after", "--wait", "--timeout", 60)
     time.sleep(1)

@@ -35,7 +35,7 @@ def check_promise(devnet):
         shutil.rmtree(replica.data_directory)
         replica.start_process(("setpriv", f"--regid={GROUP_ID}", "--clear-groups"))
     require(wait_until(lambda: all(replica.get_status() for replica in others), 30), "a replica does not listen")
-    devnet.run_hearth("replica", "declare-lost", absent.replica_id, "--accept-data-loss", "--data-directory", others[0].data_directory)
+    devnet.accept_loss(others[0], absent.replica_id)
     devnet.wait_for_health()
     for _ in range(30):
         if (current := devnet.find_leader()) is leader:

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-# Promise: O7. No rule can choose the right log: journal/bugs/log/forks_after_accepted_loss.md.
+# CI: required
+# Promise: O7.
 # Trigger: replicas 1 and 2 accept a loss without replica 3. Then replicas 2 and 3, with empty disks and clocks that are an hour
 #   behind, accept a loss without replica 1, and acknowledge a yank. Then all three restart.
 # Expected: the log holds that yank.
@@ -20,7 +21,7 @@ def check_promise(devnet):
             shutil.rmtree(replica.data_directory)
             replica.start_process(["env", f"LD_PRELOAD={library}", f"FAKETIME={offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_DISABLE_SHM=1", "NO_FAKE_STAT=1"])
         log.require(log.wait_until(lambda: all(each.get_status() for each in present), 30), "a replica does not listen")
-        devnet.run_hearth("replica", "declare-lost", absent_id, "--accept-data-loss", "--data-directory", present[0].data_directory)
+        devnet.accept_loss(present[0], absent_id)
         log.append_advisory(present, publisher, version)
     log.stop_replicas(replicas)
     log.start_replicas(replicas)

@@ -17,7 +17,7 @@ def check_promise(devnet):
         for replica in present:
             shutil.rmtree(replica.data_directory)
         log.start_replicas(present)
-        devnet.run_hearth("replica", "declare-lost", absent_id, "--accept-data-loss", "--data-directory", present[0].data_directory)
+        devnet.accept_loss(present[0], absent_id)
         log.append_advisory(present, publisher, version)
     log.stop_replicas(replicas)
     for replica in replicas:

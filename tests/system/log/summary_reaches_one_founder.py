@@ -11,7 +11,7 @@ import subprocess
 import time
 
 import log_replicas as log
-from log_recovery import FIRST_GROUP_ID, acknowledges_append, back_up_replica, enable_partitions, is_forked, restore_backup, serves_version
+from log_recovery import FIRST_GROUP_ID, acknowledges_append, back_up_replica, enable_partitions, finish_replacement, is_forked, restore_backup, serves_version
 
 
 def check_promise(devnet):
@@ -25,7 +25,7 @@ def check_promise(devnet):
     new.start_process()
     devnet.submit_offered_replacement(retired, new, keys, before_submission=lambda: lagging.process.send_signal(signal.SIGSTOP))
     lagging.stop_process()
-    log.require(log.wait_until(lambda: new.get_status().get("voter_ids") == [1, 2, 4], 60), "the replacement did not finish")
+    finish_replacement(devnet, lagging)
     retired.stop_process()
     log.append_advisory([restored, new], publisher, "first-log")
     time.sleep(3)

@@ -21,17 +21,17 @@ def check_promise(devnet):
         return devnet.run_hearth("replica", "declare-lost", 3, *options, "--data-directory", replicas[0].data_directory, check=False)
 
     for outage_index in range(8):
-        previous_epoch = replicas[0].get_status()["term"] >> 32
+        previous_epoch = replicas[0].get_status()["epoch"]
         log.stop_replicas(replicas)
         log.start_replicas(replicas[:2])
         time.sleep(4)
         replicas[0].process.send_signal(signal.SIGSTOP)
         threading.Timer(0.7, replicas[0].process.send_signal, [signal.SIGCONT]).start()
         with ThreadPoolExecutor(1 if log.IS_CONTROL else 2) as executor:
-            _, result = executor.map(declare_lost, [[], ["--accept-data-loss"]])
+            _, result = executor.map(declare_lost, [[], devnet.list_acceptance_options()])
         replicas[2].start_process()
         devnet.wait_for_health()
-        has_new_epoch = replicas[0].get_status()["term"] >> 32 > previous_epoch
+        has_new_epoch = replicas[0].get_status()["epoch"] > previous_epoch
         if has_new_epoch != (result.returncode == 0):
             return False, f"outage {outage_index + 1} started a new epoch: {has_new_epoch}, but --accept-data-loss exited {result.returncode}: {result.stderr}"
     return True, "each exit status of --accept-data-loss matched its effect"

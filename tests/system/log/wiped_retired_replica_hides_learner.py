@@ -12,7 +12,7 @@ import signal
 import time
 
 import log_replicas as log
-from log_recovery import acknowledges_append, back_up_replica, is_forked, restore_backup, serves_version
+from log_recovery import acknowledges_append, back_up_replica, finish_replacement, is_forked, restore_backup, serves_version
 
 
 def check_promise(devnet):
@@ -26,7 +26,7 @@ def check_promise(devnet):
     log.require(log.wait_until(lambda: new.url.encode() in log.send_request(lagging.url + "/v1/members")[1], 30), "founder 2 does not list replica 4")
     lagging.stop_process(signal.SIGTERM)
     new.start_process()
-    log.require(log.wait_until(lambda: new.get_status().get("voter_ids") == [1, 2, 4], 60), "the replacement did not finish")
+    finish_replacement(devnet, lagging)
     retired.stop_process()
     log.append_advisory([restored, new], publisher, "first-log")
     new.process.send_signal(signal.SIGSTOP)

@@ -81,6 +81,8 @@ pub(crate) struct Replica {
 pub(crate) struct Group {
     pub replicas: BTreeMap<u64, Replica>,
     pub members: Vec<Member>,
+    /// That of the replicas that start from now on.
+    pub group_id: NetworkId,
     genesis_count: u8,
     /// Bound but not listening, which keeps a stopped replica's port from other processes.
     reservations: Vec<TcpSocket>,
@@ -147,6 +149,7 @@ impl Group {
         let mut group = Self {
             replicas: BTreeMap::new(),
             members: Vec::new(),
+            group_id: NetworkId([7; 32]),
             genesis_count,
             reservations: Vec::new(),
             root: tempfile::tempdir().unwrap(),
@@ -177,7 +180,7 @@ impl Group {
     pub(crate) fn start_replica(&mut self, id: u64) {
         let consensus = Consensus::open(Config {
             directory: self.get_directory(id),
-            network: NetworkId([7; 32]),
+            group_id: self.group_id,
             id,
             key: SecretKey::from_seed([id as u8; 32]),
             genesis_members: self.members[..self.genesis_count.into()].to_vec(),

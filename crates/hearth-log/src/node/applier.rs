@@ -142,6 +142,12 @@ impl Node {
         // A failure is reported under the lock, so no reader answers from a half-applied command.
         let results = apply_command(&mut machine, operations, validity)
             .map_err(|error| self.report_failure(error))?;
+        if let Some(epoch) = self.epoch.get_epoch()
+            && applied_index == epoch.base.command_count
+        {
+            let result = epoch.base.confirm_replay(machine.get_store());
+            result.map_err(|error| self.report_failure(error.into()))?;
+        }
         let mut expected_root = self.expected_root.lock();
         if let Some(expected) = &*expected_root
             && applied_index >= expected.get_applied_index()

@@ -25,8 +25,8 @@ type AmendmentHash = [u8; 32];
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct CommitStatement {
-    /// The epoch of an applied entry.
-    pub epoch: u64,
+    /// The clock epoch of an applied entry.
+    pub clock_epoch: u64,
     pub amendment_hashes: Vec<AmendmentHash>,
 }
 
@@ -51,11 +51,13 @@ pub(super) fn hash_amendment(amendment: &MultiSigned<Amendment>) -> AmendmentHas
 pub(super) struct CommitStatements(Mutex<BTreeMap<PublicKey, Signed<CommitStatement>>>);
 
 impl CommitStatements {
-    /// Omits what is unreadable, which is then fetched again.
-    pub(super) fn read(data_directory: &Path, network: &NetworkId) -> Self {
+    /// Omits those of other epochs, and what is unreadable, which is then fetched again.
+    pub(super) fn read(data_directory: &Path, group_id: &NetworkId) -> Self {
         let bytes = fs_err::read(data_directory.join(FILE_NAME)).unwrap_or_default();
         let list: Vec<Signed<CommitStatement>> = borsh::from_slice(&bytes).unwrap_or_default();
-        let valid = list.into_iter().filter(|each| each.verify(network).is_ok());
+        let valid = list
+            .into_iter()
+            .filter(|each| each.verify(group_id).is_ok());
         Self(Mutex::new(valid.map(|each| (each.signer, each)).collect()))
     }
 }
@@ -63,18 +65,18 @@ impl CommitStatements {
 impl Node {
     /// Returns the saved statements and this replica's own. It blocks.
     pub(super) fn list_commit_statements(&self) -> Vec<Signed<CommitStatement>> {
-        let epoch = self.get_applied_epoch();
+        let clock_epoch = self.get_applied_clock_epoch();
         let amendments = self.machine.read().get_registry().get_amendments().to_vec();
         let own = CommitStatement {
-            epoch,
+            clock_epoch,
             amendment_hashes: amendments.iter().map(hash_amendment).collect(),
         };
-        let mut statements = vec![self.keys.sign_response(&self.network, own)];
+        let mut statements = vec![self.keys.sign_response(&self.epoch.group_id, own)];
         statements.extend(self.commit_statements.0.lock().values().cloned());
         statements
     }
 
-    /// Saves each statement of `peer_id` that has a later epoch than its signer's saved one, or
+    /// Saves each statement of `peer_id` that has a later clock epoch than its signer's saved one, or
     /// covers more of the known chain.
     async fn copy_commit_statements(
         self: &Arc<Self>,
@@ -82,9 +84,7 @@ impl Node {
         peer_id: u64,
     ) -> Result<(), NodeError> {
         let chain = discovery.get_chain();
-        if (chain.amendments.is_empty() && self.consensus.get_entry_epoch(u64::MAX) == 0)
-            || peer_id == self.id
-        {
+        if chain.amendments.is_empty() || peer_id == self.id {
             return Ok(());
         }
         let received: Vec<Signed<CommitStatement>> = self
@@ -94,7 +94,7 @@ impl Node {
             let hashes = Vec::from_iter(chain.amendments.iter().map(hash_amendment));
             let compute_rank = |signed: &Signed<CommitStatement>| {
                 (
-                    signed.body.epoch,
+                    signed.body.clock_epoch,
                     signed.body.count_common_amendments(&hashes),
                 )
             };
@@ -103,7 +103,7 @@ impl Node {
             let mut has_changed = false;
             for signed in received {
                 if merged.get(&signed.signer).map(compute_rank) < Some(compute_rank(&signed))
-                    && signed.verify(&node.network).is_ok()
+                    && signed.verify(&node.epoch.group_id).is_ok()
                 {
                     merged.insert(signed.signer, signed);
                     has_changed = true;
@@ -136,16 +136,16 @@ impl Node {
     }
 }
 
-/// Asks each peer until its saved statement covers the applied epoch and amendments. An amendment
+/// Asks each peer until its saved statement covers the applied clock epoch and amendments. An amendment
 /// starts the requests at once, because a replica that it removes soon stops being a peer.
 pub(super) async fn run_statement_fetcher(node: Arc<Node>, discovery: Arc<Discovery>) {
     let list_outdated_ids = |node: &Node| {
-        let epoch = node.get_applied_epoch();
+        let epoch = node.get_applied_clock_epoch();
         let mut peer_ids = node.consensus.list_peer_ids();
         let (charter, saved) = (node.get_charter(), node.commit_statements.0.lock());
         for replica in &charter.replicas {
             if let Some(Signed { body, .. }) = saved.get(&replica.key)
-                && body.epoch >= epoch
+                && body.clock_epoch >= epoch
                 && body.amendment_hashes.len() >= charter.sequence as usize
             {
                 peer_ids.remove(&replica.id);

@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
-use axum::routing::get;
+use axum::routing::{get, post};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use futures::future::join_all;
@@ -27,9 +27,11 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
+use super::certificates::{EPOCH_PATH, exchange_certificates, handle_exchange};
 use super::peer::PeerRequest;
 use super::{Node, NodeError, decode_command};
 use crate::Operation;
+use crate::epoch::EpochStore;
 
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -40,8 +42,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// and its peers' may all precede the replicas that joined later, whose offers then arrive first.
 pub(super) const MIN_LISTEN_DURATION: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// A replica that follows a leader drops the members of a later epoch this long after their last summary.
-const RESUMED_CHARTER_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_OFFER_COUNT: usize = 4;
 
 /// Verified amendments from the genesis on, and the charter that they give.
@@ -61,20 +61,17 @@ impl Chain {
     }
 }
 
-/// Outlives the rebuilds of the index.
+/// Outlives the rebuilds of the index, but not its epoch.
 pub(super) struct Discovery {
-    genesis: Charter,
+    pub epochs: Arc<EpochStore>,
     /// The key of a replica that started without an id.
     joining_key: OnceLock<PublicKey>,
     pub http: HttpClient,
     url_overrides: UrlOverrides,
     chain: Mutex<Arc<Chain>>,
-    /// The amendments of the index, which every other chain must extend.
-    applied_amendments: Mutex<Vec<MultiSigned<Amendment>>>,
-    /// The charter of a later epoch than the log's, and when it arrived. It need not extend
-    /// `applied_amendments`, which that epoch may have abandoned.
-    resumed_charter: Mutex<Option<(Charter, Instant)>>,
-    /// The latest epoch of the summaries that arrived while this replica waited, and its longest chain.
+    /// The amendments of the base and the index, which every other chain must extend.
+    applied_chain: Mutex<Arc<Chain>>,
+    /// The latest clock epoch of the summaries that arrived while this replica waited, and its longest chain.
     summarized_amendments: Mutex<(u64, Vec<MultiSigned<Amendment>>)>,
     /// A replica that follows a leader reads no offer.
     is_waiting: AtomicBool,
@@ -82,18 +79,23 @@ pub(super) struct Discovery {
 }
 
 impl Discovery {
-    pub(super) fn new(genesis: &Charter, url_overrides: UrlOverrides) -> anyhow::Result<Arc<Self>> {
+    pub(super) fn new(
+        epochs: Arc<EpochStore>,
+        url_overrides: UrlOverrides,
+    ) -> anyhow::Result<Arc<Self>> {
+        let epoch = epochs.get_current();
+        let base_chain = Chain::new(epoch.get_amendments().to_vec(), epoch.charter.clone());
+        let base_chain = Arc::new(base_chain);
         Ok(Arc::new(Self {
-            genesis: genesis.clone(),
+            epochs,
             joining_key: OnceLock::new(),
             http: build_client(&ClientOptions {
                 connect_timeout: CONNECT_TIMEOUT,
                 ..ClientOptions::default()
             })?,
             url_overrides,
-            chain: Mutex::new(Arc::new(Chain::new(Vec::new(), genesis.clone()))),
-            applied_amendments: Mutex::default(),
-            resumed_charter: Mutex::default(),
+            chain: Mutex::new(base_chain.clone()),
+            applied_chain: Mutex::new(base_chain),
             summarized_amendments: Mutex::default(),
             is_waiting: true.into(),
             offers: Semaphore::new(MAX_CONCURRENT_OFFER_COUNT),
@@ -104,21 +106,24 @@ impl Discovery {
         self.chain.lock().clone()
     }
 
+    pub(super) fn get_applied_chain(&self) -> Arc<Chain> {
+        self.applied_chain.lock().clone()
+    }
+
     /// Takes the amendments of the index, which give `charter`, unless the chain extends them.
     pub(super) fn record_applied(&self, amendments: &[MultiSigned<Amendment>], charter: &Charter) {
-        let mut chain = self.chain.lock();
-        *self.applied_amendments.lock() = amendments.to_vec();
-        if !chain.amendments.starts_with(amendments) {
-            *chain = Arc::new(Chain::new(amendments.to_vec(), charter.clone()));
+        if amendments.len() < self.epochs.get_current().get_amendments().len() {
+            return;
         }
+        let applied = Arc::new(Chain::new(amendments.to_vec(), charter.clone()));
+        let mut chain = self.chain.lock();
+        if !chain.amendments.starts_with(amendments) {
+            *chain = applied.clone();
+        }
+        *self.applied_chain.lock() = applied;
     }
 
-    /// Makes the replicas of `charter`, which continue the log in a later epoch, peers of this one.
-    pub(super) fn record_resumed_charter(&self, charter: Charter) {
-        *self.resumed_charter.lock() = Some((charter, Instant::now()));
-    }
-
-    /// Notes, for a waiting replica, that `signer` reports `amendments` as committed in `epoch`.
+    /// Notes, for a waiting replica, that `signer` reports `amendments` as committed in the clock epoch `epoch`.
     /// `signer` is `None` if an authenticated peer has checked it.
     pub(super) async fn record_summary(
         &self,
@@ -157,7 +162,7 @@ impl Discovery {
     }
 
     /// Returns the replicas of each amendment in the recovered log, and in a summary that extends
-    /// it. A summary from before `epoch` can list abandoned replicas, and is ignored.
+    /// it. A summary from before the clock epoch `epoch` can list abandoned replicas, and is ignored.
     pub(super) async fn read_member_sets(
         &self,
         node: &Arc<Node>,
@@ -184,18 +189,9 @@ impl Discovery {
         Ok(member_sets.collect())
     }
 
-    fn list_resumed_members(&self) -> Vec<Member> {
-        let mut resumed = self.resumed_charter.lock();
-        resumed.take_if(|(_, arrival_time)| {
-            !self.is_waiting.load(Relaxed) && arrival_time.elapsed() > RESUMED_CHARTER_LIFETIME
-        });
-        let replicas = resumed.iter().flat_map(|(charter, _)| &charter.replicas);
-        replicas.map(Member::from).collect()
-    }
-
     /// Builds a chain from those of `candidates` that continue it.
     pub(super) async fn verify_chain(&self, mut candidates: Vec<MultiSigned<Amendment>>) -> Chain {
-        let mut charter = self.genesis.clone();
+        let mut charter = self.epochs.genesis.clone();
         let verify = move || {
             let network = charter.compute_network_id();
             candidates.retain(|amendment| {
@@ -226,7 +222,7 @@ impl Discovery {
         if compute_rank(&verified.amendments) > compute_rank(&chain.amendments)
             && verified
                 .amendments
-                .starts_with(&self.applied_amendments.lock())
+                .starts_with(&self.get_applied_chain().amendments)
         {
             *chain = Arc::new(verified);
         }
@@ -264,6 +260,18 @@ impl Discovery {
         join_all(Vec::from_iter(urls.into_iter().map(fetch))).await;
     }
 
+    pub(super) async fn fetch_mirror_amendments(&self, omitted_urls: &BTreeSet<String>) {
+        let chain = self.get_chain();
+        let urls = chain
+            .charter
+            .services
+            .mirror_urls
+            .iter()
+            .filter(|url| !omitted_urls.contains(*url));
+        let urls = Vec::from_iter(urls.map(|url| self.url_overrides.resolve_url(url)));
+        self.fetch_amendments(urls).await;
+    }
+
     /// Returns the last id that an amendment gave to `key`. A removed replica may still be a voter.
     fn find_amended_id(&self, key: PublicKey) -> Option<u64> {
         self.get_chain()
@@ -287,7 +295,7 @@ impl Discovery {
             CharterChange::Replicas(replicas) => replicas.as_slice(),
             _ => &[],
         });
-        self.genesis.replicas.iter().chain(amended)
+        self.epochs.genesis.replicas.iter().chain(amended)
     }
 
     /// Returns the replicas' URLs that only earlier charters list.
@@ -340,6 +348,7 @@ impl Discovery {
                 KNOWN_AMENDMENTS_PATH,
                 get(get_amendments).post(receive_offer),
             )
+            .route(EPOCH_PATH, post(handle_exchange))
             .with_state(self.clone())
     }
 }
@@ -392,7 +401,11 @@ async fn truncate_chain(node: &Arc<Node>, discovery: Arc<Discovery>) -> Result<(
     node.run_blocking(truncate).await
 }
 
-async fn send_offer(node: Arc<Node>, discovery: Arc<Discovery>, url: String) {
+async fn send_offer(node: Arc<Node>, discovery: Arc<Discovery>, id: u64, url: String) {
+    exchange_certificates(discovery.clone(), url.clone()).await;
+    if discovery.get_chain().amendments.is_empty() || !node.consensus.has_peer_failed(id) {
+        return;
+    }
     let request = discovery
         .http
         .post([&url, KNOWN_AMENDMENTS_PATH].concat())
@@ -450,12 +463,12 @@ pub(super) async fn run_discovery(node: Arc<Node>, discovery: Arc<Discovery>, ke
             sleep(OFFER_INTERVAL).await;
             tasks.retain(|_, task| !task.is_finished());
             for id in node.consensus.list_peer_ids() {
-                if !discovery.get_chain().amendments.is_empty()
-                    && node.consensus.has_peer_failed(id)
+                // A replica with a promise sends no other request.
+                if (node.consensus.has_peer_failed(id) || node.epochs.promise.borrow().is_some())
                     && let Some(url) = node.consensus.get_peer_url(id)
                 {
                     tasks.entry(id).or_insert_with(|| {
-                        node.spawn(send_offer(node.clone(), discovery.clone(), url))
+                        node.spawn(send_offer(node.clone(), discovery.clone(), id, url))
                     });
                 }
             }
@@ -473,7 +486,6 @@ pub(super) async fn run_discovery(node: Arc<Node>, discovery: Arc<Discovery>, ke
                     node.stop.cancel();
                 }
             }
-            members.extend(discovery.list_resumed_members());
             node.consensus.set_discovered_members(members);
             sleep(RETRY_DELAY).await;
         }

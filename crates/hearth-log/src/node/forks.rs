@@ -1,6 +1,6 @@
-//! Stops a replica that is on a fork of the log which Raft cannot notice, because the two sides
-//! have different members and refuse each other's requests. Replicas that cannot talk over Raft
-//! therefore exchange a signed summary of what they have applied.
+//! Stops a replica that is on a fork within its epoch, which restored or redeployed replicas can
+//! start. Raft cannot notice it, because the two sides have different members and refuse each other's
+//! requests. Such replicas therefore exchange a summary of what they have applied, signed for their group.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,6 +17,7 @@ use hearth_core::{
 };
 use hearth_io::wire::{encode, fetch_borsh};
 
+use super::certificates::exchange_certificates;
 use super::commit_statements::{CommitStatement, hash_amendment};
 use super::discovery::{Discovery, EXCHANGE_TIMEOUT};
 use super::{Node, NodeError};
@@ -28,16 +29,16 @@ const FORMER_REPLICA_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct HistorySummary {
-    /// The epoch of an applied entry.
-    epoch: u64,
+    /// The clock epoch of an applied entry.
+    clock_epoch: u64,
     /// Committed amendments, which include all those before that entry.
     amendments: Vec<MultiSigned<Amendment>>,
     statements: Vec<Signed<CommitStatement>>,
 }
 
 struct OwnHistory {
-    /// The epoch of the last entry, which none of `amendments` exceeds.
-    epoch: u64,
+    /// The clock epoch of the last entry, which none of `amendments` exceeds.
+    clock_epoch: u64,
     /// The applied amendments, which give `charter`.
     amendments: Vec<MultiSigned<Amendment>>,
     charter: Arc<Charter>,
@@ -75,19 +76,20 @@ pub(super) async fn compare_histories(
     check_summary(node, discovery, response.map_err(NodeError::unavailable)?).await
 }
 
-/// Removed replicas are nobody's peers, but can be a majority of a fork.
+/// Removed replicas are nobody's peers, but can be a majority of a fork or of another epoch.
 pub(super) async fn contact_former_replicas(node: Arc<Node>, discovery: Arc<Discovery>) {
     loop {
         tokio::time::sleep(FORMER_REPLICA_INTERVAL).await;
         let urls = discovery.list_former_urls();
-        let exchanges = urls
-            .iter()
-            .map(|url| compare_histories(&node, &discovery, url));
+        let exchanges = urls.iter().map(async |url| {
+            exchange_certificates(discovery.clone(), url.clone()).await;
+            compare_histories(&node, &discovery, url).await
+        });
         join_all(Vec::from_iter(exchanges)).await;
     }
 }
 
-/// Whether a replica of `own.charter` has stated, in `own.epoch` or later, that it applied the first
+/// Whether a replica of `own.charter` has stated, in `own.clock_epoch` or later, that it applied the first
 /// amendment of `summary` that `own` lacks.
 fn proves_missing_commit(node: &Node, summary: &HistorySummary, own: &OwnHistory) -> bool {
     let pairs = summary.amendments.iter().zip(&own.amendments);
@@ -95,46 +97,13 @@ fn proves_missing_commit(node: &Node, summary: &HistorySummary, own: &OwnHistory
     let Some(hash) = summary.amendments.get(index).map(hash_amendment) else {
         return false;
     };
-    has_statement(node, summary, own, |statement| {
-        statement.epoch >= own.epoch && statement.amendment_hashes.get(index) == Some(&hash)
-    })
-}
-
-/// Whether a replica of `own.charter` has stated that a later epoch lacks one of `own.amendments`.
-fn proves_abandonment(node: &Node, summary: &HistorySummary, own: &OwnHistory) -> bool {
-    let hashes = Vec::from_iter(own.amendments.iter().map(hash_amendment));
-    has_statement(node, summary, own, |statement| {
-        statement.epoch > own.epoch && !statement.amendment_hashes.starts_with(&hashes)
-    })
-}
-
-/// Whether a member of the Raft log has stated a later epoch, and `summary` holds every amendment of
-/// `own` that this epoch has kept. `own.charter` can precede that log's members after a crash.
-fn proves_later_epoch(node: &Node, summary: &HistorySummary, own: &OwnHistory) -> bool {
-    let hashes = Vec::from_iter(own.amendments.iter().map(hash_amendment));
-    let statement = summary
-        .statements
-        .iter()
-        .find(|each| each.body.epoch > own.epoch && node.consensus.has_member_key(each.signer));
-    statement.is_some_and(|each| {
-        let kept = &own.amendments[..each.body.count_common_amendments(&hashes)];
-        summary.amendments.starts_with(kept) && each.verify(&node.network).is_ok()
-    })
-}
-
-/// Whether `summary` has a statement that satisfies `predicate`, by a replica of `own.charter`.
-fn has_statement(
-    node: &Node,
-    summary: &HistorySummary,
-    own: &OwnHistory,
-    predicate: impl Fn(&CommitStatement) -> bool,
-) -> bool {
     own.charter.replicas.iter().any(|replica| {
-        let statement = summary
-            .statements
-            .iter()
-            .find(|each| each.signer == replica.key && predicate(&each.body));
-        statement.is_some_and(|each| each.verify(&node.network).is_ok())
+        let statement = summary.statements.iter().find(|statement| {
+            statement.signer == replica.key
+                && statement.body.clock_epoch >= own.clock_epoch
+                && statement.body.amendment_hashes.get(index) == Some(&hash)
+        });
+        statement.is_some_and(|statement| statement.verify(&node.epoch.group_id).is_ok())
     })
 }
 
@@ -143,13 +112,13 @@ async fn check_summary(
     discovery: &Discovery,
     summary: Signed<HistorySummary>,
 ) -> Result<(), NodeError> {
-    let verify = move |node: &Node| Ok(summary.verify(&node.network).map(|()| summary));
+    let verify = move |node: &Node| Ok(summary.verify(&node.epoch.group_id).map(|()| summary));
     let Signed { body, signer, .. } = node
         .run_blocking(verify)
         .await?
         .map_err(hearth_io::HttpError::bad_request)?;
     discovery
-        .record_summary(Some(signer), body.epoch, &body.amendments)
+        .record_summary(Some(signer), body.clock_epoch, &body.amendments)
         .await;
     let has_ever_listed = |amendments: &[MultiSigned<Amendment>], key| {
         discovery
@@ -158,18 +127,15 @@ async fn check_summary(
     };
     let is_ahead_of = |own: &OwnHistory| {
         let outranks = if body.amendments.starts_with(&own.amendments) {
-            body.epoch >= own.epoch
+            body.clock_epoch >= own.clock_epoch
         } else {
             // Of two conflicting chains, the fork is the one that never added the signer.
-            body.epoch == own.epoch && !has_ever_listed(&own.amendments, signer)
+            body.clock_epoch == own.clock_epoch && !has_ever_listed(&own.amendments, signer)
         };
         outranks && proves_missing_commit(node, &body, own)
     };
     let own = node.read_own_history().await?;
-    let is_abandoned =
-        !body.amendments.starts_with(&own.amendments) && proves_abandonment(node, &body, &own);
-    let has_later_epoch = proves_later_epoch(node, &body, &own);
-    if !is_abandoned && !has_later_epoch && !is_ahead_of(&own) {
+    if !is_ahead_of(&own) {
         return Ok(());
     }
     let chain = discovery.verify_chain(body.amendments.clone()).await;
@@ -177,40 +143,17 @@ async fn check_summary(
         return Ok(());
     }
     let own_key = node.keys.get_public_key();
-    let is_member = chain
-        .charter
-        .replicas
-        .iter()
-        .any(|each| (each.id, each.key) == (node.id, own_key));
-    if has_later_epoch && is_member {
-        // The next request to or from those replicas makes this one recover from them.
-        discovery.record_resumed_charter(chain.charter);
+    // If neither chain has listed the other replica, the conflict does not identify the fork.
+    if !has_ever_listed(&body.amendments, own_key) && !body.amendments.starts_with(&own.amendments)
+    {
         return Ok(());
     }
-    let cause = if is_abandoned {
-        // The leader of the later epoch makes its own members recover, if they accept its requests.
-        // Otherwise a member waits for a summary whose amendments do not lag.
-        if is_member || has_replica(&chain.charter, own_key) && has_replica(&own.charter, signer) {
-            return Ok(());
-        }
-        format!(
-            "replica {signer} has accepted the loss of an amendment that this replica has applied"
-        )
-    } else if !is_ahead_of(&own) {
+    node.wait_for_barrier().await?;
+    if !is_ahead_of(&node.read_own_history().await?) {
         return Ok(());
-    } else {
-        // If neither chain has listed the other replica, the conflict does not identify the fork.
-        if !has_ever_listed(&body.amendments, own_key)
-            && !body.amendments.starts_with(&own.amendments)
-        {
-            return Ok(());
-        }
-        node.wait_for_barrier().await?;
-        if !is_ahead_of(&node.read_own_history().await?) {
-            return Ok(());
-        }
-        format!("replica {signer} holds a committed amendment that this replica's leader lacks")
-    };
+    }
+    let cause =
+        format!("replica {signer} holds a committed amendment that this replica's leader lacks");
     let stop = move |node: &Node| {
         let data_directory = node.blobs.get_root();
         layout::write_fork_marker(data_directory, &cause)?;
@@ -220,18 +163,18 @@ async fn check_summary(
 }
 
 impl Node {
-    pub(super) fn get_applied_epoch(&self) -> u64 {
+    pub(super) fn get_applied_clock_epoch(&self) -> u64 {
         let index = self
             .applied_index
             .load(Relaxed)
             .max(self.consensus.get_applied_index());
-        self.consensus.get_entry_epoch(index)
+        self.consensus.get_entry_clock_epoch(index)
     }
 
     async fn sign_summary(self: &Arc<Self>, discovery: &Discovery) -> Result<Vec<u8>, NodeError> {
         let chain = discovery.get_chain();
         let sign = move |node: &Node| {
-            let epoch = node.get_applied_epoch();
+            let clock_epoch = node.get_applied_clock_epoch();
             let lists_node = |replicas: &[Replica]| replicas.iter().any(|each| each.id == node.id);
             let machine = node.machine.read();
             let mut amendments = machine.get_registry().get_amendments().to_vec();
@@ -246,26 +189,14 @@ impl Node {
             {
                 amendments = chain.amendments[..=index].to_vec();
             }
-            // The saved statements prove the commit of amendments that a lagging index lacks.
-            let statements = node.list_commit_statements();
-            if chain.amendments.len() > amendments.len() {
-                let hashes = Vec::from_iter(chain.amendments.iter().map(hash_amendment));
-                let last_epoch = node.consensus.get_entry_epoch(u64::MAX);
-                let committed_count = statements
-                    .iter()
-                    .filter(|each| last_epoch > epoch && each.body.epoch == last_epoch)
-                    .map(|each| each.body.count_common_amendments(&hashes))
-                    .max();
-                if let Some(count) = committed_count.filter(|count| *count > amendments.len()) {
-                    amendments = chain.amendments[..count].to_vec();
-                }
-            }
             let summary = HistorySummary {
-                epoch,
+                clock_epoch,
                 amendments,
-                statements,
+                statements: node.list_commit_statements(),
             };
-            Ok(encode(&node.keys.sign_response(&node.network, summary)))
+            Ok(encode(
+                &node.keys.sign_response(&node.epoch.group_id, summary),
+            ))
         };
         self.run_blocking(sign).await
     }
@@ -274,15 +205,17 @@ impl Node {
         let read = |node: &Node| {
             let machine = node.machine.read();
             let has_applied_entries =
-                node.applied_index.load(Relaxed) <= node.consensus.get_last_index();
+                node.applied_index.load(Relaxed) <= node.consensus.get_last_position().index;
             Ok(has_applied_entries.then(|| OwnHistory {
                 amendments: machine.get_registry().get_amendments().to_vec(),
                 charter: machine.get_registry().get_charter().clone(),
-                epoch: node.consensus.get_entry_epoch(u64::MAX),
+                clock_epoch: node.consensus.get_entry_clock_epoch(u64::MAX),
             }))
         };
         self.run_blocking(read).await?.ok_or_else(|| {
-            NodeError::unavailable("the Raft log ends before the index, so its epoch is unknown")
+            NodeError::unavailable(
+                "the Raft log ends before the index, so its clock epoch is unknown",
+            )
         })
     }
 }

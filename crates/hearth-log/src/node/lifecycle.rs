@@ -5,8 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use futures::FutureExt;
 use hearth_api::read_trust_file;
-use hearth_consensus::{Consensus, Continuation, Member, Recovered, RestartReason, Role};
+use hearth_consensus::{Consensus, Member, Recovered, RestartReason, Role};
 use hearth_core::{Charter, PublicKey, SecretKey};
 use hearth_io::fs::DirectoryLock;
 use hearth_io::key_file::read_key_file;
@@ -21,8 +22,10 @@ use super::applier::Applier;
 use super::commit_statements::{CommitStatements, run_statement_fetcher};
 use super::discovery::{Discovery, MIN_LISTEN_DURATION, run_discovery};
 use super::{
-    Node, blobs, checkpoints, cosigners, forks, ingress, metrics, peer, round, routes, seeds,
+    Node, acceptance, blobs, checkpoints, cosigners, forks, founding, ingress, metrics, peer,
+    round, routes, seeds,
 };
+use crate::epoch::{CertifiedEpoch, EpochStore};
 use crate::layout::{self, Layout};
 use crate::storage::ExpectedRoot;
 use crate::{Config, DiskLogStore, LogMachine, LogStore, ReplicaKeys, StoreError};
@@ -39,10 +42,9 @@ struct Process {
     genesis: Charter,
     key: SecretKey,
     discovery: Arc<Discovery>,
-    /// The replica's id and its handle, until that has run. An operator's acceptance of a loss is
-    /// bound to the handle.
+    epoch: Arc<CertifiedEpoch>,
+    /// The replica's id and its handle, until that has run. It spares a second scan of the log.
     recovering: Option<(u64, Consensus)>,
-    continuation: Option<Continuation>,
     /// How long it listens for unknown replicas before it continues without a leader.
     listen_duration: Duration,
 }
@@ -53,18 +55,18 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let key = read_key_file(&config.key_file)?;
     let data_directory = &config.data_directory.clone();
     let _lock = DirectoryLock::acquire(data_directory)?;
-    layout::check_fork_marker(data_directory)?;
     layout::remove_scratch_index(data_directory);
     let raft_directory = Layout::new(data_directory).raft_directory;
     let is_new_network = hearth_consensus::has_founding_marker(&raft_directory)?;
-    layout::move_founding_marker(&config)?;
+    founding::consume_marker(&config, &genesis).await?;
+    let epochs = Arc::new(EpochStore::new(data_directory, &genesis, key.public_key()));
     let mut process = Process {
-        discovery: Discovery::new(&genesis, config.url_overrides.clone())?,
+        epoch: epochs.get_current(),
+        discovery: Discovery::new(epochs, config.url_overrides.clone())?,
         config,
         genesis,
         key,
         recovering: None,
-        continuation: None,
         listen_duration: if is_new_network {
             Duration::ZERO
         } else {
@@ -81,7 +83,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
             rebuild_count = 0;
         }
         match (error.downcast_ref(), error.downcast_ref()) {
-            (Some(RestartReason::HistoryAbandoned), _) => {
+            (Some(RestartReason::ForkDetected), _) => {
                 tracing::warn!("recovering again: {error}");
                 continue;
             }
@@ -106,7 +108,25 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
 #[error(transparent)]
 struct Divergence(StoreError);
 
+/// Completes a switch of the epoch, and drops what `process` knew of the previous one.
+async fn load_epoch(process: &mut Process, stop: CancellationToken) -> anyhow::Result<()> {
+    let epochs = process.discovery.epochs.clone();
+    let mut recovering = process.recovering.take();
+    let begin = move || {
+        let epoch = epochs.begin_run(stop, || recovering = None)?;
+        anyhow::Ok((epochs, epoch, recovering))
+    };
+    let (epochs, epoch, recovering) = hearth_transfer::run_blocking(begin).await?;
+    process.recovering = recovering;
+    if epoch.group_id != process.epoch.group_id {
+        process.discovery = Discovery::new(epochs, process.config.url_overrides.clone())?;
+        process.epoch = epoch;
+    }
+    Ok(())
+}
+
 async fn run_once(process: &mut Process, stop: CancellationToken) -> anyhow::Result<()> {
+    load_epoch(process, stop.clone()).await?;
     let (append_queue, appends) = mpsc::channel(ingress::MAX_QUEUED_REQUEST_COUNT);
     let (seed_queue, seeds) = mpsc::unbounded_channel();
     let queues = ingress::RequestQueues { seeds, appends };
@@ -119,7 +139,6 @@ async fn run_once(process: &mut Process, stop: CancellationToken) -> anyhow::Res
         discovery,
         key,
         recovering,
-        continuation,
         listen_duration,
         ..
     } = process;
@@ -142,11 +161,21 @@ async fn run_once(process: &mut Process, stop: CancellationToken) -> anyhow::Res
     let router = create_router(&node, discovery.clone(), listen_deadline)
         .merge(discovery.create_router())
         .merge(forks::create_router(node.clone(), discovery.clone()));
-    let recovery = recover(&node, discovery, listen_deadline);
+    let recovery = async {
+        tokio::select! {
+            biased;
+            never = acceptance::serve_operator(&node, discovery, listen_deadline) => match never {},
+            result = recover_without_promise(&node, discovery, listen_deadline) => result,
+        }
+    };
     let serve = listener.serve(router, stop.clone());
     let replicate = async {
         let _stop_on_return = stop.drop_guard_ref();
-        let Some(recovered) = stop.run_until_cancelled(recovery).await.transpose()? else {
+        let Some(recovered) = stop
+            .run_until_cancelled(Box::pin(recovery))
+            .await
+            .transpose()?
+        else {
             return Ok(());
         };
         *recovering = None;
@@ -160,7 +189,6 @@ async fn run_once(process: &mut Process, stop: CancellationToken) -> anyhow::Res
             .await
     };
     let ((), result) = tokio::join!(serve, replicate);
-    *continuation = node.consensus.get_continuation().await;
     // The files stay locked until the cancelled tasks have dropped their references.
     let mut node = node;
     let node = loop {
@@ -200,8 +228,8 @@ async fn open_node(
         genesis,
         key,
         discovery,
+        epoch,
         recovering,
-        continuation,
         ..
     } = process;
     let layout = Layout::new(&config.data_directory);
@@ -224,15 +252,20 @@ async fn open_node(
     };
     let consensus_config = hearth_consensus::Config {
         directory: layout.raft_directory,
-        network: genesis.compute_network_id(),
+        group_id: epoch.group_id,
         id,
         key: key.clone(),
-        genesis_members: genesis.replicas.iter().map(Member::from).collect(),
-        known_members: charter.replicas.iter().map(Member::from).collect(),
+        genesis_members: epoch.charter.replicas.iter().map(Member::from).collect(),
+        known_members: discovery
+            .get_applied_chain()
+            .charter
+            .replicas
+            .iter()
+            .map(Member::from)
+            .collect(),
         url_overrides: config.url_overrides.0.clone(),
     };
-    let continuation = continuation.take();
-    let open_consensus = move || Consensus::open_with_continuation(consensus_config, continuation);
+    let open_consensus = move || Consensus::open(consensus_config);
     let consensus = match recovering
         .take()
         .filter(|(previous_id, _)| *previous_id == id)
@@ -249,6 +282,9 @@ async fn open_node(
     Ok(Arc::new(Node {
         id,
         network: genesis.compute_network_id(),
+        epoch: epoch.clone(),
+        epochs: discovery.epochs.clone(),
+        scratch_lock: Mutex::default(),
         keys: ReplicaKeys::derive(key),
         options: config.options.clone(),
         cosigners,
@@ -257,10 +293,7 @@ async fn open_node(
         url_overrides: config.url_overrides.clone(),
         allowances: super::allowances::Allowances::new(blobs.clone())?,
         blobs,
-        commit_statements: CommitStatements::read(
-            &config.data_directory,
-            &genesis.compute_network_id(),
-        ),
+        commit_statements: CommitStatements::read(&config.data_directory, &epoch.group_id),
         files: machine.get_store().get_files().clone(),
         size: watch::Sender::new(size),
         charter: watch::Sender::new(charter),
@@ -368,6 +401,40 @@ fn create_router(
         ))
 }
 
+/// Never returns `Ok` once the replica has signed a later epoch.
+async fn recover_without_promise(
+    node: &Arc<Node>,
+    discovery: &Discovery,
+    listen_deadline: Instant,
+) -> anyhow::Result<Recovered> {
+    let mut promises = node.epochs.promise.subscribe();
+    let recovered = tokio::select! {
+        biased;
+        () = promises.wait_for(Option::is_some).map(drop) => None,
+        result = recover(node, discovery, listen_deadline) => Some(result?),
+    };
+    if let Some(recovered) = recovered
+        && matches!(
+            node.run_blocking(|node| Ok(node.epochs.allow_raft()?))
+                .await,
+            Ok(true)
+        )
+    {
+        return Ok(recovered);
+    }
+    loop {
+        let promise = *promises.borrow_and_update();
+        if let Some(promise) = promise {
+            node.consensus.set_waiting_for(format!(
+                "an operator: this replica has signed epoch {}, which has not started; repeat `hearth replica declare-lost --accept-data-loss`, \
+                 or start this replica with an empty data directory if the others serve the log",
+                promise.number
+            ));
+        }
+        promises.changed().await?;
+    }
+}
+
 /// Restores the Raft log, and then the blobs from the same peers: any blob that a majority held is
 /// on one of them. Without a leader, only answers after `listen_deadline` count.
 async fn recover(
@@ -402,7 +469,7 @@ async fn recover(
                 }
             }
             let member_sets = discovery
-                .read_member_sets(node, recovered.get_epoch())
+                .read_member_sets(node, recovered.get_clock_epoch())
                 .await?;
             if !node
                 .consensus

@@ -1,11 +1,14 @@
 //! A running replica: the state that its tasks and request handlers share.
 
+mod acceptance;
 mod allowances;
 mod appends;
 mod applier;
 mod attestations;
+mod base_selection;
 mod blob_quorum;
 mod blobs;
+mod certificates;
 mod checkpoints;
 mod commit_statements;
 mod confirmations;
@@ -14,6 +17,7 @@ mod discovery;
 mod error;
 mod fairness;
 mod forks;
+mod founding;
 mod identities;
 mod ingress;
 mod lifecycle;
@@ -49,6 +53,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
+use crate::epoch::{CertifiedEpoch, EpochStore};
 use crate::storage::{ExpectedRoot, LeafFiles};
 use crate::{DiskLogStore, LogMachine, Options, ReplicaKeys, SeedInput, StoreError};
 
@@ -59,6 +64,11 @@ const BARRIER_TIMEOUT: Duration = Duration::from_secs(2);
 struct Node {
     id: u64,
     network: NetworkId,
+    /// The epoch of this run. A switch to another ends the run.
+    epoch: Arc<CertifiedEpoch>,
+    epochs: Arc<EpochStore>,
+    /// Held while the proposal of an epoch uses the scratch index.
+    scratch_lock: Mutex<()>,
     keys: ReplicaKeys,
     options: Options,
     cosigners: Vec<cosigners::Cosigner>,

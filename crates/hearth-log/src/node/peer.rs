@@ -35,7 +35,10 @@ pub(super) enum PeerRequest {
         after: Option<BlobId>,
     },
     /// The body of an append by the client at `address`, to `Vec<AppendResult>`.
-    Append { address: IpAddr, body: Vec<u8> },
+    Append {
+        address: IpAddr,
+        body: Vec<u8>,
+    },
     /// To `()`, once the replica has copied these blobs from the sender.
     FetchBlobs(Vec<BlobRef>),
     /// A client's request, to `Signed<Attestation>`.
@@ -44,8 +47,9 @@ pub(super) enum PeerRequest {
     ListCommitStatements,
     /// A client's query, to `Signed<RelayResponse>`.
     Relay(hearth_api::relay::RelayRequest),
-    /// To `(u64, Vec<MultiSigned<Amendment>>)`: the epoch and the chain of the best received summary.
+    /// To `(u64, Vec<MultiSigned<Amendment>>)`: the clock epoch and the chain of the best received summary.
     GetSummarizedAmendments,
+    Epoch(super::acceptance::EpochRequest),
 }
 
 impl Node {
@@ -109,6 +113,7 @@ pub(super) async fn handle_peer_request(
             tokio::time::sleep_until(listen_deadline.into()).await;
             discovery.encode_summarized_amendments()
         }
+        PeerRequest::Epoch(request) => node.answer_epoch_request(request).await?,
         PeerRequest::Append { address, body } => {
             encode(&node.accept_forwarded_append(address, body).await?)
         }

@@ -255,6 +255,7 @@ async fn get_status(State(node): NodeState) -> Json<ReplicaStatus> {
         role: format!("{:?}", status.role).to_lowercase(),
         leader_id: status.leader_id,
         term: status.term,
+        epoch: node.epoch.get_number(),
         voter_ids: status.voter_ids,
         waiting_for: status.waiting_for.or_else(|| node.find_key_mismatch()),
         log_size: *node.size.borrow(),

@@ -4,6 +4,7 @@ mod amendments;
 mod attestations;
 mod client;
 mod cluster;
+mod epochs;
 mod forked_seeds;
 mod limits;
 mod majority;

@@ -147,7 +147,7 @@ async fn a_replica_signs_neither_a_disputed_root_nor_an_old_size_after_a_restart
     let directory = tempfile::tempdir().unwrap();
     let peer = hearth_consensus::Consensus::open(hearth_consensus::Config {
         directory: directory.path().to_owned(),
-        network: cluster.network.id,
+        group_id: cluster.network.id,
         id: 0,
         key: create_key("replica", 0),
         genesis_members: cluster
@@ -179,7 +179,7 @@ async fn a_replica_signs_neither_a_disputed_root_nor_an_old_size_after_a_restart
     cluster.stop().await;
 }
 
-fn copy_directory(source: &Path, destination: &Path) {
+pub(crate) fn copy_directory(source: &Path, destination: &Path) {
     hearth_io::remove_tree(destination).unwrap();
     let mut command = std::process::Command::new("cp");
     assert!(
@@ -460,7 +460,7 @@ async fn checkpoints_carry_outside_cosignatures_and_outlive_a_failing_cosigner()
 }
 
 /// Replaces replica `old_id` of `charter` by replica `index`, and returns the new charter.
-async fn submit_replacement(
+pub(crate) async fn submit_replacement(
     cluster: &Cluster,
     charter: &Charter,
     old_id: u64,

@@ -76,7 +76,7 @@ async fn a_replica_does_not_cosign_less_than_it_serves() {
     let directory = tempfile::tempdir().unwrap();
     let peer = Consensus::open(hearth_consensus::Config {
         directory: directory.path().to_owned(),
-        network: cluster.network.id,
+        group_id: cluster.network.id,
         id: 1,
         key: create_key("replica", 1),
         genesis_members: cluster

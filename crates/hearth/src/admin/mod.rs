@@ -1,11 +1,13 @@
 //! Founding and governing a network: node directories, the roster file, and proposals that
 //! several parties sign offline.
 
+mod curator_key;
 mod founding;
 mod node_directory;
 mod proposal;
 mod roster_file;
 
+pub(crate) use curator_key::CuratorKey;
 pub(crate) use founding::{
     Founding, FoundingReport, NodeRequest, format_replica_keys, parse_replica,
 };

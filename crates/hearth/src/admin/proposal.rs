@@ -1,15 +1,18 @@
-//! A roster update or an amendment in a file, which collects signatures offline.
+//! A roster update, an amendment or an epoch in a file, which collects signatures offline.
 
 use std::path::Path;
 
 use anyhow::Context;
 use hearth_core::{
-    Amendment, Charter, CharterChange, MultiSigned, NetworkId, PublicKey, RosterUpdate, SecretKey,
-    Submission,
+    Amendment, Charter, CharterChange, MultiSigned, NetworkId, PublicKey, RosterUpdate, Submission,
 };
 use hearth_io::hint::add_hint;
+use hearth_io::key_file::read_key_file;
 use hearth_io::{Diagnostic, TomlFile};
+use hearth_log::Epoch;
 use serde::{Deserialize, Serialize};
+
+use super::CuratorKey;
 
 const PROPOSAL_VERSION: u32 = 1;
 
@@ -18,6 +21,7 @@ const PROPOSAL_VERSION: u32 = 1;
 enum Change {
     Roster(MultiSigned<RosterUpdate>),
     Amendment(MultiSigned<Amendment>),
+    Epoch(MultiSigned<Epoch>),
 }
 
 /// Stored as JSON. The signatures cover the canonical encoding, not the file's text.
@@ -56,6 +60,21 @@ impl Proposal {
         }
     }
 
+    pub(crate) fn from_epoch(network: NetworkId, epoch: MultiSigned<Epoch>) -> Self {
+        Self {
+            version: PROPOSAL_VERSION,
+            network,
+            change: Change::Epoch(epoch),
+        }
+    }
+
+    pub(crate) fn get_epoch(&self) -> Option<&MultiSigned<Epoch>> {
+        match &self.change {
+            Change::Epoch(epoch) => Some(epoch),
+            Change::Roster(_) | Change::Amendment(_) => None,
+        }
+    }
+
     pub(crate) fn read(path: &Path) -> Result<Self, Diagnostic> {
         let create_error = |message: String| {
             Diagnostic::new(path, message)
@@ -77,17 +96,23 @@ impl Proposal {
         Ok(hearth_io::fs::write_user_file(path, text.as_bytes())?)
     }
 
-    pub(crate) fn add_signature(&mut self, key: &SecretKey) {
+    pub(crate) fn add_signature(&mut self, key_file: &Path) -> anyhow::Result<()> {
+        let network = &self.network;
         match &mut self.change {
-            Change::Roster(update) => update.add_signature(&self.network, key),
-            Change::Amendment(amendment) => amendment.add_signature(&self.network, key),
+            Change::Roster(update) => update.add_signature(network, &read_key_file(key_file)?),
+            Change::Amendment(amendment) => {
+                amendment.add_signature(network, &read_key_file(key_file)?);
+            }
+            Change::Epoch(epoch) => CuratorKey::read(key_file)?.sign_epoch(network, epoch)?,
         }
+        Ok(())
     }
 
     pub(crate) fn list_signers(&self) -> Vec<PublicKey> {
         let signatures = match &self.change {
             Change::Roster(update) => &update.signatures,
             Change::Amendment(amendment) => &amendment.signatures,
+            Change::Epoch(epoch) => &epoch.signatures,
         };
         signatures.keys().copied().collect()
     }
@@ -108,6 +133,17 @@ impl Proposal {
                     let key = operator.root_key;
                     text += &format!("Operator {} is {name}, root key {key}, {weights}\n", id.0);
                 }
+            }
+            Change::Epoch(MultiSigned { body, .. }) => {
+                text += &format!(
+                    "Epoch {} keeps the {} entries of {:?}, with {} amendments, and gives up all others\nRoot {}\nReplicas {:?} start it\n",
+                    body.number,
+                    body.base.size,
+                    body.base_source,
+                    body.amendments.len(),
+                    body.base.format_root(),
+                    Vec::from_iter(body.signers.keys())
+                );
             }
             Change::Amendment(amendment) => match &amendment.body.change {
                 CharterChange::Domain {
@@ -133,10 +169,12 @@ impl Proposal {
         Ok(text)
     }
 
-    pub(crate) fn into_submission(self) -> Submission {
+    /// Returns `None` for an epoch, which is no entry of the log.
+    pub(crate) fn into_submission(self) -> Option<Submission> {
         match self.change {
-            Change::Roster(update) => Submission::Roster(update),
-            Change::Amendment(amendment) => Submission::Amendment(amendment),
+            Change::Roster(update) => Some(Submission::Roster(update)),
+            Change::Amendment(amendment) => Some(Submission::Amendment(amendment)),
+            Change::Epoch(_) => None,
         }
     }
 }

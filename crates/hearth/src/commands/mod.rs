@@ -33,6 +33,7 @@ mod policy;
 mod promote;
 mod proposal;
 mod publish;
+mod recovery;
 mod remove;
 mod replica;
 mod review;

@@ -2,7 +2,6 @@ use std::path::{Path, PathBuf};
 
 use hearth_core::Quorum;
 use hearth_io::Diagnostic;
-use hearth_io::key_file::read_key_file;
 
 use crate::admin::Proposal;
 use crate::context::Context;
@@ -45,12 +44,16 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         Command::Show { file } => print_proposal(&Proposal::read(&file)?, context),
         Command::Sign { file, key } => {
             let mut proposal = Proposal::read(&file)?;
-            proposal.add_signature(&read_key_file(&key)?);
+            proposal.add_signature(&key)?;
             proposal.write(&file)?;
             print_proposal(&proposal, context)
         }
         Command::Submit { file, network } => context.block_on(async {
             let proposal = Proposal::read(&file)?;
+            let Some(submission) = proposal.clone().into_submission() else {
+                let error = Diagnostic::new(&file, "an epoch is not submitted to the log");
+                return Err(error.with_hint("run `hearth replica start-epoch`").into());
+            };
             let network = NetworkState::fetch(&network, context).await?;
             if proposal.network != network.id {
                 let message = format!(
@@ -60,7 +63,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
                 let hint = "pass that network's --trust-file";
                 return Err(Diagnostic::new(&file, message).with_hint(hint).into());
             }
-            let receipt = network.append(proposal.into_submission()).await?;
+            let receipt = network.append(submission).await?;
             context.print_report(&receipt, |receipt| {
                 format!("Logged at index {}", receipt.index)
             })
@@ -93,8 +96,12 @@ pub(super) fn save_proposal(
         .iter()
         .map(|key| format!("\n  {key}"))
         .collect();
+    let next_command = match proposal.get_epoch() {
+        Some(_) => "replica start-epoch",
+        None => "proposal submit",
+    };
     context.print_progress(format_args!(
-        "Wrote {}. Before `hearth proposal submit`, {} of these keys must `hearth proposal sign` it:{keys}",
+        "Wrote {}. Before `hearth {next_command}`, {} of these keys must `hearth proposal sign` it:{keys}",
         path.display(),
         authority.threshold,
     ));

@@ -1,15 +1,14 @@
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::anyhow;
 use hearth_api::log::{MAX_BODY_BYTES, ReplicaStatus, STATUS_PATH};
-use hearth_consensus::RecoveryOverride;
 use hearth_core::{CharterChange, Replica};
 use hearth_io::wire::fetch_bytes;
 use serde::Serialize;
 
 use super::proposal::save_proposal;
+use super::recovery;
 use crate::admin::{Proposal, parse_replica};
 use crate::context::Context;
 use crate::exit::{ExitStatus, WithExitStatus};
@@ -18,7 +17,6 @@ use crate::network::{Network, NetworkArguments};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const CHARTER_TIMEOUT: Duration = Duration::from_secs(3);
-const DECLARATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Inspect the log's replicas, replace one, or unblock a recovery.
 #[derive(clap::Args)]
@@ -52,16 +50,14 @@ enum Command {
     /// Run it once, on any replica that waits. It lasts across restarts, and ends when the declared
     /// replica returns. The declared replicas and those that were restored from a backup must
     /// together be a minority.
-    DeclareLost {
-        /// The replicas that do not answer.
-        #[arg(value_name = "ID", required_unless_present = "accept_data_loss")]
-        ids: Vec<u64>,
-        /// The data directory of the replica that waits.
+    DeclareLost(recovery::DeclarationArguments),
+    /// Start the epoch that `declare-lost --accept-data-loss --output` proposed and the curators signed.
+    StartEpoch {
+        /// The proposal file.
+        file: PathBuf,
+        /// The data directory of the replica that made the proposal.
         #[arg(long, value_name = "DIR")]
         data_directory: PathBuf,
-        /// Continue although a majority of the disks is lost. Acknowledged records may be missing.
-        #[arg(long)]
-        accept_data_loss: bool,
     },
 }
 
@@ -125,28 +121,11 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             );
             save_proposal(&proposal, &authority, &output, context)
         }
-        Command::DeclareLost {
-            ids,
+        Command::DeclareLost(arguments) => recovery::declare_lost(arguments, context),
+        Command::StartEpoch {
+            file,
             data_directory,
-            accept_data_loss,
-        } => {
-            let recovery_override = RecoveryOverride {
-                lost_replica_ids: BTreeSet::from_iter(ids),
-                accept_data_loss,
-            };
-            let directory = hearth_log::Layout::new(&data_directory).raft_directory;
-            hearth_consensus::submit_recovery_override(
-                &directory,
-                &recovery_override,
-                DECLARATION_TIMEOUT,
-            )
-            .map_err(|error| {
-                let hint = "`hearth replica status` shows which replicas wait";
-                ExitStatus::InvalidInput.wrap_with_hint(error, hint)
-            })?;
-            let text = "The replica has read it, and passes it on to the others. Check `hearth replica status`.";
-            context.print_report(&recovery_override, |_| text.to_owned())
-        }
+        } => recovery::start_epoch(&file, &data_directory, context),
     }
 }
 

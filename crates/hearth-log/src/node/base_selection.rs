@@ -1,0 +1,301 @@
+//! Builds the base of a new epoch from the newest history: the most advanced Raft log, or the leaves of
+//! a mirror that holds more. Each candidate is replayed into a scratch index, on a blocking thread.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use axum::http::StatusCode;
+use bytes::Bytes;
+use hearth_consensus::Command;
+use hearth_core::{Amendment, BlobRef, Charter, MultiSigned};
+use hearth_evidence::{LeafReader, ReadError};
+use hearth_io::{CancellationToken, remove_tree};
+use hearth_tlog::Hash;
+use hearth_transfer::{Source, run_blocking};
+use hearth_verify::verify_checkpoint;
+
+use super::acceptance::{EpochRequest, LogDescription, call_replica};
+use super::{Node, apply_command, decode_command, list_required_blobs, verify_commands};
+use crate::epoch::{Base, BaseWriter};
+use crate::layout::{Layout, remove_scratch_index};
+use crate::{AuditError, Auditor, DiskLogStore, LogMachine, LogStore, StoreError};
+
+pub(super) struct SelectedBase {
+    pub base: Base,
+    pub source_name: String,
+    pub charter: Arc<Charter>,
+    pub amendments: Vec<MultiSigned<Amendment>>,
+    /// One line for each source that was considered.
+    pub sources: Vec<String>,
+}
+
+struct Candidate {
+    name: String,
+    machine: LogMachine<DiskLogStore>,
+    writer: BaseWriter,
+    /// The leaves that are known to have been committed. Only a Raft log can have more.
+    committed_size: u64,
+    /// The sources of a mirror's packages, which the replicas may have lost with their entries.
+    required_blobs: BTreeSet<BlobRef>,
+}
+
+impl Candidate {
+    fn find_next_mirror(
+        &self,
+        known_charter: &Charter,
+        visited_urls: &BTreeSet<String>,
+    ) -> Option<String> {
+        let charters = [self.machine.get_registry().get_charter(), known_charter];
+        let mut urls = charters
+            .into_iter()
+            .flat_map(|charter| &charter.services.mirror_urls);
+        urls.find(|url| !visited_urls.contains(*url)).cloned()
+    }
+
+    /// Returns `None` if the history has fewer than `size` leaves.
+    fn compute_root(&self, size: u64) -> anyhow::Result<Option<Hash>> {
+        let store = self.machine.get_store();
+        let root = (size <= store.count_leaves()).then(|| store.get_files().compute_root(size));
+        Ok(root.transpose()?)
+    }
+}
+
+struct Selection {
+    node: Arc<Node>,
+    scratch_directory: PathBuf,
+    cancellation: CancellationToken,
+    sources: Vec<String>,
+}
+
+impl Selection {
+    fn open_store(&self) -> anyhow::Result<DiskLogStore> {
+        let directory = self.scratch_directory.join(self.sources.len().to_string());
+        Ok(DiskLogStore::open(&directory)?)
+    }
+
+    /// Returns one batch of the commands of replica `id`, and the start of the next.
+    fn fetch_commands(&self, id: u64, start: u64) -> anyhow::Result<Option<(Vec<Command>, u64)>> {
+        let call = call_replica(&self.node, id, EpochRequest::ReadCommands { start });
+        let batch: Option<(Vec<(u64, Bytes)>, u64)> = tokio::runtime::Handle::current()
+            .block_on(self.cancellation.run_until_cancelled(call))
+            .context("the proposal was cancelled")??;
+        Ok(batch.map(|(commands, next_index)| {
+            let commands = commands.into_iter();
+            let commands = commands.map(|(index, bytes)| Command { index, bytes });
+            (commands.collect(), next_index)
+        }))
+    }
+
+    fn replay_log(&self, id: u64, log: &LogDescription) -> anyhow::Result<Candidate> {
+        let epochs = &self.node.epochs;
+        let mut machine = LogMachine::open(&epochs.genesis, self.open_store()?)?;
+        let mut writer = BaseWriter::create(&epochs.raft_directory)?;
+        let mut committed_size = machine.flush(0)?;
+        let mut start = 1;
+        while let Some((commands, next_index)) = self.fetch_commands(id, start)? {
+            verify_commands(&self.node.network, &commands, |chunk, validity| {
+                let mut validity = validity.into_iter();
+                for command in chunk {
+                    apply_command(&mut machine, &decode_command(command)?, &mut validity)?;
+                    writer.append_command(&command.bytes)?;
+                    if command.index <= log.committed_index {
+                        committed_size = machine.get_store().count_leaves();
+                    }
+                }
+                Ok(())
+            })?;
+            machine.flush(0)?;
+            start = next_index;
+        }
+        Ok(Candidate {
+            name: format!("replica {id}"),
+            machine,
+            writer,
+            committed_size,
+            required_blobs: BTreeSet::new(),
+        })
+    }
+
+    /// Checks every leaf of the mirror as `audit --log` does, and its checkpoint.
+    fn audit_mirror(&self, name: String, reader: &mut LeafReader) -> anyhow::Result<Candidate> {
+        let epochs = &self.node.epochs;
+        let signed = reader.get_checkpoint().clone();
+        let mut auditor = Auditor::new(&epochs.genesis, self.open_store()?)?;
+        let mut writer = BaseWriter::create(&epochs.raft_directory)?;
+        let mut required_blobs = BTreeSet::new();
+        let mut leaf_count = 0;
+        while leaf_count < signed.checkpoint.size {
+            let leaves = reader.read_page()?;
+            leaf_count += leaves.len() as u64;
+            let operations = auditor.recover_operations(&leaves)?;
+            required_blobs.extend(operations.iter().flat_map(list_required_blobs));
+            writer.append_command(&hearth_core::encode(operations))?;
+            auditor.get_machine_mut().flush(0)?;
+        }
+        auditor.finish()?;
+        let machine = auditor.into_machine();
+        ensure!(
+            machine.get_store().count_leaves() == signed.checkpoint.size
+                && machine.get_store().compute_root() == signed.checkpoint.root,
+            "its leaves do not give the root of its checkpoint"
+        );
+        let charter = machine.get_registry().get_charter();
+        verify_checkpoint(&signed, charter, &Default::default())?;
+        Ok(Candidate {
+            name,
+            machine,
+            writer,
+            committed_size: signed.checkpoint.size,
+            required_blobs,
+        })
+    }
+
+    /// Returns the history of the mirror at `url`, if it is valid and `newest` lacks a part of it.
+    fn read_mirror(
+        &mut self,
+        url: &str,
+        newest: &mut Candidate,
+    ) -> anyhow::Result<Option<Candidate>> {
+        let name = format!("mirror {url}");
+        let mut read_history = || {
+            let url = self.node.url_overrides.resolve_url(url).parse()?;
+            let mut reader =
+                LeafReader::open(self.node.http.clone(), &url, self.cancellation.clone())?;
+            let signed = reader.get_checkpoint();
+            let size = signed.checkpoint.size;
+            if newest.compute_root(size)? != Some(signed.checkpoint.root) {
+                return anyhow::Ok((size, Some(self.audit_mirror(name.clone(), &mut reader)?)));
+            }
+            let is_signed = newest
+                .machine
+                .get_registry()
+                .list_charters()
+                .any(|charter| verify_checkpoint(signed, charter, &Default::default()).is_ok());
+            if is_signed {
+                newest.committed_size = newest.committed_size.max(size);
+            }
+            Ok((size, None))
+        };
+        let (description, candidate) = match read_history() {
+            Ok((size, candidate)) => (format!("has {size} entries"), candidate),
+            Err(error) if is_transient(&error) => return Err(error),
+            Err(error) => (format!("has no valid log: {}", error.root_cause()), None),
+        };
+        self.sources.push(format!("{name} {description}"));
+        Ok(candidate)
+    }
+
+    fn select_newest(
+        &mut self,
+        source_id: u64,
+        log: &LogDescription,
+        known_charter: &Charter,
+        mut visited_urls: BTreeSet<String>,
+    ) -> anyhow::Result<Candidate> {
+        let mut newest = self
+            .replay_log(source_id, log)
+            .with_context(|| format!("cannot replay the log of replica {source_id}"))?;
+        let size = newest.machine.get_store().count_leaves();
+        self.sources
+            .push(format!("{} has {size} entries", newest.name));
+        // A newer history can list further mirrors.
+        while let Some(url) = newest.find_next_mirror(known_charter, &visited_urls) {
+            let mirror = self.read_mirror(&url, &mut newest).with_context(|| {
+                format!(
+                    "cannot read mirror {url}, which may hold later entries; start it, or give those up with `--without-mirror {url}`"
+                )
+            })?;
+            visited_urls.insert(url);
+            let Some(mirror) = mirror else { continue };
+            let size = newest.committed_size.min(mirror.committed_size);
+            ensure!(
+                newest.compute_root(size)? == mirror.compute_root(size)?,
+                "{} and {} hold different histories, so an earlier loss has abandoned one of them; \
+                 omit that mirror with --without-mirror, or start that replica with an empty data directory",
+                newest.name,
+                mirror.name
+            );
+            newest = mirror;
+        }
+        Ok(newest)
+    }
+}
+
+/// Whether `error` is a failure of the disk or the network, and so no proof that a mirror has no valid log.
+fn is_transient(error: &anyhow::Error) -> bool {
+    match error.downcast_ref() {
+        Some(ReadError::Request(cause)) => cause.get_status() != Some(StatusCode::NOT_FOUND),
+        Some(cause) => matches!(cause, ReadError::TimedOut),
+        None => {
+            error.is::<std::io::Error>()
+                || error.is::<StoreError>()
+                || matches!(error.downcast_ref(), Some(AuditError::Store(_)))
+        }
+    }
+}
+
+/// Saves the file of the base. `log` describes replica `source_id`, which has the most advanced one.
+pub(super) async fn select_base(
+    node: &Arc<Node>,
+    source_id: u64,
+    log: LogDescription,
+    known_charter: Charter,
+    omitted_mirror_urls: BTreeSet<String>,
+) -> anyhow::Result<SelectedBase> {
+    let cancellation = node.stop.child_token();
+    let _cancel_on_return = cancellation.clone().drop_guard();
+    let data_directory = node.blobs.get_root().to_owned();
+    let mut selection = Selection {
+        node: node.clone(),
+        scratch_directory: Layout::new(&data_directory).scratch_directory,
+        cancellation,
+        sources: Vec::new(),
+    };
+    let select = move || {
+        let node = selection.node.clone();
+        // The thread of a cancelled proposal may still use the scratch directory.
+        let _scratch_lock = node.scratch_lock.lock();
+        remove_tree(&selection.scratch_directory)?;
+        let result = selection.select_newest(source_id, &log, &known_charter, omitted_mirror_urls);
+        let result = result.and_then(|newest| {
+            let registry = newest.machine.get_registry();
+            let store = newest.machine.get_store();
+            let selected = SelectedBase {
+                base: newest.writer.finish(&node.epochs.raft_directory, store)?,
+                source_name: newest.name,
+                charter: registry.get_charter().clone(),
+                amendments: registry.get_amendments().to_vec(),
+                sources: selection.sources,
+            };
+            Ok((selected, newest.required_blobs))
+        });
+        remove_scratch_index(&data_directory);
+        result
+    };
+    let (mut selected, required_blobs) = run_blocking(select).await?;
+    let missing_count = fetch_sources(node, &selected.charter, required_blobs).await;
+    if missing_count > 0 {
+        selected.sources.push(format!(
+            "{missing_count} source blobs are neither on this replica nor on a mirror"
+        ));
+    }
+    Ok(selected)
+}
+
+/// Copies `blobs` from the mirrors, and returns how many are still absent. The other replicas get
+/// them from this one when they recover.
+async fn fetch_sources(node: &Node, charter: &Charter, blobs: BTreeSet<BlobRef>) -> usize {
+    let urls = charter.services.mirror_urls.iter();
+    let sources =
+        Vec::from_iter(urls.map(|url| Source::parse(&node.url_overrides.resolve_url(url))));
+    let mut missing_count = 0;
+    for blob in blobs {
+        let result = node
+            .fetch_blobs(&node.blobs, &[blob], sources.clone())
+            .await;
+        missing_count += usize::from(result.is_err());
+    }
+    missing_count
+}

@@ -1,0 +1,126 @@
+//! A curator's key, with the last epoch that it has signed. That number orders two accepted losses
+//! even if no replica remembers the first.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow};
+use hearth_core::{MultiSigned, NetworkId, PublicKey, SecretKey};
+use hearth_io::WithHint;
+use hearth_io::fs::{ignore_not_found, write_durable};
+use hearth_io::hint::add_hint;
+use hearth_io::key_file::read_key_file;
+use hearth_log::Epoch;
+
+const COUNTER_SUFFIX: &str = ".last-epoch";
+
+pub(crate) struct CuratorKey {
+    key: SecretKey,
+    path: PathBuf,
+}
+
+impl CuratorKey {
+    pub(crate) fn read(path: &Path) -> anyhow::Result<Self> {
+        Ok(Self {
+            key: read_key_file(path)?,
+            path: fs_err::canonicalize(path)?,
+        })
+    }
+
+    pub(crate) fn get_public_key(&self) -> PublicKey {
+        self.key.public_key()
+    }
+
+    fn get_counter_path(&self) -> PathBuf {
+        let mut path = self.path.clone().into_os_string();
+        path.push(COUNTER_SUFFIX);
+        path.into()
+    }
+
+    /// Returns the number and the group id of the last signed epoch.
+    fn read_counter(&self) -> anyhow::Result<Option<(u64, NetworkId)>> {
+        let path = self.get_counter_path();
+        let parse = |text: String| {
+            let (number, group_id) = text.trim().split_once(' ')?;
+            Some((number.parse().ok()?, group_id.parse().ok()?))
+        };
+        let text = ignore_not_found(fs_err::read_to_string(&path))?;
+        let describe = || format!("{} must hold an epoch's number and its id", path.display());
+        text.map(|text| parse(text).with_context(describe))
+            .transpose()
+    }
+
+    /// Returns the lowest number of an epoch that this key has not signed, and may sign.
+    pub(crate) fn read_next_number(&self) -> anyhow::Result<u64> {
+        let last_number = self.read_counter()?.map_or(0, |(number, _)| number);
+        Ok(last_number.saturating_add(1))
+    }
+
+    /// Saves the epoch's number, and then adds the signature.
+    pub(crate) fn sign_epoch(
+        &self,
+        network: &NetworkId,
+        proposal: &mut MultiSigned<Epoch>,
+    ) -> anyhow::Result<()> {
+        let lock = fs_err::File::open(&self.path)?;
+        lock.file().lock()?;
+        let number = proposal.body.number;
+        let group_id = proposal.body.compute_group_id();
+        let next_number = self.read_next_number()?;
+        if number < next_number && self.read_counter()? != Some((number, group_id)) {
+            let error = anyhow!(
+                "{} has signed epoch {}, and cannot sign another epoch {number}",
+                self.path.display(),
+                next_number - 1
+            );
+            let hint =
+                format!("repeat `hearth replica declare-lost` with --min-epoch {next_number}");
+            return Err(add_hint(error, hint));
+        }
+        let text = format!("{number} {group_id}\n");
+        write_durable(&self.get_counter_path(), text.as_bytes())
+            .context("cannot save the epoch's number beside the key file, so nothing was signed")
+            .with_hint(
+                "sign with a copy of the key in a writable directory, and keep both files together",
+            )?;
+        proposal.add_signature(network, &self.key);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_signs_one_epoch_of_each_number_and_no_lower_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("curator.key");
+        hearth_io::key_file::write_key_file(&path, &SecretKey::from_seed([1; 32])).unwrap();
+        let network = NetworkId([0; 32]);
+        let sign = |number, nonce| {
+            let epoch = Epoch {
+                number,
+                nonce,
+                previous_group_id: network,
+                amendments: Vec::new(),
+                base: hearth_log::Base {
+                    size: 1,
+                    root: [0; 32],
+                    command_count: 1,
+                    file_hash: [0; 32],
+                },
+                base_source: String::new(),
+                signers: Default::default(),
+            };
+            let mut proposal = MultiSigned::new(&network, [], epoch);
+            let result = CuratorKey::read(&path)
+                .unwrap()
+                .sign_epoch(&network, &mut proposal);
+            assert_eq!(result.is_ok(), proposal.signatures.len() == 1);
+            result.is_ok()
+        };
+        let results =
+            [(2, 0), (2, 0), (2, 1), (1, 0), (3, 1)].map(|(number, nonce)| sign(number, nonce));
+        assert_eq!(results, [true, true, false, false, true]);
+    }
+}

@@ -1,0 +1,124 @@
+# Log epochs: a certificate for each accepted loss
+
+## Problem
+
+After `--accept-data-loss` the log continued under the same identity, in a Raft term whose high half came from a clock. Two histories
+could then answer each other, and about twenty fixes each closed one way in which they mixed. Four bugs were open at c4c34014. The
+acceptance also ignored the mirrors, so every client that had seen a lost checkpoint refused the log from then on.
+
+## Invariants
+
+1. **Two epochs never exchange a Raft message.** Each is a Raft group of its own. Its *group id* is the hash of its certificate, and
+   takes the place of the network id in the peers' encryption and in the vote file. Epoch 0 has no certificate, and its group id is
+   the network id, so existing directories are epoch 0 without a migration.
+2. **A certificate proves that a majority of its members stores its base.**
+3. **A replica's epoch number only rises, and it deletes no log when it does.**
+
+Within an epoch nothing changes: the two recovery rules, fences, declarations and openraft's membership changes stay.
+
+## Rule
+
+An epoch is `(number, nonce, previous group id, amendments, base size, base root, hash and length of the base's commands, its source, signers)`. Its members are the
+replicas of the charter that the amendments give. `signers` maps each member that answered to the end of its log and its *outage id*, a random
+number that is gone once its disk is lost or Raft starts. So a signed proposal never matches a later outage, although two empty logs end alike. The certificate holds the
+signatures of all of them, who must be a majority, and of a majority of that charter's curators (or their threshold, if higher).
+
+1. **Propose.** One waiting replica asks its peers for the ends of their logs. It replays the most advanced log into a scratch index, and
+   compares it with each mirror's checkpoint. A mirror that holds more is audited from the first leaf, and becomes the base. Its source blobs are copied too.
+   A mirror that fails the audit, or whose checkpoint lacks a majority, is skipped. Every member and every mirror must answer or be named as lost. If two sources contradict
+   each other in committed entries, the command names both and fails, and the operator omits one. This step promises nothing.
+2. **The curators sign.** Each key stores its last number beside the key file first, and signs only higher numbers. That orders the epochs without a clock,
+   also when no replica remembers the previous one.
+3. **The replicas sign.** Each stores the base, and checks its hash, the curators' signatures and that its outage id and the end of its log are
+   those of the proposal. Only the operator's file or an authenticated peer can ask. It stops Raft, and saves a *promise* before it signs. With a promise it signs only higher numbers, and never runs an earlier epoch again.
+4. **Enter.** A replica that receives a higher certificate moves `raft/` to an archive and removes its index. A signer gets the base as its log, and
+   counts as an intact disk. Any other replica starts empty, and recovers by the ordinary rules. The members that did not sign are declared lost.
+   The replay must give the base's root.
+5. **Pass on.** Replicas of different epochs refuse each other, and a replica exchanges certificates with every peer that refuses it, and with the URLs of earlier charters.
+   The certificate is a file, so this needs no index, leader or majority.
+
+The curators and retired keys must not take the log, which `Charter::get_authority` denies them. So a certificate that gives up an amendment which the receiver
+has applied replaces its log only if the receiver has signed, or a majority of the receiver's own charter has. With fewer of those signers the receiver keeps its log and
+exits, as one commit statement already made it do. With none it ignores the certificate.
+
+Two further rules close the other open forks:
+
+- **Founding.** The first start renames the marker to `founded-NETWORK`, beside the key file, and a later marker is void there. A marker is also void if a mirror
+  serves a checkpoint of the network.
+- **Replacement.** The leader removes a voter only once more of the remaining voters hold the new replica's entry than may then lose their disks.
+  In a log of three that is both, which the leader's check of the amendment already asked for, but only by a timeout. The retired replica and one restored disk then never hide the replacement.
+
+## Crashes
+
+| Crash | Result |
+|---|---|
+| During a proposal, or a transfer of the base | A staged file remains, and nothing else has changed |
+| After a curator's counter, before the signature | That number is skipped |
+| After some promises | Those replicas wait, and say so. Submitting the same proposal again completes it; a new one takes a higher number. If a majority has resumed without them, the operator gives them empty directories |
+| After the last signature, before the certificate is saved | The same |
+| While entering | The next `raft/` is built completely under another name, the index is removed, and two renames follow. A start finishes them |
+| After one replica has entered | It passes the certificate on, whenever it runs |
+
+The base of a signer is inside the old `raft/`, so the rename that archives it also makes a second entry into the same epoch impossible.
+
+## Model
+
+`crates/hearth-consensus/tests/epoch_model.rs` runs the real recovery rules inside an abstract log, with the old rule and the new. All of it takes 30 s of CPU in a release build.
+
+| Scenario | The old rule | Certificates |
+|---|---|---|
+| Founders are redeployed beside their keys | found a second log | safe, 505 states |
+| A second loss at an earlier clock value | the first history replaces acknowledged entries | safe, 34,874 states |
+| Abandoned voters return before the epoch's first entry | both sides commit in that epoch | safe, 359,941 states |
+| The same, after a crash of the resumed side | a contact does not stop them | the same run |
+| A voter misses a replacement, and another is restored | a second log | safe, 3,750 states |
+| A mirror holds more than the replicas | its entries are given up | safe, 200,259 states |
+| Two concurrent proposals | | safe, 61,011 states |
+
+It also finds a violation without each of the curators' counters, the promise, the check of the log's end, the outage id, the mirror and the group id. The old rule is
+a restatement, because its code is gone.
+
+The model does not cover the summaries between forks of one epoch, uncommitted tails, or a mirror's veto of a founding.
+
+## What remains impossible
+
+Each proof gives two runs in which some replicas have equal files and receive equal messages. They must serve in the first, so they serve in the second.
+
+| The replicas | First run | Second run | Until |
+|---|---|---|---|
+| A majority of some earlier set of voters, all restored from backups of that time | They restart | The log went on without them | A later member makes contact |
+| All founders, with new copies of their directories and no mirror that answers | The first start | A redeployment | The same |
+| A majority of voters that signed nothing, or lost their disks since | A minority is cut off | The others have a later epoch | One message from that epoch |
+
+In the first two no one signs anything, so no certificate can tell the two sides apart. The summaries and the comparison of checksums therefore stay, for forks within one epoch.
+
+**Four of five replicas still do not resume unaided.** An entry on the absent replica and on two restored ones is safe today, because the log waits. The four cannot
+tell that run from one without the entry ([recovery.md](recovery.md)).
+
+If the curators who sign have all lost their counters, and no answering replica remembers the previous epoch, the new number can be too low, and nothing
+could tell: the files and messages are those of a first loss. Two epochs of one number never mix, because their nonces differ, and neither replaces the other. A higher
+abandoned number does replace the new epoch, whose log is then archived. `--min-epoch` prevents that.
+
+A lost `Schedule` and `Seed` give their action a second draw. Only the curators and a majority of the replicas can cause that, and that majority can already choose seeds.
+
+## The index that was rebuilt in 1 of 71 runs
+
+The output of that run was not kept, so this is by reading. A paused leader has its last checkpoint in flight. The others refused that only while the sender was declared
+lost, and its return ends the declaration. A request that arrived just afterwards showed a majority's signatures on another root, which makes a replica rebuild its index.
+Now that request fails authentication. The script now always pauses the leader.
+
+## Options that failed
+
+| Option | Why not |
+|---|---|
+| An epoch for each change of the replicas, with fixed members | It replaces openraft's learners and joint consensus by a pause of appends, and removes no fork: a restored majority has seen no later certificate either |
+| An explicit `replica format` step, with disk ids | Every deployment gains a step, and a script that repeats the deployment repeats that step. The record beside the key and the mirrors stop the same accident |
+| Counters beside the replicas' keys | Two sets of replicas need not intersect, as founders and their replacements. The curators do |
+| Keeping the old Raft log as a prefix | A mirror has leaves and no Raft entries, so two kinds of base would remain, and positions would again be shared by two histories |
+| Replicas sign first, curators later | Offline curators take hours. Either the log stays fenced after an abandoned attempt, or it resumes and the certificate then drops what it acknowledged |
+| Binding a signer to the end of its log alone | All empty logs end alike, so an old proposal matched again after the next loss. The model has the trace |
+| Ending a promise when a leader with a recovered majority answers | One of that majority can sign just afterwards, and complete the certificate |
+| Choosing between two contradicting sources by the time of their cosignatures | A clock would decide which history is kept |
+
+**Cost.** An accepted loss replays the whole log once on the proposing replica and once on every member, and copies it to each. With snapshots, the base becomes a snapshot
+and the commands after it. Only `epoch/base.rs` knows its form.
