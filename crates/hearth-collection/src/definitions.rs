@@ -6,13 +6,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hearth_core::{BlobRef, Package, PackageName, Platform};
-use hearth_io::key_file::contains_private_key;
 use hearth_io::toml_file::find_closest_name;
-use hearth_io::{Diagnostic, TomlFile};
+use hearth_io::{Diagnostic, TomlFile, redact_credentials};
 use hearth_state::GraphError;
 use rayon::prelude::*;
 
 use crate::CollectionError;
+use crate::path_source::scan_file;
 use crate::recipe_file::{
     Defect, PackageTable, RecipeFile, SourceTable, Template, check_template_sizes,
 };
@@ -58,6 +58,11 @@ impl Definition {
         error: &SourceError,
     ) -> Diagnostic {
         let (span, hint) = match error {
+            SourceError::PossibleSecrets(findings) => (source.get_span(), &*findings.format_hint()),
+            SourceError::ExcludeInFile => (
+                source.get_span(),
+                "remove `exclude`; it does not apply inside an archive",
+            ),
             SourceError::WrongDigest { .. } => (
                 source.sha256.as_ref().map(|digest| digest.span()),
                 "update `sha256` only if the new content is what you intend to publish",
@@ -77,7 +82,7 @@ impl Definition {
         };
         let span = span.unwrap_or(self.table.name.span());
         self.file
-            .create_diagnostic(span, error.to_string())
+            .create_diagnostic(span, redact_credentials(&error.to_string()))
             .with_hint(hint)
     }
 }
@@ -87,9 +92,10 @@ impl Definitions {
         let parse_file = |path: &PathBuf| {
             let file = Arc::new(TomlFile::read(path)?);
             // A parse error would quote the key's line.
-            if contains_private_key(file.text.as_bytes()).expect("a slice is readable") {
+            let secrets = scan_file(path, file.text.as_bytes()).expect("a slice is readable");
+            if secrets.has_hearth_key || secrets.has_other_key {
                 return Err(Diagnostic::new(path, "the recipe file holds a private key")
-                    .with_hint("a published recipe is public permanently; remove the key"));
+                    .with_hint("a published recipe is public permanently; remove the key, or move a test key into a source with `allow.private_keys`"));
             }
             Ok((file.parse()?, file))
         };

@@ -10,6 +10,7 @@ mod load;
 mod logged_sources;
 mod lost_outputs;
 mod objects;
+mod path_source;
 mod publish;
 mod recipe_file;
 mod source;

@@ -15,8 +15,9 @@ use rayon::prelude::*;
 
 use crate::definitions::{Definition, Definitions};
 use crate::logged_sources::SourceSearch;
+use crate::path_source::PathResolver;
 use crate::recipe_file::SourceTable;
-use crate::source::{DownloadCache, SourceError, SourceOrigin, check_publishable};
+use crate::source::{DownloadCache, SourceError, SourceOrigin};
 use crate::{Collection, Difference, Selection, Source};
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 8;
@@ -85,19 +86,19 @@ impl CollectionDraft {
         domain: TrustDomain,
     ) -> Result<Self, Diagnostic> {
         let definitions = Definitions::parse(directory, selection)?;
-        let root = fs_err::canonicalize(directory)
+        let resolver = PathResolver::new(directory, cache_directory)
             .map_err(|error| Diagnostic::new(directory, error.to_string()))?;
         let cache = DownloadCache::new(cache_directory);
-        let resolve_source = |origin: &SourceOrigin| {
-            if let SourceOrigin::Path { path, .. } = origin {
-                check_publishable(path, &root)?;
-            }
-            cache.resolve_source(origin)
+        let resolve_source = |definition: &Definition, origin: &SourceOrigin| match origin {
+            SourceOrigin::Path(origin) => resolver
+                .resolve_source(origin, &definition.file.path)
+                .map(Some),
+            SourceOrigin::Url { .. } => cache.resolve_source(origin),
         };
         let mentions = list_sources(&definitions);
         let results: Vec<_> = mentions
             .par_iter()
-            .map(|(_, _, origin)| resolve_source(origin))
+            .map(|(definition, _, origin)| resolve_source(definition, origin))
             .collect();
         let mut sources = HashMap::new();
         let source_count = mentions.len();

@@ -1,19 +1,21 @@
 //! Turns local paths and pinned URLs into source blobs.
 
 use std::collections::HashSet;
-use std::ffi::OsStr;
 use std::fmt;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use hearth_blob::{BlobError, MAX_BLOB_BYTES, hash_path, write_nar};
 use hearth_core::BlobRef;
 use hearth_io::fs::PendingFile;
-use hearth_io::key_file::contains_private_key;
 use hearth_io::{ClientOptions, Download, HttpClient, HttpUrl, RequestError, build_client};
 use hearth_transfer::{Content, Fetcher};
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
+use tempfile::TempDir;
+
+use crate::path_source::{Findings, PathOrigin};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Deserialize)]
 #[serde(try_from = "String")]
@@ -38,14 +40,8 @@ impl fmt::Display for Sha256Digest {
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(crate) enum SourceOrigin {
-    Path {
-        path: PathBuf,
-        sha256: Option<Sha256Digest>,
-    },
-    Url {
-        url: String,
-        sha256: Sha256Digest,
-    },
+    Path(Box<PathOrigin>),
+    Url { url: HttpUrl, sha256: Sha256Digest },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -59,6 +55,10 @@ pub(crate) enum SourceError {
     OutsideCollection(PathBuf),
     #[error("the source holds the private key {}", .0.display())]
     PrivateKey(PathBuf),
+    #[error("the source has files that may be secret:{0}")]
+    PossibleSecrets(Findings),
+    #[error("the source has `exclude`, but is not a directory")]
+    ExcludeInFile,
     #[error("cannot download the source: {0}")]
     Download(String),
     #[error(transparent)]
@@ -72,6 +72,8 @@ pub(crate) enum SourceError {
 pub struct Source {
     blob: BlobRef,
     content: Content,
+    /// The temporary directory that holds `content`.
+    directory: Option<Arc<TempDir>>,
 }
 
 impl Source {
@@ -80,6 +82,7 @@ impl Source {
         Self {
             blob: BlobRef::from_nar(&nar),
             content: Content::Nar(nar.into()),
+            directory: None,
         }
     }
 
@@ -89,7 +92,26 @@ impl Source {
         Ok(Self {
             blob: hash_path(&path)?,
             content: Content::Path(path),
+            directory: None,
         })
+    }
+
+    /// [`Self::from_path`], which fails if `sha256` is present and is not that of `path`.
+    pub(crate) fn from_pinned_path(
+        path: &Path,
+        sha256: Option<Sha256Digest>,
+    ) -> Result<Self, SourceError> {
+        let source = Self::from_path(path)?;
+        if let Some(expected) = sha256 {
+            check_digest(expected, compute_sha256(path)?)?;
+        }
+        Ok(source)
+    }
+
+    /// Keeps `directory` until the last clone of the source is dropped.
+    pub(crate) fn with_directory(mut self, directory: TempDir) -> Self {
+        self.directory = Some(Arc::new(directory));
+        self
     }
 
     pub fn get_blob(&self) -> BlobRef {
@@ -128,27 +150,6 @@ impl Write for Sha256Writer {
     }
 }
 
-/// Checks that `path` is meant to be public. Anyone may contribute a recipe, and what the log has
-/// stored cannot be deleted. `root` is the canonical directory of the collection.
-pub(crate) fn check_publishable(path: &Path, root: &Path) -> Result<(), SourceError> {
-    let path = fs_err::canonicalize(path)?;
-    let is_visible = |name: &OsStr| !name.as_encoded_bytes().starts_with(b".");
-    if path == root
-        || !path
-            .strip_prefix(root)
-            .is_ok_and(|relative| relative.iter().all(is_visible))
-    {
-        return Err(SourceError::OutsideCollection(path));
-    }
-    for entry in walkdir::WalkDir::new(path) {
-        let entry = entry.map_err(io::Error::from)?;
-        if entry.file_type().is_file() && contains_private_key(fs_err::File::open(entry.path())?)? {
-            return Err(SourceError::PrivateKey(entry.into_path()));
-        }
-    }
-    Ok(())
-}
-
 fn check_digest(expected: Sha256Digest, actual: Sha256Digest) -> Result<(), SourceError> {
     (expected == actual)
         .then_some(())
@@ -168,23 +169,16 @@ impl DownloadCache {
         }
     }
 
-    /// Resolves `origin` from local files. Returns `None` if it needs [`Self::download_source`].
+    /// Returns the file that the URL of `origin` has served, or `None` if it needs [`Self::download_source`].
     pub(crate) fn resolve_source(
         &self,
         origin: &SourceOrigin,
     ) -> Result<Option<Source>, SourceError> {
         match origin {
-            SourceOrigin::Path { path, sha256 } => {
-                let source = Source::from_path(path)?;
-                if let Some(expected) = sha256 {
-                    check_digest(*expected, compute_sha256(path)?)?;
-                }
-                Ok(Some(source))
-            }
             SourceOrigin::Url { url, sha256 } if self.get_url_path(url, *sha256).exists() => {
                 self.read_download(*sha256)
             }
-            SourceOrigin::Url { .. } => Ok(None),
+            _ => Ok(None),
         }
     }
 
@@ -192,9 +186,10 @@ impl DownloadCache {
         self.directory.join(format!("{sha256}.urls"))
     }
 
-    fn get_url_path(&self, url: &str, sha256: Sha256Digest) -> PathBuf {
+    /// The name is independent of the credentials, which its hash would expose to guessing.
+    fn get_url_path(&self, url: &HttpUrl, sha256: Sha256Digest) -> PathBuf {
         self.get_url_directory(sha256)
-            .join(hex::encode(Sha256::digest(url)))
+            .join(hex::encode(Sha256::digest(url.to_public_string())))
     }
 
     /// Whether only other URLs are known to have had the content that `origin` pins.
@@ -233,6 +228,7 @@ impl DownloadCache {
             return Ok(Some(Source {
                 blob,
                 content: Content::Path(path),
+                directory: None,
             }));
         }
         let source = Source::from_path(&path)?;
@@ -289,17 +285,14 @@ impl DownloadCache {
     async fn download_file(
         &self,
         http: &HttpClient,
-        url: &str,
+        url: &HttpUrl,
         sha256: Sha256Digest,
         on_bytes: impl Fn(u64),
     ) -> Result<(), SourceError> {
         let convert_error = |error: RequestError| {
             SourceError::Download(format!("{:#}", anyhow::Error::from(error)))
         };
-        let url = url
-            .parse::<HttpUrl>()
-            .map_err(|error| SourceError::Download(error.to_string()))?;
-        let mut download = Download::new(http, &url);
+        let mut download = Download::new(http, url);
         fs_err::create_dir_all(&self.directory)?;
         let mut file = PendingFile::create_in(&self.directory)?;
         let mut hasher = Sha256::new();

@@ -408,3 +408,72 @@ async fn unknown_output_is_an_error_at_its_line() {
         "{error}"
     );
 }
+
+/// Sends one of `responses` to each connection. Returns the address, and then the requests.
+async fn serve_responses(
+    responses: &'static [&'static str],
+) -> (std::net::SocketAddr, tokio::task::JoinHandle<Vec<String>>) {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let task = tokio::spawn(async move {
+        let mut requests = Vec::new();
+        for response in responses {
+            let (mut stream, _) = listener.accept().await.unwrap();
+            let mut buffer = [0; 4096];
+            let length = stream.read(&mut buffer).await.unwrap();
+            requests.push(String::from_utf8_lossy(&buffer[..length]).to_lowercase());
+            stream.write_all(response.as_bytes()).await.unwrap();
+        }
+        requests
+    });
+    (address, task)
+}
+
+#[tokio::test]
+async fn download_is_retried_and_resumed() {
+    let (address, requests) = serve_responses(&[
+        "HTTP/1.0 503 Service Unavailable\r\n\r\n",
+        "HTTP/1.0 429 Too Many Requests\r\nretry-after: 0\r\n\r\n",
+        "HTTP/1.0 200 OK\r\netag: \"1\"\r\ncontent-length: 6\r\n\r\nhe",
+        "HTTP/1.0 206 Partial Content\r\netag: \"1\"\r\ncontent-range: bytes 1-5/6\r\ncontent-length: 5\r\n\r\nello\n",
+    ])
+    .await;
+    let source = format!("url = 'http://{address}/'\nsha256 = '{HELLO_SHA256}'");
+    load_files(&[("a.toml", &format_import(&source))])
+        .await
+        .unwrap();
+    assert!(requests.await.unwrap()[3].contains("range: bytes=1-"));
+}
+
+#[tokio::test]
+async fn credentials_reach_only_the_server() {
+    let directory = tempfile::tempdir().unwrap();
+    let load_source = async |source: String| {
+        let recipe = format_import(&format!("{source}\nsha256 = '{HELLO_SHA256}'"));
+        std::fs::write(directory.path().join("a.toml"), recipe).unwrap();
+        load_directory(directory.path()).await
+    };
+    let (address, requests) = serve_responses(&[
+        "HTTP/1.0 404 Not Found\r\n\r\n",
+        "HTTP/1.0 200 OK\r\n\r\nhello\n",
+    ])
+    .await;
+    for source in [
+        format!("url = 'http://reader:secret@{address}/?token=secret'"),
+        format!("url = 'ftp://reader:secret@{address}/'"),
+        format!("url = 'http://reader:secret/1@{address}/'"),
+        format!("path = 'http://reader:secret@{address}/'"),
+        format!("exclude = 'http://reader:secret@{address}/'"),
+    ] {
+        let error = load_source(source).await.unwrap_err();
+        assert!(!error.contains("secret"), "{error}");
+    }
+    let collection = load_source(format!("url = 'http://reader:secret@{address}/'")).await;
+    assert!(requests.await.unwrap()[1].contains("authorization: basic"));
+    // The server has stopped, so the cache knows the URL without its credentials.
+    let cached_collection = load_source(format!("url = 'http://{address}/'")).await;
+    assert_eq!(
+        collection.unwrap().get_root(),
+        cached_collection.unwrap().get_root()
+    );
+}

@@ -42,9 +42,11 @@ pub(crate) fn format_inputs<'a>(inputs: impl IntoIterator<Item = &'a String>) ->
     format!("[\n{}]", String::from_iter(lines))
 }
 
-/// Formats the source `key`, whose `path` is relative to the recipe file.
+/// Formats the source `key`, whose `path` is relative to the recipe file. Its files come from the
+/// archive or were named as a patch, so they are public even if Git ignores them.
 pub(crate) fn format_local_path(key: &str, path: &str) -> String {
-    format!("{key}.path = {}\n", quote_text(path))
+    let path = quote_text(path);
+    format!("{key}.path = {path}\n{key}.allow.ignored = [\"*\"]\n")
 }
 
 fn format_download(file: &ArchiveFile) -> String {

@@ -5,7 +5,7 @@ mod values;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use hearth_core::{
@@ -13,13 +13,14 @@ use hearth_core::{
     OutputName, OutputRef, Package, PackageName, Platform, Recipe, Resources, SandboxProfile,
     SealParameters, SourceName, SyntheticJob,
 };
-use hearth_io::TomlFile;
+use hearth_io::{HttpUrl, TomlFile};
 use serde::Deserialize;
 use toml::Spanned;
 
 use self::template::ParameterName;
 pub(crate) use self::template::{Template, check_template_sizes};
 use self::values::{OutputPath, Size};
+use crate::path_source::{AllowTable, PathOrigin, Pattern};
 use crate::source::{Sha256Digest, SourceOrigin};
 
 const DOC_PATHS: &[&str] = &["share/doc", "share/gtk-doc", "share/info", "share/man"];
@@ -133,8 +134,11 @@ impl SealTable {
 #[serde(deny_unknown_fields)]
 pub(crate) struct SourceTable {
     path: Option<Spanned<PathBuf>>,
-    url: Option<Spanned<String>>,
+    url: Option<Spanned<HttpUrl>>,
     pub(crate) sha256: Option<Spanned<Sha256Digest>>,
+    #[serde(default)]
+    exclude: Vec<Spanned<Pattern>>,
+    allow: Option<Box<AllowTable>>,
 }
 
 #[derive(Clone, Deserialize)]
@@ -177,12 +181,16 @@ impl PackageTable {
         }
         for source in self.list_sources() {
             match (&source.path, &source.url, &source.sha256) {
-                (Some(_), None, _) => {}
-                (None, Some(url), Some(_)) if is_http_url(url.get_ref()) => {}
-                (None, Some(url), Some(_)) => {
-                    let message = format!("{:?} is not an http:// or https:// URL", url.get_ref());
-                    return Err((url.span(), message, "name a local file with `path`"));
+                (Some(path), None, _) => source.validate_exclude(path.get_ref())?,
+                (None, Some(url), _) if !source.exclude.is_empty() || source.allow.is_some() => {
+                    let message = "`exclude` and `allow` need a source with `path`".to_owned();
+                    return Err((
+                        url.span(),
+                        message,
+                        "remove them; a download is published whole",
+                    ));
                 }
+                (None, Some(_), Some(_)) => {}
                 (None, Some(url), None) => {
                     let message = "a source with `url` needs `sha256`".to_owned();
                     return Err((
@@ -364,10 +372,6 @@ impl PackageTable {
     }
 }
 
-fn is_http_url(text: &str) -> bool {
-    reqwest::Url::parse(text).is_ok_and(|url| matches!(url.scheme(), "http" | "https"))
-}
-
 impl CommandTable {
     fn to_profile(&self) -> SandboxProfile {
         match (self.profile, &self.seal) {
@@ -435,6 +439,20 @@ impl CommandTable {
 }
 
 impl SourceTable {
+    fn validate_exclude(&self, path: &Path) -> Result<(), Defect> {
+        let mut patterns = self.exclude.iter();
+        match patterns.find(|pattern| pattern.get_ref().repeats_source_path(path)) {
+            Some(pattern) => Err((
+                pattern.span(),
+                format!(
+                    "the pattern starts with the source's path {path:?}, but is relative to the source"
+                ),
+                "remove that prefix, or start with `/` if the source has such a subdirectory",
+            )),
+            None => Ok(()),
+        }
+    }
+
     /// Returns the span of `path` or `url`.
     pub(crate) fn get_span(&self) -> Option<Range<usize>> {
         self.path
@@ -449,10 +467,17 @@ impl SourceTable {
         match (&self.path, &self.url, sha256) {
             (Some(path), _, _) => {
                 let directory = file.path.parent().unwrap_or(&file.path);
-                SourceOrigin::Path {
+                SourceOrigin::Path(Box::new(PathOrigin {
                     path: directory.join(path.get_ref()),
                     sha256,
-                }
+                    exclude: self
+                        .exclude
+                        .iter()
+                        .cloned()
+                        .map(Spanned::into_inner)
+                        .collect(),
+                    allow: self.allow.as_deref().cloned().unwrap_or_default(),
+                }))
             }
             (_, Some(url), Some(sha256)) => SourceOrigin::Url {
                 url: url.get_ref().clone(),

@@ -1,0 +1,263 @@
+//! Turns a `path` source into a blob, unless it has a file that may be secret.
+//!
+//! What the log has stored cannot be deleted. A source's content is its files without those that
+//! match `exclude`. Every other rule only refuses, so equal files and recipes give equal blobs.
+
+mod findings;
+mod gitignore;
+mod patterns;
+mod secrets;
+
+use std::ffi::OsStr;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use hearth_io::fs::link_or_copy;
+use serde::Deserialize;
+use tempfile::TempDir;
+
+use self::findings::Cause;
+pub(crate) use self::findings::Findings;
+use self::gitignore::{IgnoreScope, IgnoreScopeCache};
+pub(crate) use self::patterns::Pattern;
+use self::patterns::PatternSet;
+use self::secrets::is_version_control_path;
+pub(crate) use self::secrets::scan_file;
+use crate::Source;
+use crate::source::{Sha256Digest, SourceError};
+
+/// The files that a recipe publishes although they may be secret.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct AllowTable {
+    ignored: Vec<Pattern>,
+    private_keys: Vec<Pattern>,
+    version_control: Vec<Pattern>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub(crate) struct PathOrigin {
+    pub(crate) path: PathBuf,
+    pub(crate) sha256: Option<Sha256Digest>,
+    pub(crate) exclude: Vec<Pattern>,
+    pub(crate) allow: AllowTable,
+}
+
+/// Resolves the `path` sources of one collection. Several threads may use it.
+pub(crate) struct PathResolver {
+    collection_directory: PathBuf,
+    /// Holds the copies of the sources from which `exclude` removes a file.
+    copy_directory: PathBuf,
+    scopes: IgnoreScopeCache,
+}
+
+impl PathResolver {
+    pub(crate) fn new(collection_directory: &Path, cache_directory: &Path) -> io::Result<Self> {
+        let collection_directory = fs_err::canonicalize(collection_directory)?;
+        Ok(Self {
+            scopes: IgnoreScopeCache::new(&collection_directory),
+            collection_directory,
+            copy_directory: cache_directory.join("filtered-sources"),
+        })
+    }
+
+    /// Checks and hashes `origin`, which the recipe file `recipe_path` names.
+    pub(crate) fn resolve_source(
+        &self,
+        origin: &PathOrigin,
+        recipe_path: &Path,
+    ) -> Result<Source, SourceError> {
+        let root = fs_err::canonicalize(&origin.path)?;
+        let is_visible = |name: &OsStr| !name.as_encoded_bytes().starts_with(b".");
+        if root == self.collection_directory
+            || !root
+                .strip_prefix(&self.collection_directory)
+                .is_ok_and(|relative_path| relative_path.iter().all(is_visible))
+        {
+            return Err(SourceError::OutsideCollection(root));
+        }
+        if !origin.exclude.is_empty() && !root.is_dir() {
+            return Err(SourceError::ExcludeInFile);
+        }
+        let mut scan = SourceScan::new(origin, &root, recipe_path)?;
+        scan.visit_tree(self.inspect_ancestors(&scan)?)?;
+        if !scan.findings.0.is_empty() {
+            return Err(SourceError::PossibleSecrets(scan.findings));
+        }
+        if !scan.has_excluded_entry {
+            return Source::from_pinned_path(&root, origin.sha256);
+        }
+        let copy = self.copy_entries(&root, &scan.included_entries)?;
+        Ok(Source::from_pinned_path(copy.path(), origin.sha256)?.with_directory(copy))
+    }
+
+    /// Returns the state of the directory that holds the source.
+    fn inspect_ancestors(&self, scan: &SourceScan) -> io::Result<EntryState> {
+        let mut directories = Vec::from_iter(
+            scan.root
+                .ancestors()
+                .skip(1)
+                .take_while(|path| *path != self.collection_directory),
+        );
+        let mut state = EntryState {
+            scope: self.scopes.load_scope(&self.collection_directory)?,
+            ..EntryState::default()
+        };
+        while let Some(directory) = directories.pop() {
+            if !scan.recipe_path.starts_with(directory) {
+                state = state.inspect_entry(directory, true, &scan.recipe_path);
+            }
+            state.scope = self.scopes.load_scope(directory)?;
+        }
+        Ok(state)
+    }
+
+    fn copy_entries(&self, root: &Path, entries: &[(PathBuf, bool)]) -> io::Result<TempDir> {
+        fs_err::create_dir_all(&self.copy_directory)?;
+        let copy = tempfile::tempdir_in(&self.copy_directory)?;
+        for (relative_path, is_directory) in entries {
+            let destination = copy.path().join(relative_path);
+            if *is_directory {
+                fs_err::create_dir(destination)?;
+            } else {
+                link_or_copy(&root.join(relative_path), &destination)?;
+            }
+        }
+        Ok(copy)
+    }
+}
+
+/// What holds for an entry, and is inherited by the entries below it.
+#[derive(Clone, Default)]
+struct EntryState {
+    scope: IgnoreScope,
+    ignore_pattern: Option<String>,
+    is_version_control: bool,
+}
+
+impl EntryState {
+    /// Returns the state of the entry `path` of this directory. Its scope is still this directory's.
+    fn inspect_entry(&self, path: &Path, is_directory: bool, recipe_path: &Path) -> Self {
+        let find_pattern = || self.scope.find_pattern(path, is_directory, recipe_path);
+        Self {
+            scope: self.scope.clone(),
+            ignore_pattern: self.ignore_pattern.clone().or_else(find_pattern),
+            is_version_control: self.is_version_control
+                || is_version_control_path(path, is_directory),
+        }
+    }
+}
+
+/// One traversal of a source.
+struct SourceScan<'a> {
+    root: &'a Path,
+    recipe_path: PathBuf,
+    excluded: PatternSet,
+    allowed_ignored: PatternSet,
+    allowed_private_keys: PatternSet,
+    allowed_version_control: PatternSet,
+    findings: Findings,
+    has_excluded_entry: bool,
+    /// Each relative path below the root, and whether it is a directory.
+    included_entries: Vec<(PathBuf, bool)>,
+}
+
+impl<'a> SourceScan<'a> {
+    fn new(origin: &PathOrigin, root: &'a Path, recipe_path: &Path) -> io::Result<Self> {
+        Ok(Self {
+            root,
+            recipe_path: fs_err::canonicalize(recipe_path)?,
+            excluded: PatternSet::compile(&origin.exclude)?,
+            allowed_ignored: PatternSet::compile(&origin.allow.ignored)?,
+            allowed_private_keys: PatternSet::compile(&origin.allow.private_keys)?,
+            allowed_version_control: PatternSet::compile(&origin.allow.version_control)?,
+            findings: Findings::default(),
+            has_excluded_entry: false,
+            included_entries: Vec::new(),
+        })
+    }
+
+    fn visit_tree(&mut self, parent_state: EntryState) -> Result<(), SourceError> {
+        // The state at an index is that of the parent of the entries at that depth.
+        let mut states = vec![parent_state];
+        let mut entries = walkdir::WalkDir::new(self.root)
+            .sort_by_file_name()
+            .into_iter();
+        while let Some(entry) = entries.next() {
+            let entry = entry.map_err(io::Error::from)?;
+            states.truncate(entry.depth() + 1);
+            let state = self.visit_entry(&entry, &states[entry.depth()])?;
+            match (state, entry.file_type().is_dir()) {
+                (Some(mut state), true) => {
+                    state.scope = state.scope.enter_directory(entry.path())?;
+                    states.push(state);
+                }
+                (None, true) => entries.skip_current_dir(),
+                (_, false) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the entry's state, or `None` if nothing below it needs a check.
+    fn visit_entry(
+        &mut self,
+        entry: &walkdir::DirEntry,
+        parent_state: &EntryState,
+    ) -> Result<Option<EntryState>, SourceError> {
+        let path = entry.path();
+        let is_directory = entry.file_type().is_dir();
+        let relative_path = match path.strip_prefix(self.root) {
+            Ok(relative_path) if entry.depth() > 0 => relative_path,
+            _ => Path::new(entry.file_name()),
+        };
+        if entry.depth() > 0 {
+            if self.excluded.is_match(relative_path, is_directory) {
+                self.has_excluded_entry = true;
+                return Ok(None);
+            }
+            self.included_entries
+                .push((relative_path.to_owned(), is_directory));
+        }
+        let state = parent_state.inspect_entry(path, is_directory, &self.recipe_path);
+        if state.is_version_control {
+            let is_allowed = entry.depth() > 0 && parent_state.is_version_control
+                || self.check_permission(Cause::VersionControl, relative_path, is_directory);
+            if !is_allowed {
+                return Ok(None);
+            }
+        } else if let Some(pattern) = &state.ignore_pattern
+            && !is_directory
+            && !state.scope.is_tracked(path)
+        {
+            self.check_permission(Cause::Ignored(pattern.clone()), relative_path, false);
+        }
+        if entry.file_type().is_file() {
+            let secrets = scan_file(path, fs_err::File::open(path)?)?;
+            if secrets.has_hearth_key {
+                return Err(SourceError::PrivateKey(path.to_owned()));
+            }
+            if secrets.has_other_key {
+                self.check_permission(Cause::PrivateKey, relative_path, false);
+            }
+            if secrets.has_version_control_data {
+                self.check_permission(Cause::VersionControl, relative_path, false);
+            }
+        }
+        Ok(Some(state))
+    }
+
+    /// Returns whether the recipe allows `relative_path` despite `cause`, and else records a finding.
+    fn check_permission(&mut self, cause: Cause, relative_path: &Path, is_directory: bool) -> bool {
+        let patterns = match cause {
+            Cause::VersionControl => &self.allowed_version_control,
+            Cause::PrivateKey => &self.allowed_private_keys,
+            Cause::Ignored(_) => &self.allowed_ignored,
+        };
+        let is_allowed = patterns.is_match(relative_path, is_directory);
+        if !is_allowed {
+            self.findings.0.insert((cause, relative_path.to_owned()));
+        }
+        is_allowed
+    }
+}

@@ -1,0 +1,308 @@
+//! A `path` source publishes no file that may be secret, unless its recipe allows that.
+
+use std::path::PathBuf;
+
+use hearth_collection::load_collection;
+use hearth_core::BlobRef;
+use hearth_transfer::Content;
+
+/// The base64 of a sentence, in place of a key's body.
+const KEY_BODY: &str = "VGhpcyBpcyBub3QgYSBrZXksIGJ1dCBhIGxpbmUgb2YgNDggYnl0ZXMgaW4gYWxs";
+
+/// A directory that holds `collection`, whose one recipe imports `sources/tool`.
+struct Fixture(tempfile::TempDir);
+
+impl Fixture {
+    /// Each path is relative to the source.
+    fn new(files: &[(&str, &str)]) -> Self {
+        let fixture = Self(tempfile::tempdir().unwrap());
+        for (path, text) in [("main.c", "int main;")].iter().chain(files) {
+            let path = fixture.get_path("collection/sources/tool").join(path);
+            hearth_io::fs::write_atomic(&path, text.as_bytes()).unwrap();
+        }
+        fixture
+    }
+
+    fn get_path(&self, relative_path: &str) -> PathBuf {
+        self.0.path().join(relative_path)
+    }
+
+    async fn load_import(&self, fields: &str) -> Result<BlobRef, String> {
+        let recipe = format!("[[package]]\nname = 'tool'\n[package.import]\n{fields}\n");
+        std::fs::write(self.get_path("collection/tool.toml"), recipe).unwrap();
+        let collection = load_collection(&self.get_path("collection"), &self.get_path("cache"))
+            .await
+            .map_err(|error| hearth_io::format_error(&error.into()))?;
+        let blob = collection.get_graph().get_package(0).recipe.list_sources()[0];
+        let Content::Path(path) = collection.get_source(blob.id).unwrap().get_content() else {
+            panic!("expected a path");
+        };
+        assert_eq!(hearth_blob::hash_path(path).unwrap(), blob);
+        Ok(blob)
+    }
+
+    async fn load_source(&self, fields: &str) -> Result<BlobRef, String> {
+        self.load_import(&format!("path = 'sources/tool'\n{fields}"))
+            .await
+    }
+
+    async fn assert_refused(&self, fields: &str, expected: &str) {
+        let error = self.load_source(fields).await.unwrap_err();
+        assert!(error.contains(expected), "{expected}: {error}");
+        assert!(!error.contains(KEY_BODY), "{error}");
+    }
+
+    async fn assert_published_whole(&self, fields: &str) {
+        let expected = hearth_blob::hash_path(&self.get_path("collection/sources/tool")).unwrap();
+        assert_eq!(self.load_source(fields).await, Ok(expected));
+    }
+}
+
+fn format_key(label: &str, separator: &str) -> String {
+    format!("-----BEGIN {label}-----{separator}{KEY_BODY}{separator}-----END {label}-----\n")
+}
+
+#[tokio::test]
+async fn version_control_data_is_refused_at_any_depth() {
+    let patch = "--- a/.git/config\n+++ b/.git/config\t2024-01-01\n@@ -0,0 +1 @@\n+token\n";
+    let cases: [(&str, &[(&str, &str)]); 9] = [
+        (".git", &[(".git/config", "token")]),
+        (".git", &[(".git", "gitdir: /elsewhere/worktrees/tool")]),
+        (
+            "vendor/zlib/.git",
+            &[("vendor/zlib/.git", "gitdir: ../../.git/modules/zlib")],
+        ),
+        ("a/.GIT", &[("a/.GIT/config", "")]),
+        (".hg", &[(".hg/hgrc", "")]),
+        ("a/.svn", &[("a/.svn/wc.db", "")]),
+        (
+            "CVS",
+            &[
+                ("CVS/Root", ""),
+                ("CVS/Entries", ""),
+                ("CVS/Repository", ""),
+            ],
+        ),
+        (
+            "bare",
+            &[
+                ("bare/HEAD", ""),
+                ("bare/objects/a", ""),
+                ("bare/refs/a", ""),
+            ],
+        ),
+        ("fix.patch", &[("fix.patch", patch)]),
+    ];
+    for (path, files) in cases {
+        let fixture = Fixture::new(files);
+        let expected = format!("{path:?} has version control data");
+        fixture.assert_refused("", &expected).await;
+        fixture
+            .assert_refused(
+                "allow = { ignored = ['*'], private_keys = ['*'] }",
+                &expected,
+            )
+            .await;
+        fixture
+            .assert_published_whole(&format!("allow.version_control = ['/{path}']"))
+            .await;
+    }
+    Fixture::new(&[(".github/ci.yml", ""), (".gitattributes", ""), ("HEAD", "")])
+        .assert_published_whole("")
+        .await;
+}
+
+#[tokio::test]
+async fn ignored_file_is_refused_wherever_its_pattern_is() {
+    let repository = ("../../../.git/HEAD", "");
+    let cases: [&[(&str, &str)]; 9] = [
+        &[(".gitignore", ".env")],
+        &[("config/.gitignore", "/.env")],
+        &[(".gitignore", "\u{feff}config/\r\n")],
+        &[(".gitignore", "[\n.*\n!.gitignore")],
+        &[("../../.gitignore", "/sources/tool/config/.env")],
+        &[("../../.gitignore", "sources/")],
+        &[repository, ("../../../.gitignore", "/collection\n.env")],
+        &[("../../../.git/info/exclude", ".env")],
+        &[
+            ("../../.git", "gitdir: ../main/worktrees/linked\n"),
+            ("../../../main/worktrees/linked/commondir", "../..\n"),
+            ("../../../main/info/exclude", ".env"),
+        ],
+    ];
+    for files in cases {
+        let fixture = Fixture::new(&[files, &[("config/.env", "PASSWORD=1")]].concat());
+        fixture
+            .assert_refused("", "\"config/.env\" is ignored by")
+            .await;
+        fixture
+            .assert_published_whole("allow.ignored = ['config/', 'main.c']")
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn file_that_git_does_not_ignore_is_published() {
+    let cases: [&[(&str, &str)]; 5] = [
+        &[(".gitignore", "*.c\n!main.c")],
+        &[("../.gitignore", "*.c"), (".gitignore", "!main.c")],
+        &[("a/.gitignore", "*.c"), ("b/other.c", "")],
+        &[("../../../.gitignore", "*.c"), ("../../.git/HEAD", "")],
+        // The pattern covers the recipe too.
+        &[("../../../.gitignore", "*"), ("../../../.git/HEAD", "")],
+    ];
+    for files in cases {
+        Fixture::new(files).assert_published_whole("").await;
+    }
+}
+
+#[tokio::test]
+async fn single_file_is_checked_like_a_directory() {
+    let key = format_key("PRIVATE KEY", "\n+");
+    let fixture = Fixture::new(&[
+        (".gitignore", "*.local"),
+        ("a.local", ""),
+        ("a.patch", &key),
+    ]);
+    std::os::unix::fs::symlink("sources/tool/a.local", fixture.get_path("collection/link"))
+        .unwrap();
+    for (path, kind) in [
+        ("sources/tool/a.local", "ignored"),
+        ("link", "ignored"),
+        ("sources/tool/a.patch", "private_keys"),
+    ] {
+        let fields = format!("path = '{path}'");
+        let error = fixture.load_import(&fields).await.unwrap_err();
+        assert!(error.contains(&format!("`allow.{kind}`")), "{error}");
+        let fields = format!("{fields}\nallow.{kind} = ['*']");
+        fixture.load_import(&fields).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn private_key_is_refused_in_every_text_form() {
+    let legacy_headers =
+        "\nProc-Type: 4,ENCRYPTED\nDEK-Info: AES-128-CBC,00112233445566778899AABBCCDDEEFF\n\n";
+    let mut texts = vec![
+        format_key("PRIVATE KEY", "\n"),
+        format_key("ENCRYPTED PRIVATE KEY", "\r\n"),
+        format_key("RSA PRIVATE KEY", legacy_headers),
+        format_key("EC PRIVATE KEY", "\\n"),
+        format_key("OPENSSH PRIVATE KEY", "\n    "),
+        format_key("PGP PRIVATE KEY BLOCK", "\n\n"),
+        format!("PuTTY-User-Key-File-3: ssh-rsa\nPrivate-Lines: 1\n{KEY_BODY}\n"),
+    ];
+    let offsets = [65_400, 65_500, 65_530, 200_000];
+    texts.extend(offsets.map(|offset| "\0".repeat(offset) + &format_key("PRIVATE KEY", "\n")));
+    for text in &texts {
+        let fixture = Fixture::new(&[("tests/key", text)]);
+        let expected = "\"tests/key\" has a private key";
+        fixture
+            .assert_refused("allow.private_keys = ['other']", expected)
+            .await;
+        fixture
+            .assert_published_whole("allow.private_keys = ['tests/']")
+            .await;
+    }
+    let comment = format!("# {}", format_key("PRIVATE KEY", "\n# "));
+    Fixture::new(&[])
+        .assert_refused(&comment, "the recipe file holds a private key")
+        .await;
+}
+
+#[tokio::test]
+async fn certificates_quoted_headers_and_libraries_are_published() {
+    let example = format_key("PRIVATE KEY", "\n").replace(KEY_BODY, "...");
+    Fixture::new(&[
+        (
+            "parser.c",
+            "if (starts_with(text, \"-----BEGIN RSA PRIVATE KEY-----\")) return;",
+        ),
+        ("README", &(example + &format_key("CERTIFICATE", "\n"))),
+        ("public.pem", &format_key("PUBLIC KEY", "\n")),
+        (
+            "library.so",
+            &format!("\x7fELF{}", format_key("EC PRIVATE KEY", "")),
+        ),
+    ])
+    .assert_published_whole("")
+    .await;
+}
+
+#[tokio::test]
+async fn hearth_key_can_be_excluded_but_not_allowed() {
+    let key = format!("hearth-secret-key-v1:{}", "a".repeat(64));
+    let fixture = Fixture::new(&[("key", &key)]);
+    fixture
+        .assert_refused("allow.private_keys = ['*']", "holds the private key")
+        .await;
+    fixture.load_source("exclude = ['key']").await.unwrap();
+}
+
+#[tokio::test]
+async fn exclude_gives_a_checkout_the_blob_of_its_export() {
+    let shared_files = [
+        (".gitignore", ".env\nbuild/"),
+        ("a/build.c", ""),
+        ("a/keep.o", ""),
+    ];
+    let local_files = [
+        (".git/config", "token"),
+        ("a/.env", ""),
+        ("build/b/c", ""),
+        ("main.o", ""),
+    ];
+    let export = Fixture::new(&shared_files);
+    let checkout = Fixture::new(&[&shared_files[..], &local_files].concat());
+    for fixture in [&export, &checkout] {
+        let directory = fixture.get_path("collection/sources/tool");
+        std::os::unix::fs::symlink("absent", directory.join("link")).unwrap();
+        std::fs::create_dir(directory.join("empty")).unwrap();
+        let mode = std::os::unix::fs::PermissionsExt::from_mode(0o755);
+        std::fs::set_permissions(directory.join("main.c"), mode).unwrap();
+    }
+    checkout
+        .assert_refused("exclude = ['.git']", "\"a/.env\" is ignored")
+        .await;
+    let fields = "exclude = ['.git', '.env', '/build/', '*.o', '!keep.o']";
+    export.assert_published_whole(fields).await;
+    assert_eq!(
+        checkout.load_source(fields).await,
+        export.load_source("").await
+    );
+    let copies = checkout.get_path("cache/filtered-sources").read_dir();
+    assert_eq!(copies.unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn many_ignored_files_do_not_displace_another_finding() {
+    let names = Vec::from_iter((0..100).map(|index| format!("build/{index}")));
+    let mut files = Vec::from_iter(names.iter().map(|name| (name.as_str(), "")));
+    files.extend([(".gitignore", "build\nsecret*"), ("secret\n", "")]);
+    let fixture = Fixture::new(&files);
+    fixture.assert_refused("", "\"secret\\n\" is ignored").await;
+    fixture.assert_refused("", "and 81 more").await;
+}
+
+#[tokio::test]
+async fn pattern_that_cannot_match_is_an_error() {
+    let fixture = Fixture::new(&[]);
+    for pattern in [
+        "", "./a", "../a", "a//b", " a", "a ", "a\\b", "#a", "[a", "!",
+    ] {
+        fixture
+            .assert_refused(&format!("exclude = ['{pattern}']"), "tool.toml:5:")
+            .await;
+    }
+    fixture
+        .assert_refused("exclude = ['sources/tool/a']", "is relative to the source")
+        .await;
+    for (location, expected) in [
+        ("path = 'sources/tool/main.c'", "is not a directory"),
+        ("url = 'http://127.0.0.1:1/'", "need a source with `path`"),
+    ] {
+        let fields = format!("{location}\nexclude = ['a']");
+        let error = fixture.load_import(&fields).await.unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+}
