@@ -54,6 +54,8 @@ def run_script(script: Script, log_path: Path) -> Result:
     # Some scripts run as an ordinary user.
     Path(directory).chmod(0o1777)
     environment = os.environ | {
+        # Scripts replace their collections freely. A variable, unlike an option, also suits the released binaries.
+        "HEARTH_ALLOW_REMOVALS": "true",
         "TMPDIR": directory,
         "PYTHONPATH": str(TESTS_DIRECTORY / "system/lib"),
         "PYTHONDONTWRITEBYTECODE": "1",

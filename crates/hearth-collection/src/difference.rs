@@ -1,17 +1,14 @@
-//! Compares a collection with a release, reading only the parts of the release's trie that differ.
+//! Compares a collection with a release.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt};
-use hearth_api::log::MAX_SUBTREE_QUERY_LENGTH;
 use hearth_api::{LogClient, LogError};
-use hearth_core::{Object, ObjectId, ObjectSource, Package, TrieLink, list_added_packages};
+use hearth_core::{Package, TrieLink};
 use hearth_state::PackageIndex;
 
 use crate::Collection;
-
-const MAX_CONCURRENT_QUERIES: usize = 4;
+use crate::trie_difference::{TrieDifference, get_package_key};
 
 /// Each list of indexes is in the topological order of the collection's graph.
 #[derive(Debug, Default)]
@@ -26,15 +23,6 @@ pub struct Difference {
     pub removed: Vec<Arc<Package>>,
 }
 
-/// The objects of a release: those that were fetched, and those that the collection has too.
-struct ReleaseObjects<'a>(HashMap<ObjectId, Object>, &'a Collection);
-
-impl ObjectSource for ReleaseObjects<'_> {
-    fn get_object(&self, id: &ObjectId) -> Option<Object> {
-        self.0.get_object(id).or_else(|| self.1.get_object(id))
-    }
-}
-
 impl Difference {
     /// Returns what publishing `collection` would change in the release whose trie is `root`.
     pub async fn fetch(
@@ -42,24 +30,19 @@ impl Difference {
         collection: &Collection,
         root: TrieLink,
     ) -> Result<Self, LogError> {
-        let objects = fetch_release_objects(log, collection, root).await?;
-        let list_added = |parent, root| {
-            list_added_packages(&objects, parent, root).map_err(|_| LogError::InvalidResponse)
+        let tries = TrieDifference::fetch(log, collection, root, collection.get_root()).await?;
+        let mut difference = Self {
+            removed: tries.list_removed_packages(),
+            ..Self::default()
         };
-        let get_key =
-            |package: &Package| (package.recipe.name.clone(), package.recipe.platform.clone());
-        let mut old_packages: HashMap<_, _> = list_added(collection.get_root(), root)?
-            .into_iter()
-            .map(|(_, package)| (get_key(&package), package))
+        let mut old_packages: HashMap<_, _> = tries
+            .old_packages
+            .into_values()
+            .map(|package| (get_package_key(&package), package))
             .collect();
-        let new_ids: HashSet<_> = list_added(root, collection.get_root())?
-            .into_iter()
-            .map(|(id, _)| id)
-            .collect();
-        let mut difference = Self::default();
         for (index, new) in (0..).zip(collection.get_graph().get_packages()) {
-            if new_ids.contains(&new.id) {
-                let old_package = old_packages.remove(&get_key(&new.package));
+            if tries.new_packages.contains_key(&new.id) {
+                let old_package = old_packages.remove(&get_package_key(&new.package));
                 difference.replaced.extend(old_package.clone());
                 match old_package {
                     None => difference.added.push(index),
@@ -68,10 +51,6 @@ impl Difference {
                 }
             }
         }
-        difference.removed = old_packages.into_values().collect();
-        difference
-            .removed
-            .sort_by(|a, b| a.recipe.name.cmp(&b.recipe.name));
         Ok(difference)
     }
 
@@ -96,44 +75,4 @@ impl Difference {
             .filter_map(|(index, distance)| Some((index, distance?)))
             .collect()
     }
-}
-
-async fn fetch_release_objects<'a>(
-    log: &LogClient,
-    collection: &'a Collection,
-    root: TrieLink,
-) -> Result<ReleaseObjects<'a>, LogError> {
-    let mut objects = HashMap::new();
-    let mut links = vec![root];
-    let mut expanded_ids = HashSet::new();
-    let mut requested_ids = HashSet::new();
-    while !links.is_empty() {
-        let mut missing_links = Vec::new();
-        while let Some(link) = links.pop() {
-            let (TrieLink::Node(id) | TrieLink::Package(id)) = link else {
-                continue;
-            };
-            match objects.get(&id) {
-                _ if collection.get_object(&id).is_some() => {}
-                Some(Object::Node(node)) if expanded_ids.insert(id) => links.extend(node.children),
-                Some(_) => {}
-                None if requested_ids.insert(id) => missing_links.push(link),
-                None => return Err(LogError::InvalidResponse),
-            }
-        }
-        let queries: Vec<_> = missing_links
-            .chunks(MAX_SUBTREE_QUERY_LENGTH)
-            .map(|links| log.fetch_subtrees(links))
-            .collect();
-        let mut responses = futures::stream::iter(queries).buffer_unordered(MAX_CONCURRENT_QUERIES);
-        while let Some(response) = responses.try_next().await? {
-            objects.extend(
-                response
-                    .into_iter()
-                    .map(|object| (object.compute_id(), object)),
-            );
-        }
-        links.extend(&missing_links);
-    }
-    Ok(ReleaseObjects(objects, collection))
 }

@@ -13,11 +13,14 @@ mod objects;
 mod path_source;
 mod publish;
 mod recipe_file;
+mod removals;
 mod source;
+mod trie_difference;
 
 pub use collection::{Collection, CollectionError};
 pub use definitions::{Selection, list_recipe_files};
 pub use difference::Difference;
 pub use load::{CollectionDraft, DownloadProgress, load_collection};
 pub use publish::{DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher};
+pub use removals::{RemovalPolicy, RemovedPackage, SAMPLE_RELEASE_MESSAGE};
 pub use source::Source;

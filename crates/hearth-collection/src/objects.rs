@@ -4,9 +4,10 @@ use std::collections::HashSet;
 
 use futures::{StreamExt, TryStreamExt};
 use hearth_api::{LogClient, LogError};
-use hearth_core::{MAX_OBJECT_BATCH_BYTES, Object, ObjectId, ObjectSource, TrieLink};
+use hearth_core::{MAX_OBJECT_BATCH_BYTES, Object, ObjectId, ObjectSource};
 
 use crate::Collection;
+use crate::trie_difference::get_link_id;
 
 /// The number of trie levels that one round of queries covers. The 255 ids below one node fit
 /// in TCP's initial congestion window.
@@ -64,13 +65,6 @@ pub(crate) async fn list_missing_objects(
     }
     objects.reverse();
     Ok(objects)
-}
-
-fn get_link_id(link: TrieLink) -> Option<ObjectId> {
-    match link {
-        TrieLink::Empty => None,
-        TrieLink::Package(id) | TrieLink::Node(id) => Some(id),
-    }
 }
 
 /// Splits `objects`, in order, into batches that each fit in one log entry.

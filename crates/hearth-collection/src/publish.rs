@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant, SystemTime};
 
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use hearth_api::log::{Receipt, Rejection};
 use hearth_api::status::{Regressions, StatusClient};
 use hearth_api::{LogClient, LogError, UrlOverrides};
@@ -20,9 +20,9 @@ use hearth_transfer::{UploadAuthorization, UploadError, Uploader};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::Collection;
 use crate::lost_outputs::list_lost_regressions;
 use crate::objects::{list_missing_objects, split_batches};
+use crate::{Collection, RemovalPolicy, RemovedPackage};
 
 /// How long a release stays fresh by default.
 pub const DEFAULT_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -83,6 +83,11 @@ pub enum PublishError {
         channel: ChannelName,
         regressions: Regressions,
     },
+    #[error("the release lacks {} of the packages of {channel}", packages.len())]
+    Removals {
+        channel: ChannelName,
+        packages: Vec<RemovedPackage>,
+    },
     #[error(transparent)]
     Upload(#[from] UploadError),
     #[error(transparent)]
@@ -101,6 +106,7 @@ pub struct PublishOptions {
     pub reference_operator: Option<OperatorName>,
     /// The sequence that the channel's latest release must have, with 0 for none.
     pub previous_sequence: Option<u64>,
+    pub removal_policy: RemovalPolicy,
 }
 
 impl PublishOptions {
@@ -112,6 +118,7 @@ impl PublishOptions {
             supersedes_previous: true,
             reference_operator: None,
             previous_sequence: None,
+            removal_policy: RemovalPolicy::Unchecked,
         }
     }
 }
@@ -125,6 +132,8 @@ pub struct Publication {
     /// False if the channel already had these packages, with the requested lifetime and from a current publisher.
     pub is_new: bool,
     pub uploaded_recipe_count: usize,
+    /// The packages of the previous release that this one lacks.
+    pub removed_packages: Vec<RemovedPackage>,
 }
 
 /// Signs releases for one network.
@@ -221,7 +230,10 @@ impl Publisher {
         options: &PublishOptions,
         on_upload: &mut impl FnMut(u64, u64),
     ) -> Result<Publication, PublishError> {
-        let objects = list_missing_objects(&self.log, collection).await?;
+        let (objects, removed_packages) = futures::try_join!(
+            list_missing_objects(&self.log, collection).err_into(),
+            self.check_removals(collection, collection.get_root(), head, options),
+        )?;
         let recipes: Vec<_> = objects
             .iter()
             .filter_map(|object| match object {
@@ -261,6 +273,7 @@ impl Publisher {
         let uploaded_recipe_count = recipes.len();
         Ok(Publication {
             uploaded_recipe_count,
+            removed_packages,
             ..self
                 .append_release(objects, collection.get_root(), head, options)
                 .await?
@@ -298,6 +311,9 @@ impl Publisher {
                 to: options.channel.clone(),
             });
         }
+        let removed_packages = self
+            .check_removals(&Collection::create_empty(), source.root, &head, options)
+            .await?;
         if !allows_regressions {
             let client = StatusClient::new(self.http.clone(), &self.genesis, &head.charter);
             let logged = client.compare_release(source, &options.channel).await?;
@@ -324,7 +340,35 @@ impl Publisher {
             }
         }
         head.reference_operator = head.reference_operator.or(source.reference_operator);
-        self.append_release(Vec::new(), source.root, &head, options)
+        Ok(Publication {
+            removed_packages,
+            ..self
+                .append_release(Vec::new(), source.root, &head, options)
+                .await?
+        })
+    }
+
+    /// The log admits the next release only as the successor of the one in `head`.
+    async fn check_removals(
+        &self,
+        local_objects: &Collection,
+        root: TrieLink,
+        head: &ChannelHead,
+        options: &PublishOptions,
+    ) -> Result<Vec<RemovedPackage>, PublishError> {
+        let previous = head.state.releases.get(&options.channel);
+        let previous = previous.map(|(_, release)| &release.body);
+        // The packages that a concurrent release has added are a conflict, and no removal.
+        let sequence = previous.map_or(0, |release| release.sequence);
+        if options
+            .previous_sequence
+            .is_some_and(|expected| expected != sequence)
+        {
+            return Ok(Vec::new());
+        }
+        options
+            .removal_policy
+            .check_release(&self.log, local_objects, previous, root)
             .await
     }
 
@@ -473,6 +517,7 @@ impl Publisher {
             log_index,
             is_new,
             uploaded_recipe_count: 0,
+            removed_packages: Vec::new(),
         };
         let now = SystemTime::UNIX_EPOCH
             .elapsed()

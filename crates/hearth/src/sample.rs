@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use hearth_api::status::{ReleaseQuery, StatusClient};
-use hearth_collection::{PublishOptions, Publisher, load_collection};
+use hearth_collection::{PublishOptions, Publisher, SAMPLE_RELEASE_MESSAGE, load_collection};
 use hearth_devnet::Devnet;
 use hearth_io::{ClientOptions, build_client};
 
@@ -44,7 +44,10 @@ pub(crate) async fn build_sample_collection(
     let http = build_client(&ClientOptions::default())?;
     let genesis = devnet.genesis.clone();
     let key = devnet.publisher_key.clone();
-    let options = PublishOptions::new("stable".parse()?);
+    let options = PublishOptions {
+        message: SAMPLE_RELEASE_MESSAGE.to_owned(),
+        ..PublishOptions::new("stable".parse()?)
+    };
     Publisher::new(http.clone(), genesis, key, Default::default())
         .publish_collection(&collection, &options)
         .await?;

@@ -1,13 +1,13 @@
 use hearth_core::ChannelName;
 
-use super::publish::{ReleaseArguments, convert_publish_error};
+use super::publish::{ReleaseArguments, convert_publish_error, warn_of_removals};
 use crate::collection::require_current_signer;
 use crate::context::Context;
 
 /// Publish the packages of one channel's latest release on another channel. It builds nothing.
 ///
 /// It refuses, with exit status 3, if FROM has a package with an output that is installable only on TO,
-/// or a package that is yanked only on FROM.
+/// has a package that is yanked only on FROM, or lacks a package of TO.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The channel that has the packages, such as `staging`.
@@ -43,6 +43,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             .await
             .map_err(convert_publish_error)
     })?;
+    warn_of_removals(&publication, context);
     context.print_report(&publication, |publication| {
         let sequence = publication.release.sequence;
         if publication.is_new {

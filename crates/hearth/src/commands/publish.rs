@@ -3,7 +3,9 @@ use std::time::Duration;
 
 use hearth_api::log::LogState;
 use hearth_api::status::{PackageStatus, ReleaseQuery, ReleaseStatus, StatusClient};
-use hearth_collection::{Publication, PublishError, PublishOptions, Publisher};
+use hearth_collection::{
+    Publication, PublishError, PublishOptions, Publisher, RemovalPolicy, RemovedPackage,
+};
 use hearth_core::{ChannelName, Charter, OperatorName, PackageName};
 use hearth_transfer::UploadError;
 use serde::Serialize;
@@ -16,11 +18,13 @@ use crate::network::{Network, NetworkArguments, convert_log_error, require_chann
 use crate::release_status::{WaitArguments, fetch_status, format_status, require_finished};
 
 const SECONDS_PER_DAY: u64 = 24 * 3600;
+const MAX_LISTED_REMOVAL_COUNT: usize = 1000;
 
 /// Publish a directory of recipes as the next release of a channel.
 ///
-/// Unless packages are named, the release holds exactly those of the directory. Only what the log
-/// lacks is downloaded and uploaded, and publishing the same packages again builds nothing.
+/// Unless packages are named, the release holds exactly those of the directory, and is refused with
+/// exit status 3 if that would remove one from the channel. Only what the log lacks
+/// is downloaded and uploaded, and publishing the same packages again builds nothing.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The directory whose *.toml files define the packages.
@@ -62,6 +66,9 @@ pub(crate) struct ReleaseArguments {
     /// of the previous release, unless its key has been replaced].
     #[arg(long, value_name = "NAME")]
     reference_operator: Option<OperatorName>,
+    /// Remove the channel's packages that the new release lacks.
+    #[arg(long, env = "HEARTH_ALLOW_REMOVALS", hide_env_values = true, value_parser = clap::builder::BoolishValueParser::new())]
+    allow_removals: bool,
 }
 
 /// The options of every command that signs as a publisher.
@@ -122,6 +129,11 @@ impl ReleaseArguments {
                 .lifetime_days
                 .map(|days| Duration::from_secs(days * SECONDS_PER_DAY)),
             reference_operator: self.reference_operator.clone(),
+            removal_policy: if self.allow_removals {
+                RemovalPolicy::Report
+            } else {
+                RemovalPolicy::Refuse
+            },
             ..PublishOptions::new(channel)
         }
     }
@@ -177,6 +189,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             .publish_with_progress(&collection, &options, report_upload)
             .await
             .map_err(convert_publish_error)?;
+        warn_of_removals(&publication, context);
         let package_count = collection.get_graph().get_packages().len();
         let mut report = Report {
             publication,
@@ -247,6 +260,36 @@ fn format_report(
     }
 }
 
+pub(super) fn warn_of_removals(publication: &Publication, context: &Context) {
+    let packages = &publication.removed_packages;
+    if !packages.is_empty() {
+        context.print_warning(format_args!(
+            "removed {} from {}:\n{}",
+            format_count(packages.len(), "package"),
+            publication.release.channel,
+            format_removals(packages)
+        ));
+    }
+}
+
+fn format_removals(packages: &[RemovedPackage]) -> String {
+    let rows = packages
+        .iter()
+        .take(MAX_LISTED_REMOVAL_COUNT)
+        .map(|package| {
+            [
+                format!("  {}", package.name),
+                package.version.escape_debug().to_string(),
+                package.platform.to_string(),
+            ]
+        });
+    let table = format_table(rows);
+    match packages.len().saturating_sub(MAX_LISTED_REMOVAL_COUNT) {
+        0 => table.trim_end().to_owned(),
+        count => format!("{}\n  and {count} more", table.trim_end()),
+    }
+}
+
 pub(crate) fn convert_publish_error(error: PublishError) -> anyhow::Error {
     let (status, hint) = match error {
         PublishError::Log(error) => return convert_log_error(error),
@@ -294,6 +337,12 @@ pub(crate) fn convert_publish_error(error: PublishError) -> anyhow::Error {
             return ExitStatus::Refused.wrap_with_hint(
                 error,
                 "wait for their builds or fix them, or pass --allow-regressions",
+            );
+        }
+        PublishError::Removals { ref packages, .. } => {
+            return ExitStatus::Refused.wrap_with_hint(
+                anyhow::anyhow!("{error}:\n{}", format_removals(packages)),
+                "pass --allow-removals to remove them; `hearth publish DIRECTORY NAME...` changes only the named packages",
             );
         }
         PublishError::OldFormat(_) => (ExitStatus::Refused, "publish its collection again first"),

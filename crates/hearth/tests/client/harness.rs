@@ -173,7 +173,7 @@ impl TestNetwork {
     /// Publishes `recipes` on `stable`, and waits until the mirror serves the results.
     pub(crate) fn publish(&self, recipes: &[String]) {
         self.write_file("recipes/all.toml", recipes.concat());
-        self.run("publish recipes --channel stable --wait --timeout 120");
+        self.run("publish recipes --channel stable --allow-removals --wait --timeout 120");
         self.wait_for_mirror();
     }
 

@@ -14,6 +14,7 @@ mod nfs;
 mod offline;
 mod project;
 mod publish;
+mod removals;
 mod status;
 mod store;
 mod upgrade;
