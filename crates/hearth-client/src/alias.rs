@@ -1,28 +1,44 @@
 //! The symlinks through which a program starts under another name.
+//!
+//! Each is in a mirror of its package that consists of hard links. So a path relative to `argv[0]`
+//! reaches the package's files, whether or not the program resolves the symlink, and needs no mount.
 
 use std::ffi::OsStr;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use hearth_core::{PackageName, hash_in_domain};
+use hearth_io::fs::{DirectoryLock, create_directory, sync_directory};
 use hearth_io::remove_tree;
 
 use crate::environment::list_file_names;
-use crate::removal::move_or_remove;
-use crate::store::StoreWriter;
-use crate::{ClientError, Manifest, PACKAGE_DIRECTORY, Profile, TreeId, View};
+use crate::flush::sync_link_tree;
+use crate::removal::{is_tombstone, move_or_remove};
+use crate::store::{StoreWriter, protect_directories};
+use crate::{ClientError, Manifest, PACKAGE_DIRECTORY, Profile, Store, TreeId, View};
 
 const ALIASES_DIRECTORY_NAME: &str = "aliases";
 /// A symlink in each alias directory, with the text `<tree id>/<owner>/<program>/<name>`.
 const ORIGIN_LINK_NAME: &str = "origin";
-/// Holds an alias directory while it is deleted.
+/// Holds an alias directory while it is written or deleted.
 const TEMPORARY_NAME: &str = ".temporary";
 
+/// An entry of `aliases`, which mirrors the root directory. It appears complete, by one rename.
+struct AliasDirectory {
+    root: PathBuf,
+    origin: PathBuf,
+    /// The mirrored tree, and its path below `/pkg`. `None` if the program is the host's.
+    package: Option<(TreeId, PathBuf)>,
+    program_path: PathBuf,
+    /// Beside `program_path`.
+    alias_path: PathBuf,
+    /// The path of each package of the view.
+    package_paths: Vec<PathBuf>,
+}
+
 impl Profile {
-    /// Returns a symlink named `name` to `program` of the root `owner`. The directories above it
-    /// link to the other entries of those above the program, so a path relative to `argv[0]`
-    /// reaches the same file whether or not the program resolves the symlink. Fails if `name` is
-    /// that of a different program in the same directory, which the symlink would hide.
+    /// Returns a symlink named `name` to `program` of the root `owner`. Fails if `name` is that of a
+    /// different program in the same directory, which the symlink would hide. It starts no thread.
     pub fn create_alias(
         &self,
         manifest: &Manifest,
@@ -30,86 +46,96 @@ impl Profile {
         program: &OsStr,
         name: &OsStr,
     ) -> io::Result<PathBuf> {
-        self.create_alias_directory(manifest, owner, program, name)
-            .map(|(_, alias)| alias)
+        let alias = self.describe_alias(manifest, owner, program, name)?;
+        if !alias.exists() {
+            alias.create(&self.get_store(), &self.lock_aliases()?)?;
+        }
+        alias.link_other_packages()?;
+        Ok(get_mirrored_path(&alias.root, &alias.alias_path))
     }
 
-    /// Returns the entry of `aliases`, and the alias below it.
-    fn create_alias_directory(
+    fn get_aliases_directory(&self) -> PathBuf {
+        self.get_directory().join(ALIASES_DIRECTORY_NAME)
+    }
+
+    fn lock_aliases(&self) -> io::Result<DirectoryLock> {
+        DirectoryLock::acquire_blocking(self.get_directory())
+    }
+
+    fn describe_alias(
         &self,
         manifest: &Manifest,
         owner: &PackageName,
         program: &OsStr,
         name: &OsStr,
-    ) -> io::Result<(PathBuf, PathBuf)> {
+    ) -> io::Result<AliasDirectory> {
         let view = View::new(manifest, Some(owner));
         let store = self.get_store();
         let bin_directory = view
             .resolve_bin_directory(&store, owner)
             .ok_or(io::ErrorKind::NotFound)?;
-        let target = bin_directory.join(program);
+        let program_path = bin_directory.join(program);
         let alias_path = bin_directory.join(name);
         let find_file = |path| view.find_host_path(&store, &view.resolve_symlinks(&store, path)?);
-        if let Some((sibling, file)) = find_file(&alias_path).zip(find_file(&target))
+        if let Some((sibling, file)) = find_file(&alias_path).zip(find_file(&program_path))
             && sibling != file
             && fs_err::read(sibling)? != fs_err::read(file)?
         {
             return Err(io::ErrorKind::AlreadyExists.into());
         }
-        let mut paths = Vec::new();
-        for directory in bin_directory
-            .ancestors()
-            .filter(|path| path.starts_with(PACKAGE_DIRECTORY))
-        {
-            let mut names = match view.find_host_path(&store, directory) {
-                Some(path) => list_file_names(&path),
-                None => Vec::from_iter(view.packages.iter().map(|each| each.name.as_str().into())),
-            };
-            names.sort();
-            paths.extend(names.iter().map(|name| directory.join(name)));
-        }
-        // Each tree and set of entries has its own directory, because an earlier generation may still
-        // run, and its children inherit the mounts on that directory.
-        let tree_path = view.find_host_path(&store, &bin_directory);
-        let tree_id = view
-            .packages
-            .iter()
-            .find(|each| each.name == owner)
-            .and_then(|package| package.list_parts().pop_first())
+        let get_package_path =
+            |name: &PackageName| Path::new(PACKAGE_DIRECTORY).join(name.as_str());
+        let find_package = |path: &Path| {
+            view.packages.iter().find_map(|package| {
+                let package_path = get_package_path(package.name);
+                path.starts_with(&package_path)
+                    .then(|| (package.compute_tree_id(), package_path))
+            })
+        };
+        // The owner's `bin` may be a symlink into another package.
+        let package = find_package(&bin_directory);
+        let (tree_id, _) = package
+            .clone()
+            .or_else(|| find_package(&get_package_path(owner)))
             .ok_or(io::ErrorKind::NotFound)?;
+        // Each tree has its own directory, because an earlier generation may still run.
         let origin = Path::new(&format!("{tree_id}/{owner}"))
             .join(program)
             .join(name);
-        let key_parts = [&origin, &target, &alias_path]
-            .into_iter()
-            .chain(&tree_path)
-            .chain(&paths);
-        let key_parts = Vec::from_iter(key_parts.map(|path| path.as_os_str().as_encoded_bytes()));
-        let key = hash_in_domain("alias", &key_parts);
-        let root = self
-            .get_directory()
-            .join(ALIASES_DIRECTORY_NAME)
-            .join(hex::encode(&key[..8]));
-        let get_link_path =
-            |path: &Path| PathBuf::from_iter(root.iter().chain(path.iter().skip(1)));
-        let alias = get_link_path(&alias_path);
-        // `remove_unused_aliases` has replaced the directory, and its tree is installed again.
-        if root.is_symlink() {
-            fs_err::remove_file(&root).or_else(|error| {
-                if root.is_symlink() {
-                    Err(error)
-                } else {
-                    Ok(())
-                }
-            })?;
+        let key_parts = [&origin, &program_path].map(|path| path.as_os_str().as_encoded_bytes());
+        let key = hash_in_domain("alias-tree", &key_parts);
+        Ok(AliasDirectory {
+            root: self.get_aliases_directory().join(hex::encode(&key[..8])),
+            origin,
+            package,
+            program_path,
+            alias_path,
+            package_paths: Vec::from_iter(
+                view.packages
+                    .iter()
+                    .map(|package| get_package_path(package.name)),
+            ),
+        })
+    }
+
+    /// Returns the origin and the path of each entry of `aliases`. A symlink has its target's origin.
+    fn list_alias_origins(&self) -> Vec<(PathBuf, PathBuf)> {
+        let directory = self.get_aliases_directory();
+        Vec::from_iter(list_file_names(&directory).into_iter().filter_map(|name| {
+            let root = directory.join(name);
+            Some((root.join(ORIGIN_LINK_NAME).read_link().ok()?, root))
+        }))
+    }
+
+    /// Deletes the alias directories that share files with the trees `ids`. A start recreates them.
+    pub(crate) fn remove_aliases(&self, _: &StoreWriter, ids: &[TreeId]) -> io::Result<()> {
+        for (origin, root) in self.list_alias_origins() {
+            if !root.is_symlink() && parse_origin(&origin).is_some_and(|(id, ..)| ids.contains(&id))
+            {
+                remove_alias_entry(&root, &self.lock_aliases()?)?;
+            }
         }
-        fs_err::create_dir_all(get_link_path(&bin_directory))?;
-        create_missing_symlink(&origin, &root.join(ORIGIN_LINK_NAME))?;
-        create_missing_symlink(&target, &alias)?;
-        for path in &paths {
-            create_missing_symlink(path, &get_link_path(path))?;
-        }
-        Ok((root, alias))
+        Ok(())
     }
 
     /// Deletes the alias directories of the trees that are not `is_live`. A program may have recorded
@@ -119,15 +145,13 @@ impl Profile {
         _: &StoreWriter,
         is_live: impl Fn(TreeId) -> bool,
     ) -> Result<(), ClientError> {
-        let directory = self.get_directory().join(ALIASES_DIRECTORY_NAME);
-        let temporary = directory.join(TEMPORARY_NAME);
-        remove_tree(&temporary)?;
-        // A symlink has the origin of its target, so all are read before any is deleted.
-        let origins = Vec::from_iter(list_file_names(&directory).into_iter().filter_map(|name| {
-            let root = directory.join(name);
-            Some((root.join(ORIGIN_LINK_NAME).read_link().ok()?, root))
-        }));
-        for (origin, root) in &origins {
+        if !self.get_aliases_directory().exists() {
+            return Ok(());
+        }
+        let lock = self.lock_aliases()?;
+        remove_tree(&self.get_aliases_directory().join(TEMPORARY_NAME))?;
+        let store = self.get_store();
+        for (origin, root) in &self.list_alias_origins() {
             let Some((_, owner, program, name)) =
                 parse_origin(origin).filter(|(tree_id, ..)| !is_live(*tree_id))
             else {
@@ -135,23 +159,96 @@ impl Profile {
             };
             let manifest = self.read_current()?.manifest;
             let mut successor = None;
-            if manifest.find_program_owner(&self.get_store(), program) == Some(&owner) {
-                match self.create_alias_directory(&manifest, &owner, program, name) {
+            if manifest.find_program_owner(&store, program) == Some(&owner) {
+                let create_successor = || {
+                    let alias = self.describe_alias(&manifest, &owner, program, name)?;
+                    alias.create(&store, &lock)?;
+                    alias.link_other_packages().map(|()| alias.root)
+                };
+                match create_successor() {
                     // `root` was a symlink, and its own tree is installed again.
-                    Ok((path, _)) if path == *root => continue,
-                    Ok((path, _)) => successor = path.file_name().map(PathBuf::from),
-                    // The disk is full, or the package now has another program named `name`.
-                    Err(_) => continue,
+                    Ok(path) if path == *root => continue,
+                    Ok(path) => successor = path.file_name().map(PathBuf::from),
+                    // The disk is full, or the package now has another program named `name`. A directory
+                    // would keep the removed tree's files.
+                    Err(_) if root.is_symlink() => continue,
+                    Err(_) => {}
                 }
             }
-            move_or_remove(root, &temporary)?;
+            remove_alias_entry(root, &lock)?;
             if let Some(successor) = successor {
                 create_missing_symlink(&successor, root)?;
             }
-            remove_tree(&temporary)?;
         }
         Ok(())
     }
+}
+
+impl AliasDirectory {
+    /// A symlink at `root` leads to another version's directory.
+    fn exists(&self) -> bool {
+        self.root
+            .symlink_metadata()
+            .is_ok_and(|metadata| metadata.is_dir() && !is_tombstone(&metadata))
+    }
+
+    fn create(&self, store: &Store, _: &DirectoryLock) -> io::Result<()> {
+        if self.exists() {
+            return Ok(());
+        }
+        let parent = self.root.with_file_name("");
+        let temporary = parent.join(TEMPORARY_NAME);
+        create_directory(&parent)?;
+        remove_tree(&temporary)?;
+        self.write_mirror(store, &temporary)
+            .inspect_err(|_| drop(remove_tree(&temporary)))?;
+        remove_tree(&self.root)?;
+        fs_err::rename(&temporary, &self.root)?;
+        sync_directory(&parent)
+    }
+
+    fn write_mirror(&self, store: &Store, root: &Path) -> io::Result<()> {
+        fs_err::create_dir_all(get_mirrored_path(root, PACKAGE_DIRECTORY.as_ref()))?;
+        create_missing_symlink(&self.origin, &root.join(ORIGIN_LINK_NAME))?;
+        if let Some((id, path)) = &self.package {
+            store.write_union(&[*id].into(), &get_mirrored_path(root, path))?;
+        }
+        let alias = get_mirrored_path(root, &self.alias_path);
+        fs_err::create_dir_all(alias.with_file_name(""))?;
+        // A program that starts through a symlink still has its own path in `/proc/self/exe`.
+        for name in list_file_names(&alias.with_file_name("")) {
+            let path = alias.with_file_name(&name);
+            if !fs_err::symlink_metadata(&path)?.is_dir() {
+                fs_err::remove_file(&path)?;
+                create_missing_symlink(&self.program_path.with_file_name(name), &path)?;
+            }
+        }
+        remove_tree(&alias)?;
+        create_missing_symlink(&self.program_path, &alias)?;
+        if let Some((_, path)) = &self.package {
+            protect_directories(&get_mirrored_path(root, path))?;
+        }
+        sync_link_tree(root)
+    }
+
+    fn link_other_packages(&self) -> io::Result<()> {
+        self.package_paths
+            .iter()
+            .try_for_each(|path| create_missing_symlink(path, &get_mirrored_path(&self.root, path)))
+    }
+}
+
+/// Returns the counterpart below `root` of the absolute `path`.
+fn get_mirrored_path(root: &Path, path: &Path) -> PathBuf {
+    PathBuf::from_iter(root.iter().chain(path.iter().skip(1)))
+}
+
+fn remove_alias_entry(path: &Path, _: &DirectoryLock) -> io::Result<()> {
+    let temporary = path.with_file_name(TEMPORARY_NAME);
+    remove_tree(&temporary)?;
+    move_or_remove(path, &temporary)?;
+    sync_directory(&path.with_file_name(""))?;
+    remove_tree(&temporary)
 }
 
 fn parse_origin(origin: &Path) -> Option<(TreeId, PackageName, &OsStr, &OsStr)> {

@@ -128,6 +128,9 @@ pub fn check_store(
     if removes_corrupt_trees {
         // The unions go first, because one whose part is missing cannot be checked.
         obsolete_ids.extend(findings.corrupt_trees.keys());
+        for profile in Profile::list_profiles(directories)? {
+            profile.remove_aliases(&writer, &obsolete_ids)?;
+        }
         writer.remove_trees(&obsolete_ids)?;
     }
     report.problems.extend(findings.corrupt_trees.into_values());

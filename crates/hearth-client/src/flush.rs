@@ -5,9 +5,10 @@
 //! symlinks, and btrfs can fail to replay its log once a directory has moved after its `fsync`.
 
 use std::io;
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
-use hearth_io::fs::has_ordered_metadata;
+use hearth_io::fs::{has_ordered_metadata, sync_symlinks};
 
 /// Up to this many files and directories are flushed one by one, even on an idle machine.
 const BASE_FSYNC_COUNT: usize = 128;
@@ -43,6 +44,22 @@ pub(crate) fn sync_trees(
         }
     }
     sync_entries(&entry_paths)
+}
+
+/// Flushes a tree of symlinks and of hard links to flushed files, without starting a thread. Flushing
+/// after all writes lets the directories share one journal commit.
+pub(crate) fn sync_link_tree(directory: &Path) -> io::Result<()> {
+    sync_symlinks(directory)?;
+    for entry in walkdir::WalkDir::new(directory) {
+        let entry = entry?;
+        // A file with one link is a copy.
+        if entry.file_type().is_dir()
+            || entry.file_type().is_file() && entry.metadata()?.nlink() == 1
+        {
+            fs_err::File::open(entry.path())?.sync_all()?;
+        }
+    }
+    Ok(())
 }
 
 /// Whether other programs have at most `own_bytes` to flush too. A process cannot exit while one

@@ -17,6 +17,7 @@ use hearth_io::remove_tree;
 use crate::environment::{
     has_directory, list_file_names, list_library_trees, list_python_directories,
 };
+use crate::flush::sync_link_tree;
 use crate::launcher::{format_launcher, write_launchers};
 use crate::removal::{move_or_remove, remove_tombstone};
 use crate::{
@@ -210,15 +211,7 @@ fn write_prefix(directory: &Path, store: &Store, view: &View) -> io::Result<()> 
         sources.collect(),
         &view_link,
     )?;
-    sync_symlinks(directory)?;
-    // Flushing after all writes lets the directories share one journal commit.
-    for entry in walkdir::WalkDir::new(directory) {
-        let entry = entry?;
-        if entry.file_type().is_dir() {
-            sync_directory(entry.path())?;
-        }
-    }
-    Ok(())
+    sync_link_tree(directory)
 }
 
 /// Creates `directory` as the union of the directories `sources`, of which the first wins a name.

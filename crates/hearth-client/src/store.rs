@@ -84,12 +84,7 @@ impl Store {
         if root.is_some_and(|root| {
             root.is_dir() && !is_tombstone(&root) && !root.permissions().readonly()
         }) {
-            for entry in walkdir::WalkDir::new(path).contents_first(true) {
-                let entry = entry?;
-                if entry.file_type().is_dir() {
-                    fs_err::set_permissions(entry.path(), Permissions::from_mode(0o555))?;
-                }
-            }
+            protect_directories(&path)?;
         }
         Ok(())
     }
@@ -112,6 +107,17 @@ impl Store {
             _lock: lock,
         })
     }
+}
+
+/// Makes `path` and the directories below it read-only, `path` last.
+pub(crate) fn protect_directories(path: &Path) -> io::Result<()> {
+    for entry in walkdir::WalkDir::new(path).contents_first(true) {
+        let entry = entry?;
+        if entry.file_type().is_dir() {
+            fs_err::set_permissions(entry.path(), Permissions::from_mode(0o555))?;
+        }
+    }
+    Ok(())
 }
 
 /// Copies the tree at `source`, and fails unless the copy hashes to `expected`.

@@ -6,15 +6,13 @@
 
 **Cause.** Above the alias, `lib` is a symlink, which `find` does not follow.
 
-**Fix.** In the launcher's mount namespace, a read-only tmpfs with bind mounts of the package's entries covers those symlinks.
-They remain on the disk for programs that have recorded a path.
+**First fix.** Bind mounts in the launcher's namespace covered those symlinks. That failed with a real `/pkg`, where the launcher
+enters no namespace. Below another installed program it took a nested user namespace, which hid the parent's `/proc/PID/fd`.
+Real directories of symlinks fail `find -type f`.
 
-**Cost.** One mount for each entry of the package's root, at each start under another name.
+**Fix.** The alias lies in a mirror of the package that consists of hard links. `gc` and `fsck --repair` delete a mirror with its tree.
+Where the launcher has a mount namespace, the mirror is read-only for root too.
 
-**Test.** The script, which CI requires.
+**Cost.** One link for each file of the package, at the first start of each name and version.
 
-**Open.** The fix fails where the launcher enters no namespace: with a real `/pkg`, which exists for hosts that forbid
-namespaces. `$0` must name a file, so its directory cannot be the package's
-read-only `bin`. Real directories of symlinks still fail `find -type f`. Hard links keep the bytes that `gc` or
-`fsck --repair` removes. A script that resolves `$0` first, as it must when it is linked without Hearth, is unaffected.
-client/alias_hides_files_with_real_pkg is expected to fail.
+**Tests.** The script, alias_hides_files_with_real_pkg and nested_alias_cannot_read_parent_descriptors, which CI requires.

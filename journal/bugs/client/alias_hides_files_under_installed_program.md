@@ -6,8 +6,6 @@
 
 **Cause.** `/pkg` had the packages already, so the launcher entered no namespace and skipped [the mounts around the alias](alias_hides_files_from_find.md).
 
-**Fix.** It enters a namespace for those mounts alone, unless it has inherited them. With a real `/pkg` it still enters none, because a user namespace would disable programs such as `sudo`.
-
-**Cost.** One namespace for each such start.
+**Fix.** At first, a namespace for those mounts alone. The mirror of hard links that replaced them needs none.
 
 **Test.** `alias_sees_its_files_in_the_view_of_another_program`, and the script.

@@ -6,10 +6,6 @@
 
 **Cause.** `extend_host_view` (f619e9a7) entered a user namespace, in which root cannot map its id without CAP_SETFCAP.
 
-**Fix.** Root that has neither CAP_SYS_ADMIN nor CAP_SETFCAP skips the mounts, like a user without namespaces.
-
-**Cost.** For such a process, `find` sees only symlinks around the alias.
+**Fix.** The [mirror around an alias](alias_hides_files_from_find.md) needs no mount, so the launcher enters no nested user namespace.
 
 **Test.** tests/system/client/nested_alias_needs_user_namespace.sh.
-
-**Open.** For an ordinary user the nested user namespace hides `/proc/PID/fd` of the parent. client/nested_alias_cannot_read_parent_descriptors is expected to fail.

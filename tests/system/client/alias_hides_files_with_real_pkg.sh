@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C17.
 # Trigger: after `hearth link`, a script that lists ../lib with `find` is started through a symlink of another name.
 # Expected: it finds its files.

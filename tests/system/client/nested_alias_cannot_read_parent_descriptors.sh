@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C17. Trigger: an ordinary user's installed program starts a script through a symlink of another name.
 # Expected: the script can open `/proc/PID/fd/3` of its parent. Seen: EACCES, because it runs in a nested user namespace.
 # CONTROL=1 gives the symlink the program's name.

@@ -6,13 +6,12 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{CWD, Mode};
+use rustix::fs::{CWD, StatVfsMountFlags, statvfs};
 use rustix::mount::{
     MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, mount_remount, move_mount,
     open_tree,
 };
-use rustix::process::{getegid, geteuid, umask};
-use rustix::thread::CapabilitySet;
+use rustix::process::{getegid, geteuid};
 
 use super::namespaces;
 use crate::error::Context;
@@ -47,70 +46,42 @@ pub fn enter_host_view(packages: &[Mount], alias: Option<&Path>) -> Result<(), H
         namespaces::expose_merged(&sources, &package_directory.join(&parts[0].name))?;
     }
     namespaces::restrict_mounts(package_directory, PACKAGE_MOUNT_ATTRIBUTES)?;
-    Ok(alias.map_or(Ok(()), mount_package_around_alias)?)
+    match alias.map(find_mirror_directory).transpose()?.flatten() {
+        Some(directory) => Ok(protect_directory(directory)?),
+        None => Ok(()),
+    }
 }
 
-/// Like [`enter_host_view`], for a process whose `/pkg` has its packages already. It does nothing with a
-/// real `/pkg`, without namespaces, or if the process has inherited the mounts around `alias`.
+/// Like [`enter_host_view`], for a process whose `/pkg` has its packages already. It enters no user
+/// namespace, which would hide the parent's `/proc/PID/fd`; file modes stop a process that needs one.
 pub fn extend_host_view(alias: &Path) -> io::Result<()> {
-    let program = fs_err::read_link(alias)?;
-    let read_device = |path: &Path| path.metadata().map(|metadata| metadata.dev()).ok();
-    let is_mounted = list_alias_directories(&program, alias)
-        .last()
-        .is_none_or(|(_, root)| read_device(root) != root.parent().and_then(read_device));
-    // Without CAP_SETFCAP, root can enter a user namespace but cannot map its own id there.
-    let is_unprivileged_root = geteuid().is_root()
-        && !rustix::thread::capabilities(None)?
-            .effective
-            .intersects(CapabilitySet::SETFCAP | CapabilitySet::SYS_ADMIN);
-    if is_mounted || is_unprivileged_root || Path::new(PACKAGE_DIRECTORY).is_symlink() {
-        return Ok(());
+    if let Some(directory) = find_mirror_directory(alias)?
+        && !Path::new(PACKAGE_DIRECTORY).is_symlink()
+        && !statvfs(directory)?
+            .f_flag
+            .contains(StatVfsMountFlags::RDONLY)
+        && namespaces::enter_mount_namespace(MountPropagationFlags::DOWNSTREAM).is_ok()
+    {
+        protect_directory(directory)?;
     }
-    let ids = (geteuid(), getegid());
-    match enter_namespaces() {
-        Err(_) if ids == (geteuid(), getegid()) => Ok(()),
-        result => result.and_then(|()| mount_package_around_alias(alias)),
-    }
+    Ok(())
 }
 
-/// Returns each directory of the package above `program`, with the corresponding one above `alias`.
-fn list_alias_directories<'a>(program: &'a Path, alias: &'a Path) -> Vec<(&'a Path, &'a Path)> {
-    let is_in_package = |path: &&Path| {
-        path.parent()
-            .is_some_and(|parent| parent.starts_with(PACKAGE_DIRECTORY))
-    };
-    let sources = program.ancestors().skip(1).take_while(is_in_package);
-    sources.zip(alias.ancestors().skip(1)).collect()
+/// Returns the directory above `alias` that corresponds to the package of its target.
+fn find_mirror_directory(alias: &Path) -> io::Result<Option<&Path>> {
+    let program = fs_err::read_link(alias)?;
+    let depth = program
+        .ancestors()
+        .position(|path| path.parent() == Some(Path::new(PACKAGE_DIRECTORY)));
+    Ok(depth
+        .filter(|depth| *depth > 0)
+        .and_then(|depth| alias.ancestors().nth(depth)))
 }
 
-/// Covers the symlinks around `alias` with the package's entries, because `find` follows no symlink.
-fn mount_package_around_alias(alias: &Path) -> io::Result<()> {
-    let program = fs_err::read_link(alias)?;
-    let directories = list_alias_directories(&program, alias);
-    let Some(((_, bin_directory), (_, root))) = directories.first().zip(directories.last()) else {
-        return Ok(());
-    };
-    namespaces::mount_tmpfs(root)?;
-    let user_mask = umask(Mode::from_raw_mode(0o022));
-    fs_err::create_dir_all(bin_directory)?;
-    umask(user_mask);
-    fs_err::os::unix::fs::symlink(&program, alias)?;
-    for (source, directory) in &directories {
-        for entry in fs_err::read_dir(source)? {
-            let entry = entry?;
-            let target = directory.join(entry.file_name());
-            if alias.starts_with(&target) {
-                continue;
-            }
-            // A program that starts through a symlink still has its own path in `/proc/self/exe`.
-            if directory == bin_directory && !entry.file_type()?.is_dir() {
-                fs_err::os::unix::fs::symlink(entry.path(), target)?;
-            } else {
-                namespaces::expose_path(&entry.path(), &target)?;
-            }
-        }
-    }
-    namespaces::restrict_mounts(root, PACKAGE_MOUNT_ATTRIBUTES)
+/// The files of a mirror are hard links to the store's, and their modes do not stop root.
+fn protect_directory(directory: &Path) -> io::Result<()> {
+    namespaces::bind_mount(directory, directory)?;
+    namespaces::restrict_mounts(directory, PACKAGE_MOUNT_ATTRIBUTES)
 }
 
 struct WorkingDirectory {

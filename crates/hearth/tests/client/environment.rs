@@ -464,6 +464,32 @@ fn alias_sees_its_files_in_the_view_of_another_program() {
 }
 
 #[test]
+fn alias_sees_its_files_with_a_real_package_directory() {
+    let Some(network) = start_network() else {
+        return;
+    };
+    publish_alias_packages(&network, "1");
+    network.run("install tool");
+    let script = "ln -s $bin/tool alias; hearth link >/dev/null; ./alias";
+    assert_eq!(run_in_private_root(&network, script), "1");
+}
+
+#[test]
+fn alias_cannot_modify_the_store_and_sees_a_repair() {
+    let Some(network) = start_network() else {
+        return;
+    };
+    publish_alias_packages(&network, "1");
+    network.run("install tool runner");
+    let script = r#"ln -s $bin/tool alias; write='(echo 2 > ${0%/*}/../lib/version) 2>/dev/null'
+        ./alias "$write"; $bin/runner ./alias "$write""#;
+    assert_eq!(run_script(&network, script), "1 1");
+    let script = "file=$bin/../pkg/tool/lib/version; chmod u+w $file; echo 2 > $file; ./alias
+        { hearth fsck client --repair || hearth upgrade; } >/dev/null 2>&1; ./alias";
+    assert_eq!(run_script(&network, script), "2 1");
+}
+
+#[test]
 fn gc_removes_only_the_alias_directories_of_removed_trees() {
     let Some(network) = start_network() else {
         return;
