@@ -125,6 +125,25 @@ pub struct Services {
     pub target_policy: DrawPolicy,
 }
 
+impl Services {
+    /// Refuses `next` if it removes the last mirror or scheduler. Replay does not check this.
+    pub fn check_successor(&self, next: &Self) -> Result<(), String> {
+        if next.mirror_urls.is_empty() && !self.mirror_urls.is_empty() {
+            Err(
+                "`mirror_urls` is empty, so nothing could be installed; keep at least one mirror"
+                    .into(),
+            )
+        } else if next.schedulers.is_empty() && !self.schedulers.is_empty() {
+            Err(
+                "`schedulers` is empty, so nothing could be built; keep at least one scheduler"
+                    .into(),
+            )
+        } else {
+            Ok(())
+        }
+    }
+}
+
 /// The holders of every role at one point in the log.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -42,7 +42,10 @@ pub(crate) fn check_remaining_majority(
     )
 }
 
-fn check_services(services: &Services) -> Result<(), Rejection> {
+fn check_services(current: &Services, services: &Services) -> Result<(), Rejection> {
+    current
+        .check_successor(services)
+        .map_err(Rejection::Invalid)?;
     let policy = &services.target_policy;
     let operator_count = policy.min_operators.max(policy.threshold.unwrap_or(0));
     require(operator_count as usize <= MAX_OPERATOR_COUNT, || {
@@ -73,7 +76,9 @@ impl<S: LogStore> LogMachine<S> {
                 self.check_replica_ids(replicas)?;
                 self.check_growth(replicas)
             }
-            CharterChange::Services(services) => check_services(services),
+            CharterChange::Services(services) => {
+                check_services(&self.get_registry().get_charter().services, services)
+            }
             CharterChange::Publishers { channel, .. } | CharterChange::Domain { channel, .. } => {
                 self.check_channel_change(channel, amendment)?;
                 self.check_amendment_count(channel, &amendment.body.change)

@@ -147,6 +147,37 @@ async fn a_target_policy_needs_no_more_operators_than_a_roster_holds() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_last_mirror_and_the_last_scheduler_stay() {
+    let mut network = Governance::start().await;
+    let mut services = network.charter.services.clone();
+    services.mirror_urls = vec![network.cluster.urls[3].clone()];
+    let change = CharterChange::Services(services.clone());
+    network
+        .amend_charter("curator", &[0], change)
+        .await
+        .unwrap();
+    let without_mirrors = Services {
+        mirror_urls: Vec::new(),
+        ..services.clone()
+    };
+    let without_schedulers = Services {
+        schedulers: Vec::new(),
+        ..services
+    };
+    for (services, expected_cause) in [
+        (without_mirrors, "`mirror_urls` is empty"),
+        (without_schedulers, "`schedulers` is empty"),
+    ] {
+        let change = CharterChange::Services(services);
+        assert_refused(
+            network.amend_charter("curator", &[0], change).await,
+            expected_cause,
+        );
+    }
+    network.cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_mirror_is_listed_twice() {
     let mut network = Governance::start().await;
     let mut services = network.charter.services.clone();

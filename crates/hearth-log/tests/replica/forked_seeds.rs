@@ -158,3 +158,18 @@ fn the_monitor_refuses_an_altered_seed_and_a_seed_of_another_history() {
         assert!(!is_valid(altered), "byte {offset}");
     }
 }
+
+#[test]
+fn the_monitor_names_a_later_version_of_the_rules() {
+    let genesis = create_network().genesis;
+    let entries = [
+        Entry::Genesis(Box::new(genesis.clone())),
+        Entry::Rules(LATEST_RULES_VERSION + 1),
+    ];
+    let mut auditor = Auditor::new(&genesis, MemoryLogStore::default()).unwrap();
+    let result = auditor.replay_leaves(&entries.map(|entry| encode(&entry)));
+    assert!(matches!(
+        result,
+        Err(AuditError::UnknownRules { index: 1, .. })
+    ));
+}

@@ -110,6 +110,14 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             let network = context.block_on(NetworkState::fetch(&network, context))?;
             let change = find_charter_change(&network.charter, &edited)
                 .with_exit_status(ExitStatus::InvalidInput)?;
+            if let CharterChange::Services(services) = &change {
+                network
+                    .charter
+                    .services
+                    .check_successor(services)
+                    .map_err(anyhow::Error::msg)
+                    .with_exit_status(ExitStatus::InvalidInput)?;
+            }
             propose_change(&network, change, &output, context)
         }
         Command::ProposeDomain {

@@ -3,6 +3,7 @@
 mod devnet;
 mod domains;
 mod logging;
+mod proposals;
 mod roster_file;
 mod rotation;
 mod workspace;

@@ -140,6 +140,7 @@ fn convert_audit_error(error: AuditError) -> anyhow::Error {
             ExitStatus::InconsistentLog,
             "the replicas lost or rewrote history; report this message to the network's curators",
         ),
+        AuditError::UnknownRules { .. } => (ExitStatus::Failure, "upgrade `hearth`"),
         AuditError::MissingLeaf(_) => (ExitStatus::Unavailable, "retry later"),
         AuditError::Store(_) => (
             ExitStatus::Failure,
