@@ -323,40 +323,6 @@ impl JobTable {
         Some(())
     }
 
-    /// Builders of 4ae497b report a wait for resources as fetching. So a run on the machine `key` that is
-    /// overdue before its build starts preempts a suspended run with which it has a resource in common.
-    pub(super) fn preempt_suspended_holder(
-        &mut self,
-        now: Millis,
-        key: KeyIndex,
-        fleet: &mut Fleet,
-    ) -> Option<()> {
-        let machine = fleet.get_machine(key)?;
-        let is_building = |each: &Occupant| each.times.build_started_at.is_some();
-        let waiters = machine
-            .occupants
-            .iter()
-            .filter(|each| {
-                each.tenure.is_overdue && !each.tenure.is_suspended && !is_building(each)
-            })
-            .filter_map(|each| self.get_resources(each.job));
-        let waiters = Vec::from_iter(waiters.take(MAX_SCANNED_WAITER_COUNT));
-        let holder = machine.occupants.iter().find(|each| {
-            each.tenure.is_suspended
-                && is_building(each)
-                && now >= each.tenure.protected_until
-                && self.get_resources(each.job).is_some_and(|held| {
-                    waiters
-                        .iter()
-                        .any(|needs| has_common_resource(*needs, held))
-                })
-        })?;
-        let operator = machine.operator;
-        self.reselect_job(holder.job)?
-            .preempt_run(now, operator, fleet);
-        Some(())
-    }
-
     fn get_resources(&self, id: JobId) -> Option<Resources> {
         Some(self.get_job(&id)?.requirements.as_ref()?.resources)
     }

@@ -135,7 +135,6 @@ impl Reconciler<'_> {
         match report {
             Report::Machine(key, machine) if get_version(key) < Some(machine.version) => {
                 self.reconcile_machine(now, registry, (node, key), &machine);
-                self.jobs.preempt_suspended_holder(now, key, self.fleet);
             }
             Report::Offline(key, version)
                 if get_version(key).is_some_and(|last| last <= version) =>

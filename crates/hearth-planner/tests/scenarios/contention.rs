@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use hearth_api::scheduler::RunPhase;
 use hearth_core::{Job, Package, SyntheticJob};
 use hearth_state::PackageStatus::{Installable, NeedsLocalBuild};
 
@@ -212,13 +211,12 @@ fn create_package_version(name: &str, version: u32, cpu_count: u32) -> Package {
 }
 
 #[test]
-fn a_superseded_hung_build_yields_its_resources_on_a_builder_that_reports_no_wait() {
+fn a_superseded_hung_build_yields_its_resources_to_the_next_version() {
     let mut network = Network::new(3, |_, task| match task.build.recipe.version.as_str() {
         "1" => Script::with_ending(Ending::Hang),
         _ => Script::QUICK,
     });
     network.has_contention = true;
-    network.resource_wait_phase = RunPhase::Fetching;
     network
         .builders
         .iter_mut()
