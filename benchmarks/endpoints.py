@@ -47,7 +47,7 @@ def time_gets(role: str, url: str, paths: list[str]) -> None:
 def time_log(closure: list[dict[str, Any]]) -> None:
     url = find_node("log")["url"]
     size = json.loads(send_request("GET", f"{url}/v1/status").output)["log_size"]
-    paths = ["/health", "/metrics", "/checkpoint", "/v1/status", "/v1/state", "/v1/amendments", "/v1/members"]
+    paths = ["/health", "/metrics", "/checkpoint", "/v1/status", "/v1/state", "/v1/known-amendments", "/v1/members"]
     paths += ["/v1/entries?start=0", f"/v1/entries?start={size // 2}", "/tile/0/000"]
     time_gets("log", url, [*paths, "/tile/entries/000", f"/v1/actions/{closure[-1]['action']}"])
     actions = encode_ids([package["action"] for package in closure[:MAX_QUERY_LENGTH]])

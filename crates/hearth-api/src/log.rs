@@ -22,8 +22,6 @@ pub const ENTRIES_PATH: &str = "/v1/entries";
 pub const CHECKPOINT_PATH: &str = "/checkpoint";
 /// `GET`: a linearizable [`LogState`].
 pub const STATE_PATH: &str = "/v1/state";
-/// `GET`: [`LogState::amendments`] alone, since the rosters grow with the number of operators.
-pub const AMENDMENTS_PATH: &str = "/v1/amendments";
 /// `GET`: the `Vec<MultiSigned<Amendment>>` that a replica, a scheduler or a mirror knows, also while
 /// the log is down. A replica's last one may be uncommitted. `POST` offers a replica such a chain.
 pub const KNOWN_AMENDMENTS_PATH: &str = "/v1/known-amendments";

@@ -11,11 +11,11 @@ use axum::{Extension, Json, Router};
 use bytes::Bytes;
 use hearth_api::heartbeat::{HEARTBEATS_PATH, Heartbeat};
 use hearth_api::log::{
-    ACTIONS_PATH, AMENDMENTS_PATH, APPEND_PATH, BUILD_COUNTS_PATH, CHECKPOINT_PATH,
-    CheckpointQuery, ENTRIES_PATH, EntriesQuery, EntryPage, HAS_OBJECTS_PATH,
-    MAX_BUILD_COUNT_QUERY_LENGTH, MAX_PAGE_BYTES, MAX_RECORD_QUERY_LENGTH,
-    MAX_SUBTREE_QUERY_LENGTH, MAX_WAIT_MS, RECORDS_PATH, REVOKED_KEYS_PATH, ReadQuery,
-    ReplicaStatus, STATE_PATH, STATUS_PATH, SUBTREE_DEPTH, SUBTREES_PATH,
+    ACTIONS_PATH, APPEND_PATH, BUILD_COUNTS_PATH, CHECKPOINT_PATH, CheckpointQuery, ENTRIES_PATH,
+    EntriesQuery, EntryPage, HAS_OBJECTS_PATH, MAX_BUILD_COUNT_QUERY_LENGTH, MAX_PAGE_BYTES,
+    MAX_RECORD_QUERY_LENGTH, MAX_SUBTREE_QUERY_LENGTH, MAX_WAIT_MS, RECORDS_PATH,
+    REVOKED_KEYS_PATH, ReadQuery, ReplicaStatus, STATE_PATH, STATUS_PATH, SUBTREE_DEPTH,
+    SUBTREES_PATH,
 };
 use hearth_core::{ActionId, KeyIndex, Object, ObjectId, Signed, TrieLink};
 use hearth_io::wire::encode;
@@ -60,7 +60,6 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
             limit_unsent_bytes(get(get_tile)).layer(compression),
         )
         .route(STATE_PATH, limit_unsent_bytes(get(get_state)))
-        .route(AMENDMENTS_PATH, limit_unsent_bytes(get(get_amendments)))
         .route(REVOKED_KEYS_PATH, post(list_revoked_keys))
         .route(RECORDS_PATH, limit_unsent_bytes(post(list_records)))
         .route(
@@ -215,14 +214,6 @@ async fn get_state(State(node): NodeState) -> Result<Response, NodeError> {
     node.wait_for_barrier().await?;
     let read_state = |node: &Node| Ok(node.machine.read().to_log_state());
     Ok(Borsh(node.run_query(read_state).await?).into_response())
-}
-
-async fn get_amendments(State(node): NodeState) -> Result<Response, NodeError> {
-    node.check_recovered()?;
-    node.wait_for_barrier().await?;
-    let read_amendments =
-        |node: &Node| Ok(node.machine.read().get_registry().get_amendments().to_vec());
-    Ok(Borsh(node.run_query(read_amendments).await?).into_response())
 }
 
 pub(super) async fn list_revoked_keys(
