@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C17.
 # Trigger: a script that opens ../tool-*.jar is started through a symlink of another name, before and after an upgrade that renames that file.
 # Expected: it sees only the files of its version.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: A3 (`changed`: "the policy now refuses the package, or resolves it to another closure"), V10, B11.
 # Trigger: a package is installed under a waiver, and the user then deletes the waiver from the policy file.
 # Expected: `audit` exits 3, because the policy no longer permits the installed bytes, which depend on one operator.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: A5 (`challenge` exits 3 unless `out` is accepted), V10 (a waiver never shows as accepted).
 # Trigger: a policy with a waiver, and `challenge` of a disputed package whose local build equals the waived variant.
 # Expected: exit 3, because `out` is not accepted.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: V9 (an empty policy is an error), B1.
 # Trigger: a strict policy file is truncated inside its leading comment.
 # Expected: exit 2, as for an empty file ("A truncated file must not stand for the default policy").

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C17 (a launcher works from a shell).
 # Trigger: an unrelated top-level mount has lost its server, as an sshfs at /mnt does.
 # Expected: installed programs start, as the host's do.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C6 (`gc` deletes what only old generations need).
 # Trigger: each of five versions of a program is started through a symlink of another name. Then `gc --keep 0` runs.
 # Expected: at most one alias directory stays. Seen: one for each version, with a symlink for each program and package.

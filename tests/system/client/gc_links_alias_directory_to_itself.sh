@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C6, C17. Trigger: a script that starts through a symlink of another name records its path. An upgrade and `gc`
 # follow. Then the channel returns to the first version, and `upgrade` and `gc` run again.
 # Expected: the recorded path starts the installed program. Seen: for about half of the names it fails with ELOOP.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C17 (a launcher works from a shell).
 # Trigger: the user cannot search an ancestor of the working directory, as after `sudo -u NAME` in another user's home.
 # Expected: the program starts, as the host's programs do.

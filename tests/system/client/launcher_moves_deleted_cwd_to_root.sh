@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C17 (a launcher works from a shell), C12, and docs/developers.md#running-programs.
 # Trigger: the shell's working directory has been deleted, as after `rm -rf build; mkdir build` in another terminal.
 #   The user starts an installed program that deletes a relative path.

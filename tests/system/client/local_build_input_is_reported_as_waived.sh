@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: A7.
 # Trigger: under a waiver, this machine builds `program` and its build-only dependency `generator`, which does not reproduce.
 # Expected: `export program` calls that input `built_locally`, since the build used no operator's variant.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C17. Trigger: an installed program drops root's capabilities and starts a script through a symlink of another name.
 # Expected: the script starts, because `/pkg` has its packages already.
 # Seen: the launcher enters a user namespace, cannot write `uid_map` and fails. CONTROL=1 gives the symlink the program's name.

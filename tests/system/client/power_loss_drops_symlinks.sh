@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C4 (a power loss leaves the old or the new generation), B1 (a tree in the store matches its hash).
 # Trigger: the home is on ext4 without a journal. The machine loses power just after an install has exited 0, and runs e2fsck.
 # Expected: the profile has the earlier package, and the store's trees are complete.

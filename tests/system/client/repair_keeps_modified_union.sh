@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C11 (`fsck client --repair` removes a modified output, and `upgrade` refetches it).
 # Trigger: a program of a package with two installed outputs is modified, and the user deletes that output's tree by hand.
 # Expected: after `fsck client --repair` and `upgrade`, the original program runs, as with 4ae497b.

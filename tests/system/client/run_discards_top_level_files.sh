@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C17, and docs/developers.md#running-programs ("its program sees the host's files ... It is not a sandbox").
 # Trigger: an installed program creates a new top-level directory, as `make DESTDIR=/output install` does in a container.
 # Expected: the files are on the host afterwards, or the program gets an error.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 # Promises B10 (no trust in the fetch source) and B5 (what cannot be verified is retried elsewhere or refused).
 # Trigger: `search` with one extra source, a proxy that answers a search of `stable` with the listing of `staging`.
 # The log and all mirrors are reachable.

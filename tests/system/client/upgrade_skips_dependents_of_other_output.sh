@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C5 (`upgrade` moves what it can), C16.
 # Trigger: the profile has lib:doc, which does not reproduce, and `application`, which needs only the accepted `out` of lib.
 #   `upgrade` runs without consent to local builds, as it does from a timer.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C1 (`--json` prints errors as JSON too).
 # Trigger: an invalid package name.
 # Expected: a JSON error on stdout.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 # Promise: C1 (exit 0 means success), O3, docs/log.md#admission (a delegation needs a new builder key).
 # Trigger: plain use. An operator delegates a builder key, revokes it, and delegates it again to undo the revocation.
 # Expected: the command is refused, as the log's admission rule says: "key ... is revoked".

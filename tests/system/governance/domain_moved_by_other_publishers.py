@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promises: O13, O4, V13.
 Trigger: `staging` is handed to another publisher. `stable` then rotates its key and publishes in its own trust domain. The
 publisher of `staging`, who never had a key of `stable`, signs an amendment that gives `staging` the public key of `stable`.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promises: O13, O2.
 Trigger: the curators amend `target_policy.max_forgery_risk` to 1e-30, or to 2^-30.
 Expected: the signed proposal is logged with that value.

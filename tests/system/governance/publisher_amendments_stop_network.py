@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promises: O13, V13, L14 (docs/threat-model.md: a publisher "cannot affect another trust domain").
 Trigger: the only publisher of a side channel gives it 680 keys, and appends 520 valid amendments that change nothing, each with
 680 signatures. No quota applies to amendments, and every command downloads all of them in one response of at most 32 MiB.

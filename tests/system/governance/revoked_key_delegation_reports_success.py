@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promises: O3, C1.
 Trigger: `operator revoke KEY`, and then `operator delegate KEY`, or `operator add-builder` in the key's directory.
 Expected: both are refused, as the log refuses a revoked key, or `add-builder` generates another key.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promises: O3, V9, V17.
 Trigger: the curators rotate an operator's root key. The operator runs `operator delegate` for its builder key with the new
 root key, and subscribes. A client pins the new root key, as docs/operators.md says.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promises: V7, S8, U9.
 Trigger: on a network of six operators, the curators raise `target_policy.min_operators` from 3 to 5. Packages with two
 possible outputs are published, which agree under the `serial` profile.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promises: O1, B4, and CHANGELOG.md (one amendment no longer stops the network).
 Trigger: one amendment gives two of three replicas the `cosigner_key` of newly generated key files, and keeps their `id`
 and `key`. With FIELD=vrf_key it changes that field.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 # Promise U10: a release "is stale after `--lifetime-days`".
 # Trigger: plain use. The same packages are published again with `--lifetime-days 55`, after the default of 30.
 # Expected: 40 days later, the release is not stale.

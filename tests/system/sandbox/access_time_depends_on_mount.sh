@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X4 (file times are pinned), U6.
 # Trigger: a build sets a file's access and modification times to different values, as `unzip` does, reads the file, and stores it in a
 # pax archive. One machine's data directory is mounted `relatime`, and the other's `noatime`.

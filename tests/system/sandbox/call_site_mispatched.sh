@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X4, B9 (docs/sealing.md: "A sealed build computes what it would on an ordinary Linux machine").
 # Trigger: a static program has an inline system call whose last instruction before `syscall` is `mov r8d, 1`. rustc emits that for rustix's
 # renameat2(RENAME_NOREPLACE). The supervisor takes the bytes 41 b8 01 00 00 00 for

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: B9 (the upstream build process runs unchanged; POSIX makes `read` and `lseek` on a regular file atomic).
 # Trigger: one thread reads a file of 1,024 zero bytes while another moves the same descriptor to offset 512.
 # Expected: no read returns more than 512 bytes. Seen: some return the second block twice.

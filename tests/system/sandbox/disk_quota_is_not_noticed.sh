@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X7 (a run that is hit by a full disk is void).
 # Trigger: a build exceeds a quota of 40 MB on a large file system, with `write` or through a mapping, and the script continues.
 # Expected: the run is void. Got: an output after the write through a mapping. CONTROL=1 sets no quota. The script needs loop devices.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X4 ("A sealed build computes what it would on an ordinary Linux machine"; docs/sealing.md now states this exception).
 # Regression: 4ae497b passes.
 # Trigger: a build sets a file's two times and reads them back without reading the file, as test suites of utime do.

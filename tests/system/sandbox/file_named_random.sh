@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X4, B9 (docs/sealing.md: "A sealed build computes what it would on an ordinary Linux machine").
 # Trigger: `cp -f` replaces a read-only file whose name is `random`, as the C++ header's is. Copies of sources are read-only.
 # Expected: the accepted output has the new content. Got: the open's EACCES becomes a random stream, cp writes to that socket and

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: B9. Trigger: a coroutine whose stack is a local array of `main` (8 KiB) installs a seccomp filter of 1,200 instructions.
 # Expected: the other local variables keep their values. Seen: the supervisor's copy of the filter overwrites them.
 # CONTROL=1 installs 12 instructions.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X4, B9 (docs/sealing.md: "A sealed build computes what it would on an ordinary Linux machine").
 # Trigger: a program that is not position independent has a static array of 2.1 GB, which covers address 0x78000000, and reads the
 # monotonic clock. The stub ignores the failure of its `mmap`, and stores its variables in the array.

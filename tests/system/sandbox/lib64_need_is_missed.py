@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 # Promise X10: "A build fails if its output needs an input that is not installed with it".
 # Trigger: plain use. A program links, without a run path, to a library that a build-only dependency has in `lib64`.
 # Expected: the build fails, and names the library.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X10 ("A build fails if its output needs an input that is not installed with it").
 # Trigger: a build-only dependency has bin -> usr/bin, and an output script has the interpreter /pkg/tool/bin/interpreter, which is
 # the path that PATH gives.

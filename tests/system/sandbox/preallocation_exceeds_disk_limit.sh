@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X7 (a run over its disk limit is not signed).
 # Trigger: with `disk_bytes` of 20 MB, a build preallocates 100 MB for an empty output file with ioctl(FS_IOC_RESVSP64), as programs
 # written for XFS do. Expected: the call fails, as `fallocate` does, or the run is void. Got: the build succeeds and holds the 100 MB.

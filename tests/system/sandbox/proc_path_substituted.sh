@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X4, B9 (docs/sealing.md: "A sealed build computes what it would on an ordinary Linux machine").
 # Trigger: a build reads its own file `limits` (or `uuid`, `mounts`, `cgroup`) through /proc/self/cwd, the working directory that Bazel
 # gives to compilers. Expected: the file's content. Got: the supervisor's substitute for /proc/self/limits, which is empty, and the

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X4 (random sources are pinned, and work). Regression: 4ae497b passes.
 # Trigger: a build opens urandom through a descriptor of /dev, as /dev/fd/N/urandom.
 # Expected: 8 bytes. Got: EACCES. CONTROL=1 uses /proc/self/fd/N/urandom.

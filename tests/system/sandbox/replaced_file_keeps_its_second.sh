@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X5 (docs/sealing.md: an edit under `make -j` advances the time by "1 s if other content keeps the size"). Regression: 4ae497b passes.
 # Trigger: a job of `make -j2` copies an old file with `cp -p`, dates it with `touch -m` and moves it over a file of equal size.
 # Expected: the second changes, so that Python and rsync see the edit. Got: equal size and second. CONTROL=1 omits -m.

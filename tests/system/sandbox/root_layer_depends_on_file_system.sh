@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X9, U6 (docs/sandbox.md: a script on a real copy "is slower, and gives the same layer").
 # Trigger: a second root layer stores `ls -l` of a directory that it has changed. The link count is 1 through overlayfs, and 4 on the real
 # copy that a data directory without user attributes or on overlayfs (a container) gets.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X12, B9 (docs/recipes.md: /pkg/<name> holds "each dependency").
 # Trigger: a recipe with a root layer depends on a second output of its root, `root:dev`.
 # Expected: /pkg/root/include/feature.h exists, or the recipe is refused. Got: the declared dependency is absent, and the build

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X10 ("A build fails if its output needs an input that is not installed with it").
 # Trigger: an output has a symlink to `$(cc -print-file-name=libfoo.so)`. The compiler answers /pkg/.search/lib/libfoo.so, which exists
 # only during the build and leads to a build-only input.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X4 (directory order is pinned). Regression: 4ae497b passes.
 # Trigger: a program lists a directory of 3,000 files and writes out-NAME beside each. Meanwhile the directory is listed a second
 # time, as a parallel job's glob would. That replaces the first reader's listing, so it gets every file that it has written.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X4 (docs/sealing.md: "A sealed build computes what it would on an ordinary Linux machine").
 # Trigger: a program moves a directory's 20 files elsewhere, and returns to its position with telldir and seekdir after each. The sealed
 # position is an index into a new listing, which has shifted.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X6, X4 (docs/sealing.md: "A sealed build computes what it would on an ordinary Linux machine").
 # Trigger: a program has a SIGSEGV handler, as a garbage collector does, and runs `cpuid` or `rdtsc` while it blocks all signals. Under
 # `serial` the instruction faults, and the kernel resets the handler of a blocked SIGSEGV before the supervisor discards the signal.

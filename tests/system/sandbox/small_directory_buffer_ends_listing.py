@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 # Promises X4 and U6 (sealing pins the order of a directory, not its content).
 # Trigger: plain use. A program lists a directory with `getdents64`, and doubles its small buffer on EINVAL, as getdents(2) specifies.
 # Expected: 5 entries.

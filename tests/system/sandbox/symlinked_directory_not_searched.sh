@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X12 (search paths list each declared dependency first).
 # Trigger: a dependency's `bin` is a relative symlink to its own `usr/bin`. The same holds for `lib -> lib64`.
 # Expected: the build runs the dependency's `tool`. Got: PATH omits the dependency, and the build succeeds with the root's `tool`.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # X10 (docs/recipes.md: "The root is exempt"). Regression: 4ae497b passes.
 # Trigger: a build-only tool ships its own copy of a library of the root in lib64, as a prebuilt compiler or SDK does. No search path
 # or run path has that directory, and the output uses the root's library.
