@@ -171,6 +171,8 @@ impl ReplicaSet {
         let mut busy_indexes = BTreeSet::new();
         let mut next_index = first_index % ids.len();
         let mut next_time = Instant::now();
+        // When the latest attempt counts as stalled.
+        let mut hedge_time = next_time;
         // A hint does not move `next_index`, and is not followed by another, so a minority that
         // still names its old leader cannot keep the call from the majority.
         let mut hinted_index = None;
@@ -218,7 +220,8 @@ impl ReplicaSet {
                 if !is_hinted {
                     next_index = index + 1;
                 }
-                next_time = Instant::now() + wait + HEDGE_DELAY;
+                hedge_time = Instant::now() + wait + HEDGE_DELAY;
+                next_time = hedge_time;
                 continue;
             }
             let (index, is_hinted, forwarded_to, (leader_id, result)) = tokio::select! {
@@ -226,6 +229,8 @@ impl ReplicaSet {
                 () = sleep_until(next_time), if selected.is_some() => {
                     if downloads.lock().check_postponement(latest_index) {
                         next_time = Instant::now() + HEDGE_DELAY;
+                    } else if !busy_indexes.is_empty() && Instant::now() >= hedge_time {
+                        http.report_stall();
                     }
                     continue;
                 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use hearth_api::{LogClient, format_trust_file, read_trust_file};
 use hearth_core::{Charter, KeyIndex};
 use hearth_evidence::{FetchError, GraphFetcher, Preview, Recency};
-use hearth_io::{ClientOptions, HttpClient, SourceLocation, build_client};
+use hearth_io::{HttpClient, SourceLocation, build_client};
 use hearth_transfer::run_blocking;
 use hearth_verify::{Detail, Freshness, Policy, Query, VerifiedGraph, Verifier};
 use rand::seq::SliceRandom;
@@ -81,7 +81,7 @@ impl Client {
         settings: Settings,
     ) -> Result<Self, ClientError> {
         let policy = load_policy(&settings.policy, &directories.config)?;
-        let http = build_client(&ClientOptions::default())
+        let http = build_client(&settings.create_http_options())
             .map_err(|error| ClientError::HttpClient(format!("{error:#}")))?;
         Ok(Self {
             directories: directories.clone(),

@@ -18,8 +18,10 @@ use crate::{Client, ClientError, Manifest, Reporter, Store};
 /// How long an install waits for an output that no source holds and a mirror is restoring. It covers
 /// the rebuild of a typical package.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long an install waits if every source stalls.
+/// How long an install waits if every source stalls, unless the user has set a network timeout.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(8);
+/// If half of a load balancer's servers lack a blob, all attempts miss once in a million.
+const MISSING_RETRY_COUNT: usize = 20;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// From this size on, the disk writes while the download runs.
 const MIN_WRITEBACK_BYTES: u64 = 64 << 20;
@@ -46,11 +48,20 @@ pub(crate) struct Downloader<'a> {
 }
 
 impl Client {
+    fn create_fetch_options(&self) -> FetchOptions {
+        let timeout = self.http.get_network_timeout().unwrap_or(REFUSAL_TIMEOUT);
+        FetchOptions {
+            retry_window: timeout,
+            refusal_timeout: timeout,
+            missing_retry_count: MISSING_RETRY_COUNT,
+            ..FetchOptions::default()
+        }
+    }
+
     pub(crate) fn create_fetcher(&self, sources: Vec<Source>) -> Fetcher {
         let options = FetchOptions {
             pending_window: RESTORE_TIMEOUT,
-            refusal_timeout: REFUSAL_TIMEOUT,
-            ..FetchOptions::default()
+            ..self.create_fetch_options()
         };
         Fetcher::with_options(self.http.clone(), sources, options)
     }
@@ -118,10 +129,7 @@ impl<'a> Downloader<'a> {
 
     /// Makes later downloads fail instead of waiting for a mirror to restore an output.
     pub(crate) fn disable_waiting(&mut self) {
-        let options = FetchOptions {
-            refusal_timeout: REFUSAL_TIMEOUT,
-            ..FetchOptions::default()
-        };
+        let options = self.client.create_fetch_options();
         self.fetcher = Fetcher::with_options(self.client.http.clone(), Vec::new(), options);
     }
 
@@ -230,7 +238,7 @@ impl<'a> Downloader<'a> {
         let create_job = |blob: &BlobRef| {
             (
                 *blob,
-                Destination::PathToSync(self.writer.get_staging_path(blob.id)),
+                Destination::Resumable(self.writer.get_staging_path(blob.id)),
             )
         };
         let jobs = blobs.iter().map(create_job).collect();

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use hearth_core::ChannelName;
-use hearth_io::{Diagnostic, SourceLocation, TomlFile, load_toml};
+use hearth_io::{ClientOptions, Diagnostic, NetworkTimeout, SourceLocation, TomlFile, load_toml};
 use hearth_verify::Policy;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,9 @@ pub struct Settings {
     /// How to find peers, which are asked before the mirrors.
     #[serde(default)]
     pub peers: BTreeSet<Discovery>,
+    /// How long a download may make no progress.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub network_timeout: Option<NetworkTimeout>,
 }
 
 /// The only version of the file that this program reads.
@@ -70,6 +73,14 @@ impl Settings {
             sources: Vec::new(),
             use_mirrors: true,
             peers: BTreeSet::new(),
+            network_timeout: None,
+        }
+    }
+
+    pub fn create_http_options(&self) -> ClientOptions {
+        ClientOptions {
+            network_timeout: self.network_timeout,
+            ..ClientOptions::default()
         }
     }
 

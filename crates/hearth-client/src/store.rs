@@ -21,6 +21,7 @@ use hearth_io::fs::{
     sync_file_system,
 };
 use hearth_io::remove_tree;
+use hearth_transfer::find_resumable_name;
 use rayon::prelude::*;
 
 use crate::flush::{is_syncfs_short, sync_trees};
@@ -158,7 +159,8 @@ impl StoreWriter {
     }
 
     /// Returns the trees among `ids` that an interrupted install left complete in `staging/`, and
-    /// deletes everything else there. `own_ids` are the trees that this process has written.
+    /// deletes everything else there but their partial downloads.
+    ///  `own_ids` are the trees that this process has written.
     pub(crate) fn recover_staged(
         &self,
         ids: &HashSet<BlobId>,
@@ -170,12 +172,11 @@ impl StoreWriter {
             return Ok(HashSet::new());
         }
         let select_entry = |entry: &fs_err::DirEntry| {
-            let id = entry
-                .file_name()
-                .to_str()
-                .and_then(|name| name.parse::<BlobId>().ok());
+            let name = entry.file_name().to_string_lossy().into_owned();
+            let resumable_name = find_resumable_name(&name);
+            let id = resumable_name.unwrap_or(&name).parse::<BlobId>().ok();
             match id.filter(|id| ids.contains(id) || own_ids.contains(id)) {
-                Some(id) => Some(Ok(id)),
+                Some(id) => resumable_name.is_none().then_some(Ok(id)),
                 None => remove_tree(&entry.path()).err().map(Err),
             }
         };

@@ -4,21 +4,23 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use hearth_api::Backoff;
 use hearth_api::log::{CONFIRM_PATH, MAX_BODY_BYTES};
 use hearth_api::relay::{RELAY_DELAY, fetch_relayed_response};
 use hearth_core::{Charter, NetworkId, Platform, Signed};
-use hearth_io::HttpClient;
 use hearth_io::wire::{encode, fetch_bytes};
+use hearth_io::{HttpClient, RetryPolicy};
 use hearth_verify::{Confirmation, ConfirmationRequest, Confirmations, VerifiedGraph};
 use reqwest::StatusCode;
 use tokio::time::{Instant, timeout_at};
 
 /// How long the other replicas may take once a majority has answered, in case a faulty one is in it.
 const MINORITY_TIMEOUT: Duration = Duration::from_millis(250);
-/// The delays between requests to a replica that waits for a leader.
-const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
+/// For a replica that waits for a leader or sheds load. The caller has the timeout.
+const RETRY_POLICY: RetryPolicy = RetryPolicy {
+    first_delay: Duration::from_millis(50),
+    max_delay: Duration::from_millis(400),
+    timeout: Duration::MAX,
+};
 
 /// Whether the log confirms within `timeout` that `graph` lacks no yank, roster or charter.
 pub async fn confirm_yanks(
@@ -70,6 +72,7 @@ pub(crate) async fn fetch_confirmations(
     // Only the followers of the replica at `index` pass the request on.
     let ask_followers = |index: usize, relay_indexes: Vec<usize>| async move {
         tokio::time::sleep(RELAY_DELAY).await;
+        http.report_stall();
         for relay_index in relay_indexes {
             let url = &charter.replicas[relay_index].url;
             let leader = &charter.replicas[index];
@@ -122,18 +125,47 @@ async fn fetch_confirmation(
     url: &str,
     body: &[u8],
 ) -> Option<Signed<Confirmation>> {
-    let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
-    loop {
+    let mut retry = RETRY_POLICY.start();
+    let error = loop {
         let request = http.post([url, CONFIRM_PATH].concat()).body(body.to_vec());
         match fetch_bytes(request, MAX_BODY_BYTES).await {
             Ok(response) => return borsh::from_slice(&response).ok(),
-            Err(error) if error.get_status() == Some(StatusCode::SERVICE_UNAVAILABLE) => {
-                backoff.wait().await;
+            // A replica that is down, also behind a proxy, must not delay an install.
+            Err(error)
+                if !matches!(
+                    error.get_status(),
+                    Some(StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS)
+                ) =>
+            {
+                break error;
             }
             Err(error) => {
-                tracing::info!(url, %error, "no confirmation from this replica");
-                return None;
+                if let Err(error) = retry.wait(error).await {
+                    break error;
+                }
             }
         }
+    };
+    tracing::info!(url, %error, "no confirmation from this replica");
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn replica_is_asked_again_while_it_sheds_load_or_has_no_leader() {
+        let statuses = Arc::new(parking_lot::Mutex::new(vec![200, 502, 503, 429]));
+        let remaining = statuses.clone();
+        let respond = async move || StatusCode::from_u16(remaining.lock().pop().unwrap()).unwrap();
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(async { axum::serve(listener, axum::Router::new().fallback(respond)).await });
+        let http = hearth_io::build_client(&Default::default()).unwrap();
+        assert!(fetch_confirmation(&http, &url, &[]).await.is_none());
+        assert_eq!(*statuses.lock(), [200]);
     }
 }

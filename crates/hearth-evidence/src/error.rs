@@ -1,10 +1,11 @@
 //! Errors of reading, writing and fetching evidence.
 
 use std::fmt::Write;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{ChannelName, CharterError, DecodeError, PackageName};
-use hearth_io::{RequestError, SourceLocation};
+use hearth_io::{RequestError, Retryable, SourceLocation};
 use hearth_verify::{CosignedTime, EvidenceError, ForkProof, MAX_BUNDLE_BYTES};
 use reqwest::StatusCode;
 
@@ -51,6 +52,23 @@ impl ReadError {
 
     pub(crate) fn corrupt(cause: impl ToString) -> Self {
         Self::Corrupt(cause.to_string())
+    }
+}
+
+impl Retryable for ReadError {
+    fn is_transient(&self) -> bool {
+        match self {
+            Self::Request(error) => error.is_transient(),
+            Self::TimedOut => true,
+            _ => false,
+        }
+    }
+
+    fn get_retry_after(&self) -> Option<Duration> {
+        match self {
+            Self::Request(error) => error.get_retry_after(),
+            _ => None,
+        }
     }
 }
 
@@ -115,14 +133,21 @@ pub enum FetchError {
 }
 
 fn format_failures(failures: &[(SourceLocation, String)]) -> String {
-    failures
-        .iter()
-        .fold(String::new(), |mut text, (source, cause)| {
+    // A source that was asked again has several failures.
+    let is_latest = |(index, (source, _)): &(usize, &(SourceLocation, String))| {
+        failures[index + 1..]
+            .iter()
+            .all(|(other, _)| other != source)
+    };
+    failures.iter().enumerate().filter(is_latest).fold(
+        String::new(),
+        |mut text, (_, (source, cause))| {
             let _ = write!(
                 text,
                 "\n  {source}: {}",
                 hearth_io::hint::escape_control_characters(cause)
             );
             text
-        })
+        },
+    )
 }

@@ -32,6 +32,10 @@ const HEAD_TIMEOUT: Duration = Duration::from_secs(1);
 /// majority. The log publishes a checkpoint once a majority has signed it.
 const SIGNATURE_TIMEOUT: Duration = Duration::from_secs(10);
 const SIGNATURE_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Without the log, a server is asked again after a negative answer, this often and for this long. It may
+/// be a load balancer, of whose servers one is behind.
+const MAX_REPEAT_COUNT: usize = 8;
+const REPEAT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The log is asked again only if a bundle has open actions that the last request did not name.
 const MAX_CONFIRMATION_COUNT: usize = 16;
 
@@ -80,6 +84,8 @@ struct Responses<'a> {
     /// The servers whose checkpoint lacked only signatures that the policy adds to a majority.
     undersigned_sources: Vec<&'a SourceLocation>,
     signature_deadline: Option<Instant>,
+    repeat_count: usize,
+    repeat_deadline: Option<Instant>,
 }
 
 enum NextStep {
@@ -143,6 +149,9 @@ impl<'a> GraphFetcher<'a> {
                 .await?;
             let Some((source, graph)) = received else {
                 remaining = responses.wait_for_signatures().await;
+                if remaining.is_empty() && self.charter.is_none() {
+                    remaining = responses.list_repeated_sources(self.http);
+                }
                 if !remaining.is_empty() {
                     continue;
                 }
@@ -509,6 +518,36 @@ impl<'a> Responses<'a> {
         sources
     }
 
+    /// Returns the servers whose negative answers are to be checked on new connections.
+    fn list_repeated_sources(&mut self, http: &HttpClient) -> Vec<&'a SourceLocation> {
+        let deadline = *self
+            .repeat_deadline
+            .get_or_insert(Instant::now() + REPEAT_TIMEOUT);
+        if self.repeat_count == MAX_REPEAT_COUNT || Instant::now() >= deadline {
+            return Vec::new();
+        }
+        self.repeat_count += 1;
+        let mut sources = match &self.best {
+            None => Vec::from_iter(self.claims.iter().map(|(source, _)| *source)),
+            Some((source, graph))
+                if graph
+                    .packages
+                    .iter()
+                    .any(|package| package.depends_on_absence() && !package.status.is_usable()) =>
+            {
+                vec![*source]
+            }
+            Some(_) => Vec::new(),
+        };
+        sources.retain(|source| {
+            source
+                .get_url()
+                .inspect(|url| http.discard_connections(url))
+                .is_some()
+        });
+        sources
+    }
+
     fn record_error(&mut self, source: &'a SourceLocation, error: ReadError) {
         let is_lagging = matches!(error, ReadError::Behind { .. }) || error.is_unavailable();
         if is_lagging && !self.lagging_sources.contains(&source) {
@@ -517,9 +556,15 @@ impl<'a> Responses<'a> {
         match error {
             ReadError::Lookup(claim) => {
                 self.has_new_claim |= self.claims.iter().all(|(_, known)| *known != claim);
-                self.claims.push((source, claim));
+                let claim = (source, claim);
+                if !self.claims.contains(&claim) {
+                    self.claims.push(claim);
+                }
             }
-            error => self.failures.push(describe_failure(source, &error)),
+            error => {
+                self.failures.retain(|(other, _)| other != source);
+                self.failures.push(describe_failure(source, &error));
+            }
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use hearth_io::{HttpClient, SourceLocation};
+use hearth_io::{HttpClient, RequestError, Retry, RetryPolicy, SourceLocation};
 use tokio::time::{Instant, sleep_until};
 
 use crate::ReadError;
@@ -22,9 +22,15 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
 const MIN_PROGRESS_BYTES: u64 = 64 << 10;
 /// Replaces [`BASE_TIMEOUT`] once another source has given valid evidence.
 const SHORT_TIMEOUT: Duration = Duration::from_secs(3);
-/// A source that answers 503 is asked once more, if none has refused and the race is younger
-/// than this. With [`BASE_TIMEOUT`], a refusal still comes within 30 s.
-const RETRY_WINDOW: Duration = Duration::from_secs(13);
+/// For a transient failure, while no source has refused. With [`BASE_TIMEOUT`], a refusal still comes
+/// within 30 s. The user's network timeout replaces this one.
+const RETRY_POLICY: RetryPolicy = RetryPolicy {
+    first_delay: Duration::from_millis(100),
+    max_delay: Duration::from_secs(1),
+    timeout: Duration::from_secs(13),
+};
+/// Without a network timeout, only a source that answers is asked again, and only this often.
+const MAX_RETRY_COUNT: usize = 4;
 /// The most sources that are asked at once.
 const MAX_ACTIVE_SOURCE_COUNT: usize = 32;
 /// A source is slow if its unfinished request is this many times as old as one that has finished.
@@ -51,9 +57,8 @@ pub(crate) struct Race<'a, R: Request> {
     sources: Vec<&'a SourceLocation>,
     request: Arc<R>,
     started_count: usize,
-    /// `None` once any source has given a negative answer.
-    retry_deadline: Option<Instant>,
-    retried_indexes: Vec<usize>,
+    /// The state of each source, and its failure count. Empty once any has given a negative answer.
+    retries: Vec<(Retry, usize)>,
     /// The number of sources to ask at once.
     concurrency: usize,
     /// When `concurrency` doubles, unless a source makes progress before.
@@ -68,13 +73,16 @@ pub(crate) struct Race<'a, R: Request> {
 
 impl<'a, R: Request> Race<'a, R> {
     pub(crate) fn new(http: &'a HttpClient, sources: Vec<&'a SourceLocation>, request: R) -> Self {
+        let policy = RetryPolicy {
+            timeout: http.get_network_timeout().unwrap_or(RETRY_POLICY.timeout),
+            ..RETRY_POLICY
+        };
         Self {
             http,
+            retries: sources.iter().map(|_| (policy.start(), 0)).collect(),
             sources,
             request: Arc::new(request),
             started_count: 0,
-            retry_deadline: Some(Instant::now() + RETRY_WINDOW),
-            retried_indexes: Vec::new(),
             concurrency: 1,
             hedge_time: Instant::now(),
             base_timeout: BASE_TIMEOUT,
@@ -85,7 +93,7 @@ impl<'a, R: Request> Race<'a, R> {
         }
     }
 
-    /// Returns the next response or failure, or `None` once every source has given one.
+    /// Returns the next response or failure, or `None` once every source has given its last one.
     pub(crate) async fn receive_response(
         &mut self,
     ) -> Option<(&'a SourceLocation, Result<R::Response, ReadError>)> {
@@ -97,7 +105,7 @@ impl<'a, R: Request> Race<'a, R> {
         loop {
             while self.attempts.len() < self.concurrency && self.started_count < self.sources.len()
             {
-                self.start_attempt(self.started_count);
+                self.start_attempt(self.started_count, Duration::ZERO);
                 self.started_count += 1;
             }
             let (source_index, result) = tokio::select! {
@@ -111,32 +119,40 @@ impl<'a, R: Request> Race<'a, R> {
             self.finish_attempt(source_index, result.is_ok());
             self.returned_at = Instant::now();
             let source = self.sources[source_index];
-            match result {
+            match &result {
                 Err(ReadError::Lookup(_)) => {
-                    self.retry_deadline = None;
+                    self.retries.clear();
                     self.concurrency = MAX_ACTIVE_SOURCE_COUNT;
-                    return Some((source, result));
                 }
-                Err(error) if self.should_retry(source_index, &error) => {
-                    self.retried_indexes.push(source_index);
-                    // The retry does not take the slot of a source that has not been asked.
-                    self.concurrency = (self.concurrency + 1).min(MAX_ACTIVE_SOURCE_COUNT);
-                    self.start_attempt(source_index);
-                }
-                _ => return Some((source, result)),
+                // A single failure is not reported.
+                Err(error) if self.retry_source(source_index, error) == Some(1) => continue,
+                _ => {}
             }
+            return Some((source, result));
         }
     }
 
-    fn should_retry(&self, source_index: usize, error: &ReadError) -> bool {
-        error.is_unavailable()
-            && self
-                .retry_deadline
-                .is_some_and(|deadline| Instant::now() < deadline)
-            && !self.retried_indexes.contains(&source_index)
+    /// Asks the source again if `error` justifies that, and then returns the number of that retry.
+    fn retry_source(&mut self, source_index: usize, error: &ReadError) -> Option<usize> {
+        let url = self.sources[source_index].get_url()?;
+        let (retry, retry_count) = self.retries.get_mut(source_index)?;
+        let has_answered = matches!(error, ReadError::Request(RequestError::Status(_)));
+        if self.http.get_network_timeout().is_none()
+            && (!has_answered || *retry_count == MAX_RETRY_COUNT)
+        {
+            return None;
+        }
+        let delay = retry.get_next_delay(error)?;
+        *retry_count += 1;
+        let retry_count = *retry_count;
+        self.http.discard_connections(url);
+        // The retry does not take the slot of a source that has not been asked.
+        self.concurrency = (self.concurrency + 1).min(MAX_ACTIVE_SOURCE_COUNT);
+        self.start_attempt(source_index, delay);
+        Some(retry_count)
     }
 
-    fn start_attempt(&mut self, source_index: usize) {
+    fn start_attempt(&mut self, source_index: usize, delay: Duration) {
         let received_bytes = self.buffers.create_counter();
         let response = send_request(
             self.sources[source_index],
@@ -144,15 +160,21 @@ impl<'a, R: Request> Race<'a, R> {
             self.request.clone(),
             received_bytes.clone(),
         );
-        let (response, abort) = futures::future::abortable(response);
+        let started_at = Instant::now() + delay;
+        let (response, abort) = futures::future::abortable(async move {
+            if !delay.is_zero() {
+                sleep_until(started_at).await;
+            }
+            response.await
+        });
         let response =
             response.map(move |result| (source_index, result.unwrap_or(Err(ReadError::TimedOut))));
         self.responses.push(response.boxed());
         self.attempts.push(Attempt {
             source_index,
-            started_at: Instant::now(),
+            started_at,
             is_slow: false,
-            rate: RateMonitor::new(Instant::now()),
+            rate: RateMonitor::new(started_at),
             received_bytes,
             interval_start_byte_count: 0,
             abort,
@@ -187,6 +209,7 @@ impl<'a, R: Request> Race<'a, R> {
             // Reads of a directory are not counted, and cannot be cancelled.
             let is_remote = matches!(self.sources[attempt.source_index], SourceLocation::Http(_));
             if is_remote
+                && attempt.started_at <= Instant::now()
                 && attempt
                     .rate
                     .check_timeout(sample, self.base_timeout, Instant::now())
@@ -197,6 +220,7 @@ impl<'a, R: Request> Race<'a, R> {
         if has_progress {
             self.start_hedge_interval();
         } else if self.hedge_time <= Instant::now() {
+            self.http.report_stall();
             self.concurrency = (2 * self.concurrency).min(MAX_ACTIVE_SOURCE_COUNT);
             self.start_hedge_interval();
         }
@@ -211,7 +235,7 @@ impl<'a, R: Request> Race<'a, R> {
 
     /// For a client that already holds an answer, and looks for a better one.
     pub(crate) fn ask_all_sources(&mut self) {
-        self.retry_deadline = None;
+        self.retries.clear();
         self.concurrency = MAX_ACTIVE_SOURCE_COUNT;
         self.base_timeout = SHORT_TIMEOUT;
     }
@@ -252,7 +276,7 @@ mod tests {
         let sources = ["stalled", "busy", "winner"].map(SourceLocation::parse);
         let mut race = Race::new(&http, sources.iter().collect(), create_request());
         for (index, age_seconds) in [60, 30, 20].into_iter().enumerate() {
-            race.start_attempt(index);
+            race.start_attempt(index, Duration::ZERO);
             race.attempts[index].started_at -= Duration::from_secs(age_seconds);
         }
         race.finish_attempt(2, true);

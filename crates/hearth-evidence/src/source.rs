@@ -19,8 +19,8 @@ use crate::{
     SEARCH_PATH, SearchRequest, Snapshot,
 };
 
-/// A source that is silent for this long is probed.
-const PROBE_DELAY: Duration = Duration::from_secs(2);
+/// A source that is silent for this long is probed. A mirror that is behind answers sooner.
+const PROBE_DELAY: Duration = Duration::from_secs(3);
 
 /// A request that a mirror and a [`Snapshot`] can both answer.
 pub(crate) trait Request: BorshSerialize + Send + Sync + 'static {

@@ -14,8 +14,7 @@ use url::{Origin, Url};
 use crate::pools::Pools;
 use crate::proxy::Proxies;
 use crate::request::RequestUrl;
-use crate::retry::MAX_WAIT;
-use crate::{Netrc, ProxyRule, RequestBuilder};
+use crate::{HttpUrl, Netrc, NetworkTimeout, ProxyRule, RequestBuilder};
 
 /// Environment variable that names a PEM file of extra CA certificates.
 const CA_FILE_VARIABLE: &str = "HEARTH_CA_FILE";
@@ -39,7 +38,7 @@ pub struct ClientOptions {
     /// It also runs while the request body is sent, so large bodies are sent in chunks.
     pub read_timeout: Duration,
     /// See [`HttpClient::get_network_timeout`].
-    pub network_timeout: Option<Duration>,
+    pub network_timeout: Option<NetworkTimeout>,
     /// How long an unused connection is kept, and how many for each server.
     pub idle_timeout: Duration,
     pub max_idle_connections: usize,
@@ -64,19 +63,6 @@ impl Default for ClientOptions {
     }
 }
 
-/// Reads a network timeout: a number of seconds, or a duration such as `2min`.
-pub fn parse_network_timeout(text: &str) -> Result<Duration, String> {
-    let text = text.trim();
-    text.parse()
-        .map(Duration::from_secs)
-        .or_else(|_| humantime::parse_duration(text))
-        .ok()
-        .filter(|timeout| (Duration::from_secs(1)..=MAX_WAIT).contains(timeout))
-        .ok_or_else(|| {
-            format!("invalid timeout {text:?}: expected 1 s to 24 h, such as \"60s\" or \"5min\"")
-        })
-}
-
 /// Clones share their connections. After a timeout, later requests use new ones.
 #[derive(Clone)]
 pub struct HttpClient(Arc<Shared>);
@@ -96,7 +82,8 @@ pub fn build_client(options: &ClientOptions) -> anyhow::Result<HttpClient> {
     if let Ok(text) = std::env::var(NETWORK_TIMEOUT_VARIABLE)
         && !text.is_empty()
     {
-        let timeout = parse_network_timeout(&text)
+        let timeout = text
+            .parse()
             .map_err(|message| anyhow::anyhow!("${NETWORK_TIMEOUT_VARIABLE}: {message}"))?;
         options.network_timeout = Some(timeout);
     }
@@ -123,8 +110,10 @@ fn create_pool(
         .connect_timeout(options.connect_timeout)
         .read_timeout(
             options
-                .read_timeout
-                .max(options.network_timeout.unwrap_or_default()),
+                .network_timeout
+                .map_or(options.read_timeout, |timeout| {
+                    options.read_timeout.max(timeout.0)
+                }),
         )
         .pool_idle_timeout(options.idle_timeout)
         .pool_max_idle_per_host(options.max_idle_connections)
@@ -166,13 +155,19 @@ impl HttpClient {
 
     /// Returns how long the user lets a download make no progress, unless that is the default.
     pub fn get_network_timeout(&self) -> Option<Duration> {
-        self.0.options.network_timeout
+        self.0.options.network_timeout.map(|timeout| timeout.0)
     }
 
     /// Makes later requests use new connections, except to a server that has just responded. Call it
     /// before a hedge, and when a response body stalls.
     pub fn report_stall(&self) {
         self.0.pools.lock().record_stall();
+    }
+
+    /// Makes the next request to `url` use a new connection, which a load balancer may give to another
+    /// server.
+    pub fn discard_connections(&self, url: &HttpUrl) {
+        self.0.pools.lock().discard_pool(&url.get_origin());
     }
 
     /// Sends `request` once, and waits for the head of its response.

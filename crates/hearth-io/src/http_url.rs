@@ -79,6 +79,10 @@ impl HttpUrl {
         self.with_path(self.get_path().trim_end_matches('/'))
     }
 
+    pub(crate) fn get_origin(&self) -> url::Origin {
+        self.0.origin()
+    }
+
     pub fn has_credentials(&self) -> bool {
         !self.0.username().is_empty() || self.0.password().is_some()
     }

@@ -28,7 +28,7 @@ mod tls;
 
 pub use address_scope::{AddressScope, MIN_PEER_PORT, resolve_url};
 pub use backoff::Backoff;
-pub use client::{ClientOptions, HttpClient, build_client, parse_network_timeout};
+pub use client::{ClientOptions, HttpClient, build_client};
 pub use download::Download;
 pub use hint::{WithHint, format_error, get_hint};
 pub use http_url::{HttpUrl, UrlError, redact_credentials};
@@ -39,7 +39,7 @@ pub use netrc::Netrc;
 pub use prometheus_client::registry::Registry;
 pub use proxy::ProxyRule;
 pub use request::{Redirects, RequestBuilder, RequestUrl};
-pub use retry::{Retry, RetryPolicy, Retryable, parse_retry_after};
+pub use retry::{NetworkTimeout, Retry, RetryPolicy, Retryable, parse_retry_after};
 pub use server::{Listener, ServerLimits, create_monitoring_router};
 pub use tls::TlsConfig;
 pub use tokio_util::sync::CancellationToken;

@@ -15,6 +15,8 @@ const MAX_ORIGIN_COUNT: NonZeroUsize = NonZeroUsize::new(4096).expect("it is not
 /// A response at most this long before a stall is noticed shows that its pool survived the cause.
 /// It is below every hedge delay.
 const RECENT_RESPONSE_AGE: Duration = Duration::from_millis(200);
+/// A congested server stalls requests all the time, and must not cause a handshake for each.
+const MIN_STALL_INTERVAL: Duration = Duration::from_secs(2);
 
 struct Pool<C> {
     id: u64,
@@ -75,7 +77,16 @@ impl<C: Clone> Pools<C> {
 
     /// Discards every pool without a recent response, because one cause often breaks them all.
     pub(crate) fn record_stall(&mut self) {
-        self.stalled_at = Some(Instant::now());
+        if self
+            .stalled_at
+            .is_none_or(|time| time.elapsed() >= MIN_STALL_INTERVAL)
+        {
+            self.stalled_at = Some(Instant::now());
+        }
+    }
+
+    pub(crate) fn discard_pool(&mut self, origin: &Origin) {
+        self.pools.pop(origin);
     }
 
     /// As [`Self::record_stall`], and discards the request's pool even if other connections work.
@@ -85,7 +96,7 @@ impl<C: Clone> Pools<C> {
             && pool.id == pool_id
             && pool.responded_at.is_some()
         {
-            self.pools.pop(origin);
+            self.discard_pool(origin);
             self.record_stall();
         }
     }
@@ -119,6 +130,11 @@ mod tests {
         pools.record_response(stalled, 5);
         tokio::time::advance(Duration::from_secs(1)).await;
         pools.record_timeout(stalled, 1);
+        pools.record_stall();
         assert_eq!(select_ids(&mut pools), [5, 6, 3, 4]);
+
+        tokio::time::advance(MIN_STALL_INTERVAL).await;
+        pools.record_stall();
+        assert_eq!(select_ids(&mut pools), [7, 6, 8, 4]);
     }
 }

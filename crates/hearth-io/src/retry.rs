@@ -1,16 +1,60 @@
 //! The retry policy of every role: which errors are transient, the delays, and the deadline.
 
 use std::error::Error;
+use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use reqwest::StatusCode;
 use reqwest::header::{DATE, HeaderMap, RETRY_AFTER};
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::{Backoff, RequestError};
 
 /// Bounds what a server or a user can ask for, so that a deadline cannot overflow.
-pub(crate) const MAX_WAIT: Duration = Duration::from_secs(86_400);
+const MAX_WAIT: Duration = Duration::from_secs(86_400);
+
+/// How long the user lets a download make no progress: a number of seconds, or a text such as `2min`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "toml::Value", into = "String")]
+pub struct NetworkTimeout(pub(crate) Duration);
+
+impl FromStr for NetworkTimeout {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let text = text.trim();
+        let timeout = text
+            .parse()
+            .map(Duration::from_secs)
+            .or_else(|_| humantime::parse_duration(text));
+        match timeout {
+            Ok(timeout) if (Duration::from_secs(1)..=MAX_WAIT).contains(&timeout) => {
+                Ok(Self(timeout))
+            }
+            _ => Err(format!(
+                "invalid timeout {text:?}: expected 1 s to 24 h, such as \"60s\" or \"5min\""
+            )),
+        }
+    }
+}
+
+impl TryFrom<toml::Value> for NetworkTimeout {
+    type Error = String;
+
+    fn try_from(value: toml::Value) -> Result<Self, String> {
+        match value {
+            toml::Value::String(text) => text.parse(),
+            other => other.to_string().parse(),
+        }
+    }
+}
+
+impl From<NetworkTimeout> for String {
+    fn from(timeout: NetworkTimeout) -> Self {
+        humantime::format_duration(timeout.0).to_string()
+    }
+}
 
 /// An error of an idempotent request.
 pub trait Retryable {
@@ -124,17 +168,20 @@ pub struct Retry {
 impl Retry {
     /// Sleeps until the next attempt, or returns `error` if there is to be none.
     pub async fn wait<E: Retryable>(&mut self, error: E) -> Result<(), E> {
+        let delay = self.get_next_delay(&error).ok_or(error)?;
+        tokio::time::sleep(delay).await;
+        Ok(())
+    }
+
+    /// Returns the delay before the attempt that follows `error`, if there is to be one.
+    pub fn get_next_delay(&mut self, error: &impl Retryable) -> Option<Duration> {
         let min_delay = error.get_retry_after().unwrap_or_default();
         let remaining = self
             .policy
             .timeout
             .saturating_sub(self.started_at.elapsed());
-        if !error.is_transient() || min_delay >= remaining {
-            return Err(error);
-        }
-        let delay = min_delay + self.backoff.get_next_delay();
-        tokio::time::sleep(delay.min(remaining)).await;
-        Ok(())
+        (error.is_transient() && min_delay < remaining)
+            .then(|| remaining.min(min_delay + self.backoff.get_next_delay()))
     }
 
     /// Restarts the timeout and the backoff.

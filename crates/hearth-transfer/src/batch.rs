@@ -179,7 +179,8 @@ async fn receive_entries(
     let request = context
         .engine
         .http
-        .get(url.join(&format!("{BATCH_PATH}?{query}")));
+        .get(url.join(&format!("{BATCH_PATH}?{query}")))
+        .redirects(hearth_io::Redirects::SameOrigin);
     let request = jobs.iter().fold(request, |request, job| {
         request.headers(context.engine.get_blob_headers(job.blob))
     });

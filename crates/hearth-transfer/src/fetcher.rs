@@ -20,6 +20,7 @@ use crate::frame_reader::BlobContext;
 use crate::planner::{Job, fetch_jobs};
 use crate::progress::ByteCounts;
 use crate::ranking::{MIN_RATE_SAMPLE_BYTES, SourceList, SourceState, Speed};
+use crate::resume::resume_blob;
 use crate::segments::{MAX_BUFFERED_SEGMENT_COUNT, SegmentReader};
 use crate::sink::{DestinationSink, Sink, WriterSink};
 use crate::tasks::Workload;
@@ -48,6 +49,9 @@ pub struct FetchOptions {
     /// A fetch fails once nothing has been verified for this long, if every source has stalled. By
     /// default only the timeouts above apply, which outlast a congestion. Set it where a user waits.
     pub refusal_timeout: Duration,
+    /// How often a [`crate::SourceRole::General`] server that lacks a frame is asked again, if no other
+    /// source has it. It may be a load balancer, of whose servers one is behind.
+    pub missing_retry_count: usize,
 }
 
 impl Default for FetchOptions {
@@ -61,6 +65,7 @@ impl Default for FetchOptions {
             pending_window: Duration::ZERO,
             prefers_upload_target: false,
             refusal_timeout: Duration::MAX,
+            missing_retry_count: 0,
         }
     }
 }
@@ -84,6 +89,8 @@ pub(crate) struct Engine {
     pub(crate) latest_delivery: Mutex<ByteCounts>,
     /// The blobs to which [`FetchOptions::pending_window`] does not apply.
     pub(crate) lost_blobs: Mutex<HashSet<BlobRef>>,
+    /// The silent requests whose sources have answered a probe, which postpone a refusal.
+    pub(crate) buffered_request_count: AtomicU64,
     verified_bytes: AtomicU64,
     sources: RwLock<Arc<SourceList>>,
     /// The speed over all sources.
@@ -104,6 +111,7 @@ impl Engine {
             repeat_buffers: Arc::new(Semaphore::new(MAX_REPEATED_FRAME_COUNT)),
             latest_delivery: Mutex::default(),
             lost_blobs: Mutex::default(),
+            buffered_request_count: AtomicU64::new(0),
             verified_bytes: AtomicU64::new(0),
             sources: RwLock::new(Arc::new(SourceList::new(sources, &empty_list))),
             typical_speed: Mutex::default(),
@@ -125,8 +133,10 @@ impl Engine {
         let last_frame = if frame_count == 1 {
             Transfer::new(self, context, 0..1).fetch_frame().await?
         } else {
-            let mut reader = SegmentReader::new(self, context, sink.needs_stored());
-            for _ in 1..frame_count {
+            let first_index;
+            (sink, first_index) = resume_blob(&self, &context, sink).await?;
+            let mut reader = SegmentReader::new(self, context, first_index, sink.needs_stored());
+            for _ in first_index + 1..frame_count {
                 let frame = reader.read_frame().await?;
                 let write = move || sink.write_frame(&frame).map(|()| sink);
                 sink = workload.run(write).await.map_err(wrap_error)?;
@@ -182,7 +192,7 @@ impl Engine {
             .fetch_sub(frame.get_nar().len() as u64, Relaxed);
     }
 
-    fn restart_refusal_timeout(&self) {
+    pub(crate) fn restart_refusal_timeout(&self) {
         *self.latest_delivery.lock() = ByteCounts {
             total_bytes: self.received_bytes.load(Relaxed),
             ..ByteCounts::default()
@@ -197,9 +207,12 @@ impl Engine {
         byte_count: usize,
     ) {
         source.record_delivery(byte_count);
+        self.record_progress(frame.get_nar().len());
+    }
+
+    pub(crate) fn record_progress(&self, nar_size: usize) {
         self.restart_refusal_timeout();
-        self.verified_bytes
-            .fetch_add(frame.get_nar().len() as u64, Relaxed);
+        self.verified_bytes.fetch_add(nar_size as u64, Relaxed);
     }
 }
 

@@ -83,6 +83,11 @@ impl BlobContext {
         !self.has_ignored_range.load(Relaxed) || !self.indexes.lock().is_empty()
     }
 
+    /// Returns the header of a source that has answered a range request. All have the same hashes.
+    pub(crate) fn get_any_index(&self) -> Option<Arc<FrameIndex>> {
+        self.indexes.lock().values().next().cloned()
+    }
+
     pub(crate) fn get_frame_count(&self) -> usize {
         self.blob.size.div_ceil(FRAME_BYTES as u64) as usize
     }

@@ -5,6 +5,7 @@
 
 mod authorization;
 mod batch;
+mod buffering;
 mod cache_order;
 mod chunk;
 mod delta;
@@ -15,6 +16,7 @@ mod planner;
 mod progress;
 mod ranking;
 mod repeats;
+mod resume;
 mod segments;
 mod sink;
 mod source;
@@ -39,6 +41,7 @@ pub use error::{Failure, FetchError, SourceFailure};
 pub use fetcher::{FetchOptions, Fetcher};
 pub use ranking::SourceReport;
 pub use repeats::REPEATS_HEADER;
+pub use resume::find_resumable_name;
 pub use sink::Destination;
 pub use source::{COPY_COUNT, Source, SourceRole, rank_mirrors};
 pub use tasks::{DISK_QUEUE, WaitCounter, run_blocking, run_disk_step};

@@ -90,6 +90,9 @@ impl ProgressCheck {
         } else {
             Progress::Poor
         };
+        if progress == Progress::Stalled {
+            context.engine.http.report_stall();
+        }
         // Starting at the latest chunk detects a stall in mid-response after one interval, not two.
         let next_start = match progress {
             Progress::Acceptable if rate > 0.0 => *context.latest_chunk.lock(),

@@ -21,6 +21,7 @@ const MAX_DEMOTION_DOUBLINGS: u32 = 4;
 const CORRUPTION_DEMOTION: Duration = Duration::from_secs(600);
 /// A source that answered 429 gets no request for this long.
 pub(crate) const BUSY_PAUSE: Duration = Duration::from_secs(1);
+const MAX_BUSY_PAUSE: Duration = Duration::from_secs(60);
 /// Assumed for a source until any source has been measured.
 const DEFAULT_LATENCY_SECONDS: f64 = 0.02;
 const DEFAULT_BYTES_PER_SECOND: f64 = 512e3;
@@ -127,6 +128,8 @@ pub(crate) struct SourceState {
     pub(crate) source: Source,
     pub(crate) health: Mutex<Health>,
     pub(crate) lacks_batches: AtomicBool,
+    /// See [`crate::buffering`].
+    pub(crate) buffers_responses: AtomicBool,
     request_count: AtomicU32,
 }
 
@@ -137,6 +140,11 @@ impl SourceState {
 
     pub(crate) fn is_paused(&self) -> bool {
         self.health.lock().paused_until > Some(Instant::now())
+    }
+
+    /// Sends no request for the `delay` of a `Retry-After` header.
+    pub(crate) fn pause_requests(&self, delay: Duration) {
+        self.health.lock().paused_until = Some(Instant::now() + delay.min(MAX_BUSY_PAUSE));
     }
 
     pub(crate) fn is_mirror(&self) -> bool {
@@ -193,7 +201,7 @@ impl SourceState {
             Failure::Slow => health.report.slow_count += 1,
             Failure::Busy => {
                 health.report.slow_count += 1;
-                health.paused_until = Some(now + BUSY_PAUSE);
+                health.paused_until = health.paused_until.max(Some(now + BUSY_PAUSE));
             }
             Failure::Unavailable(_) => health.report.unavailable_count += 1,
         }
@@ -281,6 +289,7 @@ impl SourceList {
                         lacks_batches: matches!(source.location, SourceLocation::Directory(_))
                             .into(),
                         source,
+                        buffers_responses: false.into(),
                         health: Mutex::default(),
                         request_count: AtomicU32::new(0),
                     })

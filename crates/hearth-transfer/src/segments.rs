@@ -45,19 +45,24 @@ pub(crate) struct SegmentReader {
 }
 
 impl SegmentReader {
-    pub(crate) fn new(engine: Arc<Engine>, context: Arc<BlobContext>, needs_stored: bool) -> Self {
+    pub(crate) fn new(
+        engine: Arc<Engine>,
+        context: Arc<BlobContext>,
+        first_frame_index: usize,
+        needs_stored: bool,
+    ) -> Self {
         Self {
             engine,
             context,
             needs_stored,
-            next_frame_index: 0,
+            next_frame_index: first_frame_index,
             segments: VecDeque::new(),
             tasks: JoinSet::new(),
             _repeat_permit: None,
         }
     }
 
-    /// Call this once for each frame of the blob.
+    /// Call this once for each frame from the first one on.
     pub(crate) async fn read_frame(&mut self) -> Result<VerifiedFrame, FetchError> {
         self.switch_to_repeats().await?;
         self.start_segments();

@@ -3,15 +3,19 @@
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use hearth_blob::{BlobDirectory, BlobError, NarParser, PendingCopy, Unpacker, VerifiedFrame};
+use hearth_blob::{
+    BlobDirectory, BlobError, FRAME_BYTES, NarParser, PendingCopy, Unpacker, VerifiedFrame,
+};
 use hearth_core::BlobRef;
 use hearth_io::fs::TEMPORARY_PREFIX;
 use hearth_io::remove_tree;
 use rustix::fs::{CWD, RenameFlags};
 
+use crate::resume::get_partial_path;
 use crate::tasks::Workload;
 
-/// What to do with a fetched blob. A failed or cancelled fetch leaves nothing behind.
+/// What to do with a fetched blob. A failed or cancelled fetch leaves nothing behind, except
+/// for `Resumable`.
 #[derive(Debug, Clone)]
 pub enum Destination {
     /// Unpack beside this path, which must not exist, and then rename the tree to it. Nothing is
@@ -19,7 +23,9 @@ pub enum Destination {
     /// files become hard links.
     Path(PathBuf),
     /// As `Path`, for a caller that will sync the tree. The writeback of large files starts at once.
-    PathToSync(PathBuf),
+    /// An unfinished tree stays under a name that [`crate::find_resumable_name`] recognizes, and the
+    /// next fetch continues from it. Only one fetch at a time may use the path.
+    Resumable(PathBuf),
     /// Insert the stored form.
     Directory(BlobDirectory),
     /// Verify the blob and drop it.
@@ -39,6 +45,11 @@ pub(crate) trait Sink: Send + 'static {
     fn get_workload(&self) -> Workload;
     fn write_frame(&mut self, frame: &VerifiedFrame) -> Result<(), BlobError>;
     fn finish(self, last_frame: &VerifiedFrame) -> Result<Self::Output, BlobError>;
+
+    /// Returns the path of a [`Destination::Resumable`] to which nothing has been written.
+    fn get_resumable_path(&self) -> Option<PathBuf> {
+        None
+    }
 
     /// Returns whether the sink reads the stored form of each frame instead of the NAR bytes.
     fn needs_stored(&self) -> bool {
@@ -76,8 +87,7 @@ pub(crate) enum DestinationSink {
 }
 
 impl DestinationSink {
-    fn start_unpacking(destination: &Path, starts_writeback: bool) -> Self {
-        let tree = TemporaryTree::new(destination);
+    fn start_unpacking(tree: TemporaryTree, starts_writeback: bool) -> Self {
         let parser = Unpacker::create_with_links(&tree.path, starts_writeback);
         Self::Unpacking(Box::new(parser), tree)
     }
@@ -96,15 +106,36 @@ impl Sink for DestinationSink {
     fn write_frame(&mut self, frame: &VerifiedFrame) -> Result<(), BlobError> {
         *self = match self {
             Self::Unopened(_, Destination::Discard) => return Ok(()),
-            Self::Unpacking(parser, _) => return parser.push(frame.get_nar()),
+            Self::Unpacking(parser, tree) => {
+                // The usual cause of a failure is a full disk, which needs the space.
+                return parser
+                    .push(frame.get_nar())
+                    .inspect_err(|_| tree.is_kept = false);
+            }
             Self::Copying(copy) => return copy.push(frame),
             Self::Unopened(blob, Destination::Directory(directory)) => {
                 Self::Copying(directory.begin_copy(*blob)?)
             }
-            Self::Unopened(_, Destination::Path(path)) => Self::start_unpacking(path, false),
-            Self::Unopened(_, Destination::PathToSync(path)) => Self::start_unpacking(path, true),
+            Self::Unopened(_, Destination::Path(path)) => {
+                Self::start_unpacking(TemporaryTree::new(path), false)
+            }
+            Self::Unopened(blob, Destination::Resumable(path))
+                if blob.size <= FRAME_BYTES as u64 =>
+            {
+                Self::start_unpacking(TemporaryTree::new(path), true)
+            }
+            Self::Unopened(_, Destination::Resumable(path)) => {
+                Self::start_unpacking(TemporaryTree::new_partial(path), true)
+            }
         };
         self.write_frame(frame)
+    }
+
+    fn get_resumable_path(&self) -> Option<PathBuf> {
+        match self {
+            Self::Unopened(_, Destination::Resumable(path)) => Some(path.clone()),
+            _ => None,
+        }
     }
 
     fn needs_stored(&self) -> bool {
@@ -118,17 +149,20 @@ impl Sink for DestinationSink {
         self.write_frame(last_frame)?;
         match self {
             Self::Unopened(..) => Ok(()),
-            Self::Unpacking(parser, tree) => parser.finish().and_then(|_| Ok(tree.commit()?)),
+            Self::Unpacking(parser, mut tree) => {
+                tree.is_kept = false;
+                parser.finish().and_then(|_| Ok(tree.commit()?))
+            }
             Self::Copying(copy) => copy.commit(),
         }
     }
 }
 
-/// A unique name beside a destination, which is deleted unless it is committed.
+/// A unique name beside a destination, which is deleted unless it is committed or kept.
 pub(crate) struct TemporaryTree {
     path: PathBuf,
     destination: PathBuf,
-    is_committed: bool,
+    is_kept: bool,
 }
 
 impl TemporaryTree {
@@ -137,7 +171,15 @@ impl TemporaryTree {
         Self {
             path: destination.with_file_name(name),
             destination: destination.to_owned(),
-            is_committed: false,
+            is_kept: false,
+        }
+    }
+
+    fn new_partial(destination: &Path) -> Self {
+        Self {
+            path: get_partial_path(destination),
+            destination: destination.to_owned(),
+            is_kept: true,
         }
     }
 
@@ -155,14 +197,14 @@ impl TemporaryTree {
             }
             Ok(()) => {}
         }
-        self.is_committed = true;
+        self.is_kept = true;
         Ok(())
     }
 }
 
 impl Drop for TemporaryTree {
     fn drop(&mut self) {
-        if !self.is_committed
+        if !self.is_kept
             && let Err(error) = remove_tree(&self.path)
         {
             tracing::warn!(%error, "cannot remove a partial download");

@@ -11,11 +11,12 @@ use bytes::{Buf, Bytes};
 use hearth_blob::{FRAME_BYTES, FrameBuffer, get_blob_path, get_max_stored_size};
 use hearth_core::BlobRef;
 use hearth_io::wire::describe_redirect;
-use hearth_io::{Redirects, RequestBuilder, SourceLocation};
+use hearth_io::{HttpUrl, Redirects, RequestBuilder, SourceLocation, parse_retry_after};
 use parking_lot::Mutex;
 use reqwest::{Response, StatusCode, header};
 use tokio::time::Instant;
 
+use crate::buffering::wait_for_body;
 use crate::cache_order::PLACEMENT_HEADER;
 use crate::delta::DeltaRequest;
 use crate::fetcher::Engine;
@@ -64,6 +65,15 @@ impl RequestContext {
         };
     }
 
+    pub(crate) fn create_blob_request(&self, blob: BlobRef, url: &HttpUrl) -> RequestBuilder {
+        self.engine
+            .http
+            .get(url)
+            .redirects(Redirects::SameOrigin)
+            .header(SIZE_HEADER, blob.size)
+            .headers(self.engine.get_blob_headers(blob))
+    }
+
     /// Waits for the head of the response.
     pub(crate) async fn send(
         &self,
@@ -75,13 +85,15 @@ impl RequestContext {
                 .header(PLACEMENT_HEADER, &options.placements)
                 .header(reqwest::header::AUTHORIZATION, &options.authorization);
         }
-        let request = request.redirects(Redirects::SameOrigin);
         let started_at = Instant::now();
         let response = tokio::time::timeout(self.stall_timeout, request.send())
             .await
             .map_err(|_| Failure::Slow)?
             .map_err(Failure::from_error)?;
         if response.status() == StatusCode::TOO_MANY_REQUESTS {
+            if let Some(delay) = parse_retry_after(response.headers()) {
+                source.pause_requests(delay);
+            }
             return Err(Failure::Busy);
         }
         if response.status() != StatusCode::ACCEPTED && !response.status().is_server_error() {
@@ -123,34 +135,12 @@ impl ByteStream {
         range: Option<Range<u64>>,
         delta: Option<DeltaRequest>,
     ) -> Result<Self, Failure> {
-        let max_size = get_max_stored_size(blob.size);
         match source.get_location() {
             SourceLocation::Http(url) => {
                 let url = url.join(&get_blob_path(blob.id));
-                let mut request = context.engine.http.get(url).header(SIZE_HEADER, blob.size);
-                request = request.headers(context.engine.get_blob_headers(blob));
-                let range_text = range
-                    .as_ref()
-                    .map(|range| format!("bytes={}-{}", range.start, range.end - 1));
-                if let Some(text) = &range_text {
-                    request = request.header(header::RANGE, text);
-                }
-                if let Some(delta) = delta {
-                    request = delta.add_headers(request, range_text.as_deref());
-                }
-                let response = context.send(source, request).await?;
-                let mut stream = if delta.is_some() && response.status() == StatusCode::IM_USED {
-                    Self {
-                        has_deltas: true,
-                        ..Self::new(context, Body::Http(response), range.is_some())
-                    }
-                } else {
-                    Self::from_response(context, response, max_size)?
-                };
-                if stream.is_partial {
-                    stream.offset = range.map_or(0, |range| range.start);
-                }
-                Ok(stream)
+                let open =
+                    |context| Self::send_request(context, source, blob, &url, range.clone(), delta);
+                wait_for_body(context, source, blob, &url, open).await
             }
             SourceLocation::Invalid(_) => Err(Failure::Unavailable("no request was sent".into())),
             SourceLocation::Directory(root) => {
@@ -164,7 +154,7 @@ impl ByteStream {
                     Err(error) if error.kind() == io::ErrorKind::NotFound => Err(Failure::Missing),
                     result => result.map_err(Failure::from_error),
                 }?;
-                check_size(size, max_size)?;
+                check_size(size, get_max_stored_size(blob.size))?;
                 let is_partial = range.is_some();
                 let range = range.unwrap_or(0..size);
                 let offset = range.start;
@@ -174,6 +164,47 @@ impl ByteStream {
                 })
             }
         }
+    }
+
+    async fn send_request(
+        context: RequestContext,
+        source: &SourceState,
+        blob: BlobRef,
+        url: &HttpUrl,
+        range: Option<Range<u64>>,
+        delta: Option<DeltaRequest>,
+    ) -> Result<Self, Failure> {
+        let mut request = context.create_blob_request(blob, url);
+        let range_text = range
+            .as_ref()
+            .map(|range| format!("bytes={}-{}", range.start, range.end - 1));
+        if let Some(text) = &range_text {
+            request = request.header(header::RANGE, text);
+        }
+        if let Some(delta) = delta {
+            request = delta.add_headers(request, range_text.as_deref());
+        }
+        let response = context.send(source, request).await?;
+        let mut stream = if delta.is_some() && response.status() == StatusCode::IM_USED {
+            Self {
+                has_deltas: true,
+                ..Self::new(context, Body::Http(response), range.is_some())
+            }
+        } else {
+            Self::from_response(context, response, get_max_stored_size(blob.size))?
+        };
+        if stream.is_partial {
+            stream.offset = range.map_or(0, |range| range.start);
+        }
+        Ok(stream)
+    }
+
+    /// Waits for the first bytes of the body, and applies `stall_timeout` to the rest.
+    pub(crate) async fn wait_for_start(mut self, stall_timeout: Duration) -> Result<Self, Failure> {
+        self.receive_optional_chunk(0).await?;
+        self.context.stall_timeout = stall_timeout;
+        self.reset_stall_allowance();
+        Ok(self)
     }
 
     /// Reads the body of `response`, which may have up to `max_size` bytes.
@@ -267,17 +298,23 @@ impl ByteStream {
 
     /// Replaces the empty `pending` with at least one byte.
     async fn receive_chunk(&mut self, missing_size: usize) -> Result<(), Failure> {
-        let started_at = Instant::now();
-        let chunk = tokio::time::timeout(self.stall_allowance, self.body.read_chunk(missing_size));
-        self.pending = chunk.await.map_err(|_| Failure::Slow)??;
-        let size = self.pending.len() as u64;
-        if size == 0 {
+        self.receive_optional_chunk(missing_size).await?;
+        if self.pending.is_empty() {
             return Err(Failure::Corrupt(format!(
                 "the data ends at offset {}, expected at least {} bytes",
                 self.offset - missing_size as u64,
                 self.offset
             )));
         }
+        Ok(())
+    }
+
+    /// As [`Self::receive_chunk`], but leaves `pending` empty at the end of the body.
+    async fn receive_optional_chunk(&mut self, missing_size: usize) -> Result<(), Failure> {
+        let started_at = Instant::now();
+        let chunk = tokio::time::timeout(self.stall_allowance, self.body.read_chunk(missing_size));
+        self.pending = chunk.await.map_err(|_| Failure::Slow)??;
+        let size = self.pending.len() as u64;
         let min_rate = self
             .context
             .engine

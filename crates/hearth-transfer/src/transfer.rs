@@ -13,8 +13,8 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use hearth_api::Backoff;
 use hearth_blob::VerifiedFrame;
+use hearth_io::Backoff;
 use tokio::time::Instant;
 
 use crate::delta::FrameError;
@@ -96,6 +96,9 @@ impl Transfer {
     pub(crate) async fn fetch_frame(&mut self) -> Result<VerifiedFrame, FetchError> {
         let started_at = Instant::now();
         let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
+        let options = self.context.engine.options;
+        let mut missing_retry_count = options.missing_retry_count;
+        self.context.stall_timeout = options.stall_timeout;
         let mut watchdog = Watchdog::new(self.context.read_byte_counts());
         loop {
             // The second half of the window is for the other sources.
@@ -107,6 +110,22 @@ impl Transfer {
                     self.reader = None;
                 }
                 return Ok(frame);
+            }
+            if missing_retry_count > 0
+                && started_at.elapsed() < options.retry_window
+                && self.reconnect_to_missing_sources()
+            {
+                missing_retry_count -= 1;
+                continue;
+            }
+            // A long window outlasts a server that is silent for longer than the stall timeout.
+            if self
+                .failures
+                .values()
+                .any(|failure| *failure == Failure::Slow)
+                && started_at.elapsed() + 2 * self.context.stall_timeout <= options.retry_window
+            {
+                self.context.stall_timeout *= 2;
             }
             if !self.has_waiting_source() {
                 // Every source failed, possibly because a proxy does not pass deltas.
@@ -211,6 +230,22 @@ impl Transfer {
                 }
             }
         }
+    }
+
+    /// Returns whether [`crate::FetchOptions::missing_retry_count`] applies to any source.
+    fn reconnect_to_missing_sources(&self) -> bool {
+        let mut has_source = false;
+        for (&index, failure) in &self.failures {
+            let source = &self.blob_context.sources.states[index].source;
+            if *failure == Failure::Missing
+                && source.role == SourceRole::General
+                && let Some(url) = source.location.get_url()
+            {
+                self.context.engine.http.discard_connections(url);
+                has_source = true;
+            }
+        }
+        has_source
     }
 
     /// Returns whether a source has asked the client to come back later.

@@ -1,5 +1,6 @@
 //! Ends a fetch that no source serves, before each source has used up its own timeouts in turn.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -69,6 +70,7 @@ impl Watchdog {
         if idle_duration < timeout / 2 || !(has_every_source_failed || is_starved_since(delivery)) {
             Verdict::Wait
         } else if idle_duration < timeout
+            || engine.buffered_request_count.load(Relaxed) > 0
             || get_age(self.latest_activity, counts.time) < timeout / 3
         {
             Verdict::AskAll

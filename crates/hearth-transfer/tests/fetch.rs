@@ -509,3 +509,71 @@ async fn refusal_timeout_ends_a_fetch_only_after_every_mirror_was_asked() {
         }
     }
 }
+
+/// The proportions of an install's timeouts. The stall timeout is below the scan's duration.
+fn get_install_options() -> FetchOptions {
+    let timeout = common::SCAN_DURATION * 4 / 5;
+    FetchOptions {
+        stall_timeout: timeout * 3 / 4,
+        retry_window: timeout,
+        refusal_timeout: timeout,
+        missing_retry_count: 20,
+        ..FetchOptions::default()
+    }
+}
+
+#[tokio::test]
+async fn only_source_may_scan_responses_lose_a_connection_or_balance_load() {
+    let fixture = Fixture::new();
+    let blob = fixture.insert_blob(FRAME_BYTES + 1);
+    let servers =
+        fixture.start_servers(&[Fault::ScansResponses, Fault::StallsOnce, Fault::IsBalanced]);
+    let fetch_from = async |server| {
+        let fetcher = create_fetcher(std::slice::from_ref(server), get_install_options());
+        fetcher.fetch(blob, Destination::Discard).await.unwrap();
+    };
+    futures::future::join_all(servers.iter().map(fetch_from)).await;
+}
+
+#[tokio::test]
+async fn source_that_answers_only_probes_is_refused() {
+    let fixture = Fixture::new();
+    let blob = fixture.insert_blob(FRAME_BYTES);
+    let servers = fixture.start_servers(&[Fault::HoldsResponses]);
+    let fetcher = create_fetcher(&servers, get_install_options());
+    let result = tokio::time::timeout(Duration::from_secs(60), fetcher.fetch_nar(blob)).await;
+    let message = result.unwrap().unwrap_err().to_string();
+    assert!(message.ends_with("stalled or was too slow"), "{message}");
+}
+
+#[tokio::test]
+async fn resumable_fetch_reuses_only_the_intact_frames_of_a_failed_one() {
+    let fixture = Fixture::new();
+    let blob = fixture.insert_blob(30 * FRAME_BYTES - 1000);
+    let path = get_store_path(&fixture, blob);
+    let servers = fixture.start_servers(&[Fault::Disconnects, Fault::None]);
+    let fetch_from = async |index| {
+        let fetcher = create_fetcher(&servers[index..=index], get_unhedged_options());
+        let result = fetcher
+            .fetch(blob, Destination::Resumable(path.clone()))
+            .await;
+        result.map(|()| fetcher.get_source_reports()[0].byte_count / FRAME_BYTES as u64)
+    };
+    // The last frame is fetched twice, and is not quite full.
+    for (damaged_index, expected_frame_count) in [(None, 11), (Some(5), 25)] {
+        fetch_from(0).await.unwrap_err();
+        if let Some(index) = damaged_index {
+            let file_path = path.with_extension("partial").join("file");
+            let mut contents = std::fs::read(&file_path).unwrap();
+            contents[index * FRAME_BYTES] ^= 1;
+            std::fs::remove_file(&file_path).unwrap();
+            std::fs::write(&file_path, contents).unwrap();
+            // A failure to resume loses nothing.
+            fetch_from(0).await.unwrap_err();
+        }
+        assert_eq!(fetch_from(1).await.unwrap(), expected_frame_count);
+        assert_eq!(hash_path(&path).unwrap(), blob);
+        assert_eq!(count_store_entries(&fixture), 1);
+        hearth_io::remove_tree(&path).unwrap();
+    }
+}

@@ -22,6 +22,9 @@ pub trait NarVisitor {
     fn begin_file(&mut self, name: &[u8], executable: bool) -> io::Result<()> {
         Ok(())
     }
+    fn begin_contents(&mut self, size: u64) -> io::Result<()> {
+        Ok(())
+    }
     fn write_contents(&mut self, bytes: &[u8]) -> io::Result<()> {
         Ok(())
     }
@@ -142,6 +145,7 @@ impl<V: NarVisitor> NarParser<V> {
             State::ContentsLength { executable } if self.keywords.is_empty() => {
                 self.visitor
                     .begin_file(get_node_name(&self.names), executable)?;
+                self.visitor.begin_contents(length)?;
                 self.continue_file(length, get_padding_size(length))
             }
             _ => {

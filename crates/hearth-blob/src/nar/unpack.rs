@@ -11,7 +11,7 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, Timespec, Timestamps};
 
 use super::duplicates::{DuplicateLinker, FileMetadata, MIN_LINKED_FILE_BYTES};
 use super::{NarParser, NarVisitor};
-use crate::BlobError;
+use crate::{BlobError, FRAME_BYTES, MAX_BLOB_BYTES};
 
 const DIRECTORY_MODE: Mode = Mode::from_raw_mode(0o755);
 const EXECUTABLE_MODE: Mode = Mode::from_raw_mode(0o555);
@@ -154,6 +154,19 @@ impl NarVisitor for Unpacker {
         };
         self.push_node_name(name);
         Ok(())
+    }
+
+    /// The archive of an interrupted tree then starts as the whole one does, so its frames can be reused.
+    fn begin_contents(&mut self, size: u64) -> io::Result<()> {
+        match &self.file {
+            Some(file)
+                if self.starts_writeback
+                    && (FRAME_BYTES as u64..=MAX_BLOB_BYTES).contains(&size) =>
+            {
+                file.set_len(size).map_err(|error| self.add_context(error))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn write_contents(&mut self, bytes: &[u8]) -> io::Result<()> {

@@ -227,6 +227,20 @@ impl FrameIndex {
         })
     }
 
+    /// Authenticates `nar` as the bytes of a frame. The result has no stored form.
+    pub fn verify_nar(
+        &self,
+        frame_index: usize,
+        nar: FrameBuffer,
+    ) -> Result<VerifiedFrame, BlobError> {
+        Ok(VerifiedFrame {
+            stored: Bytes::new(),
+            checksum: 0,
+            hash: self.check_hash(frame_index, &nar)?,
+            nar,
+        })
+    }
+
     pub(super) fn new(blob: BlobRef) -> Self {
         let frames = Vec::new();
         Self { blob, frames }

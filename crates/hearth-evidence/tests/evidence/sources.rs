@@ -481,3 +481,32 @@ async fn a_server_is_asked_again_for_a_signature_that_the_policy_requires() {
         .await
         .unwrap();
 }
+
+#[tokio::test]
+async fn load_balancer_with_a_lagging_or_busy_server_is_asked_again() {
+    let (log, _) = build_pair(4);
+    let verifier = create_default_verifier(&log, "app");
+    let encode_answer = |answer: Result<_, LookupError>| hearth_core::encode(&answer);
+    let current = encode_answer(Ok(assemble_bundle(&log, &verifier)));
+    let old_log = publish_pair(4, DrawPolicy::DEFAULT).0;
+    for (status, body) in [
+        (
+            200,
+            encode_answer(Err(LookupError::UnknownPackage("app".parse().unwrap()))),
+        ),
+        (200, encode_answer(Ok(assemble_bundle(&old_log, &verifier)))),
+        (429, Vec::new()),
+        (502, Vec::new()),
+        (503, Vec::new()),
+    ] {
+        let failure = (reqwest::StatusCode::from_u16(status).unwrap(), body);
+        let success = (reqwest::StatusCode::OK, current.clone());
+        let failure_count = if status == 200 { 1 } else { 3 };
+        let responses = std::iter::repeat_n(failure, failure_count).chain([success]);
+        let responses = Arc::new(parking_lot::Mutex::new(responses));
+        let respond = async move || responses.lock().next().unwrap();
+        let source = serve_router(Router::new().route(BUNDLE_PATH, post(respond))).await;
+        let graph = fetch_package(&log, &[source], "app").await;
+        assert!(graph.unwrap().to_closure().is_ok(), "{status}");
+    }
+}

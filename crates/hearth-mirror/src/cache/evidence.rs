@@ -173,7 +173,11 @@ async fn forward_request(
         let (index, response) = match timeout(HEDGE_DELAY, requests.next()).await {
             Ok(Some((index, Ok(Ok(response))))) => (index, response),
             Ok(None) => break,
-            _ => continue,
+            Ok(Some(_)) => continue,
+            Err(_) => {
+                upstream.http.report_stall();
+                continue;
+            }
         };
         let is_page = response
             .headers()

@@ -11,11 +11,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hearth_api::Backoff;
 use hearth_blob::{BlobError, get_blob_path};
 use hearth_core::{BlobId, BlobRef, Charter};
 use hearth_io::wire::check_status;
-use hearth_io::{HttpClient, RequestError};
+use hearth_io::{HttpClient, RequestError, RetryPolicy};
 use reqwest::{StatusCode, header};
 use tokio::time::Instant;
 
@@ -37,9 +36,12 @@ const MEASUREMENT_DURATION: Duration = Duration::from_secs(2);
 const MIN_MEASURED_UPLOAD_DURATION: Duration = Duration::from_secs(30);
 /// For how long replicas beyond the majority get to finish.
 const MINORITY_TIMEOUT: Duration = Duration::from_millis(200);
-const REPLICA_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// For how long a replica that does not respond is tried again.
-const REPLICA_RETRY_WINDOW: Duration = Duration::from_secs(20);
+/// For a replica that does not respond.
+const REPLICA_RETRY_POLICY: RetryPolicy = RetryPolicy {
+    first_delay: Duration::from_millis(250),
+    max_delay: Duration::from_millis(500),
+    timeout: Duration::from_secs(20),
+};
 /// A larger source is compressed only if too few replicas hold it.
 const MAX_UNPROBED_BYTES: u64 = 1 << 20;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -288,21 +290,20 @@ impl Uploader {
     }
 
     async fn send_to_replica(&self, upload: &Upload, server: &Server) -> Result<(), SourceFailure> {
-        let mut deadline = Instant::now() + REPLICA_RETRY_WINDOW;
-        let mut backoff = Backoff::new(REPLICA_RETRY_DELAY, 2 * REPLICA_RETRY_DELAY);
+        let mut retry = REPLICA_RETRY_POLICY.start();
         let sender = Sender::new(upload, &self.replicas, server, false);
         loop {
             let verified_bytes = sender.get_verified_bytes();
-            let result = sender.send_blob().await;
+            let Err(error) = sender.send_blob().await else {
+                return Ok(());
+            };
             if sender.get_verified_bytes() > verified_bytes {
-                deadline = Instant::now() + REPLICA_RETRY_WINDOW;
+                retry.record_progress();
             }
-            match result {
-                Err(error) if error.is_transient() && Instant::now() < deadline => {
-                    backoff.wait().await
-                }
-                result => return result.map_err(|error| describe_failure(server, error)),
-            }
+            retry
+                .wait(error)
+                .await
+                .map_err(|error| describe_failure(server, error))?;
         }
     }
 }

@@ -4,11 +4,10 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use hearth_api::Backoff;
 use hearth_blob::{FRAME_BYTES, get_blob_path};
 use hearth_core::BlobRef;
 use hearth_io::wire::{fetch_borsh, fetch_bytes};
-use hearth_io::{HttpClient, HttpError, RequestBuilder, RequestError};
+use hearth_io::{Backoff, HttpClient, HttpError, RequestBuilder, RequestError, Retryable};
 use parking_lot::Mutex;
 use reqwest::{Method, StatusCode, header};
 use tokio::time::Instant;
@@ -51,15 +50,23 @@ pub(super) enum SendError {
     InvalidRange { range: Range<u64>, stored_size: u64 },
 }
 
-impl SendError {
-    /// Returns whether the same request may succeed soon.
-    pub(super) fn is_transient(&self) -> bool {
+impl Retryable for SendError {
+    /// More errors are transient than for a read: a server with a full disk evicts blobs, and the next
+    /// request corrects a damaged response.
+    fn is_transient(&self) -> bool {
         match self {
             Self::Request(error) => error.get_status().is_none_or(|status| {
                 status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS
             }),
             Self::Slow => true,
             Self::InvalidRange { .. } => false,
+        }
+    }
+
+    fn get_retry_after(&self) -> Option<Duration> {
+        match self {
+            Self::Request(error) => error.get_retry_after(),
+            _ => None,
         }
     }
 }

@@ -36,7 +36,17 @@ pub(crate) enum Fault {
     Errors,
     /// Answers its first request with 429.
     IsBusyOnce,
+    /// Holds each response of more than 4 KiB for [`SCAN_DURATION`].
+    ScansResponses,
+    /// Never sends a response of more than 4 KiB.
+    HoldsResponses,
+    /// Does not answer its first request, as on a dead connection.
+    StallsOnce,
+    /// Answers two of three requests with 404.
+    IsBalanced,
 }
+
+pub(crate) const SCAN_DURATION: Duration = Duration::from_secs(5);
 
 pub(crate) struct Server {
     pub(crate) url: String,
@@ -52,7 +62,8 @@ impl Server {
             .create_router()
             .layer(from_fn(move |request, next| {
                 let fault = match (fault, counter.fetch_add(1, Relaxed)) {
-                    (Fault::IsBusyOnce, 1..) => Fault::None,
+                    (Fault::IsBusyOnce | Fault::StallsOnce, 1..) => Fault::None,
+                    (Fault::IsBalanced, count) if count % 3 == 2 => Fault::None,
                     _ => fault,
                 };
                 apply_fault(fault, request, next)
@@ -74,7 +85,8 @@ async fn apply_fault(fault: Fault, mut request: Request, next: Next) -> Response
             return StatusCode::NOT_FOUND.into_response();
         }
         Fault::IgnoresRanges => drop(request.headers_mut().remove(header::RANGE)),
-        Fault::Stalls => std::future::pending().await,
+        Fault::IsBalanced => return StatusCode::NOT_FOUND.into_response(),
+        Fault::Stalls | Fault::StallsOnce => std::future::pending().await,
         Fault::Errors => return StatusCode::BAD_GATEWAY.into_response(),
         Fault::IsBusyOnce => return StatusCode::TOO_MANY_REQUESTS.into_response(),
         _ => {}
@@ -98,6 +110,12 @@ async fn apply_fault(fault: Fault, mut request: Request, next: Next) -> Response
             tokio::time::sleep(Duration::from_millis(100)).await;
             Err(io::ErrorKind::ConnectionReset.into())
         }))),
+        Fault::ScansResponses | Fault::HoldsResponses if length <= 4096 => bytes.into(),
+        Fault::ScansResponses => {
+            tokio::time::sleep(SCAN_DURATION).await;
+            bytes.into()
+        }
+        Fault::HoldsResponses => Body::from_stream(stream::pending::<io::Result<Bytes>>()),
         Fault::StallsMidstream => Body::from_stream(prefix.chain(stream::pending())),
         Fault::SendsEndlessZeros => {
             parts.headers.remove(header::CONTENT_LENGTH);
