@@ -21,11 +21,13 @@ pub mod relay;
 mod release_report;
 mod replica_set;
 mod trust_file;
+mod url_overrides;
 
 pub use confirmation::create_confirmation;
 pub use follower::{LogFollower, LogPage, open_follower_state, open_state, record_applied_leaves};
 pub use hearth_io::Backoff;
-pub use log_client::{LogClient, LogError, UrlOverrides};
+pub use log_client::{LogClient, LogError};
 pub use regressions::list_regressions;
 pub use release_report::{UnknownName, report_lost, report_package, report_release};
 pub use trust_file::{format_trust_file, read_trust_file};
+pub use url_overrides::{UrlOverrides, list_node_urls, parse_node_url};

@@ -11,7 +11,7 @@ use hearth_core::{Platform, SandboxProfile};
 use hearth_io::fs::DirectoryLock;
 use hearth_io::key_file::read_key_file;
 use hearth_io::{
-    CancellationToken, Listener, MIN_PEER_PORT, Registry, SourceLocation, TlsConfig,
+    CancellationToken, HttpUrl, Listener, MIN_PEER_PORT, Registry, TlsConfig,
     create_monitoring_router,
 };
 use hearth_mirror::cache::{VolunteerCache, VolunteerLimits};
@@ -31,20 +31,27 @@ const CACHE_MEMORY_BYTES: u64 = 256 << 20;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    #[serde(deserialize_with = "hearth_io::deserialize_path")]
     pub data_directory: PathBuf,
+    #[serde(deserialize_with = "hearth_io::deserialize_path")]
     pub trust_file: PathBuf,
+    #[serde(deserialize_with = "hearth_io::deserialize_path")]
     pub key_file: PathBuf,
     /// How many builds run at once.
     pub slot_count: NonZeroU32,
     /// The total size of the unpacked inputs that are kept between builds. The default follows the
     /// free disk space.
+    #[serde(default, deserialize_with = "hearth_io::deserialize_size")]
     pub max_cache_bytes: Option<u64>,
     /// The total compressed size of the outputs that are kept, in case the mirrors lose them.
-    #[serde(default = "get_default_max_output_bytes")]
+    #[serde(
+        default = "get_default_max_output_bytes",
+        deserialize_with = "hearth_io::deserialize_retained_size"
+    )]
     pub max_output_bytes: u64,
     /// The operator's own cache nodes, which are asked for inputs before the mirrors.
     #[serde(default)]
-    pub cache_urls: Vec<String>,
+    pub cache_urls: Vec<HttpUrl>,
     /// Runs a cache for the other builders.
     pub serve_cache: Option<CacheConfig>,
     /// Limits on each build.
@@ -63,10 +70,16 @@ pub struct CacheConfig {
     /// The other builders dial this port at the address from which this one reaches the schedulers.
     pub listen: SocketAddr,
     /// The disk space for blobs.
-    #[serde(default = "get_default_max_served_bytes")]
+    #[serde(
+        default = "get_default_max_served_bytes",
+        deserialize_with = "hearth_io::deserialize_size"
+    )]
     pub max_bytes: u64,
     /// The most bytes that the cache sends and receives in a month.
-    #[serde(default = "get_default_max_monthly_bytes")]
+    #[serde(
+        default = "get_default_max_monthly_bytes",
+        deserialize_with = "hearth_io::deserialize_size"
+    )]
     pub max_monthly_bytes: u64,
 }
 
@@ -118,12 +131,6 @@ fn start_cache(
 /// Runs a builder until `shutdown`.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
     let genesis = Arc::new(read_trust_file(&config.trust_file)?);
-    for url in &config.cache_urls {
-        anyhow::ensure!(
-            matches!(SourceLocation::parse(url), SourceLocation::Http(_)),
-            "`cache_urls` has {url:?}, which does not start with http:// or https://"
-        );
-    }
     let key = read_key_file(&config.key_file)?;
     let directory = std::path::absolute(&config.data_directory)?;
     let _lock = DirectoryLock::acquire(&directory)?;

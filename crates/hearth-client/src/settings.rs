@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use hearth_core::ChannelName;
-use hearth_io::{ClientOptions, Diagnostic, NetworkTimeout, SourceLocation, TomlFile, load_toml};
+use hearth_io::{
+    ClientOptions, Diagnostic, NetworkTimeout, SourceLocation, TomlFile, load_toml, parse_path,
+};
 use hearth_verify::Policy;
 use serde::{Deserialize, Serialize};
 
@@ -123,7 +125,8 @@ pub fn load_policy(name: &str, directory: &Path) -> Result<Policy, Diagnostic> {
     if let Some(policy) = Policy::get_builtin(name.trim()) {
         return Ok(policy);
     }
-    let file = TomlFile::read(&directory.join(name)).map_err(|error| match error.hint {
+    let path = parse_path(name).map_err(|cause| Diagnostic::new(Path::new(name), cause))?;
+    let file = TomlFile::read(&directory.join(path)).map_err(|error| match error.hint {
         Some(_) => error,
         None => error.with_hint("a policy is `default`, `three` or the path of a policy file"),
     })?;

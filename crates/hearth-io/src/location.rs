@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HttpUrl, UrlError};
+use crate::{HttpUrl, UrlError, parse_path};
 
 /// The root of a mirror, a cache, a peer or a copy of one. It prints and serializes as [`HttpUrl`].
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Deserialize)]
@@ -63,7 +63,9 @@ impl FromStr for SourceLocation {
                 text,
                 "expected http:// or https:// before a host, or ./ before a directory",
             )),
-            None => Ok(Self::Directory(text.into())),
+            None => parse_path(text)
+                .map(Self::Directory)
+                .map_err(|cause| UrlError::new(text, cause)),
         }
     }
 }

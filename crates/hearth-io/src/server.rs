@@ -94,7 +94,7 @@ impl Listener {
     /// Binds `address`; port 0 picks a free port. Must be called inside a tokio runtime. It blocks for
     /// up to 5 s while the port is in use.
     pub fn bind(address: SocketAddr, tls: Option<&TlsConfig>) -> anyhow::Result<Self> {
-        let acceptor = tls.map(crate::tls::create_acceptor).transpose()?;
+        let acceptor = tls.map(TlsConfig::create_acceptor).transpose()?;
         let listener = bind_socket(address)
             .with_context(|| format!("cannot listen on {address}"))
             .with_hint("set `listen` to a free port on one of this machine's addresses")?;

@@ -1,4 +1,4 @@
-//! TLS configuration for listeners and clients.
+//! TLS configuration for clients.
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
@@ -8,20 +8,10 @@ use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{DigitallySignedStruct, RootCertStore, SignatureScheme};
-use serde::{Deserialize, Serialize};
-use tokio_rustls::TlsAcceptor;
 
-/// A listener's certificate chain and private key, both PEM.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct TlsConfig {
-    pub certificate_file: PathBuf,
-    pub key_file: PathBuf,
-}
-
-fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+pub(crate) fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
     let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect)
         .with_context(|| format!("cannot read certificates from {}", path.display()))?;
@@ -31,23 +21,6 @@ fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>
         path.display()
     );
     Ok(certificates)
-}
-
-pub(crate) fn create_acceptor(config: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
-    let key = PrivateKeyDer::from_pem_file(&config.key_file)
-        .with_context(|| format!("cannot read a TLS key from {}", config.key_file.display()))?;
-    let server =
-        rustls::ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(read_certificates(&config.certificate_file)?, key)
-            .with_context(|| {
-                format!(
-                    "cannot use certificate {}",
-                    config.certificate_file.display()
-                )
-            })?;
-    Ok(Arc::new(server).into())
 }
 
 pub(crate) fn create_client_config(ca_files: &[PathBuf]) -> anyhow::Result<rustls::ClientConfig> {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use hearth_api::UrlOverrides;
-use hearth_io::TlsConfig;
+use hearth_io::{HttpUrl, TlsConfig};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -12,9 +12,12 @@ use serde::{Deserialize, Serialize};
 pub struct Config {
     pub listen: SocketAddr,
     pub tls: Option<TlsConfig>,
+    #[serde(deserialize_with = "hearth_io::deserialize_path")]
     pub data_directory: PathBuf,
+    #[serde(deserialize_with = "hearth_io::deserialize_path")]
     pub trust_file: PathBuf,
     /// The replica finds its id in the charter by this key.
+    #[serde(deserialize_with = "hearth_io::deserialize_path")]
     pub key_file: PathBuf,
     #[serde(default, skip_serializing_if = "UrlOverrides::is_empty")]
     pub url_overrides: UrlOverrides,
@@ -77,7 +80,7 @@ pub struct Quota {
 #[serde(deny_unknown_fields)]
 pub struct CosignerConfig {
     /// The prefix of `/add-checkpoint`.
-    pub url: String,
+    pub url: HttpUrl,
     /// The cosigner's verifier key, `name+id+base64`.
     pub key: String,
 }

@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 pub struct Config {
     pub listen: SocketAddr,
     pub tls: Option<TlsConfig>,
+    #[serde(deserialize_with = "hearth_io::deserialize_path")]
     pub data_directory: PathBuf,
+    #[serde(deserialize_with = "hearth_io::deserialize_path")]
     pub trust_file: PathBuf,
     /// This mirror's URL in the charter, which decides its share of the blobs. A mirror that the
     /// charter does not list copies all of them.
@@ -22,21 +24,31 @@ pub struct Config {
     pub url_overrides: UrlOverrides,
     /// The disk space for uploads that the log has not bound, shared fairly between operators.
     /// The default is a quarter of the most space that has been free since the start.
+    #[serde(default, deserialize_with = "hearth_io::deserialize_size")]
     pub max_unbound_bytes: Option<u64>,
     /// The disk space for sources and accepted outputs. Beyond it, recomputable outputs of old
     /// releases are evicted. The default is half of the file system.
+    #[serde(default, deserialize_with = "hearth_io::deserialize_retained_size")]
     pub max_bound_bytes: Option<u64>,
     /// The disk space for outputs on which operators disagree. The default is an eighth of the
     /// file system.
+    #[serde(default, deserialize_with = "hearth_io::deserialize_size")]
     pub max_variant_bytes: Option<u64>,
     /// The disk space that blobs leave free for the evidence and the tables. The default is 256 MiB, or
     /// a sixteenth of the file system if that is less.
+    #[serde(default, deserialize_with = "hearth_io::deserialize_size")]
     pub min_free_bytes: Option<u64>,
     /// The memory for recently served blobs.
-    #[serde(default = "get_default_memory_cache_bytes")]
+    #[serde(
+        default = "get_default_memory_cache_bytes",
+        deserialize_with = "hearth_io::deserialize_size"
+    )]
     pub memory_cache_bytes: u64,
     /// The rate at which stored blobs are hashed again in the background, in NAR bytes.
-    #[serde(default = "get_default_scrub_rate")]
+    #[serde(
+        default = "get_default_scrub_rate",
+        deserialize_with = "hearth_io::deserialize_size"
+    )]
     pub scrub_bytes_per_second: NonZeroU64,
 }
 

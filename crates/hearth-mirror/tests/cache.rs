@@ -41,7 +41,7 @@ fn start_cache_on(listener: Listener, upstream: Vec<String>) -> (String, tempfil
         listen: listener.get_address(),
         tls: None,
         data_directory: root.path().into(),
-        upstream,
+        upstream: upstream.iter().map(|text| text.parse().unwrap()).collect(),
         trust_file: None,
         url_overrides: Default::default(),
         max_bytes: 1 << 20,

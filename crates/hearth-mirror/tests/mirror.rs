@@ -242,8 +242,14 @@ async fn cache_joins_requests_verifies_and_evicts() {
         tls: None,
         data_directory: root.path().into(),
         upstream: vec![
-            network.log_blobs.get_root().display().to_string(),
-            network.get_url(0, ""),
+            network
+                .log_blobs
+                .get_root()
+                .display()
+                .to_string()
+                .parse()
+                .unwrap(),
+            network.get_url(0, "").parse().unwrap(),
         ],
         trust_file: None,
         url_overrides: Default::default(),

@@ -19,14 +19,17 @@ pub struct Limits {
     /// Elapsed real time.
     pub timeout_seconds: u64,
     /// Anonymous, shared and swapped memory of all processes together, and memory files.
+    #[serde(deserialize_with = "hearth_io::deserialize_size")]
     pub memory_bytes: u64,
     /// Processes and threads that exist at one time.
     pub process_count: u64,
     /// The processors that the build may keep busy. `None` allows all.
     pub cpu_count: Option<NonZeroU32>,
     /// Space in the output and the other writable directories, including deleted open files.
+    #[serde(deserialize_with = "hearth_io::deserialize_size")]
     pub disk_bytes: u64,
     /// The length of the log's tail that is kept. A longer log does not end the build.
+    #[serde(deserialize_with = "hearth_io::deserialize_size")]
     pub log_bytes: u64,
 }
 

@@ -32,8 +32,11 @@ pub struct Config {
     pub listen: SocketAddr,
     pub tls: Option<TlsConfig>,
     /// Holds only what the node can derive from the log or learn again.
+    #[serde(deserialize_with = "hearth_io::deserialize_path")]
     pub data_directory: PathBuf,
+    #[serde(deserialize_with = "hearth_io::deserialize_path")]
     pub trust_file: PathBuf,
+    #[serde(deserialize_with = "hearth_io::deserialize_path")]
     pub key_file: PathBuf,
     #[serde(default, skip_serializing_if = "UrlOverrides::is_empty")]
     pub url_overrides: UrlOverrides,

@@ -105,6 +105,20 @@ impl LogClient {
         self.replicas.charter.borrow().clone()
     }
 
+    /// Returns the overrides that apply to no node of any known charter.
+    pub fn list_unused_overrides(&self) -> crate::UrlOverrides {
+        let mut overrides = self.replicas.overrides.clone();
+        let mut charter = self.get_genesis().clone();
+        overrides.remove_matches(&charter);
+        for amendment in &self.get_chain().amendments {
+            charter = charter
+                .apply_amendment(&self.replicas.network, amendment)
+                .expect("the chain has been verified");
+            overrides.remove_matches(&charter);
+        }
+        overrides
+    }
+
     fn get_chain(&self) -> Arc<CharterChain> {
         self.replicas.chain.lock().clone()
     }
@@ -213,14 +227,9 @@ impl LogClient {
         let mut confirmations = FuturesUnordered::new();
         let mut charter = self.get_charter();
         loop {
-            let urls = charter
-                .replicas
-                .iter()
-                .map(|each| &each.url)
-                .chain(charter.services.schedulers.iter().map(|each| &each.url))
-                .chain(&charter.services.mirror_urls);
             let urls = Vec::from_iter(
-                urls.take(MAX_ASKED_NODE_COUNT)
+                crate::list_node_urls(&charter)
+                    .take(MAX_ASKED_NODE_COUNT)
                     .map(|url| self.replicas.overrides.resolve_url(url)),
             );
             for url in urls {

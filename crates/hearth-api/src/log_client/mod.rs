@@ -23,10 +23,10 @@ use hearth_io::wire::{encode, fetch_bytes};
 use hearth_io::{HttpClient, RequestError};
 use hearth_tlog::{Frontier, SignedCheckpoint};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::Instant;
 
+use crate::UrlOverrides;
 use crate::attestation::Claim;
 use crate::log::{
     ACTIONS_PATH, APPEND_PATH, ActionHistory, AppendResult, CHECKPOINT_PATH, ENTRIES_PATH,
@@ -46,23 +46,6 @@ const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 25e3;
 /// Reads then move on to another replica, so that none keeps a client with answers that are valid
 /// but late or incomplete.
 const READER_ROTATION_INTERVAL: Duration = Duration::from_secs(5);
-
-/// Maps a URL in the charter to the URL that this node dials instead.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct UrlOverrides(pub BTreeMap<String, String>);
-
-impl UrlOverrides {
-    pub fn resolve_url(&self, charter_url: &str) -> String {
-        self.0
-            .get(charter_url)
-            .map_or(charter_url, String::as_str)
-            .to_owned()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-}
 
 #[derive(Debug, thiserror::Error)]
 pub enum LogError {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hearth_api::{LogClient, UrlOverrides};
 use hearth_core::{Charter, NetworkId, Platform, Resources, SandboxProfile, SecretKey};
-use hearth_io::{CancellationToken, ClientOptions, HttpClient, ProxyRule, build_client};
+use hearth_io::{CancellationToken, ClientOptions, HttpClient, HttpUrl, ProxyRule, build_client};
 use hearth_transfer::{
     FetchOptions, Fetcher, ReaderRole, Source, SourceRole, Uploader, VolunteerFetcher,
     VolunteerList,
@@ -42,7 +42,7 @@ pub struct BuilderOptions {
     pub profiles: Vec<SandboxProfile>,
     pub url_overrides: UrlOverrides,
     /// The operator's own caches, which are asked for inputs before the mirrors.
-    pub cache_urls: Vec<String>,
+    pub cache_urls: Vec<HttpUrl>,
     /// Holds unpublished records and kept outputs. Without it they are lost with the process.
     pub data_directory: Option<PathBuf>,
     /// The total size of the outputs that are kept after their upload.
@@ -55,7 +55,7 @@ impl BuilderOptions {
         sources.extend(
             self.cache_urls
                 .iter()
-                .map(|url| Source::new(url, SourceRole::Cache)),
+                .map(|url| Source::new(url.expose_secrets(), SourceRole::Cache)),
         );
         sources
     }

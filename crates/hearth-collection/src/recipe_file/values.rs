@@ -1,6 +1,5 @@
 //! Values whose likely mistakes would otherwise give a valid recipe with another meaning.
 
-use bytesize::ByteSize;
 use serde::Deserialize;
 
 /// A smaller number without a unit was meant as mebibytes or gibibytes.
@@ -15,22 +14,7 @@ impl TryFrom<toml::Value> for Size {
     type Error = String;
 
     fn try_from(value: toml::Value) -> Result<Self, String> {
-        let text = value
-            .as_str()
-            .map_or_else(|| value.to_string(), |text| text.trim().to_owned());
-        match text.parse() {
-            Ok(ByteSize(..MIN_UNITLESS_BYTES)) | Err(_)
-                if text.parse::<f64>().is_ok_and(|number| number > 0.0) =>
-            {
-                Err(format!(
-                    "invalid size {text}, which has no unit: expected a value such as \"{text} GiB\""
-                ))
-            }
-            Ok(ByteSize(byte_count)) => Ok(Self(byte_count)),
-            Err(_) => Err(format!(
-                "invalid size {value}: expected a number and a unit, such as \"8 GiB\""
-            )),
-        }
+        hearth_io::parse_size(&value, MIN_UNITLESS_BYTES).map(Self)
     }
 }
 

@@ -26,7 +26,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(super) struct Cosigner {
-    url: String,
+    url: hearth_io::HttpUrl,
     key: NoteKey,
 }
 
@@ -46,7 +46,7 @@ pub(super) fn parse_cosigners(configs: &[CosignerConfig]) -> anyhow::Result<Vec<
             config.url
         );
         Ok(Cosigner {
-            url: format!("{}/add-checkpoint", config.url.trim().trim_end_matches('/')),
+            url: config.url.join("add-checkpoint"),
             key,
         })
     };
@@ -98,7 +98,7 @@ async fn run_cosigner(
             () = skip_proposals(proposal, index), if is_failing => continue,
         };
         if let (Err(error), false) = (&result, is_failing) {
-            tracing::warn!(url = cosigner.url, "an outside cosigner failed: {error:#}");
+            tracing::warn!(url = %cosigner.url, "an outside cosigner failed: {error:#}");
         }
         is_failing = result.is_err();
         proposal.send_if_modified(|proposal| {

@@ -429,7 +429,7 @@ async fn checkpoints_carry_outside_cosignatures_and_outlive_a_failing_cosigner()
     let router = axum::Router::new().route("/add-checkpoint", axum::routing::post(add_checkpoint));
     let server = tokio::spawn(listener.serve(router, shutdown.clone()));
     let cosigners = vec![CosignerConfig {
-        url,
+        url: url.parse().unwrap(),
         key: key.to_string(),
     }];
     let cosigner_wait_ms = Duration::from_secs(3_600).as_millis() as u64;

@@ -24,7 +24,7 @@ use hearth_io::{
     build_client, create_monitoring_router,
 };
 use hearth_transfer::server::BlobServer;
-use hearth_transfer::{Fetcher, Source, VolunteerFetcher};
+use hearth_transfer::{Fetcher, Source, SourceRole, VolunteerFetcher};
 use serde::{Deserialize, Serialize};
 use tower_http::services::ServeDir;
 
@@ -41,20 +41,28 @@ const HOLD_DURATION: Duration = Duration::from_secs(2);
 pub struct Config {
     pub listen: SocketAddr,
     pub tls: Option<TlsConfig>,
+    #[serde(deserialize_with = "hearth_io::deserialize_path")]
     pub data_directory: PathBuf,
     /// URLs or directories to fetch from.
     #[serde(default)]
-    pub upstream: Vec<String>,
+    pub upstream: Vec<SourceLocation>,
     /// Adds the mirrors that this trust file names to `upstream`.
+    #[serde(default, deserialize_with = "hearth_io::deserialize_path")]
     pub trust_file: Option<PathBuf>,
     #[serde(default, skip_serializing_if = "UrlOverrides::is_empty")]
     pub url_overrides: UrlOverrides,
     /// The disk space for blobs. A quarter is kept for downloads in progress, which is also the
     /// limit for one blob.
-    #[serde(default = "get_default_max_bytes")]
+    #[serde(
+        default = "get_default_max_bytes",
+        deserialize_with = "hearth_io::deserialize_size"
+    )]
     pub max_bytes: u64,
     /// The memory for recently served blobs.
-    #[serde(default = "get_default_memory_cache_bytes")]
+    #[serde(
+        default = "get_default_memory_cache_bytes",
+        deserialize_with = "hearth_io::deserialize_size"
+    )]
     pub memory_cache_bytes: u64,
 }
 
@@ -85,7 +93,11 @@ pub async fn serve(
             .with_charter_directory(&config.data_directory)
     });
     let list_sources = || {
-        let mut sources = Vec::from_iter(config.upstream.iter().map(|text| Source::parse(text)));
+        let create_source = |location| Source {
+            location,
+            role: SourceRole::General,
+        };
+        let mut sources = Vec::from_iter(config.upstream.iter().cloned().map(create_source));
         if let Some(log) = &log {
             let resolve_url = |url: &str| config.url_overrides.resolve_url(url);
             sources.extend(Source::list_mirrors(&log.get_charter(), resolve_url));
@@ -96,6 +108,16 @@ pub async fn serve(
     if sources.is_empty() && log.is_none() {
         return Err(anyhow::anyhow!("the cache has nothing to fetch from"))
             .with_hint("set `upstream` or `trust_file`");
+    }
+    for location in &config.upstream {
+        // It may be mounted later.
+        if let SourceLocation::Directory(path) = location
+            && !path.is_dir()
+        {
+            tracing::warn!(
+                "`upstream` has {path:?}, which is no directory; a server needs http:// or https://"
+            );
+        }
     }
     fs_err::create_dir_all(&config.data_directory)?;
     let _lock = DirectoryLock::acquire(&config.data_directory)?;

@@ -41,7 +41,9 @@ enum Role {
 /// The part of a node's configuration that the check of a mirror or a cache reads.
 #[derive(Deserialize)]
 struct NodePaths {
+    #[serde(deserialize_with = "hearth_io::deserialize_path")]
     data_directory: PathBuf,
+    #[serde(default, deserialize_with = "hearth_io::deserialize_path")]
     trust_file: Option<PathBuf>,
     url: Option<String>,
 }

@@ -1,7 +1,8 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use hearth_io::{CancellationToken, TomlFile};
+use hearth_api::{LogClient, UrlOverrides, read_trust_file};
+use hearth_io::{CancellationToken, ClientOptions, TomlFile, build_client, redact_credentials};
 use serde::de::DeserializeOwned;
 use tokio::runtime::{Builder, Runtime};
 
@@ -9,6 +10,8 @@ use crate::context::Context;
 use crate::reserved_threads::ReservedThread;
 use crate::shutdown::cancel_on_signal;
 
+/// How long a node looks for an amendment that lists an overridden URL.
+const CHARTER_TIMEOUT: Duration = Duration::from_secs(5);
 const PURGE_INTERVAL: Duration = Duration::from_secs(5);
 /// A blocking thread holds 1 to 4 MB of allocator pages and zstd contexts until it exits. Tokio wakes
 /// idle threads in turn, so each task within this time keeps one more of them alive
@@ -101,5 +104,44 @@ async fn run_node<C: DeserializeOwned>(
     let config = file.parse()?;
     std::env::set_current_dir(std::path::absolute(config_path)?.with_file_name(""))?;
     cancel_on_signal(&shutdown)?;
+    let overrides: OverrideSettings = file.parse()?;
+    tokio::spawn(async move {
+        // The role reports an invalid trust file itself.
+        drop(warn_of_unused_overrides(overrides).await);
+    });
     run_role(config, shutdown).await
+}
+
+/// The keys of every role's configuration that decide which URLs it dials.
+#[derive(serde::Deserialize)]
+struct OverrideSettings {
+    #[serde(default, deserialize_with = "hearth_io::deserialize_path")]
+    trust_file: Option<PathBuf>,
+    #[serde(default)]
+    url_overrides: UrlOverrides,
+}
+
+/// An unused override is no error, because it may be for an amendment that is yet to be made.
+async fn warn_of_unused_overrides(settings: OverrideSettings) -> anyhow::Result<()> {
+    let mut unused = settings.url_overrides;
+    if let Some(path) = settings.trust_file
+        && !unused.is_empty()
+    {
+        let log = LogClient::new(
+            build_client(&ClientOptions::default())?,
+            &read_trust_file(&path)?,
+            unused,
+        );
+        if !log.list_unused_overrides().is_empty() {
+            drop(log.refresh_charter(CHARTER_TIMEOUT).await);
+        }
+        unused = log.list_unused_overrides();
+    }
+    for url in unused.0.keys() {
+        tracing::warn!(
+            "`url_overrides` has the key {}, which is no URL of a known charter",
+            redact_credentials(url)
+        );
+    }
+    Ok(())
 }

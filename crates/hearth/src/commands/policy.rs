@@ -1,8 +1,11 @@
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::path::Path;
 
 use hearth_client::{Settings, load_policy};
-use hearth_core::{Format, MAX_OPERATOR_COUNT, OperatorName, Platform, PublicKey, RiskDivisor};
+use hearth_core::{
+    Format, MAX_OPERATOR_COUNT, OperatorName, PackageName, Platform, PublicKey, RiskDivisor,
+};
 use hearth_verify::{Detail, DrawRule, NamedRule, Policy, Query, VerifiedGraph, format_odds};
 use serde::Serialize;
 
@@ -44,7 +47,7 @@ struct Explanation {
     #[serde(flatten)]
     draw: Option<DrawExplanation>,
     rules: Vec<RuleExplanation>,
-    waivers: Vec<KeyHolder>,
+    waivers: Vec<WaiverExplanation>,
     min_replicas: usize,
     min_cosigners: usize,
     warnings: Vec<String>,
@@ -66,6 +69,14 @@ struct RuleExplanation {
     name: String,
     threshold: u32,
     operators: Vec<KeyHolder>,
+}
+
+#[derive(Serialize)]
+struct WaiverExplanation {
+    #[serde(flatten)]
+    holder: KeyHolder,
+    /// `None` covers every package.
+    packages: Option<BTreeSet<PackageName>>,
 }
 
 #[derive(Serialize)]
@@ -166,6 +177,12 @@ fn explain_policy(
         .iter()
         .map(|rule| explain_rule(rule, graph, &mut warnings))
         .collect();
+    let min_replicas = policy.checkpoint.min_replicas;
+    if let Some(graph) = graph
+        && graph.charter.replicas.len() < min_replicas
+    {
+        warnings.push(format!("`min_replicas` is {min_replicas}, but the network has {}, so no checkpoint can satisfy this policy", format_count(graph.charter.replicas.len(), "replica")));
+    }
     Explanation {
         policy: name,
         operator_count,
@@ -174,9 +191,12 @@ fn explain_policy(
         waivers: policy
             .waivers
             .iter()
-            .map(|waiver| find_key_holder(waiver.root_key, graph))
+            .map(|waiver| WaiverExplanation {
+                holder: find_key_holder(waiver.root_key, graph),
+                packages: waiver.packages.clone(),
+            })
             .collect(),
-        min_replicas: policy.checkpoint.min_replicas,
+        min_replicas,
         min_cosigners: policy.checkpoint.min_cosigners,
         warnings,
     }
@@ -311,10 +331,14 @@ fn format_explanation(explanation: &Explanation) -> String {
             );
         }
     }
-    for holder in &explanation.waivers {
+    for WaiverExplanation { holder, packages } in &explanation.waivers {
+        let scope = packages.as_ref().map_or("any package".to_owned(), |names| {
+            let names = Vec::from_iter(names.iter().map(PackageName::as_str));
+            format!("only these packages: {}", names.join(", "))
+        });
         let _ = writeln!(
             text,
-            "A proved dispute may be waived in favor of {}.",
+            "A proved dispute may be waived in favor of {}, for {scope}.",
             format_holder(holder)
         );
     }
