@@ -4,6 +4,7 @@
 
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use hearth_core::BlobRef;
 use hearth_io::HttpUrl;
@@ -41,8 +42,7 @@ pub(crate) async fn wait_for_body<F: Future<Output = Result<ByteStream, Failure>
     open: impl Fn(RequestContext) -> F,
 ) -> Result<ByteStream, Failure> {
     let engine = &*context.engine;
-    // A cache holds a request while it fetches, and its callers choose their timeouts for that.
-    if source.source.role == SourceRole::Cache || engine.options.retry_window.is_zero() {
+    if !may_probe(engine, source) {
         return open(context.clone()).await;
     }
     let started_at = Instant::now();
@@ -82,6 +82,17 @@ pub(crate) async fn wait_for_body<F: Future<Output = Result<ByteStream, Failure>
         return Err(Failure::Slow);
     };
     result.inspect(|_| engine.restart_refusal_timeout())
+}
+
+fn may_probe(engine: &Engine, source: &SourceState) -> bool {
+    // A cache holds a request while it fetches, and its callers choose their timeouts for that.
+    if source.source.role == SourceRole::Cache || engine.options.retry_window.is_zero() {
+        return false;
+    }
+    // Where no user waits, a source that is only slow gets no further request before a timeout.
+    engine.options.refusal_timeout != Duration::MAX
+        || source.buffers_responses.load(Relaxed)
+        || source.has_timed_out()
 }
 
 /// Returns whether the first byte of the blob at `url` arrives.

@@ -156,6 +156,11 @@ impl SourceState {
         self.health.lock().demoted_until > Some(Instant::now())
     }
 
+    /// Returns whether the source is demoted, and its latest failure was a timeout.
+    pub(crate) fn has_timed_out(&self) -> bool {
+        self.is_demoted() && self.health.lock().report.failure == Some(Failure::Slow)
+    }
+
     pub(crate) fn record_transfer(&self, byte_count: usize, elapsed: Duration) {
         if byte_count >= MIN_RATE_SAMPLE_BYTES || elapsed >= MIN_RATE_SAMPLE_DURATION {
             self.health

@@ -532,7 +532,16 @@ async fn only_source_may_scan_responses_lose_a_connection_or_balance_load() {
         let fetcher = create_fetcher(std::slice::from_ref(server), get_install_options());
         fetcher.fetch(blob, Destination::Discard).await.unwrap();
     };
-    futures::future::join_all(servers.iter().map(fetch_from)).await;
+    let options = FetchOptions {
+        refusal_timeout: Duration::MAX,
+        ..get_install_options()
+    };
+    let node_fetcher = create_fetcher(&servers[..1], options);
+    let (_, result) = tokio::join!(
+        futures::future::join_all(servers.iter().map(fetch_from)),
+        node_fetcher.fetch(blob, Destination::Discard)
+    );
+    result.unwrap();
 }
 
 #[tokio::test]

@@ -17,6 +17,8 @@ options of a command group, and those of `hearth` itself, apply to each command 
 | `HEARTH_LOG` | the log filter, such as `debug` or `hearth_transfer=info` |
 | `HEARTH_LOG_FORMAT=json` | one JSON object for each log line |
 | `HEARTH_CA_FILE` | a PEM file of CA certificates to trust besides the system's |
+| `HEARTH_NETWORK_TIMEOUT` | how long a download may make no progress, such as `2min` |
+| `NETRC` | the file with passwords for servers, instead of `~/.netrc` |
 | `HTTPS_PROXY`, `HTTP_PROXY`, `ALL_PROXY`, `NO_PROXY` | proxies; loopback addresses never use one |
 | `NO_COLOR` | no color on stderr; stdout never has any |
 ";

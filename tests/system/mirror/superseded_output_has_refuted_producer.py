@@ -34,7 +34,7 @@ def check_case(network):
     names = [name for name, result in results.items() if result.returncode == 0]
     require(names, "no package of the superseded release was accepted")
     network.restart_nodes(network.list_nodes("builder"), should_wipe=True)
-    network.restart_nodes(mirrors, max_bound_bytes=1000)
+    network.restart_nodes(mirrors, max_bound_bytes="1000 B")
     network.wait_for_health(mirrors)
     time.sleep(4)
     log_message("copies:", [len(network.list_holders(blob_id)) for name in names for blob_id in results[name].blob_ids])

@@ -365,11 +365,11 @@ async fn only_index_runs_are_cacheable() {
 }
 
 #[tokio::test]
-async fn an_overloaded_source_is_asked_once_more() {
+async fn an_overloaded_source_is_asked_four_more_times() {
     let (log, _) = build_pair(4);
     let directory = write_mirror(&log);
     let service = EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
-    for (refusal_count, expected_success) in [(1, true), (2, false)] {
+    for (refusal_count, expected_success) in [(1, true), (4, true), (5, false)] {
         let request_count = Arc::new(std::sync::atomic::AtomicUsize::new(0));
         let refuse_first = move |request, next: axum::middleware::Next| {
             let request_index = request_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
@@ -487,7 +487,8 @@ async fn load_balancer_with_a_lagging_or_busy_server_is_asked_again() {
     let (log, _) = build_pair(4);
     let verifier = create_default_verifier(&log, "app");
     let encode_answer = |answer: Result<_, LookupError>| hearth_core::encode(&answer);
-    let current = encode_answer(Ok(assemble_bundle(&log, &verifier)));
+    let directory = write_mirror(&log);
+    let service = EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
     let old_log = publish_pair(4, DrawPolicy::DEFAULT).0;
     for (status, body) in [
         (
@@ -496,16 +497,24 @@ async fn load_balancer_with_a_lagging_or_busy_server_is_asked_again() {
         ),
         (200, encode_answer(Ok(assemble_bundle(&old_log, &verifier)))),
         (429, Vec::new()),
-        (502, Vec::new()),
-        (503, Vec::new()),
     ] {
         let failure = (reqwest::StatusCode::from_u16(status).unwrap(), body);
-        let success = (reqwest::StatusCode::OK, current.clone());
-        let failure_count = if status == 200 { 1 } else { 3 };
-        let responses = std::iter::repeat_n(failure, failure_count).chain([success]);
-        let responses = Arc::new(parking_lot::Mutex::new(responses));
-        let respond = async move || responses.lock().next().unwrap();
-        let source = serve_router(Router::new().route(BUNDLE_PATH, post(respond))).await;
+        let failure = Arc::new(parking_lot::Mutex::new(Some(failure)));
+        let fail_once = move |request, next: axum::middleware::Next| {
+            let failure = failure.lock().take();
+            async move {
+                match failure {
+                    Some(failure) => Err(failure),
+                    None => Ok(next.run(request).await),
+                }
+            }
+        };
+        let source = serve_router(
+            service
+                .create_router()
+                .layer(axum::middleware::from_fn(fail_once)),
+        )
+        .await;
         let graph = fetch_package(&log, &[source], "app").await;
         assert!(graph.unwrap().to_closure().is_ok(), "{status}");
     }

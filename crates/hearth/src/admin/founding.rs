@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::Context;
-use hearth_api::format_trust_file;
+use hearth_api::{format_trust_file, parse_node_url};
 use hearth_core::{
     ChannelName, Charter, DrawPolicy, NetworkId, PublicKey, Quorum, Replica, Scheduler, SecretKey,
     Services,
@@ -77,6 +77,7 @@ pub(crate) fn format_replica_keys(key: &SecretKey) -> String {
 
 /// Inverts [`format_replica_keys`].
 pub(crate) fn parse_replica(id: u64, url: &str, keys: &str) -> anyhow::Result<Replica> {
+    parse_node_url(url).map_err(anyhow::Error::msg)?;
     let [key, cosigner_key, vrf_key] = keys.split(':').collect::<Vec<_>>()[..] else {
         let error = anyhow::anyhow!("replica {url} needs three keys joined by colons");
         return Err(add_hint(
@@ -177,6 +178,7 @@ impl Founding {
             path: PathBuf,
             url: &str,
         ) -> anyhow::Result<&'a mut NodeDirectory> {
+            parse_node_url(url).map_err(anyhow::Error::msg)?;
             anyhow::ensure!(!nodes.contains_key(url), "two nodes have the URL {url}");
             let node = nodes
                 .entry(url.to_owned())

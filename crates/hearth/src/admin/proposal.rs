@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::Context;
+use hearth_api::{list_node_urls, parse_node_url};
 use hearth_core::{
     Amendment, Charter, CharterChange, MultiSigned, NetworkId, PublicKey, RosterUpdate, Submission,
 };
@@ -184,6 +185,11 @@ pub(crate) fn find_charter_change(
     current: &Charter,
     edited: &Charter,
 ) -> anyhow::Result<CharterChange> {
+    for url in list_node_urls(edited) {
+        if list_node_urls(current).all(|known| known != url) {
+            parse_node_url(url).map_err(anyhow::Error::msg)?;
+        }
+    }
     anyhow::ensure!(
         edited.origin == current.origin,
         "a network's origin cannot change"

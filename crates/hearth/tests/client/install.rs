@@ -129,6 +129,14 @@ fn record_refusals(network: &TestNetwork) -> String {
         "named.toml",
         format!("[[rules]]\nname = 'ours'\nthreshold = 1\nroot_keys = ['{root_key}']\n"),
     );
+    network.write_file("unmeetable.toml", format!("[[waivers]]\nroot_key = '{root_key}'\npackages = ['app', 'data']\n[checkpoint]\nmin_replicas = 9\n"));
+    let explanation = network.record(&["policy explain --policy unmeetable.toml"]);
+    for expected in [
+        "for only these packages: app, data.",
+        "warning: `min_replicas` is 9, but the network has",
+    ] {
+        assert!(explanation.contains(expected), "{explanation}");
+    }
     let transcript = network.record(&[
         "install data app --channel stable",
         "install data --policy four.toml",
