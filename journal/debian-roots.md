@@ -48,3 +48,20 @@ Two sources have more than 379 binaries. A record lists every output in one log 
 A recipe names its inputs, and the name is part of the action id. To keep a dependent of a rebuilt library unchanged while the library is updated, the
 release would need both builds under one name. Renaming the old one changes both actions. So under `--rebuild changed` and `direct`, roots take the
 archive's binaries, as on Debian's own builders, under names with a digest. Only patched sources are inputs of others.
+
+## File times
+
+Every file of a root was dated 1980, and Sphinx copies files with their times into a `.deb`.
+
+| Option | Problem |
+|---|---|
+| correct the times while `dpkg-deb` packs | misses archives that the build makes itself |
+| keep every time of a layer | those of generated files depend on the order of parallel jobs |
+| keep only the times that dpkg sets | a generated cache would be older than its source, so `make`, Emacs and ASDF would take it as stale |
+| **keep those, and date the rest 1 s after the latest** | the bytecode of a generated Python source is stale, and is compiled again in memory |
+
+The first attempt passed a test with the `isolated` profile and changed nothing for Sphinx: a sealed build took every input time but 1980 for the host's.
+It now shows a whole second of a file, directory or link, but none after its epoch, since Meson refuses a file from the future.
+
+An archive has no times, so a cache entry records them beside its tree. A first version kept only their digest, and composed a layer again after any
+outside `touch`. It now restores them, as it always did for 1980.

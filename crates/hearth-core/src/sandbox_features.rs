@@ -77,5 +77,7 @@ define_features! {
         ignores_go_timer_lateness,
         /// The check of runtime needs covers the imports of Python, Perl and Node.js.
         checks_imports,
+        /// A root layer keeps the whole-second modification times that its script sets.
+        keeps_layer_file_times,
     }
 }

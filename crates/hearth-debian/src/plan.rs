@@ -71,6 +71,9 @@ impl Plan {
         let base = resolver.resolve_closure(&essential, &BASE_NAMES)?;
         let refreshed_sources = find_sources(index, &selection.refreshed_sources)?;
         let (mut named_sources, mut sources) = select_sources(resolver, selection)?;
+        named_sources.retain(|source| {
+            !policy.keeps_recipes() || !directory.has_source(&index.sources[*source].name)
+        });
         named_sources.extend(&refreshed_sources);
         sources.extend(&refreshed_sources);
         let mut unresolved = BTreeMap::new();

@@ -1,8 +1,9 @@
 //! Trees that this machine builds for its own use: local inputs and composed roots.
 //!
 //! ```text
-//! <key>/manifest        the outputs' ids; its modification time is that of the last use
+//! <key>/manifest        the outputs' ids, and the digest of `times`; its modification time is that of the last use
 //! <key>/trees/<output>
+//! <key>/times           for a root layer, its file times
 //! <key>/inputs          for an install, a hash of the local copies that the build used
 //! <key>.lock            locked while a thread or a process builds the entry
 //! ```
@@ -25,6 +26,7 @@ use hearth_io::fs::ignore_not_found;
 use hearth_sandbox::{HostError, normalize_tree};
 use parking_lot::Mutex;
 
+use crate::layer_times::{TimesDigest, read_times, restore_times, write_times};
 use crate::{OutputTrees, TemporaryTree, VerifiedTree};
 
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -42,6 +44,13 @@ impl DerivedKey {
         key[..KEY_PREFIX_BYTES].copy_from_slice(&self.0[..KEY_PREFIX_BYTES]);
         Self(key)
     }
+}
+
+/// Whether the trees of an entry get the file times of an input, or keep those of a root layer.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum FileTimes {
+    Reset,
+    Kept,
 }
 
 type VerifiedTrees = BTreeMap<OutputName, VerifiedTree>;
@@ -138,7 +147,7 @@ impl DerivedCache {
             return Ok(None);
         }
         manifest.set_modified(SystemTime::now())?;
-        let Ok(Some(outputs)) = read_manifest(&directory) else {
+        let Ok(Some((outputs, times_digest))) = read_manifest(&directory) else {
             return self.remove_unverified_entry(&directory).map(|()| None);
         };
         let previous = self.verified_entries.lock().get(&directory).cloned();
@@ -147,7 +156,12 @@ impl DerivedCache {
             .unwrap_or_default();
         let verify_tree = |(name, blob): (&OutputName, _)| {
             let path = directory.join("trees").join(name.as_str());
-            let tree = VerifiedTree::verify(&path, blob, previous_trees.remove(name))?;
+            let normalize = |tree: &Path| match times_digest {
+                Some(digest) => restore_times(&directory, digest, tree),
+                None => normalize_tree(tree),
+            };
+            let tree =
+                VerifiedTree::verify_with(&path, blob, previous_trees.remove(name), normalize)?;
             Some((name.clone(), tree))
         };
         let trees = outputs.iter().map(|(name, blob)| (name, *blob));
@@ -187,6 +201,17 @@ impl DerivedCache {
         cancel: &CancellationToken,
         build: impl FnOnce() -> anyhow::Result<Result<OutputTrees, E>>,
     ) -> anyhow::Result<Result<DerivedTrees, E>> {
+        self.get_or_build_with_times(key, FileTimes::Reset, cancel, build)
+    }
+
+    /// With [`FileTimes::Kept`], `build` returns one tree, which is normalized but for its times.
+    pub(crate) fn get_or_build_with_times<E>(
+        &self,
+        key: DerivedKey,
+        file_times: FileTimes,
+        cancel: &CancellationToken,
+        build: impl FnOnce() -> anyhow::Result<Result<OutputTrees, E>>,
+    ) -> anyhow::Result<Result<DerivedTrees, E>> {
         let lock_path = self.get_entry_path(key).with_extension("lock");
         let _lock = loop {
             if let Some(trees) = self.find_trees(key)? {
@@ -204,7 +229,7 @@ impl DerivedCache {
         let result = (|| match self.find_trees(key)? {
             Some(trees) => Ok(Ok(trees)),
             None => match build()? {
-                Ok(trees) => Ok(Ok(self.insert_trees(key, trees)?)),
+                Ok(trees) => Ok(Ok(self.insert_trees(key, trees, file_times)?)),
                 Err(failure) => Ok(Err(failure)),
             },
         })();
@@ -212,16 +237,27 @@ impl DerivedCache {
         result
     }
 
-    fn insert_trees(&self, key: DerivedKey, trees: OutputTrees) -> io::Result<DerivedTrees> {
+    fn insert_trees(
+        &self,
+        key: DerivedKey,
+        trees: OutputTrees,
+        file_times: FileTimes,
+    ) -> io::Result<DerivedTrees> {
         let directory = self.get_entry_path(key);
         let outputs = trees.get_outputs();
         let staging = TemporaryTree::new(&self.scratch_directory);
         fs_err::create_dir_all(staging.join("trees"))?;
+        let mut manifest_bytes = hearth_core::encode(&outputs);
         for (name, _, tree) in trees.0 {
+            if file_times == FileTimes::Kept {
+                manifest_bytes.extend(write_times(&staging, &tree)?);
+            }
             fs_err::rename(&*tree, staging.join("trees").join(name.as_str()))?;
         }
-        normalize_tree(&staging.join("trees"))?;
-        fs_err::write(staging.join("manifest"), hearth_core::encode(&outputs))?;
+        if file_times == FileTimes::Reset {
+            normalize_tree(&staging.join("trees"))?;
+        }
+        fs_err::write(staging.join("manifest"), manifest_bytes)?;
         let manifest = File::open(staging.join("manifest"))?;
         manifest.lock_shared()?;
         // A crash can leave an entry without a manifest.
@@ -307,7 +343,7 @@ impl DerivedCache {
         let mut entries = Vec::new();
         for entry in fs_err::read_dir(&self.directory)? {
             let directory = entry?.path();
-            if let (Ok(Some(outputs)), Ok(metadata)) = (
+            if let (Ok(Some((outputs, _))), Ok(metadata)) = (
                 read_manifest(&directory),
                 directory.join("manifest").metadata(),
             ) {
@@ -339,9 +375,14 @@ fn has_inputs(directory: &Path, inputs_hash: &[u8; 32]) -> io::Result<bool> {
 }
 
 /// Returns `None` if the manifest is absent or malformed.
-fn read_manifest(directory: &Path) -> io::Result<Option<Outputs>> {
+fn read_manifest(directory: &Path) -> io::Result<Option<(Outputs, Option<TimesDigest>)>> {
     match fs_err::read(directory.join("manifest")) {
-        Ok(bytes) => Ok(hearth_core::decode(&bytes).ok()),
+        Ok(bytes) => Ok(hearth_core::decode(&bytes)
+            .map(|outputs| (outputs, None))
+            .or_else(|_| {
+                hearth_core::decode(&bytes).map(|(outputs, digest)| (outputs, Some(digest)))
+            })
+            .ok()),
         Err(error) if is_absent(&error) => Ok(None),
         Err(error) => Err(error),
     }
@@ -350,7 +391,9 @@ fn read_manifest(directory: &Path) -> io::Result<Option<Outputs>> {
 /// Hashes the trees of the entry at `directory` if its manifest is unreadable.
 fn has_needed_output(directory: &Path, is_needed: impl Fn(BlobId) -> bool) -> io::Result<bool> {
     if let Ok(outputs) = read_manifest(directory) {
-        return Ok(outputs.is_some_and(|outputs| outputs.values().any(|blob| is_needed(blob.id))));
+        return Ok(
+            outputs.is_some_and(|(outputs, _)| outputs.values().any(|blob| is_needed(blob.id)))
+        );
     }
     for entry in fs_err::read_dir(directory.join("trees"))? {
         if is_needed(hash_path(&entry?.path()).map_err(io::Error::other)?.id) {
@@ -369,7 +412,7 @@ fn is_absent(error: &io::Error) -> bool {
 
 /// Whether the entry at `directory` differs from its manifest. An error says nothing about it.
 fn is_damaged(directory: &Path) -> io::Result<bool> {
-    let Some(outputs) = read_manifest(directory)? else {
+    let Some((outputs, times_digest)) = read_manifest(directory)? else {
         return Ok(true);
     };
     for (name, expected) in outputs.iter() {
@@ -379,7 +422,10 @@ fn is_damaged(directory: &Path) -> io::Result<bool> {
             _ => return Ok(true),
         }
     }
-    Ok(false)
+    match times_digest {
+        Some(digest) => Ok(read_times(directory, digest)?.is_none()),
+        None => Ok(false),
+    }
 }
 
 #[cfg(test)]
@@ -416,7 +462,9 @@ mod tests {
             hash_path(&tree).unwrap(),
             tree,
         );
-        cache.insert_trees(key, OutputTrees(vec![output])).unwrap();
+        cache
+            .insert_trees(key, OutputTrees(vec![output]), FileTimes::Reset)
+            .unwrap();
 
         // Each access to the tree fails with ELOOP.
         let trees_path = cache.get_entry_path(key).join("trees");

@@ -12,6 +12,8 @@ use hearth_io::CancellationToken;
 use hearth_sandbox::{Build, Console, HostError, Input, Limits, Mount, Outcome, Target, run_build};
 
 use crate::copies::LocalCopy;
+use crate::derived::FileTimes;
+use crate::layer_times::date_generated_entries;
 use crate::outputs::split_tree;
 use crate::read_watch::{IS_OVERLAY_OBSERVABLE, ReadWatch};
 use crate::resolve::{Mounts, ResolvedBuild};
@@ -339,6 +341,11 @@ impl Execution<'_> {
     ) -> anyhow::Result<Result<ComposedRoot, Vec<u8>>> {
         let mut root = ComposedRoot::default();
         for (layer, script) in build.root_layers.iter().zip(&job.root_scripts) {
+            let file_times = if layer.profile.get_features().keeps_layer_file_times {
+                FileTimes::Kept
+            } else {
+                FileTimes::Reset
+            };
             let run_script = || {
                 let mut mounted = self.mount_packages(&layer.mounts)?;
                 mounted.replace_root(job, &root);
@@ -357,15 +364,24 @@ impl Execution<'_> {
                     cancel: self.options.cancel,
                     console: self.get_background_console(),
                 };
-                mounted.run_verified(|| self.run_root_script(build, &root))
+                let result = mounted.run_verified(|| self.run_root_script(build, &root))?;
+                if let (Ok(trees), FileTimes::Kept) = (&result, file_times) {
+                    let previous_trees = root.list_trees();
+                    for (_, _, tree) in &trees.0 {
+                        date_generated_entries(tree, previous_trees.first().map(AsRef::as_ref))?;
+                    }
+                }
+                Ok(result)
             };
             let layer_key = self.plan.copies.compute_layer_key(layer);
             let key =
                 root.compute_next_key(layer_key.context("a local input of the root is not built")?);
-            match self
-                .cache
-                .get_or_build(key, self.options.cancel, run_script)?
-            {
+            match self.cache.get_or_build_with_times(
+                key,
+                file_times,
+                self.options.cancel,
+                run_script,
+            )? {
                 Ok(trees) => root.layers.push(trees),
                 Err(log) => return Ok(Err(log)),
             }

@@ -8,6 +8,7 @@ mod copies;
 mod derived;
 mod error;
 mod execution;
+mod layer_times;
 mod local;
 mod outputs;
 mod plan;

@@ -4,6 +4,7 @@
 //! the first, or if its script removed a path or replaced a directory, so a union needs no whiteouts.
 //! That depends only on the scripts' results, and never on the state of the cache.
 
+use std::fs::Metadata;
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -173,7 +174,8 @@ fn is_opaque(directory: &Path) -> io::Result<bool> {
 fn is_unchanged(path: &Path, old_path: &Path) -> io::Result<bool> {
     let metadata = symlink_metadata(path)?;
     let old_metadata = symlink_metadata(old_path)?;
-    if (metadata.mode(), metadata.len()) != (old_metadata.mode(), old_metadata.len()) {
+    let describe_file = |metadata: &Metadata| (metadata.mode(), metadata.len(), metadata.mtime());
+    if describe_file(&metadata) != describe_file(&old_metadata) {
         return Ok(false);
     }
     if metadata.is_symlink() {

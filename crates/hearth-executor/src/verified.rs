@@ -51,9 +51,19 @@ impl VerifiedTree {
     /// Returns `None` if the tree at `path` is absent or is not `blob`. It reads no file if the tree
     /// is unchanged since the `previous` verification.
     pub fn verify(path: &Path, blob: BlobRef, previous: Option<Self>) -> Option<Self> {
+        Self::verify_with(path, blob, previous, normalize_tree)
+    }
+
+    /// `normalize` gives the tree its modes and times.
+    pub(crate) fn verify_with(
+        path: &Path,
+        blob: BlobRef,
+        previous: Option<Self>,
+        normalize: impl FnOnce(&Path) -> io::Result<()>,
+    ) -> Option<Self> {
         let is_current = |tree: &Self| tree.check_unchanged().is_ok();
         previous.filter(is_current).or_else(|| {
-            normalize_tree(path).ok()?;
+            normalize(path).ok()?;
             // The snapshot comes first, so that it also covers a change during the hashing.
             let tree = Self::new(path.to_owned(), blob).ok()?;
             *tree.0.file_hashes.lock() = Some(tree.hash_files()?);

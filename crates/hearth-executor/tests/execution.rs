@@ -400,6 +400,61 @@ fn layered_root_shows_what_its_last_script_left() {
 }
 
 #[test]
+fn root_keeps_the_file_times_that_its_scripts_set() {
+    // Like dpkg, `utime` sets another access time. 1.8e9 is after the start of the scripts' clock.
+    let base_script = "mkdir -p /opt/directory /opt/removed; cd /opt; echo > generated; echo > old; echo > changed
+        perl -e 'utime time, 1e9, q(old), q(changed); link q(old), q(link)'";
+    let second_script = "echo second; cd /opt; echo > new; echo > directory/generated
+        perl -e 'utime time, 1.8e9, q(new); utime time, 1.1e9, q(changed)'";
+    let print_times = "cd /opt; perl -e 'print qq($_ ), (stat)[9], qq(\\n) for @ARGV' \
+        old link changed new generated directory directory/generated";
+    let expected = "old 1000000000\nlink 1000000000\nchanged 1100000000\nnew 1800000000\n\
+        generated 1000000001\ndirectory 1800000001\ndirectory/generated 1800000001\n";
+    // The second script runs on an overlay, and after a removal on a copy.
+    for removal in [":", "rm -r /opt/removed"] {
+        let mut fixture = Fixture::new();
+        let second_script = format!("{second_script}; {removal}");
+        let recipe = create_layered_command(&[base_script, &second_script], print_times);
+        fixture.build_recipe(&recipe);
+        assert_eq!(fixture.log, format!("second\n{expected}"), "{removal}");
+        fixture.build_recipe(&recipe);
+        assert_eq!(fixture.log, expected);
+
+        let path = fixture.find_stored_files("new").remove(0);
+        let file = std::fs::File::open(path).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH + std::time::Duration::from_secs(1 << 30))
+            .unwrap();
+        fixture.build_recipe(&recipe);
+        assert_eq!(fixture.log, expected, "a changed time is restored");
+
+        for path in fixture.find_stored_files("times") {
+            std::fs::write(path, [0; 80]).unwrap();
+        }
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        fixture.build_recipe(&recipe);
+        assert_eq!(fixture.log, format!("second\n{expected}"), "{removal}");
+    }
+}
+
+#[test]
+fn sealed_build_sees_the_file_times_of_its_root_up_to_its_epoch() {
+    let base_script = "mkdir -p /opt; cd /opt; echo > old; echo > future
+        perl -e 'utime time, 1e9, q(old); utime time, 1.8e9, q(future)'";
+    let print_times = "perl -e 'print((stat)[9], q( )) for @ARGV' /opt/old /opt/future; echo";
+    let mut recipe = create_layered_command(&[base_script, print_times], print_times);
+    if let Job::Command(job) = &mut recipe.job {
+        job.profile = SandboxProfile::default();
+    }
+    let mut fixture = Fixture::new();
+    fixture.build_recipe(&recipe);
+    let epoch = hearth_core::SealParameters::default().epoch;
+    assert_eq!(
+        fixture.log,
+        format!("1000000000 1800000000 \n1000000000 {epoch} \n")
+    );
+}
+
+#[test]
 fn damaged_layer_is_rebuilt() {
     let mut fixture = Fixture::new();
     let scripts = [

@@ -20,7 +20,7 @@ use crate::protocol::{self, Report, Request, receive_message, send_message};
 use crate::references::list_missing_dependencies;
 use crate::scratch::{GENERATED_TREES, prepare_request, validate_build};
 use crate::tree::check_path_lengths;
-use crate::{HostError, Input, Limits, Resource, TreeSnapshot, normalize_tree};
+use crate::{HostError, Input, Limits, Resource, TreeSnapshot, normalize_tree_with_times};
 
 const CANCELLATION_POLL_INTERVAL: Timespec = Timespec {
     tv_sec: 0,
@@ -76,7 +76,7 @@ pub struct Build<'a> {
     /// writable by their owner, and the length of a path has no limit.
     pub format: Format,
     pub inputs: &'a [Input],
-    /// Shown at `/src/<name>`. Each has the modes and times of [`normalize_tree`].
+    /// Shown at `/src/<name>`. Each has the modes and times of [`crate::normalize_tree`].
     pub sources: &'a [Mount],
     /// Absent or empty, and used by this build only. The caller removes it with [`hearth_io::remove_tree`].
     pub scratch_directory: &'a Path,
@@ -173,7 +173,16 @@ pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
         Report::Ready => return Err(HostError::Internal("the build did not finish".into())),
     }
     let output_directory = build.scratch_directory.join(protocol::OUTPUT_DIRECTORY);
-    let defects = match normalize_tree(&output_directory)
+    let keeps_file_times =
+        build.is_root_writable() && build.profile.get_features().keeps_layer_file_times;
+    let get_seconds = |status: &rustix::fs::Stat| {
+        if keeps_file_times {
+            crate::tree::get_layer_seconds(status, status.st_mtime, status.st_mtime_nsec)
+        } else {
+            hearth_core::STORED_FILE_TIME
+        }
+    };
+    let defects = match normalize_tree_with_times(&output_directory, get_seconds)
         .and_then(|()| check_path_lengths(&output_directory, build.format))
     {
         Ok(()) if build.is_root_writable() => Vec::new(),

@@ -40,4 +40,4 @@ pub use limits::{Limits, Resource};
 pub use path_resolution::{PathEntry, resolve_path};
 pub use probe::probe;
 pub use snapshot::TreeSnapshot;
-pub use tree::{check_writeback, normalize_tree};
+pub use tree::{check_writeback, normalize_tree, normalize_tree_with_times, set_file_times};

@@ -16,23 +16,40 @@ use crate::error::{Context, check_errno};
 /// The longest relative path in an output. It leaves 1 KiB of `PATH_MAX` for the tree's own path.
 const MAX_PATH_BYTES: usize = 3072;
 
-/// The modification time of every input: the earliest epoch, which ZIP archives can store.
-pub(crate) const INPUT_TIMESTAMPS: Timestamps = Timestamps {
-    last_access: Timespec {
-        tv_sec: hearth_core::STORED_FILE_TIME,
+pub(crate) fn create_timestamps(seconds: i64) -> Timestamps {
+    let time = Timespec {
+        tv_sec: seconds,
         tv_nsec: 0,
-    },
-    last_modification: Timespec {
-        tv_sec: hearth_core::STORED_FILE_TIME,
-        tv_nsec: 0,
-    },
-};
+    };
+    Timestamps {
+        last_access: time,
+        last_modification: time,
+    }
+}
+
+/// Returns the time of an entry in the result of a root script that keeps file times. A time that the
+/// kernel has assigned has a fraction, and the range is one that every file system can store.
+pub(crate) fn get_layer_seconds(status: &Stat, seconds: i64, nanoseconds: u64) -> i64 {
+    let is_kept = nanoseconds == 0
+        && !hearth_io::tree::is_directory(status)
+        && (hearth_core::STORED_FILE_TIME..hearth_core::MAX_EPOCH as i64).contains(&seconds);
+    if is_kept {
+        seconds
+    } else {
+        hearth_core::STORED_FILE_TIME
+    }
+}
 
 pub(crate) fn set_input_times(path: &Path) -> io::Result<()> {
+    set_file_times(path, hearth_core::STORED_FILE_TIME)
+}
+
+/// Sets both times of `path`, and follows no symbolic link.
+pub fn set_file_times(path: &Path, seconds: i64) -> io::Result<()> {
     Ok(fs::utimensat(
         fs::CWD,
         path,
-        &INPUT_TIMESTAMPS,
+        &create_timestamps(seconds),
         AtFlags::SYMLINK_NOFOLLOW,
     )?)
 }
@@ -42,8 +59,17 @@ pub(crate) fn set_input_times(path: &Path) -> io::Result<()> {
 ///
 /// Fails with [`io::ErrorKind::InvalidData`] on a socket, pipe or device.
 pub fn normalize_tree(path: &Path) -> io::Result<()> {
+    normalize_tree_with_times(path, |_| hearth_core::STORED_FILE_TIME)
+}
+
+/// Like [`normalize_tree`], but `get_seconds` returns the time of each entry.
+pub fn normalize_tree_with_times(
+    path: &Path,
+    get_seconds: impl Fn(&Stat) -> i64,
+) -> io::Result<()> {
     let group = rustix::process::getegid();
     visit_tree(path, |parent, name, status| {
+        let seconds = get_seconds(status);
         let status = &match FileType::from_raw_mode(status.st_mode) {
             FileType::RegularFile => ensure_plain_file(parent, name, status)?,
             _ => *status,
@@ -66,13 +92,13 @@ pub fn normalize_tree(path: &Path) -> io::Result<()> {
             fs::chmodat(parent, name, Mode::from_raw_mode(mode), AtFlags::empty())?;
         }
         // Setting an unchanged time would invalidate another process's snapshot of the tree.
-        if (status.st_mtime, status.st_mtime_nsec) == (hearth_core::STORED_FILE_TIME, 0) {
+        if (status.st_mtime, status.st_mtime_nsec) == (seconds, 0) {
             return Ok(());
         }
         Ok(fs::utimensat(
             parent,
             name,
-            &INPUT_TIMESTAMPS,
+            &create_timestamps(seconds),
             AtFlags::SYMLINK_NOFOLLOW,
         )?)
     })

@@ -2,7 +2,7 @@
 
 use std::fs::Permissions;
 use std::io;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use hearth_core::Format;
@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use crate::group_children;
 use crate::protocol::SANDBOX_DIRECTORIES;
-use crate::tree::set_input_times;
+use crate::tree::{set_file_times, set_input_times};
 
 /// Fills the empty `destination` with the union of `trees`, and with an empty
 /// directory for each of the sandbox's own mounts. The first tree takes precedence.
@@ -25,7 +25,7 @@ pub(crate) fn copy_root(trees: &[PathBuf], destination: &Path, format: Format) -
             let target = directory.join(name);
             if metadata.is_dir() {
                 fs_err::create_dir(&target)?;
-                directories.push(target.clone());
+                directories.push((target.clone(), metadata.mtime()));
                 stack.push((sources, target));
             } else {
                 files.push((sources.swap_remove(0), target, metadata));
@@ -44,11 +44,11 @@ pub(crate) fn copy_root(trees: &[PathBuf], destination: &Path, format: Format) -
                 let mode = metadata.permissions().mode() | 0o200;
                 fs_err::set_permissions(target, Permissions::from_mode(mode))?;
             }
-            set_input_times(target)
+            set_file_times(target, metadata.mtime())
         })?;
-    for directory in &directories {
+    for (directory, seconds) in &directories {
         fs_err::set_permissions(directory, Permissions::from_mode(0o755))?;
-        set_input_times(directory)?;
+        set_file_times(directory, *seconds)?;
     }
     for name in SANDBOX_DIRECTORIES {
         remove_tree(&destination.join(name))?;

@@ -159,7 +159,7 @@ fn half_built_or_removed_source_keeps_its_recipe_unless_it_is_patched() {
     fixture.sources = fixture.sources.replace("Package: app", "Package: renamed");
     upload_source(&mut fixture, "xml");
     assert_eq!(list_changed_sources(&fixture, &Selection::default()), "xml");
-    let report = fixture.import_sources(&[]).unwrap();
+    let report = fixture.import_sources(&["library"]).unwrap();
     assert_eq!(Vec::from_iter(report.outdated.keys()), ["app", "library"]);
     fixture.write_patch("library");
     let error = format!("{:#}", fixture.import_sources(&[]).unwrap_err());

@@ -1,7 +1,7 @@
 //! Keeps Python's bytecode files valid when the output's file times are reset.
 //!
 //! A `.pyc` file records its source's modification time, and an output stores no times. So a header
-//! that matches its source gets the time that every input has, and no other header keeps that time.
+//! that matches its source gets the time that the source will have, and no other header keeps that time.
 
 use std::collections::HashSet;
 use std::ffi::CStr;
@@ -16,17 +16,18 @@ use rustix::fs::{AtFlags, FileType, Mode, OFlags, Stat};
 
 use crate::error::Context;
 use crate::protocol::Request;
-use crate::tree::INPUT_TIMESTAMPS;
 
 /// The header of PEP 552: a magic number that ends in CRLF, flags, the time and the source's size.
 const HEADER_BYTES: usize = 16;
 const TIMESTAMP_FORMAT: &[u8] = b"\r\n\0\0\0\0";
 const TIME_OFFSET: usize = 8;
 
-/// `get_seconds` returns a file's modification time as the build saw it.
+/// `get_seconds` returns a file's modification time as the build saw it, and `get_stored_seconds` the
+/// one that it will have as an input.
 pub(super) fn update_bytecode_times(
     request: &Request,
     get_seconds: impl Fn(&Stat) -> u64,
+    get_stored_seconds: impl Fn(&Stat) -> i64,
 ) -> io::Result<()> {
     let output_directory = &if request.is_root_writable {
         PathBuf::from("/usr")
@@ -48,16 +49,24 @@ pub(super) fn update_bytecode_times(
         let module = name.to_bytes().split(|byte| *byte == b'.').next();
         let source = [b"../", module.unwrap_or_default(), b".py"].concat();
         match rustix::fs::statat(parent, source, AtFlags::empty()) {
-            Ok(source) if visited_inodes.insert(status.st_ino) => {
-                update_header(parent, name, get_seconds(&source) as u32)
-            }
+            Ok(source) if visited_inodes.insert(status.st_ino) => update_header(
+                parent,
+                name,
+                get_seconds(&source) as u32,
+                get_stored_seconds(&source) as u32,
+            ),
             _ => Ok(()),
         }
     })
     .context("update the times in Python bytecode files")
 }
 
-fn update_header(parent: BorrowedFd<'_>, name: &CStr, source_time: u32) -> io::Result<()> {
+fn update_header(
+    parent: BorrowedFd<'_>,
+    name: &CStr,
+    source_time: u32,
+    input_time: u32,
+) -> io::Result<()> {
     // On an overlay, opening a file for writing copies it.
     let open_file = |access: OFlags| {
         let flags = access | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
@@ -69,7 +78,6 @@ fn update_header(parent: BorrowedFd<'_>, name: &CStr, source_time: u32) -> io::R
         header[..TIME_OFFSET].ends_with(TIMESTAMP_FORMAT)
             && header[TIME_OFFSET..].starts_with(&time.to_le_bytes())
     };
-    let input_time = INPUT_TIMESTAMPS.last_modification.tv_sec as u32;
     let time = match (has_time(source_time), has_time(input_time)) {
         (true, false) => input_time,
         (false, true) => 0,

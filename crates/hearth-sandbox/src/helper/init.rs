@@ -12,7 +12,7 @@ use rustix::net::{AddressFamily, SocketType};
 use rustix::process::{self, Signal};
 use rustix::thread::{CapabilitiesSecureBits, CapabilitySet};
 
-use super::bytecode::update_bytecode_times;
+use super::file_times::store_file_times;
 use super::monitor::fork_process;
 use super::seal::signal_watch::{SignalWatch, install_listener, open_child_signals};
 use super::usage::{DiskMeter, UsageMeter};
@@ -101,6 +101,9 @@ fn run_shell(
         .transpose()?;
     let report = match &mut supervisor {
         Some(supervisor) => {
+            if request.is_root_writable {
+                supervisor.show_future_input_times();
+            }
             shell_socket.write_all(&[0])?;
             supervisor.run(&child_signals)?
         }
@@ -112,10 +115,7 @@ fn run_shell(
         }
     };
     if matches!(report, Report::Exited(0)) {
-        update_bytecode_times(request, |status| match &supervisor {
-            Some(supervisor) => supervisor.get_modification_seconds(status),
-            None => status.st_mtime as u64,
-        })?;
+        store_file_times(request, supervisor.as_ref())?;
     }
     // This fails if the meter has already reported an excess.
     let _ = report_sender.send(report);

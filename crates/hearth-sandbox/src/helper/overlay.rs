@@ -55,6 +55,7 @@ pub(super) fn open_upper_layer(request: &Request) -> io::Result<Option<OwnedFd>>
 /// A union whose upper layer is the output directory.
 pub(super) struct WritableOverlay {
     lower_layers: Vec<OwnedFd>,
+    pub upper_layer: OwnedFd,
 }
 
 impl WritableOverlay {
@@ -79,6 +80,7 @@ impl WritableOverlay {
         };
         mount_union().map_err(|error| io::Error::new(io::ErrorKind::Unsupported, error))?;
         Ok(Self {
+            upper_layer: clone_mount(&scratch_directory.join(OUTPUT_DIRECTORY))?,
             lower_layers: layers
                 .iter()
                 .map(|layer| clone_mount(layer))

@@ -76,6 +76,7 @@ impl FileClock {
             (id, &mut *address.cast::<SharedData>())
         };
         data.epoch = epoch;
+        data.max_input_time = epoch;
         data.earliest_kernel_time = if pins_file_times {
             // `/build` is the first of the writable directories to be created.
             get_real_modification_time(&rustix::fs::stat("/build")?)
@@ -330,6 +331,25 @@ impl FileClock {
 
     fn is_kernel_time(&self, time: u64) -> bool {
         time >= self.data.earliest_kernel_time && !time.is_multiple_of(SECOND)
+    }
+}
+
+impl super::Supervisor<'_> {
+    /// Lets a root script see the times of the layers below it even if they are after its epoch, as
+    /// it does on a copy of them.
+    pub(in crate::helper) fn show_future_input_times(&mut self) {
+        self.shared.file_clock.data.max_input_time = hearth_core::MAX_EPOCH;
+    }
+
+    /// Returns the modification time of a file if a program has chosen it.
+    pub(in crate::helper) fn find_explicit_time(&self, status: &Stat) -> Option<Timespec> {
+        let clock = &self.shared.file_clock;
+        (!clock.has_implicit_time(status))
+            .then(|| encode_file_time(clock.get_modification_time(status)))
+    }
+
+    pub(in crate::helper) fn get_upper_layer(&self) -> Option<&OwnedFd> {
+        Some(&self.shared.mounts.overlay.as_ref()?.upper_layer)
     }
 }
 

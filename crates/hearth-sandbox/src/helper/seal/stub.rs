@@ -99,6 +99,8 @@ const _: () = assert!(size_of::<PrivateData>() as u64 <= LOW_TRAMPOLINES_OFFSET)
 #[repr(C)]
 pub(super) struct SharedData {
     pub epoch: u64,
+    /// An input with a later time, in seconds, shows `epoch`.
+    pub max_input_time: u64,
     /// A file time before this one was set explicitly.
     pub earliest_kernel_time: u64,
     /// The device of `/proc` as `stat` encodes it, and as `statx` does.
@@ -298,6 +300,11 @@ macro_rules! assemble_stub {
             einval = const libc::EINVAL,
             event_address_conflict = const EVENT_ADDRESS_CONFLICT,
             max_step_count = const MAX_STEP_COUNT,
+            stat_mode_offset = const offset_of!(libc::stat, st_mode),
+            stat_access_time_offset = const offset_of!(libc::stat, st_atime),
+            statx_mode_offset = const offset_of!(rustix::fs::Statx, stx_mode),
+            input_file_types = const 1u32 << libc::DT_REG | 1 << libc::DT_DIR | 1 << libc::DT_LNK,
+            max_input_time = const $address + get_shared_offset(offset_of!(SharedData, max_input_time)),
             stored_file_time = const hearth_core::STORED_FILE_TIME,
             first_time_token = const $address + get_shared_offset(offset_of!(SharedData, first_time_token)),
             arch_prctl = const libc::SYS_arch_prctl,

@@ -792,8 +792,30 @@ hearth_stub_{image}_leave:
 .L{image}_hearth_clamp_times:                   // the build has not changed this file
 .if {version} >= 3
     mov rax, [rdi]                      // any time but that of an input is the host's
+.if {version} >= 4
+    cmp rax, {stored_file_time}         // an input of a root layer can have a later whole second
+    jl 3f
+    cmp dword ptr [rdi + 8], 0
+    jne 3f
+    movzx edx, word ptr [rcx + {stat_mode_offset}]
+    lea r9, [rcx + {stat_access_time_offset}]
+    cmp r9, rbx
+    je 2f
+    movzx edx, word ptr [rcx + {statx_mode_offset}]
+2:
+    shr edx, 12
+    mov r9d, {input_file_types}
+    bt r9d, edx
+    jnc 3f
+    cmp rax, [{max_input_time}]
+    jle 2f
+3:
+    mov rax, [{epoch}]
+2:
+.else
     cmp rax, {stored_file_time}
     cmovne rax, [{epoch}]
+.endif
     mov [rdi], rax
     mov dword ptr [rdi + 8], 0
     mov [rsi], rax
