@@ -72,7 +72,12 @@ fn list_changed_sources(fixture: &Fixture, selection: &Selection) -> String {
             definitions.insert(find_value(text, "name").unwrap_or(stem));
         }
     }
-    let is_shared = |name: &&str| !name.contains(':') && !name.starts_with("debian_bootstrap");
+    let data_directory = fixture.directory.path().join("debian/sources");
+    let is_shared = |name: &&str| {
+        !name.contains(':')
+            && !name.starts_with("debian_bootstrap")
+            && !data_directory.join(name).exists()
+    };
     assert_eq!(
         definitions,
         references.into_iter().filter(is_shared).collect()
