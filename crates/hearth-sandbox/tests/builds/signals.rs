@@ -1,8 +1,11 @@
 //! Signals from outside the sandbox void a run, and those of the build itself do not.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use hearth_core::SandboxProfile;
-use hearth_sandbox::{Console, HostError};
+use hearth_sandbox::{Console, HostError, Outcome};
 use rustix::process::{Pid, Signal, kill_process};
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
 use crate::{Fixture, ISOLATED_VERSION_2, list_profiles};
 
@@ -239,4 +242,38 @@ fn isolated_build_can_use_ptrace_and_stays_watched() {
     let script = "/src/tracer; sh -c 'echo ready; exec sleep 20' || :";
     let result = fixture.run_with_console(script, Console::Stream(&send_signal));
     assert!(matches!(result, Err(HostError::Signalled(_))), "{result:?}");
+}
+
+#[test]
+fn ignored_signals_do_not_starve_a_thread_that_waits_for_a_cpu() {
+    let mut busy_cpu = CpuSet::new();
+    busy_cpu.set(sched_getcpu());
+    for profile in list_profiles() {
+        let mut fixture = Fixture::new(profile);
+        fixture.add_c_program("signals", include_str!("sealing/signals.c"), &["-w"]);
+        // The chain ends with the receiver and its first sender, unless those have exited.
+        let move_receiver = |_: &[u8]| {
+            if let [_, _, .., receiver, _] = list_process_chain()[..] {
+                let _ = sched_setaffinity(Some(receiver), &busy_cpu);
+            }
+        };
+        let is_finished = AtomicBool::new(false);
+        let result = std::thread::scope(|scope| {
+            for _ in 0..2 {
+                scope.spawn(|| {
+                    sched_setaffinity(None, &busy_cpu).unwrap();
+                    while !is_finished.load(Ordering::Relaxed) {
+                        std::hint::spin_loop();
+                    }
+                });
+            }
+            let result = fixture.run_with_console(
+                "/src/signals starved-receiver",
+                Console::Stream(&move_receiver),
+            );
+            is_finished.store(true, Ordering::Relaxed);
+            result
+        });
+        assert!(matches!(result, Ok(Outcome::Success { .. })), "{result:?}");
+    }
 }

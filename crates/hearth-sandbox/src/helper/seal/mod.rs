@@ -40,6 +40,7 @@ pub(super) mod signal_watch;
 mod signals;
 mod socket_errors;
 mod socket_timeouts;
+mod stop_priority;
 mod stub;
 mod substitute;
 mod timed_calls;
@@ -77,6 +78,7 @@ use self::restarts::{Restarts, is_signal_ignored};
 use self::signals::OwnKills;
 pub(super) use self::signals::SIGNAL_CALLS;
 pub(super) use self::socket_timeouts::{NEW_TIMEOUT_OPTIONS, TIMEOUT_OPTIONS};
+use self::stop_priority::StopPriority;
 pub(super) use self::stub::is_stub_call;
 pub(super) use self::timestamps::{TIMESTAMP_OPTIONS, TIMESTAMP_REQUESTS};
 use self::tracee::{Registers, Tracee};
@@ -125,6 +127,7 @@ pub(super) struct Supervisor<'a> {
     shared: Shared<'a>,
     tasks: HashMap<Tracee, Task>,
     placement: Placement,
+    stop_priority: StopPriority,
     /// New tasks that stopped before their parent reported them. They stay stopped until it does.
     unclaimed_tasks: HashSet<Tracee>,
 }
@@ -174,6 +177,7 @@ impl<'a> Supervisor<'a> {
             limits: &request.limits,
             shared,
             placement: Placement::new()?,
+            stop_priority: StopPriority::default(),
             tasks: HashMap::from([(shell, task)]),
             unclaimed_tasks: HashSet::new(),
         })
@@ -183,7 +187,10 @@ impl<'a> Supervisor<'a> {
     /// the build exceeds a limit of the profile.
     pub(super) fn run(&mut self, child_signals: &OwnedFd) -> io::Result<Report> {
         loop {
-            let (tracee, status) = match self.shared.deferred_statuses.pop_front() {
+            let (tracee, status) = match self.stop_priority.take_status(
+                &mut self.shared.deferred_statuses,
+                &mut self.shared.own_kills,
+            ) {
                 Some(event) => event,
                 None => {
                     let event = self.wait_for_task(child_signals)?;
@@ -191,6 +198,9 @@ impl<'a> Supervisor<'a> {
                     event
                 }
             };
+            if self.shared.features.has_fair_stop_order {
+                self.stop_priority.record_status(tracee, status);
+            }
             let is_process = self
                 .tasks
                 .get(&tracee)

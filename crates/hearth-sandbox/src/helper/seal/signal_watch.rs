@@ -4,7 +4,7 @@
 //! filter uses seccomp notification, because a call that traps to the tracer would fail in those.
 //! For the same reason, it can see the result of one call only by stopping at every call.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::io::{self, Read, Write};
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
@@ -23,6 +23,7 @@ use super::restarts::Restarts;
 use super::sender_queries::SenderQueries;
 use super::signals::{OwnKills, SIGNAL_CALLS};
 use super::socket_timeouts::{read_socket_timeout, sets_socket_timeout};
+use super::stop_priority::StopPriority;
 use super::tracee::{SYSCALL_STOP_SIGNAL, Tracee};
 use crate::Resource;
 use crate::error::{Context, check_errno};
@@ -79,6 +80,7 @@ pub(in crate::helper) struct SignalWatch {
     child_signals: OwnedFd,
     own_kills: OwnKills,
     restarts: Restarts,
+    stop_priority: StopPriority,
     features: SandboxFeatures,
     /// Version 2 stops none of their calls: a thread that leaves a stop dequeues the signals of others.
     threaded_processes: HashSet<Tracee>,
@@ -114,6 +116,7 @@ impl SignalWatch {
             child_signals,
             own_kills: OwnKills::default(),
             restarts: Restarts::new(profile.get_features()),
+            stop_priority: StopPriority::default(),
             features: profile.get_features(),
             threaded_processes: HashSet::new(),
             has_socket_timeouts: false,
@@ -144,9 +147,9 @@ impl SignalWatch {
             }
             let _ = rustix::io::read(&self.child_signals, &mut [0; 128]);
             // Each task has at most one status, so busy threads delay no notification or deadline.
-            let mut statuses = Vec::new();
+            let mut statuses = VecDeque::new();
             while let Some((tracee, status)) = self.own_kills.poll_task()? {
-                statuses.push((tracee, status));
+                statuses.push_back((tracee, status));
                 if tracee == self.shell && !libc::WIFSTOPPED(status) {
                     break;
                 }
@@ -154,7 +157,13 @@ impl SignalWatch {
             if let Some(signal) = self.find_detached_kill() {
                 return Ok(Report::Signalled(signal));
             }
-            for (tracee, status) in statuses {
+            while let Some((tracee, status)) = self
+                .stop_priority
+                .take_status(&mut statuses, &mut self.own_kills)
+            {
+                if self.features.has_fair_stop_order {
+                    self.stop_priority.record_status(tracee, status);
+                }
                 if let Some(report) = self.handle_status(tracee, status) {
                     return Ok(report);
                 }

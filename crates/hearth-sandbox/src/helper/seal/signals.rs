@@ -124,17 +124,25 @@ impl OwnKills {
 
     /// Returns the next wait status of any task.
     pub(super) fn wait_for_task(&mut self) -> io::Result<(Tracee, i32)> {
-        self.take_status(0)?
+        self.take_status(None, 0)?
             .ok_or_else(|| io::Error::other("waitid returned no task"))
     }
 
     /// Returns `None` if no task has a wait status.
     pub(super) fn poll_task(&mut self) -> io::Result<Option<(Tracee, i32)>> {
-        self.take_status(libc::WNOHANG)
+        self.take_status(None, libc::WNOHANG)
     }
 
-    fn take_status(&mut self, flags: i32) -> io::Result<Option<(Tracee, i32)>> {
-        let event = wait_with_flags(flags, |task| self.inspect_killed_task(task))?;
+    pub(super) fn poll_thread(&mut self, thread: Tracee) -> io::Result<Option<(Tracee, i32)>> {
+        self.take_status(Some(thread), libc::WNOHANG)
+    }
+
+    fn take_status(
+        &mut self,
+        target: Option<Tracee>,
+        flags: i32,
+    ) -> io::Result<Option<(Tracee, i32)>> {
+        let event = wait_with_flags(target, flags, |task| self.inspect_killed_task(task))?;
         Ok(event.inspect(|&(task, status)| self.update_threads(task, status)))
     }
 

@@ -37,12 +37,14 @@ pub(super) struct Tracee(pub i32);
 /// Returns the next wait status of any task. With `WNOHANG` in `flags` it can be `None`.
 /// `inspect_killed_task` gets a task that `SIGKILL` has ended, before any process can reap it.
 pub(super) fn wait_with_flags(
+    target: Option<Tracee>,
     flags: i32,
     inspect_killed_task: impl FnOnce(Tracee),
 ) -> io::Result<Option<(Tracee, i32)>> {
+    let (id_type, target_id) = target.map_or((libc::P_ALL, 0), |tracee| (libc::P_PID, tracee.0));
     let flags = flags | libc::__WALL | libc::WEXITED | libc::WNOWAIT;
     loop {
-        let (id, code, value) = wait_for_event(libc::P_ALL, 0, flags).context("waitid")?;
+        let (id, code, value) = wait_for_event(id_type, target_id, flags).context("waitid")?;
         let status = match code {
             _ if id == 0 => return Ok(None),
             libc::CLD_EXITED => value << 8,
@@ -292,11 +294,24 @@ impl Tracee {
 
     /// Returns whether the thread has begun to exit, or is gone.
     pub(super) fn is_exiting(self) -> bool {
+        let flags = self.read_stat_field(6).map(|(_, flags)| flags);
+        flags.is_none_or(|flags| flags & libc::PF_EXITING as u64 != 0)
+    }
+
+    /// Returns the thread's CPU time in user mode, in ticks, or `None` unless it runs or waits for a CPU.
+    pub(super) fn read_running_ticks(self) -> Option<u64> {
+        let (state, tick_count) = self.read_stat_field(11)?;
+        (state == 'R').then_some(tick_count)
+    }
+
+    /// Returns the state in the thread's `stat` file, and the number that is `index` fields after it.
+    fn read_stat_field(self, index: usize) -> Option<(char, u64)> {
         let status = read_text(format!("/proc/{0}/task/{0}/stat", self.0));
-        let flags = status
-            .rsplit_once(") ")
-            .and_then(|(_, fields)| fields.split(' ').nth(6)?.parse::<u32>().ok());
-        flags.is_none_or(|flags| flags & libc::PF_EXITING as u32 != 0)
+        let (_, fields) = status.rsplit_once(") ")?;
+        fields
+            .chars()
+            .next()
+            .zip(fields.split(' ').nth(index)?.parse().ok())
     }
 
     /// Returns whether `waitid` can still report the exit of this id. It consumes no status.

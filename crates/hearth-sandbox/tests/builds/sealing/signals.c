@@ -7,6 +7,7 @@
 #include <linux/seccomp.h>
 #include <netinet/in.h>
 #include <pthread.h>
+#include <sched.h>
 #include <signal.h>
 #include <stdio.h>
 #include <string.h>
@@ -420,6 +421,26 @@ static void check_fault_handler(void) {
   write_protected_page();
 }
 
+// After the newline, the test moves the main thread to a busy CPU. It then waits for that CPU for longer
+// than the interval between ignored signals.
+static void check_starved_receiver(void) {
+  static char data[400000];
+  pid_t parent = getpid();
+  int input = memfd_create("input", 0), output = memfd_create("output", 0);
+  write(input, data, sizeof data);
+  for (int index = 0; index < 3; index++) {
+    if (fork()) continue;
+    while (getppid() == parent) kill(parent, SIGCHLD), usleep(100);
+    _exit(0);
+  }
+  write(1, "\n", 1), usleep(100000);
+  assert(!sched_setscheduler(0, SCHED_BATCH, &(struct sched_param){0}));
+  for (int index = 0; index < 50; index++) {
+    assert(sendfile(output, input, &(off_t){0}, sizeof data) == sizeof data);
+    usleep(100);
+  }
+}
+
 int main(int argument_count, char **arguments) {
   const char *mode = arguments[1];
   pthread_t thread;
@@ -458,6 +479,8 @@ int main(int argument_count, char **arguments) {
     check_coroutine_filter();
   } else if (!strcmp(mode, "concurrent-seek")) {
     check_concurrent_seek();
+  } else if (!strcmp(mode, "starved-receiver")) {
+    check_starved_receiver();
   } else if (!strcmp(mode, "late-handler")) {
     check_late_handler();
   } else if (!strcmp(mode, "own-filter")) {
