@@ -24,7 +24,7 @@ number that is gone once its disk is lost or Raft starts. So a signed proposal n
 signatures of all of them, who must be a majority, and of a majority of that charter's curators (or their threshold, if higher).
 
 1. **Propose.** One waiting replica asks its peers for the ends of their logs. It replays the most advanced log into a scratch index, and
-   compares it with each mirror's checkpoint. A mirror that holds more is audited from the first leaf, and becomes the base. Its source blobs are copied too.
+   compares it with each replica's index, which can outlast a damaged log, and each mirror's checkpoint. One that holds more is audited from the first leaf, and becomes the base. Its source blobs are copied too.
    A mirror that fails the audit, or whose checkpoint lacks a majority, is skipped. Every member and every mirror must answer or be named as lost. If two sources contradict
    each other in committed entries, the command names both and fails, and the operator omits one. This step promises nothing.
 2. **The curators sign.** Each key stores its last number beside the key file first, and signs only higher numbers. That orders the epochs without a clock,

@@ -14,6 +14,7 @@ use futures::future::{join_all, try_join_all};
 use hearth_consensus::Position;
 use hearth_core::{Charter, MultiSigned, PublicKey, Signature};
 use hearth_io::wire::encode;
+use hearth_tlog::Hash;
 use hearth_transfer::run_blocking;
 use tokio::time::sleep;
 
@@ -22,6 +23,7 @@ use super::certificates::exchange_certificates;
 use super::discovery::Discovery;
 use super::peer::PeerRequest;
 use super::{Node, NodeError};
+use crate::StoreError;
 use crate::epoch::{
     Base, Certificate, CertifiedEpoch, Epoch, SignerState, get_curator_quorum, verify_proposal,
     write_base_chunk,
@@ -39,6 +41,7 @@ const SIGNATURE_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a signer may be unreachable while it restarts, apart from reading its log.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 const CHUNK_BYTES: u64 = 2 << 20;
+const MAX_PAGE_LENGTH: u64 = hearth_tlog::TILE_WIDTH;
 
 /// What the replica that has the operator's request asks of the others, and of itself.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -47,6 +50,8 @@ pub(super) enum EpochRequest {
     DescribeLog,
     /// To `Option<(Vec<(u64, Bytes)>, u64)>`, as `Consensus::read_commands`.
     ReadCommands { start: u64 },
+    /// To a bundle of the first leaves of `start..end` in the index.
+    ReadLeaves { start: u64, end: u64 },
     /// To `()`, if the replica would sign.
     CheckEpoch(Epoch),
     /// To `()`.
@@ -59,18 +64,20 @@ pub(super) enum EpochRequest {
     SignEpoch(MultiSigned<Epoch>),
 }
 
-/// What a proposal needs to know about a replica's Raft log.
+/// What a proposal needs to know about a replica.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct LogDescription {
     key: PublicKey,
     state: SignerState,
     pub committed_index: u64,
+    /// The size and the root of its index, which is ahead of a damaged Raft log.
+    pub index_tree: (u64, Hash),
     voter_ids: BTreeSet<u64>,
     /// The highest epoch that the replica has entered or signed.
     max_number: u64,
 }
 
-type Survey = BTreeMap<u64, LogDescription>;
+pub(super) type Survey = BTreeMap<u64, LogDescription>;
 
 /// Sends `request` to replica `id`, which may be this one.
 pub(super) async fn call_replica<T: BorshDeserialize>(
@@ -216,7 +223,7 @@ async fn propose_epoch(
     let selected = select_base(
         node,
         source_id,
-        source.clone(),
+        survey.clone(),
         known_charter,
         declaration.omitted_mirror_urls,
     )
@@ -370,9 +377,7 @@ impl Node {
         request: EpochRequest,
     ) -> Result<Vec<u8>, NodeError> {
         Ok(match request {
-            EpochRequest::DescribeLog => {
-                encode(&self.run_blocking(|node| Ok(node.describe_log()?)).await?)
-            }
+            EpochRequest::DescribeLog => encode(&self.run_blocking(Node::describe_log).await?),
             EpochRequest::ReadCommands { start } => {
                 let batch = self.consensus.read_commands(start).await;
                 let batch = batch.map_err(NodeError::unavailable)?;
@@ -382,6 +387,17 @@ impl Node {
                         .map(|command| (command.index, command.bytes));
                     (Vec::from_iter(pairs), next_index)
                 }))
+            }
+            EpochRequest::ReadLeaves { start, end } => {
+                let end = end.min(*self.size.borrow());
+                let range = start..end.min(start.saturating_add(MAX_PAGE_LENGTH));
+                if range.is_empty() {
+                    return Err(NodeError::unavailable(format!(
+                        "the index has no leaf {start}"
+                    )));
+                }
+                let read = move |node: &Node| node.files.read_bundle(range, CHUNK_BYTES);
+                encode(&self.run_blocking(read).await?)
             }
             EpochRequest::CheckEpoch(epoch) => {
                 let check = move |node: &Node| Ok(node.check_epoch(&epoch));
@@ -412,7 +428,8 @@ impl Node {
         })
     }
 
-    fn describe_log(&self) -> std::io::Result<LogDescription> {
+    fn describe_log(&self) -> Result<LogDescription, StoreError> {
+        let index_size = *self.size.borrow();
         let consensus = &self.consensus;
         Ok(LogDescription {
             key: self.keys.get_public_key(),
@@ -423,6 +440,7 @@ impl Node {
             committed_index: consensus
                 .read_committed_index()
                 .max(consensus.get_applied_index()),
+            index_tree: (index_size, self.files.compute_root(index_size)?),
             voter_ids: consensus.list_logged_voter_ids(),
             max_number: self.epochs.get_max_number(),
         })

@@ -1,5 +1,6 @@
 //! Builds the base of a new epoch from the newest history: the most advanced Raft log, or the leaves of
-//! a mirror that holds more. Each candidate is replayed into a scratch index, on a blocking thread.
+//! a replica's index or a mirror that holds more. Each candidate is replayed into a scratch index, on a
+//! blocking thread.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -7,7 +8,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use axum::http::StatusCode;
+use borsh::BorshDeserialize;
 use bytes::Bytes;
+use futures::StreamExt;
 use hearth_consensus::Command;
 use hearth_core::{Amendment, BlobRef, Charter, MultiSigned};
 use hearth_evidence::{LeafReader, ReadError};
@@ -16,11 +19,13 @@ use hearth_tlog::Hash;
 use hearth_transfer::{Source, run_blocking};
 use hearth_verify::verify_checkpoint;
 
-use super::acceptance::{EpochRequest, LogDescription, call_replica};
+use super::acceptance::{EpochRequest, LogDescription, Survey, call_replica};
 use super::{Node, apply_command, decode_command, list_required_blobs, verify_commands};
 use crate::epoch::{Base, BaseWriter};
 use crate::layout::{Layout, remove_scratch_index};
 use crate::{AuditError, Auditor, DiskLogStore, LogMachine, LogStore, StoreError};
+
+const MAX_CONCURRENT_FETCH_COUNT: usize = 16;
 
 pub(super) struct SelectedBase {
     pub base: Base,
@@ -37,7 +42,7 @@ struct Candidate {
     writer: BaseWriter,
     /// The leaves that are known to have been committed. Only a Raft log can have more.
     committed_size: u64,
-    /// The sources of a mirror's packages, which the replicas may have lost with their entries.
+    /// The sources of its packages, which the replicas may have lost.
     required_blobs: BTreeSet<BlobRef>,
 }
 
@@ -52,6 +57,20 @@ impl Candidate {
             .into_iter()
             .flat_map(|charter| &charter.services.mirror_urls);
         urls.find(|url| !visited_urls.contains(*url)).cloned()
+    }
+
+    /// Replaces this history by `other`, unless their committed leaves differ.
+    fn replace_with(&mut self, other: Self) -> anyhow::Result<()> {
+        let size = self.committed_size.min(other.committed_size);
+        ensure!(
+            self.compute_root(size)? == other.compute_root(size)?,
+            "{} and {} hold different histories, so an earlier loss has abandoned one of them; \
+             omit that mirror with --without-mirror, or start that replica with an empty data directory",
+            self.name,
+            other.name
+        );
+        *self = other;
+        Ok(())
     }
 
     /// Returns `None` if the history has fewer than `size` leaves.
@@ -75,12 +94,21 @@ impl Selection {
         Ok(DiskLogStore::open(&directory)?)
     }
 
+    fn call_replica<T: BorshDeserialize>(
+        &self,
+        id: u64,
+        request: EpochRequest,
+    ) -> anyhow::Result<T> {
+        let call = call_replica(&self.node, id, request);
+        tokio::runtime::Handle::current()
+            .block_on(self.cancellation.run_until_cancelled(call))
+            .context("the proposal was cancelled")?
+    }
+
     /// Returns one batch of the commands of replica `id`, and the start of the next.
     fn fetch_commands(&self, id: u64, start: u64) -> anyhow::Result<Option<(Vec<Command>, u64)>> {
-        let call = call_replica(&self.node, id, EpochRequest::ReadCommands { start });
-        let batch: Option<(Vec<(u64, Bytes)>, u64)> = tokio::runtime::Handle::current()
-            .block_on(self.cancellation.run_until_cancelled(call))
-            .context("the proposal was cancelled")??;
+        let batch: Option<(Vec<(u64, Bytes)>, u64)> =
+            self.call_replica(id, EpochRequest::ReadCommands { start })?;
         Ok(batch.map(|(commands, next_index)| {
             let commands = commands.into_iter();
             let commands = commands.map(|(index, bytes)| Command { index, bytes });
@@ -93,12 +121,21 @@ impl Selection {
         let mut machine = LogMachine::open(&epochs.genesis, self.open_store()?)?;
         let mut writer = BaseWriter::create(&epochs.raft_directory)?;
         let mut committed_size = machine.flush(0)?;
+        let mut required_blobs = BTreeSet::new();
         let mut start = 1;
         while let Some((commands, next_index)) = self.fetch_commands(id, start)? {
             verify_commands(&self.node.network, &commands, |chunk, validity| {
                 let mut validity = validity.into_iter();
                 for command in chunk {
-                    apply_command(&mut machine, &decode_command(command)?, &mut validity)?;
+                    let operations = decode_command(command)?;
+                    let results = apply_command(&mut machine, &operations, &mut validity)?;
+                    for (operation, _) in operations
+                        .iter()
+                        .zip(results)
+                        .filter(|(_, result)| result.is_ok())
+                    {
+                        required_blobs.extend(list_required_blobs(operation));
+                    }
                     writer.append_command(&command.bytes)?;
                     if command.index <= log.committed_index {
                         committed_size = machine.get_store().count_leaves();
@@ -114,20 +151,25 @@ impl Selection {
             machine,
             writer,
             committed_size,
-            required_blobs: BTreeSet::new(),
+            required_blobs,
         })
     }
 
-    /// Checks every leaf of the mirror as `audit --log` does, and its checkpoint.
-    fn audit_mirror(&self, name: String, reader: &mut LeafReader) -> anyhow::Result<Candidate> {
+    /// Checks the leaves of `tree` as `audit --log` does. `read_page` gets the index of the next
+    /// one, and returns at least one.
+    fn audit_leaves(
+        &self,
+        name: String,
+        (size, root): (u64, Hash),
+        mut read_page: impl FnMut(u64) -> anyhow::Result<Vec<Vec<u8>>>,
+    ) -> anyhow::Result<Candidate> {
         let epochs = &self.node.epochs;
-        let signed = reader.get_checkpoint().clone();
         let mut auditor = Auditor::new(&epochs.genesis, self.open_store()?)?;
         let mut writer = BaseWriter::create(&epochs.raft_directory)?;
         let mut required_blobs = BTreeSet::new();
         let mut leaf_count = 0;
-        while leaf_count < signed.checkpoint.size {
-            let leaves = reader.read_page()?;
+        while leaf_count < size {
+            let leaves = read_page(leaf_count)?;
             leaf_count += leaves.len() as u64;
             let operations = auditor.recover_operations(&leaves)?;
             required_blobs.extend(operations.iter().flat_map(list_required_blobs));
@@ -137,19 +179,44 @@ impl Selection {
         auditor.finish()?;
         let machine = auditor.into_machine();
         ensure!(
-            machine.get_store().count_leaves() == signed.checkpoint.size
-                && machine.get_store().compute_root() == signed.checkpoint.root,
-            "its leaves do not give the root of its checkpoint"
+            machine.get_store().count_leaves() == size
+                && machine.get_store().compute_root() == root,
+            "its leaves do not give its root"
         );
-        let charter = machine.get_registry().get_charter();
-        verify_checkpoint(&signed, charter, &Default::default())?;
         Ok(Candidate {
             name,
             machine,
             writer,
-            committed_size: signed.checkpoint.size,
+            committed_size: size,
             required_blobs,
         })
+    }
+
+    /// Replaces `newest` by the history in the index of replica `id`, if it lacks a part of that.
+    fn read_index(
+        &mut self,
+        id: u64,
+        tree: (u64, Hash),
+        newest: &mut Candidate,
+    ) -> anyhow::Result<()> {
+        let (size, root) = tree;
+        if newest.compute_root(size)? == Some(root) {
+            newest.committed_size = newest.committed_size.max(size);
+            return Ok(());
+        }
+        let read_page = |start| {
+            let bundle: Vec<u8> =
+                self.call_replica(id, EpochRequest::ReadLeaves { start, end: size })?;
+            let leaves = hearth_tlog::split_bundle(&bundle)?;
+            ensure!(!leaves.is_empty(), "it has no leaf {start}");
+            Ok(leaves.into_iter().map(<[u8]>::to_vec).collect())
+        };
+        let name = format!("the index of replica {id}");
+        let candidate = self.audit_leaves(name.clone(), tree, read_page).with_context(|| {
+            format!("cannot read {name}; repeat the command, or stop that replica and name it as lost")
+        })?;
+        self.sources.push(format!("{name} has {size} entries"));
+        newest.replace_with(candidate)
     }
 
     /// Returns the history of the mirror at `url`, if it is valid and `newest` lacks a part of it.
@@ -163,16 +230,21 @@ impl Selection {
             let url = self.node.url_overrides.resolve_url(url).parse()?;
             let mut reader =
                 LeafReader::open(self.node.http.clone(), &url, self.cancellation.clone())?;
-            let signed = reader.get_checkpoint();
+            let signed = reader.get_checkpoint().clone();
             let size = signed.checkpoint.size;
             if newest.compute_root(size)? != Some(signed.checkpoint.root) {
-                return anyhow::Ok((size, Some(self.audit_mirror(name.clone(), &mut reader)?)));
+                let tree = (size, signed.checkpoint.root);
+                let candidate =
+                    self.audit_leaves(name.clone(), tree, |_| Ok(reader.read_page()?))?;
+                let charter = candidate.machine.get_registry().get_charter();
+                verify_checkpoint(&signed, charter, &Default::default())?;
+                return anyhow::Ok((size, Some(candidate)));
             }
             let is_signed = newest
                 .machine
                 .get_registry()
                 .list_charters()
-                .any(|charter| verify_checkpoint(signed, charter, &Default::default()).is_ok());
+                .any(|charter| verify_checkpoint(&signed, charter, &Default::default()).is_ok());
             if is_signed {
                 newest.committed_size = newest.committed_size.max(size);
             }
@@ -190,16 +262,19 @@ impl Selection {
     fn select_newest(
         &mut self,
         source_id: u64,
-        log: &LogDescription,
+        survey: &Survey,
         known_charter: &Charter,
         mut visited_urls: BTreeSet<String>,
     ) -> anyhow::Result<Candidate> {
         let mut newest = self
-            .replay_log(source_id, log)
+            .replay_log(source_id, &survey[&source_id])
             .with_context(|| format!("cannot replay the log of replica {source_id}"))?;
         let size = newest.machine.get_store().count_leaves();
         self.sources
             .push(format!("{} has {size} entries", newest.name));
+        for (id, log) in survey {
+            self.read_index(*id, log.index_tree, &mut newest)?;
+        }
         // A newer history can list further mirrors.
         while let Some(url) = newest.find_next_mirror(known_charter, &visited_urls) {
             let mirror = self.read_mirror(&url, &mut newest).with_context(|| {
@@ -208,16 +283,9 @@ impl Selection {
                 )
             })?;
             visited_urls.insert(url);
-            let Some(mirror) = mirror else { continue };
-            let size = newest.committed_size.min(mirror.committed_size);
-            ensure!(
-                newest.compute_root(size)? == mirror.compute_root(size)?,
-                "{} and {} hold different histories, so an earlier loss has abandoned one of them; \
-                 omit that mirror with --without-mirror, or start that replica with an empty data directory",
-                newest.name,
-                mirror.name
-            );
-            newest = mirror;
+            if let Some(mirror) = mirror {
+                newest.replace_with(mirror)?;
+            }
         }
         Ok(newest)
     }
@@ -236,14 +304,15 @@ fn is_transient(error: &anyhow::Error) -> bool {
     }
 }
 
-/// Saves the file of the base. `log` describes replica `source_id`, which has the most advanced one.
+/// Saves the file of the base. Replica `source_id` has the most advanced Raft log of `survey`.
 pub(super) async fn select_base(
     node: &Arc<Node>,
     source_id: u64,
-    log: LogDescription,
+    survey: Survey,
     known_charter: Charter,
     omitted_mirror_urls: BTreeSet<String>,
 ) -> anyhow::Result<SelectedBase> {
+    let peer_ids = survey.keys().copied().filter(|id| *id != node.id).collect();
     let cancellation = node.stop.child_token();
     let _cancel_on_return = cancellation.clone().drop_guard();
     let data_directory = node.blobs.get_root().to_owned();
@@ -258,7 +327,8 @@ pub(super) async fn select_base(
         // The thread of a cancelled proposal may still use the scratch directory.
         let _scratch_lock = node.scratch_lock.lock();
         remove_tree(&selection.scratch_directory)?;
-        let result = selection.select_newest(source_id, &log, &known_charter, omitted_mirror_urls);
+        let result =
+            selection.select_newest(source_id, &survey, &known_charter, omitted_mirror_urls);
         let result = result.and_then(|newest| {
             let registry = newest.machine.get_registry();
             let store = newest.machine.get_store();
@@ -275,27 +345,37 @@ pub(super) async fn select_base(
         result
     };
     let (mut selected, required_blobs) = run_blocking(select).await?;
-    let missing_count = fetch_sources(node, &selected.charter, required_blobs).await;
+    let missing_count = fetch_sources(node, peer_ids, &selected.charter, required_blobs).await;
     if missing_count > 0 {
         selected.sources.push(format!(
-            "{missing_count} source blobs are neither on this replica nor on a mirror"
+            "{missing_count} source blobs could not be copied from any replica or mirror"
         ));
     }
     Ok(selected)
 }
 
-/// Copies `blobs` from the mirrors, and returns how many are still absent. The other replicas get
-/// them from this one when they recover.
-async fn fetch_sources(node: &Node, charter: &Charter, blobs: BTreeSet<BlobRef>) -> usize {
+/// Copies `blobs` from `peer_ids` and the mirrors, and returns how many are still absent. The other
+/// replicas get them from this one when they recover.
+async fn fetch_sources(
+    node: &Node,
+    peer_ids: BTreeSet<u64>,
+    charter: &Charter,
+    blobs: BTreeSet<BlobRef>,
+) -> usize {
     let urls = charter.services.mirror_urls.iter();
-    let sources =
-        Vec::from_iter(urls.map(|url| Source::parse(&node.url_overrides.resolve_url(url))));
-    let mut missing_count = 0;
-    for blob in blobs {
+    let mut sources = node.list_sources(peer_ids);
+    sources.extend(urls.map(|url| Source::parse(&node.url_overrides.resolve_url(url))));
+    let sources = &sources;
+    let fetch = |blob| async move {
         let result = node
             .fetch_blobs(&node.blobs, &[blob], sources.clone())
             .await;
-        missing_count += usize::from(result.is_err());
-    }
-    missing_count
+        usize::from(result.is_err())
+    };
+    let fetches = futures::stream::iter(blobs).map(fetch);
+    let failure_counts: Vec<usize> = fetches
+        .buffer_unordered(MAX_CONCURRENT_FETCH_COUNT)
+        .collect()
+        .await;
+    failure_counts.into_iter().sum()
 }

@@ -310,6 +310,27 @@ async fn a_start_finishes_a_switch_that_a_crash_interrupted() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_base_comes_from_an_index_that_has_outlasted_every_raft_log() {
+    let mut cluster = start_cluster().await;
+    // More leaves than one request returns.
+    cluster.accept_actions(1..80).await;
+    cluster.wait_for_verdict(2, 79, "accepted").await;
+    let expected = cluster.fetch_checkpoint(2).await.checkpoint;
+    cluster.stop().await;
+    let raft_directory = Layout::new(&cluster.get_data_directory(2)).raft_directory;
+    let path = raft_directory.join(format!("{:020}.segment", 0));
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[100] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    cluster.restart_replicas(&[0, 1], &[0, 1, 2]).await;
+    cluster.accept_loss(&[], 0).await;
+    for index in 0..3 {
+        assert_eq!(cluster.wait_for_epoch(index, 1).await, expected);
+    }
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_base_comes_from_a_mirror_that_holds_more_than_any_replica() {
     let mut cluster = start_cluster().await;
     let stop = CancellationToken::new();
