@@ -2,9 +2,7 @@
 
 use hearth_api::log::{Receipt, Rejection};
 use hearth_api::{LogClient, LogError};
-use hearth_core::{
-    ChannelName, Charter, Format, NetworkId, RiskDivisor, Roster, Submission, TrustDomains,
-};
+use hearth_core::{Charter, NetworkId, RiskDivisor, Roster, Submission, TrustDomains};
 
 use crate::context::Context;
 use crate::exit::ExitStatus;
@@ -17,8 +15,6 @@ pub(crate) struct NetworkState {
     pub(crate) domains: TrustDomains,
     pub(crate) risk_divisor: RiskDivisor,
     pub(crate) roster: Roster,
-    /// The channels whose latest release has an older format.
-    pub(crate) old_format_channels: Vec<ChannelName>,
     pub(crate) log: LogClient,
 }
 
@@ -33,12 +29,6 @@ impl NetworkState {
             id: genesis.compute_network_id(),
             risk_divisor: RiskDivisor::from_amendments(&genesis, &state.amendments),
             domains: state.derive_domains(&genesis),
-            old_format_channels: state
-                .releases
-                .into_iter()
-                .filter(|(_, (_, release))| release.body.format != Format::LATEST)
-                .map(|(channel, _)| channel)
-                .collect(),
             genesis,
             charter,
             roster,

@@ -44,8 +44,8 @@ enum Command {
         /// A channel with the same publishers, whose domain to join [default: a new domain].
         #[arg(long, value_name = "CHANNEL")]
         join: Option<ChannelName>,
-        /// State that every client reads format version 3. Older ones cannot install after this amendment.
-        #[arg(long)]
+        /// Has no effect. Existing scripts pass it.
+        #[arg(long, hide = true)]
         clients_upgraded: bool,
         /// The proposal file to write.
         #[arg(long, short, value_name = "FILE")]
@@ -123,22 +123,11 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         Command::ProposeDomain {
             channel,
             join,
-            clients_upgraded,
             output,
             network,
+            ..
         } => {
             let network = context.block_on(NetworkState::fetch(&network, context))?;
-            if let Some(name) = network
-                .old_format_channels
-                .first()
-                .filter(|_| !clients_upgraded)
-            {
-                let error = anyhow::anyhow!(
-                    "clients before format version 3 can still install from channel {name}, and cannot read this amendment"
-                );
-                let hint = "upgrade every client, then pass --clients-upgraded";
-                return Err(ExitStatus::Refused.wrap_with_hint(error, hint));
-            }
             let change = CharterChange::Domain {
                 channel,
                 joins: join,
