@@ -49,6 +49,9 @@ A recipe names its inputs, and the name is part of the action id. To keep a depe
 release would need both builds under one name. Renaming the old one changes both actions. So under `--rebuild changed` and `direct`, roots take the
 archive's binaries, as on Debian's own builders, under names with a digest. Only patched sources are inputs of others.
 
+From trixie to trixie-security, `changed` rewrites 153 of 37,476 recipes: 115 with a new version, and 38 that embed one of those. `transitive` rebuilds all.
+The release then has 31,293 pinned binaries instead of 10,805.
+
 ## File times
 
 Every file of a root was dated 1980, and Sphinx copies files with their times into a `.deb`.

@@ -107,6 +107,8 @@ pub struct PublishOptions {
     /// The sequence that the channel's latest release must have, with 0 for none.
     pub previous_sequence: Option<u64>,
     pub removal_policy: RemovalPolicy,
+    /// Whether an importer adds and removes a dependency of this name by itself.
+    pub is_generated_input: fn(&PackageName) -> bool,
 }
 
 impl PublishOptions {
@@ -119,6 +121,7 @@ impl PublishOptions {
             reference_operator: None,
             previous_sequence: None,
             removal_policy: RemovalPolicy::Unchecked,
+            is_generated_input: |_| false,
         }
     }
 }
@@ -368,7 +371,13 @@ impl Publisher {
         }
         options
             .removal_policy
-            .check_release(&self.log, local_objects, previous, root)
+            .check_release(
+                &self.log,
+                local_objects,
+                previous,
+                root,
+                options.is_generated_input,
+            )
             .await
     }
 

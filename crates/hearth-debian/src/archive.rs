@@ -124,6 +124,12 @@ impl Archive {
         })
     }
 
+    /// Returns a digest that changes with the content of any suite.
+    pub fn compute_digest(&self) -> String {
+        let files = self.suites.iter().flat_map(|suite| &suite.files);
+        compute_sha256(String::from_iter(files.map(|file| file.sha256.as_str())).as_bytes())
+    }
+
     /// Returns the date of the newest `InRelease`.
     pub(crate) fn get_unix_seconds(&self) -> u64 {
         self.suites

@@ -51,6 +51,7 @@ pub use method::{
 };
 pub use plan::Selection;
 pub use rebuild::RebuildPolicy;
+pub use recipe::is_generated_input;
 pub use yank_targets::{AmbiguousVersion, UnacceptedBinaries, YankTarget, list_yank_targets};
 
 /// The sandbox runs only on x86-64.

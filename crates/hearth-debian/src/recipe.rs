@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use hearth_core::PackageName;
+
 use crate::archive::compute_sha256;
 use crate::index::{ArchiveFile, Binary, Index, Source};
 use crate::link::{Layer, Origin};
@@ -29,6 +31,15 @@ const INPUT_GROUP_TEXT: &str = "A group of the inputs of a Debian root.\n";
 /// dh-r omits a dependency on an R package unless `apt-cache dumpavail` lists it.
 const R_HELPER_NAME: &str = "dh-r";
 const R_PACKAGE_PREFIX: &str = "r-";
+
+/// Whether `name` is that of a pinned binary, a stage 1 or a group of inputs, which exist only for other packages.
+pub fn is_generated_input(name: &PackageName) -> bool {
+    let name = name.as_str();
+    let group_name = name.trim_end_matches(|character: char| character.is_ascii_digit());
+    name.ends_with(PINNED_SUFFIX)
+        || name.ends_with(STAGE1_SUFFIX)
+        || group_name != name && group_name.ends_with(INPUT_GROUP_INFIX)
+}
 
 pub(crate) fn quote_text(text: impl ToString) -> toml::Value {
     toml::Value::String(text.to_string())

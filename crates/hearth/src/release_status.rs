@@ -86,6 +86,9 @@ pub(crate) struct WaitArguments {
     /// The part of `timeout` that earlier requests have used.
     #[arg(skip)]
     pub(crate) elapsed_time: Duration,
+    /// The release's imports, which the progress bar does not count, or 0 if they are not known.
+    #[arg(skip)]
+    pub(crate) import_count: u32,
 }
 
 impl WaitArguments {
@@ -120,7 +123,15 @@ pub(crate) async fn fetch_status(
     let mut outage = None;
     let result = tokio::time::timeout(
         wait.compute_max_duration(),
-        wait_for_release(client, channel, query, timeout, &mut outage, context),
+        wait_for_release(
+            client,
+            channel,
+            query,
+            timeout,
+            wait.import_count,
+            &mut outage,
+            context,
+        ),
     )
     .await;
     if let Ok(Some(result)) = result.map(Result::transpose) {
@@ -185,6 +196,7 @@ async fn wait_for_release(
     channel: &ChannelName,
     query: &ReleaseQuery,
     timeout: Duration,
+    import_count: u32,
     outage: &mut Option<anyhow::Error>,
     context: &Context,
 ) -> anyhow::Result<Option<LoggedStatus>> {
@@ -239,7 +251,7 @@ async fn wait_for_release(
                 if has_ended && status.progress.lost_count > 0 {
                     return Ok(Some(logged));
                 }
-                draw_progress(&mut bar, status);
+                draw_progress(&mut bar, status, import_count);
                 // A mirror restores an evicted output of a superseded release only for an install.
                 (has_ended && (availability.is_none() || status.is_superseded)).then(|| {
                     let packages =
@@ -268,23 +280,33 @@ fn convert_unknown_name(message: String) -> anyhow::Error {
     )
 }
 
-fn draw_progress(bar: &mut ProgressBar, status: &ReleaseStatus) {
+/// Returns how many of the packages besides `import_count` imports are known to be settled, and their number.
+fn count_builds(progress: Progress, import_count: u32) -> (u32, u32) {
+    let build_count = progress.package_count.saturating_sub(import_count);
+    (
+        build_count.saturating_sub(progress.count_open()),
+        build_count,
+    )
+}
+
+fn draw_progress(bar: &mut ProgressBar, status: &ReleaseStatus, import_count: u32) {
     let progress = status.progress;
     let open_count = progress.count_open();
-    let settled_count = progress.package_count.saturating_sub(open_count);
+    let (finished_count, build_count) = count_builds(progress, import_count);
     // Mirrors are not asked before the log has settled.
-    let message = format_progress(
+    let mut message = format_progress(
         status,
         match open_count {
             0 => PackageStatus::Installable,
             _ => PackageStatus::Accepted,
         },
     );
-    bar.update(
-        settled_count.into(),
-        progress.package_count.into(),
-        &message,
-    );
+    if import_count > 0 {
+        message = format!(
+            "{finished_count} of {build_count} builds finished; with the imports, {message}"
+        );
+    }
+    bar.update(finished_count.into(), build_count.into(), &message);
 }
 
 /// Fails if a wait ended although the release will not be finished.
@@ -339,7 +361,7 @@ fn format_progress(status: &ReleaseStatus, leading_status: PackageStatus) -> Str
     }
     if let Some(remaining_ms) = status
         .estimated_remaining_ms
-        .filter(|_| !progress.is_settled())
+        .filter(|remaining_ms| *remaining_ms >= 1000 && !progress.is_settled())
     {
         let remaining = indicatif::HumanDuration(Duration::from_millis(remaining_ms));
         let _ = write!(text, "; about {remaining} left");
@@ -434,6 +456,19 @@ fn format_package(package: &PackageReport) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn imports_are_no_progress() {
+        for (building_count, expected) in [(255, 0), (10, 0), (4, 6), (0, 10)] {
+            let progress = Progress {
+                package_count: 255,
+                building_count,
+                installable_count: 255 - building_count,
+                ..Progress::default()
+            };
+            assert_eq!(count_builds(progress, 245), (expected, 10));
+        }
+    }
 
     #[test]
     fn wait_ends_once_the_rest_has_stayed_unbuildable() {

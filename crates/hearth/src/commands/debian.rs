@@ -10,6 +10,7 @@ use hearth_debian::{
     serve_apt_method, serve_apt_worker, set_up_apt,
 };
 
+use super::debian_follow;
 use super::import::ArchiveArguments;
 use crate::client::{convert_client_error, open_client};
 use crate::context::Context;
@@ -18,7 +19,7 @@ use crate::format::{format_count, format_table};
 use crate::freshness::print_graph_freshness;
 use crate::selection::QueryArguments;
 
-/// Use a channel of Debian packages: install from it with apt, or compare it with the archive.
+/// Use a channel of Debian packages: install from it with apt, compare it with the archive, or keep it current.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(subcommand)]
@@ -33,6 +34,7 @@ enum Command {
     /// and method. It replaces the source and the pin of an earlier setup.
     SetupApt(Box<super::init::Arguments>),
     Compare(Box<CompareArguments>),
+    Follow(Box<debian_follow::Arguments>),
     /// Speak apt's method protocol on stdin and stdout.
     ///
     /// apt starts this command through a symlink methods/hearth, for a source of the
@@ -65,6 +67,9 @@ struct CompareArguments {
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     match arguments.command {
         Command::Compare(arguments) => context.block_on(compare_binaries(*arguments, context)),
+        Command::Follow(arguments) => {
+            context.block_on(debian_follow::follow_archive(*arguments, context))
+        }
         Command::SetupApt(arguments) => set_up_channel(*arguments, context),
         Command::AptHook { channel } => context.block_on(async {
             let warnings =

@@ -16,16 +16,16 @@ pub(crate) struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Write recipes that build Debian sources with their own debian/rules.
+    ///
+    /// Each source becomes a package, and each of its .deb files an output. Sources that the directory
+    /// already has are updated. Build dependencies that are not selected, or that are in a cycle, are
+    /// pinned binaries of the archive.
     Debian(DebianArguments),
 }
 
-/// Write recipes that build Debian sources with their own debian/rules.
-///
-/// Each source becomes a package, and each of its .deb files an output. Sources that the directory
-/// already has are updated. Build dependencies that are not selected, or that are in a cycle, are
-/// pinned binaries of the archive.
 #[derive(clap::Args)]
-struct DebianArguments {
+pub(super) struct DebianArguments {
     /// The names of source packages. `SOURCE/SUITE` takes one from a suite such as `trixie-backports`.
     #[arg(value_name = "SOURCE")]
     sources: Vec<String>,
@@ -50,9 +50,9 @@ struct DebianArguments {
     refresh: Vec<String>,
     /// The collection's directory. The recipes go into its subdirectory `debian`.
     #[arg(long, value_name = "DIRECTORY")]
-    output_directory: PathBuf,
+    pub(super) output_directory: PathBuf,
     #[command(flatten)]
-    archive: ArchiveArguments,
+    pub(super) archive: ArchiveArguments,
 }
 
 #[derive(clap::Args)]
@@ -79,33 +79,45 @@ impl ArchiveArguments {
     }
 }
 
+impl DebianArguments {
+    pub(super) fn to_selection(&self) -> Selection {
+        Selection {
+            sources: self.sources.clone(),
+            dependents_of: self.dependents_of.clone(),
+            includes_all: self.all,
+            rebuild_policy: self.rebuild,
+            refreshed_sources: self.refresh.clone(),
+        }
+    }
+
+    pub(super) async fn import_selection(
+        &self,
+        archive: &Archive,
+        selection: &Selection,
+        context: &Context,
+    ) -> anyhow::Result<ImportReport> {
+        let report = import_sources(archive, selection, &self.output_directory).await?;
+        if let Some(url) = self.archive.mirror.iter().find(|url| url.has_credentials()) {
+            context.print_warning(format_args!(
+                "the recipes omit the credentials of {url}; `build` and `publish` read them from ~/.netrc or $NETRC"
+            ));
+        }
+        Ok(report)
+    }
+}
+
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let Command::Debian(arguments) = arguments.command;
-    let selection = Selection {
-        sources: arguments.sources,
-        dependents_of: arguments.dependents_of,
-        includes_all: arguments.all,
-        rebuild_policy: arguments.rebuild,
-        refreshed_sources: arguments.refresh,
-    };
     let report = context.block_on(async {
         let archive = arguments.archive.open_archive().await?;
-        import_sources(&archive, &selection, &arguments.output_directory).await
+        arguments
+            .import_selection(&archive, &arguments.to_selection(), context)
+            .await
     })?;
-    if let Some(url) = arguments
-        .archive
-        .mirror
-        .iter()
-        .find(|url| url.has_credentials())
-    {
-        context.print_warning(format_args!(
-            "the recipes omit the credentials of {url}; `build` and `publish` read them from ~/.netrc or $NETRC"
-        ));
-    }
     context.print_report(&report, format_report)
 }
 
-fn format_report(report: &ImportReport) -> String {
+pub(super) fn format_report(report: &ImportReport) -> String {
     let mut text = format!(
         "Imported {} and {}: wrote {}, removed {}\n",
         format_count(report.source_count, "source"),

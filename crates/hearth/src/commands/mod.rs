@@ -7,6 +7,7 @@ mod challenge;
 mod completions;
 mod dashboard;
 mod debian;
+mod debian_follow;
 mod demo;
 mod devnet;
 mod diff;

@@ -1,4 +1,4 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use hearth_api::log::LogState;
@@ -6,7 +6,7 @@ use hearth_api::status::{PackageStatus, ReleaseQuery, ReleaseStatus, StatusClien
 use hearth_collection::{
     Publication, PublishError, PublishOptions, Publisher, RemovalPolicy, RemovedPackage,
 };
-use hearth_core::{ChannelName, Charter, OperatorName, PackageName};
+use hearth_core::{ChannelName, Charter, Job, OperatorName, PackageName};
 use hearth_transfer::UploadError;
 use serde::Serialize;
 
@@ -134,6 +134,7 @@ impl ReleaseArguments {
             } else {
                 RemovalPolicy::Refuse
             },
+            is_generated_input: hearth_debian::is_generated_input,
             ..PublishOptions::new(channel)
         }
     }
@@ -144,69 +145,121 @@ struct Report {
     #[serde(flatten)]
     publication: Publication,
     package_count: usize,
+    #[serde(skip)]
+    import_count: u32,
     /// Present with `--wait`.
     status: Option<ReleaseStatus>,
 }
 
+/// What a release is made of, and where it goes.
+struct Target<'a> {
+    directory: &'a Path,
+    packages: &'a [PackageName],
+    channel: Option<ChannelName>,
+    keep_previous: bool,
+}
+
+/// Returns the report without a status, and a client for that.
+async fn publish_target(
+    target: Target<'_>,
+    release: &ReleaseArguments,
+    context: &Context,
+) -> anyhow::Result<(Report, StatusClient)> {
+    let (network, publisher) = release.publisher.connect(context)?;
+    let (charter, state) = network.fetch_heads().await?;
+    let channel = require_channel(target.channel, &charter)?;
+    let collection = load_next_release(
+        target.directory,
+        target.packages,
+        &network,
+        (&charter, &state),
+        &channel,
+        context,
+    )
+    .await?;
+    release.warn_if_reference_operator_is_dropped((&charter, &state), &channel, context);
+    let latest_sequence = state
+        .releases
+        .get(&channel)
+        .map_or(0, |(_, latest)| latest.body.sequence);
+    let options = PublishOptions {
+        supersedes_previous: !target.keep_previous,
+        // The collection must not undo a release that was published while it was loaded.
+        previous_sequence: Some(latest_sequence),
+        ..release.to_options(channel)
+    };
+    let mut bar = context.create_progress_bar();
+    let report_upload = move |finished_count, total_count| {
+        bar.update(
+            finished_count,
+            total_count,
+            &format!("Uploaded {finished_count} of {total_count} sources"),
+        );
+    };
+    let publication = publisher
+        .publish_with_progress(&collection, &options, report_upload)
+        .await
+        .map_err(convert_publish_error)?;
+    warn_of_removals(&publication, context);
+    let packages = collection.get_graph().get_packages();
+    let imports = packages
+        .iter()
+        .filter(|package| matches!(package.recipe.job, Job::Import(_)));
+    let report = Report {
+        publication,
+        package_count: packages.len(),
+        import_count: imports.count() as u32,
+        status: None,
+    };
+    Ok((
+        report,
+        StatusClient::new(network.http, &network.genesis, &charter),
+    ))
+}
+
+/// Publishes all packages of `directory`, and prints the result if that is a new release.
+pub(super) async fn publish_directory(
+    directory: &Path,
+    channel: Option<ChannelName>,
+    release: &ReleaseArguments,
+    context: &Context,
+) -> anyhow::Result<()> {
+    let target = Target {
+        directory,
+        packages: &[],
+        channel,
+        keep_previous: false,
+    };
+    let (report, _) = publish_target(target, release, context).await?;
+    if report.publication.is_new {
+        context.print_report(&report, format_report)?;
+    }
+    Ok(())
+}
+
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     context.block_on(async {
-        let (network, publisher) = arguments.release.publisher.connect(context)?;
-        let (charter, state) = network.fetch_heads().await?;
-        let channel = require_channel(arguments.channel, &charter)?;
-        let collection = load_next_release(
-            &arguments.directory,
-            &arguments.packages,
-            &network,
-            (&charter, &state),
-            &channel,
-            context,
-        )
-        .await?;
-        arguments.release.warn_if_reference_operator_is_dropped(
-            (&charter, &state),
-            &channel,
-            context,
-        );
-        let latest_sequence = state
-            .releases
-            .get(&channel)
-            .map_or(0, |(_, each)| each.body.sequence);
-        let options = PublishOptions {
-            supersedes_previous: !arguments.keep_previous,
-            // The collection must not undo a release that was published while it was loaded.
-            previous_sequence: Some(latest_sequence),
-            ..arguments.release.to_options(channel)
+        let target = Target {
+            directory: &arguments.directory,
+            packages: &arguments.packages,
+            channel: arguments.channel,
+            keep_previous: arguments.keep_previous,
         };
-        let mut bar = context.create_progress_bar();
-        let report_upload = move |finished_count, total_count| {
-            bar.update(
-                finished_count,
-                total_count,
-                &format!("Uploaded {finished_count} of {total_count} sources"),
-            );
-        };
-        let publication = publisher
-            .publish_with_progress(&collection, &options, report_upload)
-            .await
-            .map_err(convert_publish_error)?;
-        warn_of_removals(&publication, context);
-        let package_count = collection.get_graph().get_packages().len();
-        let mut report = Report {
-            publication,
-            package_count,
-            status: None,
-        };
+        let (mut report, client) = publish_target(target, &arguments.release, context).await?;
         if !arguments.wait.wait {
             return context.print_report(&report, format_report);
         }
         context.print_progress(format_report(&report));
-        let client = StatusClient::new(network.http, &network.genesis, &charter);
+        let channel = report.publication.release.channel.clone();
+        let wait = WaitArguments {
+            import_count: report.import_count,
+            ..arguments.wait
+        };
         let query = ReleaseQuery {
             sequence: Some(report.publication.release.sequence),
             ..ReleaseQuery::default()
         };
-        let logged =
-            fetch_status(&client, &options.channel, &query, &arguments.wait, context).await?;
+        let logged = fetch_status(&client, &channel, &query, &wait, context).await?;
         report.status = Some(logged.status.clone());
         context.print_report(&report, format_report)?;
         require_finished(&logged)?;
@@ -245,6 +298,7 @@ fn format_report(
         publication,
         package_count,
         status,
+        ..
     }: &Report,
 ) -> String {
     let channel = &publication.release.channel;
