@@ -313,6 +313,7 @@ pub(super) async fn select_base(
     omitted_mirror_urls: BTreeSet<String>,
 ) -> anyhow::Result<SelectedBase> {
     let peer_ids = survey.keys().copied().filter(|id| *id != node.id).collect();
+    let visited_urls = omitted_mirror_urls.clone();
     let cancellation = node.stop.child_token();
     let _cancel_on_return = cancellation.clone().drop_guard();
     let data_directory = node.blobs.get_root().to_owned();
@@ -327,8 +328,7 @@ pub(super) async fn select_base(
         // The thread of a cancelled proposal may still use the scratch directory.
         let _scratch_lock = node.scratch_lock.lock();
         remove_tree(&selection.scratch_directory)?;
-        let result =
-            selection.select_newest(source_id, &survey, &known_charter, omitted_mirror_urls);
+        let result = selection.select_newest(source_id, &survey, &known_charter, visited_urls);
         let result = result.and_then(|newest| {
             let registry = newest.machine.get_registry();
             let store = newest.machine.get_store();
@@ -345,7 +345,14 @@ pub(super) async fn select_base(
         result
     };
     let (mut selected, required_blobs) = run_blocking(select).await?;
-    let missing_count = fetch_sources(node, peer_ids, &selected.charter, required_blobs).await;
+    let mut blob_sources = node.list_sources(peer_ids);
+    for url in &selected.charter.services.mirror_urls {
+        // Each absent blob would wait for a mirror that is down.
+        if !omitted_mirror_urls.contains(url) {
+            blob_sources.push(Source::parse(&node.url_overrides.resolve_url(url)));
+        }
+    }
+    let missing_count = fetch_sources(node, &blob_sources, required_blobs).await;
     if missing_count > 0 {
         selected.sources.push(format!(
             "{missing_count} source blobs could not be copied from any replica or mirror"
@@ -354,21 +361,12 @@ pub(super) async fn select_base(
     Ok(selected)
 }
 
-/// Copies `blobs` from `peer_ids` and the mirrors, and returns how many are still absent. The other
+/// Copies `blobs` from `sources`, and returns how many are still absent. The other
 /// replicas get them from this one when they recover.
-async fn fetch_sources(
-    node: &Node,
-    peer_ids: BTreeSet<u64>,
-    charter: &Charter,
-    blobs: BTreeSet<BlobRef>,
-) -> usize {
-    let urls = charter.services.mirror_urls.iter();
-    let mut sources = node.list_sources(peer_ids);
-    sources.extend(urls.map(|url| Source::parse(&node.url_overrides.resolve_url(url))));
-    let sources = &sources;
+async fn fetch_sources(node: &Node, sources: &[Source], blobs: BTreeSet<BlobRef>) -> usize {
     let fetch = |blob| async move {
         let result = node
-            .fetch_blobs(&node.blobs, &[blob], sources.clone())
+            .fetch_blobs(&node.blobs, &[blob], sources.to_vec())
             .await;
         usize::from(result.is_err())
     };
