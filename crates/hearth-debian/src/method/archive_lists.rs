@@ -93,14 +93,14 @@ fn list_index_paths() -> anyhow::Result<Vec<PathBuf>> {
     let targets = run_program(Command::new("apt-get").args([
         "indextargets",
         "--no-release-info",
-        "--format=$(URI) $(FILENAME)",
+        "--format=$(URI)\t$(FILENAME)",
         "Created-By: Packages",
     ]))?;
     let target_paths = Vec::from_iter(
         targets
             .lines()
             .filter(|line| !line.starts_with("hearth:"))
-            .filter_map(|line| Some(Path::new(&line[line.find(" /")? + 1..]))),
+            .filter_map(|line| Some(Path::new(line.split_once('\t')?.1))),
     );
     let Some(directory) = target_paths.first().and_then(|path| path.parent()) else {
         return Ok(Vec::new());
