@@ -113,7 +113,8 @@ fn check_changelog_entry(
     ensure!(
         old_version.is_none_or(|old_version| !is_later_upstream(version, old_version)),
         "its changelog entry {version} is a later upstream release, which the archive's next update would \
-         replace with the earlier one; import that release as SOURCE/SUITE, from a suite that has it"
+         replace with the earlier one; import that release as SOURCE/SUITE, from a suite that has it, or \
+         remove the entry if the patch is only a local change"
     );
     let has_relation = |line: &str| {
         line.match_indices(version).any(|(index, _)| {

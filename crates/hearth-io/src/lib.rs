@@ -41,7 +41,7 @@ pub use location::SourceLocation;
 pub use lru::SizedLru;
 pub use netrc::Netrc;
 pub use prometheus_client::registry::Registry;
-pub use proxy::ProxyRule;
+pub use proxy::{LOOPBACK_HOSTS, ProxyRule};
 pub use request::{Redirects, RequestBuilder, RequestUrl};
 pub use retry::{NetworkTimeout, Retry, RetryPolicy, Retryable, parse_retry_after};
 pub use server::{Listener, ServerLimits, create_monitoring_router};

@@ -6,7 +6,8 @@ use anyhow::Context;
 use reqwest::{NoProxy, Proxy};
 use url::Url;
 
-const LOOPBACK_HOSTS: &str = "localhost,127.0.0.0/8,::1";
+/// In the syntax of `no_proxy`.
+pub const LOOPBACK_HOSTS: &str = "localhost,127.0.0.0/8,::1";
 
 /// A proxy setting that takes precedence over the environment's, also for loopback.
 #[derive(Clone, Default)]

@@ -1,6 +1,6 @@
 #!/bin/bash
 # CI: required
-# Promise: docs/debian.md#versions, of the archive's update under a raised version: "apt downloads and verifies that file as usual."
+# Promise: docs/apt.md#versions, of the archive's update under a raised version: "apt downloads and verifies that file as usual."
 # Trigger: the archive needs a password, which is in auth.conf with the recommended mode 600. A machine has `tool` 1.0-1+local1 from c4c34014.
 # Debian updates `tool` and `editor`. The methods run as _apt, as by default.
 # Expected: `apt-get full-upgrade` installs both. With 4ae497b it installs `editor`.

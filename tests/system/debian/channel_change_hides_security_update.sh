@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and "No installed revision, raised version or patch's version hides an update from the archive" in docs/debian.md.
+# Promise: D6, and docs/apt.md#versions: no version from a channel hides an update of the archive.
 # Trigger: a machine installs a patch to the upstream release 1.3-1 from staging, and changes to stable, which never had it. Debian releases
 # 1.0-1+deb13u1, and both channels publish it without the patch.
 # Expected: apt installs the update, since no channel offers 1.3-1 any longer.

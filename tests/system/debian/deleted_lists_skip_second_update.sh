@@ -1,6 +1,6 @@
 #!/bin/bash
 # CI: required
-# Promise: D6, and "If `apt update` changes the archive's lists, a hook updates the channel a second time" in docs/debian.md.
+# Promise: D6, and "If `apt update` changes the archive's lists, a hook updates the channel a second time" in docs/apt.md.
 # Trigger: the channel has tool 1.0-1+local1, and the archive has 1.0-1+deb13u1. A machine runs `apt-get update` and deletes apt's
 # lists, as each layer of a container image does. It then runs `apt-get update && apt-get install tool`.
 # Expected: apt installs the security update, as it would have after the first update.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # CI: required
-# Promise: D4, and "A binary of another source falls back too if it requires a patch's version that is not offered" in docs/debian.md.
+# Promise: D4, and "A binary of another source falls back too if it requires a patch's version that is not offered" in docs/apt.md.
 # Trigger: `application` is rebuilt against the patched libdemo1 1.0-1+local1, and requires that version. The next release removes the
 # library's patch, and its build of `application` fails.
 # Expected: `apt-get install application` takes the build of release 1.

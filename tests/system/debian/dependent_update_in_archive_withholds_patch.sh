@@ -1,6 +1,6 @@
 #!/bin/bash
 # CI: required
-# Promise: D4, and a patch is held back only "while the new version would remove an installed binary" in docs/debian.md.
+# Promise: D4, and docs/apt.md#versions: exact dependencies on a patched binary hold.
 # Trigger: a machine has the patched libdemo1 1.0-1+local1 and the archive's `plugin`, which requires libdemo1 (<< 1.1). Debian
 # releases libdemo1 1.1-1 with a matching `plugin`, and the channel publishes 1.1-1+local1.
 # Expected: `apt-get full-upgrade` installs 1.1-1+local1 and the new `plugin`.

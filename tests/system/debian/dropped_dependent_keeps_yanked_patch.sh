@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D8, and "A machine that has installed a yanked build keeps it until you publish a correction" in docs/debian.md.
+# Promise: D8, and "A machine that has installed a yanked build keeps it until you publish a correction" in docs/apt.md.
 # Trigger: a machine has the patch libdemo1 1.0-1+local1 and `application`, which requires that exact version. The maintainer
 # yanks the patch, and publishes only the library's source, without it.
 # Expected: `apt-get full-upgrade` installs the correction, and the archive's `application`, which it satisfies.

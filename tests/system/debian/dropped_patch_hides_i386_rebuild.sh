@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and "No installed revision, raised version or patch's version hides an update from the archive, on any architecture".
+# Promise: D6, and docs/apt.md#versions: no version from a channel hides an update of the archive.
 # Trigger: libdemo1:i386 is installed under the patch's version 1.0-1+local1. The channel drops the source.
 # Debian rebuilds it for i386 alone, as 1.0-1+b1.
 # Expected: apt installs the rebuilt i386 file.

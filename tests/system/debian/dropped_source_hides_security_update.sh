@@ -1,6 +1,6 @@
 #!/bin/bash
 # CI: required
-# Promise: D6, and docs/debian.md#versions: a raised version "must not hide an update from the archive".
+# Promise: D6, and docs/apt.md#versions: no version from a channel hides an update of the archive.
 # Trigger: a machine installs a patch as 1.0-1+local1, and then the build without it. The maintainer drops the source, which no longer
 # has a patch, from the channel. Debian releases a security update.
 # Expected: `apt-get full-upgrade` installs it.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D7, and invariant 2 in hearth-debian/src/method/archive_offers.rs.
+# Promise: D7, and invariant 3 in hearth-debian/src/method/offers.rs.
 # Trigger: a machine has only libdemo1:i386, which an upgrade relabels as 1.0-1+~r1. The channel drops the unpatched source. The
 # administrator installs an amd64 package that depends on libdemo1.
 # Expected: apt adds libdemo1:amd64 and removes nothing, as it does without the channel.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and "a hook updates the channel a second time, so that these offers are current" in docs/debian.md.
+# Promise: D6, and "a hook updates the channel a second time, so that these offers are current" in docs/apt.md.
 # Trigger: a patch has the version of Debian's next upload. The machine runs one `apt-get update` and then upgrades.
 # Expected: apt installs Debian's update.
 # Seen: with the archive in sources.list.d, the upgrade fails with "Hash Sum mismatch".

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and "No installed revision, raised version or patch's version hides an update from the archive" in docs/debian.md.
+# Promise: D6, and docs/apt.md#versions: no version from a channel hides an update of the archive.
 # Trigger: a patch has the version that Debian's next upload gets too, here 1.0-1+deb13u1. Debian's sources are in sources.list.d.
 # Expected: apt installs Debian's update.
 # Seen: it keeps the patch, without a warning.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # CI: required
-# Promise: docs/debian.md#install-with-apt, "The policy does not cover the archive's files."
+# Promise: docs/apt.md, "The policy does not cover the archive's files."
 # Trigger: settings.toml in the method's HOME has a mistake. The machine installs a package that only Debian's archive has.
 # Expected: apt installs it, as with 4ae497b.
 # Got: the hook fails, so apt installs nothing from any source, security updates included.

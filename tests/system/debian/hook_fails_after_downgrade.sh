@@ -1,6 +1,6 @@
 #!/bin/bash
 # CI: required
-# Promise: docs/debian.md#install-with-apt, "The policy does not cover the archive's files."
+# Promise: docs/apt.md, "The policy does not cover the archive's files."
 # Trigger: after `setup-apt`, `hearth` is replaced by a version without `debian apt-hook`: 4ae497b, or else `false`.
 # Expected: apt installs a package of Debian's archive.
 # Got: the hook fails, so apt installs nothing.

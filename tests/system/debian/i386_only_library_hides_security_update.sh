@@ -1,12 +1,10 @@
 #!/bin/bash
 # CI: required
-# Promise: D6, and "No installed revision, raised version or patch's version hides an update from the archive" in docs/debian.md.
+# Promise: D6, and docs/apt.md#versions: no version from a channel hides an update of the archive.
 # Trigger: a machine has only the i386 instance of a `Multi-Arch: same` library. The channel patches the library as 1.0-1+local1, and the
 # machine upgrades. Debian releases 1.0-1+deb13u1, which the maintainer imports and publishes before the machine's next upgrade.
 # Expected: libdemo1:i386 gets the security update.
 # Seen: the first upgrade relabels the unpatched i386 file as 1.0-1+local1, which is above every later offer, so it stays vulnerable.
-# Cause: hearth-debian/src/method/worker.rs, fetch_packages_file, offers the i386 file even if no amd64 instance is installed, but
-# PackageSearch::fetch_binaries and ArchiveOffers::new raise a version only above `installed.native`.
 # CONTROL=1 installs the amd64 instance too.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_i386.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and "the method therefore offers the archive's i386 file under the version of NAME" in docs/debian.md.
+# Promise: D6, and "the method therefore offers the archive's i386 file under the version of NAME" in docs/apt.md.
 # Trigger: both instances of libdemo1 1.0-1+~r1 are installed. Debian rebuilds it for i386 alone, as 1.0-1+b1. The channel then
 # publishes a patch without a changelog entry.
 # Expected: apt installs the patch, or `apt-get update` warns.

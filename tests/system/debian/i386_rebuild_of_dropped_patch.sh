@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and "A machine keeps the patched build of a dropped source until the archive's next update" in docs/debian.md.
+# Promise: D6, and "A machine keeps the patched build of a dropped source until the archive's next update" in docs/apt.md.
 # Trigger: both instances of libdemo1 and an exact dependent are installed with a patch. The channel drops the source. Debian rebuilds
 # it for i386 alone three times, and the patch is yanked before the third.
 # Expected: apt installs each rebuild and removes nothing. The amd64 file keeps its patch until the yank.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D4, and "A binary of another source falls back too" in docs/debian.md.
+# Promise: D4, and "A binary of another source falls back too" in docs/apt.md.
 # Trigger: a machine has release 1, where `application` requires the exact version of libdemo1. Release 2 has the patch +local1.
 # Release 3 has one without a changelog entry, in which `tool` is disputed, so its sibling libdemo1 falls back to release 2.
 # Expected: `application` falls back to release 2 too, or the library is held back.

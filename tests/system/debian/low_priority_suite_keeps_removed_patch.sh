@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D8, and "If the channel has dropped that binary, it instead returns to the archive's file" in docs/debian.md.
+# Promise: D8, and "If the channel has dropped that binary, it instead returns to the archive's file" in docs/apt.md.
 # Trigger: the channel removes the patch of libdemo1, and drops `application`, which requires the patch's exact version.
 # A suite of priority 1, such as experimental, has `application` 2.0-1.
 # Expected: `application` returns to the archive's 1.0-1, and the patch is removed. Seen: the patch stays after every upgrade.

@@ -5,8 +5,6 @@
 # removes the patch, imports the new source and publishes it.
 # Expected: the update replaces the installed build, as it does if the source keeps its name.
 # Seen: the channel offers 1.0-1+deb13u1+~r2, which is lower, so the machine keeps the old file without a warning.
-# Cause: hearth-debian/src/channel.rs, fetch_with_history, keys the history by source, so version.rs, find_raised_version, does not
-# recognize the installed build.
 # CONTROL=1 keeps the source's name.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib/debian_irreproducible.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and "a version above it, such as +local1: takes it as +local1+~r0" in docs/debian.md.
+# Promise: D6, and "a version above it, such as +local1: takes it as +local1+~r0" in docs/apt.md.
 # Trigger: the native source 1.2+deb13u1 is patched as 1.2+local1. Debian releases 1.2+deb13u2.
 # Expected: apt installs the update.
 # Seen: the patch counts as a later upstream release, and hides the update without a warning.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and "No installed revision, raised version or patch's version hides an update from the archive, on any architecture".
+# Promise: D6, and docs/apt.md#versions: no version from a channel hides an update of the archive.
 # Trigger: Debian has rebuilt an unpatched library as 1.0-1+b1 for amd64. Its rebuild for i386 follows later, with the same version.
 # Expected: apt installs the rebuilt i386 file.
 # Seen: it is offered under the installed version 1.0-1+b1+~r1, so apt keeps the old file, without a warning.

@@ -3,8 +3,6 @@
 # Trigger: a patch updates the native source demo from 1.2 to 1.2.1. Debian releases 1.2+deb13u1.
 # Expected: the machine keeps 1.2.1.
 # Seen: apt replaces it with the files of 1.2+deb13u1, as 1.2.1+~r0.
-# Cause: hearth-debian/src/method/archive_offers.rs, HighestBuild::from_build, takes every suffix that starts with no digit, also `.1`,
-# for a local version.
 # CONTROL=1 names the release 1.3.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_i386.sh"

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and "a later upstream release: keeps your build while the channel offers every installed binary" in docs/debian.md.
+# Promise: D6, and "a later upstream release: keeps your build while the channel offers every installed binary" in docs/apt.md.
 # Trigger: the native source 0~20230101 is patched to the upstream release 0~20240101. Debian releases 0~20230101+deb13u1.
 # Expected: the machine keeps the later upstream release.
 # Seen: apt returns to the earlier one. So it does with OLD_VERSION=1.2~rc1 NEW_VERSION=1.2.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and a patch is held back exactly "while the new version would remove an installed binary" in docs/debian.md.
+# Promise: D6, and docs/apt.md#versions: exact dependencies on a patched binary hold.
 # Trigger: a pin by `release o=Hearth` excludes the channel's builds of `tool`, which requires libdemo1 (= 1.0-1). The channel publishes
 # 1.0-1+local1 of both.
 # Expected: `apt-get full-upgrade` removes nothing. Seen: it removes `tool`, and `apt-get update` gives no warning.

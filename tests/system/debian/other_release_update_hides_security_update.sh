@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and "No installed revision, raised version or patch's version hides an update from the archive" in docs/debian.md.
+# Promise: D6, and docs/apt.md#versions: no version from a channel hides an update of the archive.
 # Trigger: a machine with `APT::Default-Release "main"` also lists the next release's suite `next-security`, which has tool
 # 1.0-2+deb14u1. It installs the channel's 1.0-1+local1. Debian releases 1.0-1+deb13u1 in `main`.
 # Expected: apt installs the update as 1.0-1+local1+~r0.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, "Exact dependencies hold", and docs/debian.md#versions: a binary is raised if it "would break a raised sibling".
+# Promise: D6, "Exact dependencies hold".
 # Trigger: `plugin` has Breaks: tool (<< ${source:Version}), tool (>> ${source:Version}), and debian/rules gives it an epoch. A machine
 # installs `tool` as 1.0-1+local1, then the build without the patch, and then `plugin`.
 # Expected: both are installed; they are from one build of 1.0-1.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and "A patch is held back while its version would remove an installed dependent that has no current build" in docs/debian.md.
+# Promise: D6, and docs/apt.md#versions: exact dependencies on a patched binary hold.
 # Trigger: `plugin`, which only the archive has, requires libdemo1 (= 1.0-1). The channel patches the library as 1.0-1+local1.
 # Expected: `apt-get full-upgrade` removes nothing.
 # Seen: it removes `plugin`, and `apt-get update` gives no warning.

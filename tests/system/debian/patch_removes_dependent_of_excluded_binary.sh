@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and a patch is held back "while the new version would remove an installed binary" in docs/debian.md.
+# Promise: D6, and docs/apt.md#versions: exact dependencies on a patched binary hold.
 # Trigger: the installed `plugin` 1 requires libdemo1 (= 1.0-1), and the channel publishes 1.0-1+local1. The archive's
 # compatible `plugin` 2 also requires the channel's `extra`, which is not installed and has the pin priority -1.
 # Expected: `apt-get full-upgrade` removes nothing. Seen: it removes `plugin`, and `apt-get update` gives no warning.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D7 ("apt removes nothing"), and invariant 3 in hearth-debian/src/method/archive_offers.rs ("on any architecture").
+# Promise: D7 ("apt removes nothing"), and invariant 3 in hearth-debian/src/method/offers.rs ("on any architecture").
 # Trigger: a machine has an i386 binary that is not `Multi-Arch: same`, and that requires the exact version of an `Architecture: all`
 # sibling. The channel patches the source as 1.0-1+local1.
 # Expected: `apt-get full-upgrade` removes nothing.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D4 ("A bad one hides no other"), D6 ("Exact dependencies hold"), and invariant 3 in hearth-debian/src/method/archive_offers.rs.
+# Promise: D4 ("A bad one hides no other"), D6 ("Exact dependencies hold"), and invariant 3 in hearth-debian/src/method/offers.rs.
 # Trigger: `application` requires the exact version of libdemo1, from another source, that it was built against. The library is patched as
 # 1.0-1+local1, and the rebuild of `application` fails.
 # Expected: `apt-get full-upgrade` removes nothing, as when the two binaries have one source.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and a patch is held back exactly "while the new version would remove an installed binary" in docs/debian.md.
+# Promise: D6, and docs/apt.md#versions: exact dependencies on a patched binary hold.
 # Trigger: the patch needs `plugin` 2, which requires a virtual package. Of its two providers, the one that apt prefers is not the first
 # by name, and conflicts with the installed `other`.
 # Expected: `apt-get full-upgrade` removes nothing. Seen: it removes `other`, and `apt-get update` gives no warning.

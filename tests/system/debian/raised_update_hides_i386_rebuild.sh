@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and "No installed revision, raised version or patch's version hides an update from the archive, on any architecture".
+# Promise: D6, and docs/apt.md#versions: no version from a channel hides an update of the archive.
 # Trigger: both instances of libdemo1 have taken a security update above the patch 1.0-1+local1. Debian rebuilds it for i386 alone.
 # Expected: apt installs the rebuilt i386 file.
 # Seen: it keeps the old one.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and "Binaries of one source fall back together if a versioned Depends requires it" in docs/debian.md.
+# Promise: D6, and "Binaries of one source fall back together if a versioned Depends requires it" in docs/apt.md.
 # Trigger: a machine with libdemo1:i386 has a patch to the upstream release 1.3-1, whose `tool` requires libdemo1 (>= 1.3). Before its
 # next upgrade the channel rebuilds `tool`, and Debian releases 1.0-1+deb13u1.
 # Expected: `tool` and libdemo1 both take the update, or both stay.

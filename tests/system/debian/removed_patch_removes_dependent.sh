@@ -2,7 +2,7 @@
 # Promise: D4 and D6 (exact dependencies hold, and apt removes nothing while a dependent has no current build).
 # Trigger: a machine has libdemo1 1.0-1+local1 and `application`, which requires that exact version. The next release removes
 # the patch, and `application` fails to build in it.
-# Expected: the library is held back, or `application` returns to its build of release 1.
+# Expected: `application` stays installed.
 # Seen: the library is raised to 1.0-1+local1+~r3, and `apt-get full-upgrade` removes `application`.
 # CONTROL=1 lets `application` build.
 # shellcheck source=/dev/null disable=SC2154,SC2016

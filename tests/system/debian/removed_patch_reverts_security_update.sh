@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and "No installed revision, raised version or patch's version hides an update from the archive" in docs/debian.md.
+# Promise: D6, and docs/apt.md#versions: no version from a channel hides an update of the archive.
 # Trigger: a patch has the version of Debian's next upload, which the machine takes. A release that was imported before that upload
 # removes the patch.
 # Expected: the machine keeps the security update.

@@ -4,8 +4,6 @@
 # The channel has only the unpatched `tool`, which the machine has not installed.
 # Expected: `apt-get install successor plugin` succeeds, as it does without the channel.
 # Seen: it fails, because `successor` is offered as 1+~r0+~x+~r0.
-# Cause: hearth-debian/src/method/archive_offers.rs, select_versions, adjusts siblings only for the channel's sources, and before it marks
-# replacers.
 # CONTROL=1 omits `Replaces`.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_i386.sh"

@@ -4,8 +4,6 @@
 # Both declare `Replaces: tool (<= 1.0-1)`. The channel has only the unpatched `tool`, which the machine has not installed.
 # Expected: `apt-get upgrade` keeps the build of `main`.
 # Seen: it installs the build of `testing`, as 2+~r0+~x+~r0.
-# Cause: hearth-debian/src/method/archive_update.rs, fetch_archive_stanzas, takes the highest version of priority 500 or more, and
-# ArchiveOffers::select_versions offers it at the channel's priority, 990.
 # CONTROL=1 omits `Replaces`.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_i386.sh"

@@ -1,6 +1,6 @@
 #!/bin/bash
 # CI: required
-# Promise: docs/debian.md#versions: a raised version "must not hide an update from the archive".
+# Promise: docs/apt.md#versions: no version from a channel hides an update of the archive.
 # Trigger: only root can read sources.list, and the method runs as _apt. A machine has `tool` 1.0-1+local1 from c4c34014, which Debian updates.
 # Expected: `apt-get full-upgrade` installs the update.
 # Got: the method runs `apt-cache` as _apt, and the machine keeps the vulnerable file.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D4 (a bad `.deb` hides no other), and invariant 2 in hearth-debian/src/method/archive_offers.rs.
+# Promise: D4 (a bad `.deb` hides no other), and invariant 3 in hearth-debian/src/method/offers.rs.
 # Trigger: the publisher key is rotated. The new key releases the patch 1.0-1+local1, in which `tool` is disputed. It requires the exact
 # version of its sibling libdemo1.
 # Expected: an existing machine keeps `tool`, and a new one can install it, from the channel or the archive.

@@ -1,8 +1,8 @@
 #!/bin/bash
-# Promise: D4, and "A patch is held back while its version would remove an installed dependent that has no current build" in docs/debian.md.
+# Promise: D4, and docs/apt.md#versions: exact dependencies on a patched binary hold.
 # Trigger: a machine has libdemo1 1.0-1+local1 and `application`, which requires that exact version. The next release has +local2,
 # against which `application` fails to build.
-# Expected: +local2 is held back.
+# Expected: `application` stays installed.
 # Seen: it is offered, and `apt-get full-upgrade` removes `application`.
 # CONTROL=1 lets `application` build.
 # shellcheck source=/dev/null disable=SC2154,SC2016

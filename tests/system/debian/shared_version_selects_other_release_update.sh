@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and "Only the suites of the highest priority count, and the -security and -updates suites of their release" in docs/debian.md.
+# Promise: D6, and "Only the suites of the highest priority count, and the -security and -updates suites of their release" in docs/apt.md.
 # Trigger: a machine with `APT::Default-Release` also lists the next release, which has the same tool 1.0-1. It has installed the channel's
 # 1.0-1+local1. Each release gets a security update.
 # Expected: apt installs the update of the default release, 1.0-1+deb13u1.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and a patch is held back only "while the new version would remove an installed binary" in docs/debian.md.
+# Promise: D6, and docs/apt.md#versions: exact dependencies on a patched binary hold.
 # Trigger: apt's preferences pin `src:application` to the versions `1.0*`. `application` requires the exact version of libdemo1.
 # The channel patches libdemo1, and rebuilds `application` under a version that the pin permits.
 # Expected: `apt-get full-upgrade` installs both. Seen: the patch "would remove application" and is never offered.

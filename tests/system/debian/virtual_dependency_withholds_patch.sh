@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promise: D6, and a patch is held back only "while the new version would remove an installed binary" in docs/debian.md.
+# Promise: D6, and docs/apt.md#versions: exact dependencies on a patched binary hold.
 # Trigger: the installed `plugin` 1 requires libdemo1 (= 1.0-1). `plugin` 2 of another apt source requires the patch's version,
 # and a virtual package whose only provider is available but not installed.
 # Expected: `apt-get full-upgrade` installs the patch, `plugin` 2 and the provider.

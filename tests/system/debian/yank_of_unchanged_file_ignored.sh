@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promises: D3, D4, D8, U9 (docs/debian.md#yank-a-build).
+# Promises: D3, D4, D8, U9 (docs/apt.md#yank-a-build).
 # Trigger: release 1 has a source with the binaries `tool` and `data`. Release 2 adds a patch without a changelog entry that
 # changes only `data`, so apt still shows `tool` as 1.0-1+~r1. The maintainer runs `hearth yank tool 1.0-1+~r1`.
 # Expected: if the yank exits 0, the channel no longer offers or delivers that version of `tool`.

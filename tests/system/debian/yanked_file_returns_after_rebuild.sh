@@ -1,5 +1,5 @@
 #!/bin/bash
-# Promises: D3, D4, U9 (docs/debian.md#yank-a-build: the yank of an unpatched binary covers "that file").
+# Promises: D3, D4, U9 (docs/apt.md#yank-a-build: the yank of an unpatched binary covers "that file").
 # Trigger: `data` 1.0-1+~r1 (Architecture: all) is yanked. Debian then makes a binary-only rebuild (+b1) of its sibling, and the
 # maintainer imports and publishes again. The file of `data` is bit-identical.
 # Expected: the yank holds until `yank --undo`.

@@ -4,15 +4,13 @@
 
 use std::path::PathBuf;
 
-use hearth_io::{ClientOptions, Netrc, ProxyRule};
+use hearth_io::{ClientOptions, LOOPBACK_HOSTS, Netrc, ProxyRule};
 use reqwest::Url;
 
 use super::message::Message;
 
 /// The scheme of a request, with the scope of an option that applies to it. The first has precedence.
 const SCOPES: [(&str, &str); 3] = [("https", "https"), ("https", "http"), ("http", "http")];
-/// A proxy for all hosts cannot reach a cache or a devnet on this machine.
-const LOOPBACK_HOSTS: &str = "localhost,127.0.0.0/8,::1";
 
 /// Returns the options for apt's `configuration`. Only root may be able to read their files.
 pub(super) fn read_http_options(configuration: &Message) -> ClientOptions {
@@ -57,6 +55,7 @@ fn list_proxy_rules(configuration: &Message, netrc: &Netrc, no_proxy: &str) -> V
     for (scheme, scope) in SCOPES {
         for (host, value) in configuration.list_scoped_options(&format!("Acquire::{scope}::Proxy"))
         {
+            // A proxy for all hosts cannot reach a cache or a devnet on this machine.
             let loopback_hosts = if host.is_none() { LOOPBACK_HOSTS } else { "" };
             rules.push(ProxyRule {
                 scheme: Some(scheme.to_owned()),
