@@ -37,9 +37,9 @@ signatures of all of them, who must be a majority, and of a majority of that cha
 5. **Pass on.** Replicas of different epochs refuse each other, and a replica exchanges certificates with every peer that refuses it, and with the URLs of earlier charters.
    The certificate is a file, so this needs no index, leader or majority.
 
-The curators and retired keys must not take the log, which `Charter::get_authority` denies them. So a certificate that gives up an amendment which the receiver
-has applied replaces its log only if the receiver has signed, or a majority of the receiver's own charter has. With fewer of those signers the receiver keeps its log and
-exits, as one commit statement already made it do. With none it ignores the certificate.
+The curators and retired keys must not take the log, which `Charter::get_authority` denies them. So a certificate that gives up an amendment which the receiver's
+Raft log holds replaces its log only if the receiver has signed, or a majority of the receiver's own charter has. With fewer of those signers the receiver keeps its log and
+exits, as one commit statement already made it do. With none it ignores the certificate. The first version took the receiver's charter from its index, which lags after a crash.
 
 Two further rules close the other open forks:
 

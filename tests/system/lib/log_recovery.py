@@ -45,6 +45,14 @@ def is_forked(replica):
     return (replica.data_directory / "forked").exists()
 
 
+def reset_if_forked(replica):
+    """Starts `replica` with an empty directory if it has stopped as a fork, as its message says."""
+    if is_forked(replica):
+        replica.stop_process()
+        shutil.rmtree(replica.data_directory)
+        replica.start_process()
+
+
 def abandon_log(devnet, founders, added, publisher):
     """Pauses `added`, resumes `founders` from empty disks, and has them acknowledge a yank."""
     for replica in added:

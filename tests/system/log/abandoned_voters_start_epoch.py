@@ -3,13 +3,14 @@
 # Trigger: a log grows from three replicas to five. Founders 2 and 3 lose their disks, and recover alone with `--accept-data-loss`.
 #   Replicas 1, 4 and 5 recover before those two have elected a leader, and are then cut off from them.
 # Expected: at most one side acknowledges a yank, and the founders serve it after the partition.
+#   Founder 1 holds amendments that the epoch gives up, so it exits, and is started with an empty directory.
 # Got: both sides acknowledge a yank in the same epoch. A run misses the trigger if an election precedes a partition.
 # CONTROL=1 omits the last partition.
 import shutil
 import time
 
 import log_replicas as log
-from log_recovery import acknowledges_append, enable_partitions, serves_version, set_partitions
+from log_recovery import acknowledges_append, enable_partitions, is_forked, reset_if_forked, serves_version, set_partitions
 
 
 def wait_for_recovery(replicas):
@@ -42,6 +43,8 @@ def check_promise(devnet):
     sides = {"resumed-side": resumed, "abandoned-side": abandoned}
     versions = [version for version, side in sides.items() if acknowledges_append(side, publisher, version, 8)]
     set_partitions()
+    log.wait_until(lambda: is_forked(replicas[0]), 10)
+    reset_if_forked(replicas[0])
     has_all = log.wait_until(lambda: all(serves_version(each, version) for each in replicas[:3] for version in versions), 30)
     is_live = acknowledges_append(replicas, publisher, "last", 30)
     return bool(has_all) and is_live, f"acknowledged yanks: {versions}; every founder serves them: {bool(has_all)}; the log accepts appends: {is_live}"

@@ -3,11 +3,11 @@
 # Trigger: a log grows from three replicas to five. Founders 1 and 2 lose their disks and accept the loss alone, and then founders 2 and 3
 #   do. Founder 1 and replicas 4 and 5 return, with two abandoned logs, while the others restart.
 # Expected: the founders serve the yank that followed the second acceptance, and replicas 4 and 5 acknowledge nothing.
-# CONTROL=1 omits the first loss.
+# CONTROL=1 omits the first loss. Founder 1 then holds amendments that the epoch gives up, and needs an empty directory.
 import shutil
 
 import log_replicas as log
-from log_recovery import acknowledges_append, serves_version
+from log_recovery import acknowledges_append, is_forked, reset_if_forked, serves_version
 
 
 def check_promise(devnet):
@@ -22,6 +22,8 @@ def check_promise(devnet):
     log.stop_replicas(replicas)
     for replica in replicas:
         replica.start_process()
+    if log.IS_CONTROL and log.wait_until(lambda: is_forked(replicas[0]), 10):
+        reset_if_forked(replicas[0])
     has_yank = bool(log.wait_until(lambda: all(serves_version(each, "second-loss") for each in replicas[:3]), 45))
     has_forked = acknowledges_append(replicas[3:], publisher, "abandoned", 5)
     for replica in replicas:

@@ -166,7 +166,7 @@ impl CertifiedEpoch {
         self.get_epoch().map_or(&[], |epoch| &epoch.amendments)
     }
 
-    /// Decides what a replica with `own_key` does, which has applied `amendments` and so has `charter`.
+    /// Decides what a replica with `own_key` does, whose log holds `amendments`, which give `charter`.
     /// The curators and retired keys must not undo an amendment, and so take over the log.
     pub(crate) fn decide_authority(
         &self,

@@ -53,28 +53,29 @@ async fn receive_certificate(
     discovery: Arc<Discovery>,
     certificate: Certificate,
 ) -> anyhow::Result<()> {
+    let own = discovery.epochs.get_current();
+    let epoch = &certificate.proposal.body;
+    let number = epoch.number;
+    if number < own.get_number() || own.get_epoch() == Some(epoch) {
+        return Ok(());
+    }
+    let epochs = discovery.epochs.clone();
+    let next = run_blocking(move || CertifiedEpoch::verify(&epochs.genesis, certificate)).await?;
+    if number == own.get_number() {
+        tracing::warn!(
+            "a peer has another epoch {number}; move the data directories of one of the two away"
+        );
+        return Ok(());
+    }
+    let logged = discovery.read_logged_chain().await?;
     let receive = move || {
-        let own = discovery.epochs.get_current();
-        let epoch = &certificate.proposal.body;
-        let number = epoch.number;
-        if number < own.get_number() || own.get_epoch() == Some(epoch) {
-            return Ok(());
-        }
-        let next = CertifiedEpoch::verify(&discovery.epochs.genesis, certificate)?;
-        let applied = discovery.get_applied_chain();
-        if number == own.get_number() {
-            tracing::warn!(
-                "a peer has another epoch {number}; move the data directories of one of the two away"
-            );
-            return Ok(());
-        }
         let epochs = &discovery.epochs;
-        match next.decide_authority(epochs.own_key, &applied.amendments, &applied.charter) {
+        match next.decide_authority(epochs.own_key, &logged.amendments, &logged.charter) {
             Authority::Enter => epochs.enter_epoch(next, || ()).inspect_err(|error| {
                 tracing::warn!("cannot enter epoch {number}: {error:#}");
             }),
             Authority::Stop => Ok(epochs.stop_as_fork(&format!(
-                "epoch {number} gives up an amendment that this replica has applied, and only a minority of its peers has signed that epoch"
+                "epoch {number} gives up an amendment that this replica holds, and only a minority of its peers has signed that epoch"
             ))?),
             Authority::Ignore => {
                 tracing::warn!("ignoring epoch {number}, which only retired replicas have signed");

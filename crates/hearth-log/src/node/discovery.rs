@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use axum::Router;
@@ -64,6 +64,8 @@ impl Chain {
 /// Outlives the rebuilds of the index, but not its epoch.
 pub(super) struct Discovery {
     pub epochs: Arc<EpochStore>,
+    /// The replica, once it has an id.
+    pub node: Mutex<Weak<Node>>,
     /// The key of a replica that started without an id.
     joining_key: OnceLock<PublicKey>,
     pub http: HttpClient,
@@ -88,6 +90,7 @@ impl Discovery {
         let base_chain = Arc::new(base_chain);
         Ok(Arc::new(Self {
             epochs,
+            node: Mutex::default(),
             joining_key: OnceLock::new(),
             http: build_client(&ClientOptions {
                 connect_timeout: CONNECT_TIMEOUT,
@@ -108,6 +111,22 @@ impl Discovery {
 
     pub(super) fn get_applied_chain(&self) -> Arc<Chain> {
         self.applied_chain.lock().clone()
+    }
+
+    /// Returns the amendments of the base, the index and the Raft log, whose last may be uncommitted.
+    pub(super) async fn read_logged_chain(&self) -> anyhow::Result<Arc<Chain>> {
+        let applied = self.get_applied_chain();
+        let Some(node) = self.node.lock().upgrade() else {
+            return Ok(applied);
+        };
+        let logged = self
+            .verify_chain(read_logged_amendments(&node).await?)
+            .await;
+        Ok(if logged.amendments.len() > applied.amendments.len() {
+            Arc::new(logged)
+        } else {
+            applied
+        })
     }
 
     /// Takes the amendments of the index, which give `charter`, unless the chain extends them.

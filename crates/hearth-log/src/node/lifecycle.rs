@@ -142,6 +142,7 @@ async fn run_once(process: &mut Process, stop: CancellationToken) -> anyhow::Res
         listen_duration,
         ..
     } = process;
+    *discovery.node.lock() = Arc::downgrade(&node);
     let listener = Listener::bind(config.listen, config.tls.as_ref())?;
     tracing::info!(
         replica_id = node.id,

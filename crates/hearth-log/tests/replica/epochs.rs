@@ -426,6 +426,8 @@ async fn abandon_replacements(replaced_indexes: &[usize], signer_indexes: &[usiz
 async fn a_certificate_stops_abandoned_voters_although_its_epoch_has_no_leader() {
     let mut cluster = abandon_replacements(&[1, 2], &[0, 1, 2]).await;
     cluster.restart_replicas(&[], &[0]).await;
+    // An index lags after a crash, so only the Raft log shows the amendments.
+    hearth_io::remove_tree(&Layout::new(&cluster.get_data_directory(3)).index_directory).unwrap();
     for index in 3..5 {
         cluster.start_replica(index);
         let error = cluster.wait_for_failure(index).await;
