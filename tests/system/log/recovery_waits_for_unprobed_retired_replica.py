@@ -3,7 +3,7 @@
 # Trigger: founder 2 of five replicas stops and is replaced. During an outage founders 1 and 3 lose their disks, and founder 2 starts again.
 #   The operator declares the other voters lost and accepts the loss. Founder 3 then cannot open connections.
 #   The other current replicas then return with intact disks.
-# Expected: the log resumes.
+# Expected: the log resumes. Replicas 4 and 5 hold an amendment that the epoch gives up, so they exit, and get empty directories.
 # Got: they wait for "replica 2 (not asked yet)", which is running and which they never probe.
 # CONTROL=1 lets founder 3 open connections.
 import shutil
@@ -11,7 +11,7 @@ import subprocess
 import time
 
 import log_replicas as log
-from log_recovery import FIRST_GROUP_ID, acknowledges_append, enable_partitions, replace_replica
+from log_recovery import FIRST_GROUP_ID, acknowledges_append, enable_partitions, is_forked, replace_replica, reset_if_forked
 
 
 def check_promise(devnet):
@@ -30,7 +30,12 @@ def check_promise(devnet):
         rule = f"meta skgid {FIRST_GROUP_ID + third.replica_id} tcp sport != {third.url.rpartition(':')[2]} drop"
         subprocess.run(["nft", f"table inet one_way {{ chain output {{ type filter hook output priority 0; {rule}; }}; }}"], check=True)
     time.sleep(5)
-    log.start_replicas([each for each in devnet.replicas if each not in wiped])
+    returning = [each for each in devnet.replicas if each not in wiped]
+    for replica in returning:
+        replica.start_process()
+    log.wait_until(lambda: all(map(is_forked, returning)), 15)
+    for replica in returning:
+        reset_if_forked(replica)
     # The epoch has given up the replacement, so founder 2 is a member and may lead.
     if acknowledges_append(devnet.nodes, publisher, "after-the-return", 40):
         return True, "the log resumed"
