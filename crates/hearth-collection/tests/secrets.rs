@@ -306,3 +306,101 @@ async fn pattern_that_cannot_match_is_an_error() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[tokio::test]
+async fn only_a_wildcard_that_covers_an_untracked_recipe_is_skipped() {
+    for (patterns, is_recipe_tracked, is_refused) in [
+        ("*", false, false),
+        ("collection/**", false, false),
+        ("/collection/*", false, false),
+        ("/collection", false, false),
+        ("*", true, true),
+        ("/collection", true, true),
+        ("tool.*", true, true),
+        ("tool.*", false, true),
+        ("*.env\ncollection/**", false, true),
+        ("**/config/*\n*", false, true),
+        ("*\n!*/\n!*.c\n!*.toml", false, true),
+    ] {
+        let fixture = Fixture::new(&[
+            ("../../../.gitignore", patterns),
+            ("../../tool.toml", ""),
+            ("config/tool.env", "PASSWORD=1"),
+        ]);
+        let run_git = |arguments: &[&str]| {
+            let mut command = std::process::Command::new("git");
+            let output = command.args(arguments).current_dir(&fixture.0).output();
+            assert!(output.unwrap().status.success());
+        };
+        run_git(&["init"]);
+        if is_recipe_tracked {
+            run_git(&["add", "--force", "*.toml", "*.c"]);
+        }
+        let error = fixture.load_source("").await.err().unwrap_or_default();
+        assert_eq!(
+            (error.contains("tool.env\" is ignored"), error.is_empty()),
+            (is_refused, !is_refused),
+            "{patterns:?}, is_recipe_tracked = {is_recipe_tracked}: {error}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn binary_keys_and_netrc_passwords_are_refused() {
+    let decode_hex = |text: &str| hex::decode(text.replace(' ', "")).unwrap();
+    let pem = format!("\u{feff}{}", format_key("PRIVATE KEY", "\r\n"));
+    let encode_utf16 = |convert: fn(u16) -> [u8; 2]| pem.encode_utf16().flat_map(convert).collect();
+    let pkcs12 = "308209cf 020103 30820985 06092a864886f70d010701 060b2a864886f70d010c0a01";
+    let secret_files: [(&str, Vec<u8>); 14] = [
+        ("old.gpg", decode_hex("9408 04 6b4f0000 16 0000 b4")),
+        ("new.gpg", decode_hex("c508 06 6b4f0000 1b 0000 c2")),
+        ("agent.key", b"(11:private-key(3:rsa(1:n257:".into()),
+        (
+            "extended.key",
+            b"Created: 1\nKey: (protected-private-key (ecc (curve".into(),
+        ),
+        ("pkcs8.der", decode_hex("302e 020100 3005 06032b6570 0422")),
+        ("pkcs1.der", decode_hex("308204a4 020100 0282010100")),
+        (
+            "sec1.der",
+            decode_hex(&format!("3077 020101 0420 {} a00a06", "00".repeat(32))),
+        ),
+        (
+            "encrypted.der",
+            decode_hex("30819b 3057 06092a864886f70d01050d"),
+        ),
+        ("key.p12", decode_hex(&format!("{pkcs12}02"))),
+        ("little_endian.pem", encode_utf16(u16::to_le_bytes)),
+        ("big_endian.pem", encode_utf16(u16::to_be_bytes)),
+        (
+            "age.txt",
+            format!("AGE-SECRET-KEY-1{}\n", "Q2".repeat(29)).into(),
+        ),
+        (".netrc", b"machine a login b password c".into()),
+        ("_netrc", b"default\npassword\tc".into()),
+    ];
+    let public_files: [(&str, Vec<u8>); 8] = [
+        ("public.gpg", decode_hex("9808 04 6b4f0000 16 0000 b4")),
+        ("data", decode_hex("9408 04 6b4f0000 16 0000 00")),
+        ("certificate.der", decode_hex("30820303 308201eb a003")),
+        ("public.der", decode_hex("302a 3005 06032b6570 0321")),
+        ("certificates.p12", decode_hex(&format!("{pkcs12}03"))),
+        ("agent.c", b"puts(\"(11:private-key(3:rsa\");".into()),
+        (
+            "README",
+            format!("password c\nAGE-SECRET-KEY-1{}", "X".repeat(58)).into(),
+        ),
+        (".netrc", b"machine a login b".into()),
+    ];
+    for (files, is_secret) in [(&secret_files[..], true), (&public_files, false)] {
+        for (name, bytes) in files {
+            let fixture = Fixture::new(&[]);
+            let directory = fixture.get_path("collection/sources/tool");
+            std::fs::write(directory.join(name), bytes).unwrap();
+            assert_eq!(fixture.load_source("").await.is_err(), is_secret, "{name}");
+            fixture
+                .assert_published_whole(&format!("allow.private_keys = ['{name}']"))
+                .await;
+        }
+    }
+}

@@ -10,6 +10,7 @@ const MAX_LISTED_COUNT: usize = 20;
 pub(super) enum Cause {
     VersionControl,
     PrivateKey,
+    Password,
     /// Holds the pattern and the file that has it.
     Ignored(String),
 }
@@ -18,7 +19,7 @@ impl Cause {
     fn get_recipe_key(&self) -> &'static str {
         match self {
             Self::VersionControl => "`allow.version_control`",
-            Self::PrivateKey => "`allow.private_keys`",
+            Self::PrivateKey | Self::Password => "`allow.private_keys`",
             Self::Ignored(_) => "`allow.ignored`",
         }
     }
@@ -58,6 +59,7 @@ impl fmt::Display for Findings {
             match cause {
                 Cause::VersionControl => write!(formatter, "has version control data"),
                 Cause::PrivateKey => write!(formatter, "has a private key"),
+                Cause::Password => write!(formatter, "has a password"),
                 Cause::Ignored(pattern) => write!(formatter, "is ignored by {pattern}"),
             }?;
         }

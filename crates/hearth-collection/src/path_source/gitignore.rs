@@ -17,11 +17,18 @@ use parking_lot::Mutex;
 
 const MAX_IGNORE_FILE_BYTES: u64 = 16 << 20;
 
+/// Consecutive lines of an ignore file.
+struct Matcher {
+    patterns: Gitignore,
+    /// Whether it is a single pattern that matches every name in a directory, such as `build/*`.
+    is_wildcard: bool,
+}
+
 /// The rules for the entries of one directory.
 #[derive(Clone, Default)]
 pub(super) struct IgnoreScope {
     /// The last one that matches decides.
-    matchers: Vec<Arc<Gitignore>>,
+    matchers: Vec<Arc<Matcher>>,
     repository: Option<Arc<Repository>>,
 }
 
@@ -40,33 +47,36 @@ impl IgnoreScope {
         }
         paths.push(directory.join(".gitignore"));
         for path in paths.iter().filter(|path| path.is_file()) {
-            scope
-                .matchers
-                .push(Arc::new(read_matcher(directory, path)?));
+            scope.matchers.extend(read_matchers(directory, path)?);
         }
         Ok(scope)
     }
 
-    /// Describes the pattern that ignores the entry `path`. One that ignores `recipe_path` too does not
-    /// count, because it marks a generated or unversioned collection instead of a private file.
+    /// Describes the pattern that ignores the entry `path`. What ignores a whole directory with the file
+    /// `unversioned_recipe` does not count, because it marks a generated collection instead of a private file.
     pub(super) fn find_pattern(
         &self,
         path: &Path,
         is_directory: bool,
-        recipe_path: &Path,
+        unversioned_recipe: Option<&Path>,
     ) -> Option<String> {
+        if unversioned_recipe.is_some_and(|recipe_path| recipe_path.starts_with(path)) {
+            return None;
+        }
         for matcher in self.matchers.iter().rev() {
-            let glob = match matcher.matched(path, is_directory) {
+            let patterns = &matcher.patterns;
+            let glob = match patterns.matched(path, is_directory) {
                 Match::None => continue,
                 Match::Whitelist(_) => return None,
                 Match::Ignore(glob) => glob,
             };
-            let ignores_recipe = recipe_path.starts_with(matcher.path())
-                && matcher
-                    .matched_path_or_any_parents(recipe_path, false)
-                    .inner()
-                    .is_some_and(|other| std::ptr::eq(*other, glob));
-            if !ignores_recipe {
+            let ignores_recipe = |recipe_path: &Path| {
+                recipe_path.starts_with(patterns.path())
+                    && patterns
+                        .matched_path_or_any_parents(recipe_path, false)
+                        .is_ignore()
+            };
+            if !(matcher.is_wildcard && unversioned_recipe.is_some_and(ignores_recipe)) {
                 return Some(format!("{:?} in {:?}", glob.original(), glob.from()?));
             }
         }
@@ -93,6 +103,36 @@ impl IgnoreScopeCache {
             collection_directory: collection_directory.to_owned(),
             scopes: Mutex::default(),
         }
+    }
+
+    /// Returns whether Git ignores the file at the canonical `path`, and does not track it.
+    pub(super) fn is_unversioned(&self, path: &Path) -> io::Result<bool> {
+        let directory = path.parent().unwrap_or(path);
+        let scope = self.load_scope(directory)?;
+        let is_ignored = scope.find_pattern(path, false, None).is_some()
+            || self
+                .find_directory_pattern(directory, path, None)?
+                .is_some();
+        Ok(is_ignored && !scope.is_tracked(path))
+    }
+
+    /// Describes a pattern that ignores `directory` or an ancestor, below the repository of `recipe_path`.
+    pub(super) fn find_directory_pattern(
+        &self,
+        directory: &Path,
+        recipe_path: &Path,
+        unversioned_recipe: Option<&Path>,
+    ) -> io::Result<Option<String>> {
+        for (path, parent) in directory.ancestors().zip(directory.ancestors().skip(1)) {
+            if recipe_path.starts_with(path) && path.join(".git").exists() {
+                break;
+            }
+            let scope = self.load_scope(parent)?;
+            if let Some(pattern) = scope.find_pattern(path, true, unversioned_recipe) {
+                return Ok(Some(pattern));
+            }
+        }
+        Ok(None)
     }
 
     /// The rules of the canonical path `directory` start at the repository that holds the collection.
@@ -166,13 +206,27 @@ impl Repository {
 }
 
 /// `GitignoreBuilder::add` would stop at the first line that is not UTF-8.
-fn read_matcher(directory: &Path, path: &Path) -> io::Result<Gitignore> {
+fn read_matchers(directory: &Path, path: &Path) -> io::Result<Vec<Arc<Matcher>>> {
     let bytes = read_limited(path, MAX_IGNORE_FILE_BYTES)?;
     let text = String::from_utf8_lossy(&bytes);
-    let mut builder = GitignoreBuilder::new(directory);
-    for line in text.trim_start_matches('\u{feff}').lines() {
-        // In Git, an invalid pattern matches nothing.
-        let _ = builder.add_line(Some(path.to_owned()), line);
-    }
-    builder.build().map_err(io::Error::other)
+    let lines = Vec::from_iter(text.trim_start_matches('\u{feff}').lines());
+    let is_wildcard = |line: &str| {
+        let name = line.trim_end().trim_end_matches('/').rsplit('/').next();
+        matches!(name, Some("*" | "**"))
+    };
+    let create_matcher = |lines: &[&str]| {
+        let mut builder = GitignoreBuilder::new(directory);
+        for line in lines {
+            // In Git, an invalid pattern matches nothing.
+            let _ = builder.add_line(Some(path.to_owned()), line);
+        }
+        Ok(Arc::new(Matcher {
+            patterns: builder.build().map_err(io::Error::other)?,
+            is_wildcard: is_wildcard(lines[0]),
+        }))
+    };
+    lines
+        .chunk_by(|left, right| !is_wildcard(left) && !is_wildcard(right))
+        .map(create_matcher)
+        .collect()
 }

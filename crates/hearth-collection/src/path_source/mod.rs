@@ -3,6 +3,7 @@
 //! What the log has stored cannot be deleted. A source's content is its files without those that
 //! match `exclude`. Every other rule only refuses, so equal files and recipes give equal blobs.
 
+mod binary_keys;
 mod findings;
 mod gitignore;
 mod patterns;
@@ -79,7 +80,7 @@ impl PathResolver {
         if !origin.exclude.is_empty() && !root.is_dir() {
             return Err(SourceError::ExcludeInFile);
         }
-        let mut scan = SourceScan::new(origin, &root, recipe_path)?;
+        let mut scan = SourceScan::new(origin, &root, recipe_path, &self.scopes)?;
         scan.visit_tree(self.inspect_ancestors(&scan)?)?;
         if !scan.findings.0.is_empty() {
             return Err(SourceError::PossibleSecrets(scan.findings));
@@ -93,23 +94,21 @@ impl PathResolver {
 
     /// Returns the state of the directory that holds the source.
     fn inspect_ancestors(&self, scan: &SourceScan) -> io::Result<EntryState> {
-        let mut directories = Vec::from_iter(
-            scan.root
+        let parent = scan.root.parent().unwrap_or(scan.root);
+        Ok(EntryState {
+            scope: self.scopes.load_scope(parent)?,
+            ignore_pattern: self.scopes.find_directory_pattern(
+                parent,
+                &scan.recipe_path,
+                scan.get_unversioned_recipe(),
+            )?,
+            is_version_control: parent
                 .ancestors()
-                .skip(1)
-                .take_while(|path| *path != self.collection_directory),
-        );
-        let mut state = EntryState {
-            scope: self.scopes.load_scope(&self.collection_directory)?,
-            ..EntryState::default()
-        };
-        while let Some(directory) = directories.pop() {
-            if !scan.recipe_path.starts_with(directory) {
-                state = state.inspect_entry(directory, true, &scan.recipe_path);
-            }
-            state.scope = self.scopes.load_scope(directory)?;
-        }
-        Ok(state)
+                .take_while(|path| {
+                    !scan.recipe_path.starts_with(path) && *path != self.collection_directory
+                })
+                .any(|path| is_version_control_path(path, true)),
+        })
     }
 
     fn copy_entries(&self, root: &Path, entries: &[(PathBuf, bool)]) -> io::Result<TempDir> {
@@ -137,8 +136,16 @@ struct EntryState {
 
 impl EntryState {
     /// Returns the state of the entry `path` of this directory. Its scope is still this directory's.
-    fn inspect_entry(&self, path: &Path, is_directory: bool, recipe_path: &Path) -> Self {
-        let find_pattern = || self.scope.find_pattern(path, is_directory, recipe_path);
+    fn inspect_entry(
+        &self,
+        path: &Path,
+        is_directory: bool,
+        unversioned_recipe: Option<&Path>,
+    ) -> Self {
+        let find_pattern = || {
+            self.scope
+                .find_pattern(path, is_directory, unversioned_recipe)
+        };
         Self {
             scope: self.scope.clone(),
             ignore_pattern: self.ignore_pattern.clone().or_else(find_pattern),
@@ -152,6 +159,7 @@ impl EntryState {
 struct SourceScan<'a> {
     root: &'a Path,
     recipe_path: PathBuf,
+    is_recipe_unversioned: bool,
     excluded: PatternSet,
     allowed_ignored: PatternSet,
     allowed_private_keys: PatternSet,
@@ -163,10 +171,17 @@ struct SourceScan<'a> {
 }
 
 impl<'a> SourceScan<'a> {
-    fn new(origin: &PathOrigin, root: &'a Path, recipe_path: &Path) -> io::Result<Self> {
+    fn new(
+        origin: &PathOrigin,
+        root: &'a Path,
+        recipe_path: &Path,
+        scopes: &IgnoreScopeCache,
+    ) -> io::Result<Self> {
+        let recipe_path = fs_err::canonicalize(recipe_path)?;
         Ok(Self {
             root,
-            recipe_path: fs_err::canonicalize(recipe_path)?,
+            is_recipe_unversioned: scopes.is_unversioned(&recipe_path)?,
+            recipe_path,
             excluded: PatternSet::compile(&origin.exclude)?,
             allowed_ignored: PatternSet::compile(&origin.allow.ignored)?,
             allowed_private_keys: PatternSet::compile(&origin.allow.private_keys)?,
@@ -175,6 +190,10 @@ impl<'a> SourceScan<'a> {
             has_excluded_entry: false,
             included_entries: Vec::new(),
         })
+    }
+
+    fn get_unversioned_recipe(&self) -> Option<&Path> {
+        self.is_recipe_unversioned.then_some(&self.recipe_path)
     }
 
     fn visit_tree(&mut self, parent_state: EntryState) -> Result<(), SourceError> {
@@ -219,7 +238,7 @@ impl<'a> SourceScan<'a> {
             self.included_entries
                 .push((relative_path.to_owned(), is_directory));
         }
-        let state = parent_state.inspect_entry(path, is_directory, &self.recipe_path);
+        let state = parent_state.inspect_entry(path, is_directory, self.get_unversioned_recipe());
         if state.is_version_control {
             let is_allowed = entry.depth() > 0 && parent_state.is_version_control
                 || self.check_permission(Cause::VersionControl, relative_path, is_directory);
@@ -240,6 +259,9 @@ impl<'a> SourceScan<'a> {
             if secrets.has_other_key {
                 self.check_permission(Cause::PrivateKey, relative_path, false);
             }
+            if secrets.has_password {
+                self.check_permission(Cause::Password, relative_path, false);
+            }
             if secrets.has_version_control_data {
                 self.check_permission(Cause::VersionControl, relative_path, false);
             }
@@ -251,7 +273,7 @@ impl<'a> SourceScan<'a> {
     fn check_permission(&mut self, cause: Cause, relative_path: &Path, is_directory: bool) -> bool {
         let patterns = match cause {
             Cause::VersionControl => &self.allowed_version_control,
-            Cause::PrivateKey => &self.allowed_private_keys,
+            Cause::PrivateKey | Cause::Password => &self.allowed_private_keys,
             Cause::Ignored(_) => &self.allowed_ignored,
         };
         let is_allowed = patterns.is_match(relative_path, is_directory);

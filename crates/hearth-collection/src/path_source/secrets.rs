@@ -1,4 +1,4 @@
-//! Recognizes private keys and the data of version control systems.
+//! Recognizes private keys, netrc passwords and the data of version control systems.
 
 use std::ffi::OsStr;
 use std::io::{self, Read};
@@ -8,6 +8,8 @@ use std::sync::LazyLock;
 
 use hearth_io::key_file::contains_private_key;
 use regex::bytes::Regex;
+
+use super::binary_keys::is_binary_key;
 
 const VERSION_CONTROL_NAMES: &[&str] = &[
     ".bzr",
@@ -41,6 +43,15 @@ static KEY_HEADER: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"BEGIN [A-Z0-9 ]{0,32}PRIVATE KEY( BLOCK)? ?----|Private-Lines: [0-9]")
         .expect("the pattern is valid")
 });
+static AGE_KEY: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new("AGE-SECRET-KEY-1([0-9A-Z]{58})").expect("the pattern is valid"));
+/// The extended format of gpg-agent's `private-keys-v1.d`.
+static AGENT_KEY: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?m-u)^Key: \((protected-)?private-key\s+\(").expect("the pattern is valid")
+});
+static NETRC_PASSWORD: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?m-u)^([^#\n]*\s)?password\s+\S").expect("the pattern is valid")
+});
 static PATCHED_PATH: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"(?m-u)^\+\+\+ ([^\t\n]+)").expect("the pattern is valid"));
 
@@ -49,6 +60,8 @@ static PATCHED_PATH: LazyLock<Regex> =
 pub(crate) struct FileSecrets {
     pub(crate) has_hearth_key: bool,
     pub(crate) has_other_key: bool,
+    /// Whether it is a netrc file with a password.
+    pub(crate) has_password: bool,
     /// Whether it is a patch that writes below `.git` or the like.
     pub(crate) has_version_control_data: bool,
 }
@@ -71,22 +84,43 @@ pub(crate) fn scan_file(path: &Path, mut contents: impl Read) -> io::Result<File
     let is_patch = path
         .extension()
         .is_some_and(|extension| extension == "patch" || extension == "diff");
-    let mut secrets = FileSecrets::default();
+    let is_netrc = path
+        .file_name()
+        .is_some_and(|name| name == ".netrc" || name == "_netrc");
+    let mut read_chunk =
+        |buffer: &mut Vec<u8>| contents.by_ref().take(CHUNK_BYTES).read_to_end(buffer);
     let mut buffer = Vec::new();
-    let mut is_elf = None;
-    while contents
-        .by_ref()
-        .take(CHUNK_BYTES)
-        .read_to_end(&mut buffer)?
-        > 0
-    {
-        let is_elf = *is_elf.get_or_insert_with(|| buffer.starts_with(b"\x7fELF"));
+    read_chunk(&mut buffer)?;
+    let is_elf = buffer.starts_with(b"\x7fELF");
+    let is_utf16 = matches!(buffer[..], [0xff, 0xfe, ..] | [0xfe, 0xff, ..]);
+    let mut secrets = FileSecrets {
+        has_other_key: is_binary_key(&buffer),
+        ..FileSecrets::default()
+    };
+    loop {
+        if is_utf16 {
+            // Every pattern is ASCII.
+            buffer.retain(|byte| *byte != 0);
+        }
         secrets.has_hearth_key |= contains_private_key(&buffer[..])?;
-        secrets.has_other_key |= !is_elf && contains_encoded_key(&buffer);
+        secrets.has_other_key |= !is_elf
+            && (contains_encoded_key(&buffer)
+                || contains_age_key(&buffer)
+                || AGENT_KEY.is_match(&buffer));
+        secrets.has_password |= is_netrc && NETRC_PASSWORD.is_match(&buffer);
         secrets.has_version_control_data |= is_patch && patches_version_control_data(&buffer);
         buffer.drain(..buffer.len().saturating_sub(OVERLAP_BYTES));
+        if read_chunk(&mut buffer)? == 0 {
+            return Ok(secrets);
+        }
     }
-    Ok(secrets)
+}
+
+/// A manual's placeholder has no digit.
+fn contains_age_key(bytes: &[u8]) -> bool {
+    AGE_KEY
+        .captures_iter(bytes)
+        .any(|captures| captures[1].iter().any(u8::is_ascii_digit))
 }
 
 /// A header counts only with a line of base64 after it, since parsers and manuals quote it too. The
