@@ -8,6 +8,7 @@ use reqwest::header::HeaderValue;
 use url::{Host, Url};
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
+const VALUE_KEYWORDS: [&str; 4] = ["account", "login", "machine", "password"];
 
 /// Logins in order of precedence.
 ///
@@ -48,28 +49,34 @@ impl Netrc {
 
     pub fn append_text(&mut self, text: &str) {
         let mut lines = text.trim_start_matches('\u{feff}').lines();
-        let mut tokens = Vec::new();
-        while let Some(line) = lines.next() {
-            if line.split_whitespace().next() == Some("macdef") {
-                // A macro ends at the next empty line.
-                lines.find(|line| line.trim().is_empty());
-            } else if !line.trim_start().starts_with('#') {
-                tokens.extend(split_tokens(line));
-            }
-        }
-        let mut tokens = tokens.into_iter();
         let mut entries: Vec<Entry> = Vec::new();
-        while let Some(keyword) = tokens.next() {
-            if keyword == "machine" || keyword == "default" {
-                entries.push(Entry::default());
+        // The keyword whose value is the next token, which may be on a later line.
+        let mut keyword: Option<String> = None;
+        while let Some(line) = lines.next() {
+            if line.trim_start().starts_with('#') {
+                continue;
             }
-            let field = match (keyword.as_str(), entries.last_mut()) {
-                ("machine", Some(entry)) => &mut entry.machine,
-                ("login", Some(entry)) => &mut entry.login,
-                ("password", Some(entry)) => &mut entry.password,
-                _ => continue,
-            };
-            *field = tokens.next().unwrap_or_default();
+            for token in split_tokens(line) {
+                match (keyword.take().as_deref(), entries.last_mut()) {
+                    (Some("machine"), Some(entry)) => entry.machine = token,
+                    (Some("login"), Some(entry)) => entry.login = token,
+                    (Some("password"), Some(entry)) => entry.password = token,
+                    (Some(_), _) => {}
+                    // A value may start with `#`, but a keyword may not.
+                    (None, _) if token.starts_with('#') => break,
+                    (None, _) if token == "macdef" => {
+                        // A macro ends at the next empty line.
+                        lines.find(|line| line.trim().is_empty());
+                        break;
+                    }
+                    (None, _) => {
+                        if token == "machine" || token == "default" {
+                            entries.push(Entry::default());
+                        }
+                        keyword = VALUE_KEYWORDS.contains(&&*token).then_some(token);
+                    }
+                }
+            }
         }
         self.0.extend(entries);
     }
@@ -154,8 +161,8 @@ mod tests {
              machine a.example:8443/private login port password \"x \\\"y\"\r\n\
              macdef init\nmachine other.example login macro\n\n\
              machine A.example\n  login host\n  password #machine\n\
-             machine http://b.example login plain password 1\n\
-             machine 127.0.0.1 login local password 2\n\
+             machine http://b.example login plain password 1 # password expires in May\n\
+             machine 127.0.0.1 #a machine\n login local account default password 2\n\
              default login anyone password 3\n",
         );
         for (url, expected) in [
