@@ -188,8 +188,11 @@ impl Engine {
 
     /// Subtracts a delivered `frame` from the verified bytes, because it will be delivered again.
     pub(crate) fn exclude_from_progress(&self, frame: &VerifiedFrame) {
-        self.verified_bytes
-            .fetch_sub(frame.get_nar().len() as u64, Relaxed);
+        self.subtract_progress(frame.get_nar().len());
+    }
+
+    pub(crate) fn subtract_progress(&self, nar_size: usize) {
+        self.verified_bytes.fetch_sub(nar_size as u64, Relaxed);
     }
 
     pub(crate) fn restart_refusal_timeout(&self) {

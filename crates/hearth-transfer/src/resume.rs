@@ -58,7 +58,7 @@ pub(crate) async fn resume_blob<S: Sink>(
 ) -> Result<(S, usize), FetchError> {
     let blob = context.blob;
     let wrap_error = |source: BlobError| FetchError::Destination { blob, source };
-    let Some(destination) = sink.get_resumable_path() else {
+    let Some((destination, copy_sink)) = sink.clone_resumable() else {
         return Ok((sink, 0));
     };
     let earlier_path = Workload::Compute
@@ -75,31 +75,29 @@ pub(crate) async fn resume_blob<S: Sink>(
         frame_count - 1..frame_count,
     );
     engine.exclude_from_progress(&transfer.fetch_frame().await?);
-    let result = match context.get_any_index() {
-        Some(index) => copy_frames(engine, earlier_path.clone(), index, sink).await,
+    let copy = match context.get_any_index() {
+        Some(index) => copy_frames(engine, earlier_path.clone(), index, copy_sink).await,
         // The source ignores ranges.
-        None => Ok((sink, 0)),
+        None => None,
     };
-    // Also after a failure, because the disk may lack the space for two copies.
-    let removal = Workload::Blocking
+    Workload::Blocking
         .run(move || remove_tree(&earlier_path))
-        .await;
-    removal
-        .map_err(BlobError::from)
-        .and(result)
-        .map_err(wrap_error)
+        .await
+        .map_err(|error| wrap_error(error.into()))?;
+    Ok(copy.unwrap_or((sink, 0)))
 }
 
-/// Copies frames from the tree at `path` up to the first invalid one, and returns their count.
+/// Copies frames from the tree at `path` up to the first invalid one, and returns their count. Returns
+/// `None` if the fetch must start again, as when the disk lacks the space for two copies.
 async fn copy_frames<S: Sink>(
     engine: &Engine,
     path: PathBuf,
     index: Arc<FrameIndex>,
     mut sink: S,
-) -> Result<(S, usize), BlobError> {
-    let Ok(tree) = run_blocking(move || TreeReader::open(&path).map(Arc::new)).await else {
-        return Ok((sink, 0));
-    };
+) -> Option<(S, usize)> {
+    let tree = run_blocking(move || TreeReader::open(&path).map(Arc::new))
+        .await
+        .ok()?;
     let last_index = index.get_frame_count() - 1;
     for frame_index in 0..last_index {
         let tree = tree.clone();
@@ -111,11 +109,16 @@ async fn copy_frames<S: Sink>(
             index.verify_nar(frame_index, nar)
         };
         let Ok(frame) = Workload::Compute.run(read).await else {
-            return Ok((sink, frame_index));
+            return Some((sink, frame_index));
         };
         let write = move || sink.write_frame(&frame).map(|()| sink);
-        sink = Workload::Compute.run(write).await?;
+        let Ok(next_sink) = Workload::Compute.run(write).await else {
+            // The failed sink has removed its tree.
+            engine.subtract_progress(frame_index * FRAME_BYTES);
+            return None;
+        };
+        sink = next_sink;
         engine.record_progress(FRAME_BYTES);
     }
-    Ok((sink, last_index))
+    Some((sink, last_index))
 }

@@ -39,15 +39,16 @@ impl Destination {
 }
 
 /// Consumes the frames of one blob in order. Its methods may block.
-pub(crate) trait Sink: Send + 'static {
+pub(crate) trait Sink: Sized + Send + 'static {
     type Output: Send + 'static;
 
     fn get_workload(&self) -> Workload;
     fn write_frame(&mut self, frame: &VerifiedFrame) -> Result<(), BlobError>;
     fn finish(self, last_frame: &VerifiedFrame) -> Result<Self::Output, BlobError>;
 
-    /// Returns the path of a [`Destination::Resumable`] to which nothing has been written.
-    fn get_resumable_path(&self) -> Option<PathBuf> {
+    /// Returns the path of a [`Destination::Resumable`] to which nothing has been written, and a second
+    /// sink for it.
+    fn clone_resumable(&self) -> Option<(PathBuf, Self)> {
         None
     }
 
@@ -131,9 +132,11 @@ impl Sink for DestinationSink {
         self.write_frame(frame)
     }
 
-    fn get_resumable_path(&self) -> Option<PathBuf> {
+    fn clone_resumable(&self) -> Option<(PathBuf, Self)> {
         match self {
-            Self::Unopened(_, Destination::Resumable(path)) => Some(path.clone()),
+            Self::Unopened(blob, destination @ Destination::Resumable(path)) => {
+                Some((path.clone(), Self::Unopened(*blob, destination.clone())))
+            }
             _ => None,
         }
     }

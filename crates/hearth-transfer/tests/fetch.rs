@@ -586,3 +586,35 @@ async fn resumable_fetch_reuses_only_the_intact_frames_of_a_failed_one() {
         hearth_io::remove_tree(&path).unwrap();
     }
 }
+
+#[tokio::test]
+async fn resumable_fetch_starts_again_if_it_cannot_copy_the_earlier_tree() {
+    let fixture = Fixture::new();
+    let blob = fixture.insert_blob(30 * FRAME_BYTES - 1000);
+    let path = get_store_path(&fixture, blob);
+    let destination = Destination::Resumable(path.clone());
+    let servers = fixture.start_servers(&[Fault::Disconnects, Fault::None]);
+    let fetcher = create_fetcher(&servers[..1], get_unhedged_options());
+    fetcher.fetch(blob, destination.clone()).await.unwrap_err();
+
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy = Source::parse(&format!("http://{}", listener.local_addr().unwrap()));
+    let address = servers[1].url.replace("http://", "");
+    let mut partial_path = Some(path.with_extension("partial"));
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            // The first request precedes the copy, whose first write then fails as on a full disk.
+            if let Some(path) = partial_path.take() {
+                std::fs::create_dir(path).unwrap();
+            }
+            let mut server = tokio::net::TcpStream::connect(&address).await.unwrap();
+            tokio::spawn(
+                async move { tokio::io::copy_bidirectional(&mut client, &mut server).await },
+            );
+        }
+    });
+    let fetcher = Fetcher::with_options(create_http_client(), vec![proxy], get_unhedged_options());
+    fetcher.fetch(blob, destination).await.unwrap();
+    assert_eq!(hash_path(&path).unwrap(), blob);
+    assert_eq!(count_store_entries(&fixture), 1);
+}
