@@ -41,3 +41,9 @@ the log for evidence, and without the mirrors for blobs.
 
 Recipes, charters and peers choose URLs, so netrc's `default` entry is ignored, and an entry without a scheme is not sent in cleartext, as in apt.
 Nodes append routes to charter URLs as text, which is safe because new ones, and the values of `url_overrides`, may have no query or credentials.
+
+## Retries and fallbacks
+
+Retrying each download for 30 s before its fallback made 24 sources of a dead server take 90 s. Now an unanswered first request goes to the fallback
+at once, and is retried only if that fails. A status such as 503 or 429 is still retried first, because the search of the log may fetch every source that
+states no digest, and `Retry-After` must hold. An origin that has used up its retries gets no more, so a server that answers only errors costs 30 s once.

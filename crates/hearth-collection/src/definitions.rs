@@ -71,7 +71,7 @@ impl Definition {
                 source.get_span(),
                 "a published source is public permanently; copy only the files that it needs into `sources`",
             ),
-            SourceError::Download(_) => (
+            SourceError::Download(_) | SourceError::Unanswered(_) => (
                 source.get_span(),
                 "check the URL and the network connection",
             ),

@@ -223,7 +223,7 @@ impl CollectionDraft {
     }
 
     /// Downloads the sources whose blob ids are still not known. One that its URL does not serve may
-    /// come from the network of `log`.
+    /// come from the download cache or the network of `log`, which precede the retries of an unanswered request.
     pub async fn finish(
         mut self,
         log: Option<&LogClient>,
@@ -275,12 +275,17 @@ impl CollectionDraft {
             });
         };
         let cache = &self.cache;
+        let is_cached = |sha256| matches!(cache.read_download(sha256), Ok(Some(_)));
         let mut futures = Vec::new();
         for (definition, table, origin) in downloads {
             let http = &http;
             let add_bytes = &add_bytes;
             futures.push(async move {
-                let result = cache.download_source(http, &origin, add_bytes).await;
+                let has_fallback = log.is_some()
+                    || matches!(origin, SourceOrigin::Url { sha256, .. } if is_cached(sha256));
+                let result = cache
+                    .download_source(http, &origin, has_fallback, add_bytes)
+                    .await;
                 (definition, table, origin, result)
             });
         }
@@ -292,7 +297,7 @@ impl CollectionDraft {
             match (result, &origin) {
                 (Ok(source), _) => drop(sources.insert(origin, source)),
                 (Err(error), &SourceOrigin::Url { sha256, .. }) => {
-                    if !matches!(cache.read_download(sha256), Ok(Some(_))) {
+                    if !is_cached(sha256) {
                         if log.is_none() {
                             return Err(definition.describe_source_error(table, &error));
                         }
@@ -317,8 +322,9 @@ impl CollectionDraft {
                 Err(error) => format!("; the network did not supply the source either: {error:#}"),
             };
         }
+        let mut retries = Vec::new();
         for (definition, table, origin, sha256, error) in failures {
-            let diagnostic = definition.describe_source_error(table, &error);
+            let mut diagnostic = definition.describe_source_error(table, &error);
             let version = &definition.table.version;
             let released_versions = search.list_released_versions(definition.get_name(), sha256);
             let is_released = released_versions
@@ -332,16 +338,33 @@ impl CollectionDraft {
                 }
                 _ => is_released || released_versions.is_empty() && !is_url_new,
             };
-            if !is_recoverable {
-                return Err(match released_versions.first().filter(|_| !is_released) {
-                    Some(other) => diagnostic.with_hint(format!(
-                        "check `url` and `sha256`; that digest is of the source of version {other:?}"
-                    )),
-                    None => diagnostic,
-                });
+            if is_recoverable {
+                if let Ok(Some(source)) = cache.confirm_origin(&origin) {
+                    sources.insert(origin, source);
+                    continue;
+                }
+                diagnostic = diagnostic.with_hint(&hint);
+            } else if let Some(other) = released_versions.first().filter(|_| !is_released) {
+                diagnostic = diagnostic.with_hint(format!(
+                    "check `url` and `sha256`; that digest is of the source of version {other:?}"
+                ));
             }
-            let source = cache.confirm_origin(&origin).ok().flatten();
-            sources.insert(origin, source.ok_or_else(|| diagnostic.with_hint(&hint))?);
+            if !matches!(error, SourceError::Unanswered(_)) {
+                return Err(diagnostic);
+            }
+            let http = &http;
+            let add_bytes = &add_bytes;
+            retries.push(async move {
+                match cache.download_source(http, &origin, false, add_bytes).await {
+                    Ok(source) => Ok((origin, source)),
+                    Err(SourceError::Unanswered(_)) => Err(diagnostic),
+                    Err(error) => Err(definition.describe_source_error(table, &error)),
+                }
+            });
+        }
+        let mut results = futures::stream::iter(retries).buffered(MAX_CONCURRENT_DOWNLOADS);
+        while let Some(result) = results.next().await {
+            sources.extend([result?]);
         }
         Ok(sources)
     }

@@ -61,6 +61,9 @@ pub(crate) enum SourceError {
     ExcludeInFile,
     #[error("cannot download the source: {0}")]
     Download(String),
+    /// See [`RequestError::is_unanswered`].
+    #[error("cannot download the source: {0}")]
+    Unanswered(String),
     #[error(transparent)]
     Blob(#[from] BlobError),
     #[error(transparent)]
@@ -244,15 +247,17 @@ impl DownloadCache {
             .map_err(|error| SourceError::Download(format!("{error:#}")))
     }
 
-    /// Resolves `origin`, downloading it first if it is a URL.
+    /// Resolves `origin`, downloading it first if it is a URL. See [`Download::with_fallback`] for `has_fallback`.
     pub(crate) async fn download_source(
         &self,
         http: &HttpClient,
         origin: &SourceOrigin,
+        has_fallback: bool,
         on_bytes: impl Fn(u64),
     ) -> Result<Source, SourceError> {
         if let SourceOrigin::Url { url, sha256 } = origin {
-            self.download_file(http, url, *sha256, on_bytes).await?;
+            let download = Download::new(http, url).with_fallback(has_fallback);
+            self.download_file(download, *sha256, on_bytes).await?;
         }
         let create_error =
             || SourceError::Download("the cached file changed while in use".to_owned());
@@ -281,18 +286,21 @@ impl DownloadCache {
         Ok(())
     }
 
-    /// Downloads `url` into the cache, unless its SHA-256 differs from `sha256`.
+    /// Writes `download` into the cache, unless its SHA-256 differs from `sha256`.
     async fn download_file(
         &self,
-        http: &HttpClient,
-        url: &HttpUrl,
+        mut download: Download,
         sha256: Sha256Digest,
         on_bytes: impl Fn(u64),
     ) -> Result<(), SourceError> {
         let convert_error = |error: RequestError| {
-            SourceError::Download(format!("{:#}", anyhow::Error::from(error)))
+            let create_error = if error.is_unanswered() {
+                SourceError::Unanswered
+            } else {
+                SourceError::Download
+            };
+            create_error(format!("{:#}", anyhow::Error::from(error)))
         };
-        let mut download = Download::new(http, url);
         fs_err::create_dir_all(&self.directory)?;
         let mut file = PendingFile::create_in(&self.directory)?;
         let mut hasher = Sha256::new();

@@ -477,3 +477,29 @@ async fn credentials_reach_only_the_server() {
         cached_collection.unwrap().get_root()
     );
 }
+
+#[tokio::test]
+async fn unanswered_url_is_retried_only_if_nothing_else_has_its_source() {
+    let directory = tempfile::tempdir().unwrap();
+    let load_url = async |address| {
+        let source = format!("url = 'http://{address}/'\nsha256 = '{HELLO_SHA256}'");
+        std::fs::write(directory.path().join("a.toml"), format_import(&source)).unwrap();
+        load_directory(directory.path()).await.unwrap();
+    };
+    // The second time, the cached file belongs to another URL.
+    let responses = &["", "", "HTTP/1.0 200 OK\r\n\r\nhello\n"];
+    for (address, requests) in [
+        serve_responses(responses).await,
+        serve_responses(responses).await,
+    ] {
+        load_url(address).await;
+        assert_eq!(requests.await.unwrap().len(), 3);
+    }
+
+    // A cached file that no URL is known to have had may stand for any URL that fails.
+    let urls_path = format!(".cache/downloads/{HELLO_SHA256}.urls");
+    std::fs::remove_dir_all(directory.path().join(urls_path)).unwrap();
+    let (address, requests) = serve_responses(&["", "HTTP/1.0 200 OK\r\n\r\nother\n"]).await;
+    load_url(address).await;
+    assert!(!requests.is_finished());
+}

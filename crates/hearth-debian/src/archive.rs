@@ -13,7 +13,7 @@ use sha2::{Digest, Sha256};
 use crate::ARCHITECTURE;
 use crate::index::{ArchiveFile, Stanza, SuiteIndex, SuitePriority};
 
-const MAX_RELEASE_BYTES: u64 = 16 << 20;
+const MAX_RELEASE_BYTES: usize = 16 << 20;
 /// The limit of a download, and of an index after decompression.
 const MAX_FILE_BYTES: u64 = 1 << 30;
 /// The forms of a date that apt accepts, without the weekday and the zone.
@@ -104,14 +104,7 @@ impl Archive {
                 .filter(|url| name.ends_with("-security") && url.get_path().ends_with("/debian"))
                 .map(|url| url.with_path(&format!("{}-security", url.get_path())));
             let urls = mirror_urls.clone().chain(security_urls);
-            let (mirror_url, message) = find_first_success(urls, async |mirror_url| {
-                let url = mirror_url.join(&format!("dists/{name}/InRelease"));
-                Ok((
-                    mirror_url,
-                    download_url(&http, &url, MAX_RELEASE_BYTES).await?,
-                ))
-            })
-            .await?;
+            let (mirror_url, message) = download_release(&http, urls, name).await?;
             let text = verify_message(&message, keyring)?;
             let public_url = format_public_url(&mirror_url);
             suites.push(Suite::parse(&text, &public_url, name, get_unix_seconds())?);
@@ -146,7 +139,10 @@ impl Archive {
         };
         let url = self.mirror_urls.iter().find_map(find_url);
         let url = url.with_context(|| format!("no mirror has {}", file.url))?;
-        let bytes = download_url(&self.http, &url, file.size.min(MAX_FILE_BYTES)).await?;
+        let bytes = Download::new(&self.http, &url)
+            .read_to_end(file.size.min(MAX_FILE_BYTES) as usize)
+            .await
+            .with_context(|| format!("cannot download {url}"))?;
         let sha256 = compute_sha256(&bytes);
         ensure!(
             sha256 == file.sha256,
@@ -243,11 +239,26 @@ async fn find_first_success<C, T>(
     bail!(messages.join("\n"))
 }
 
-async fn download_url(http: &HttpClient, url: &HttpUrl, max_bytes: u64) -> anyhow::Result<Vec<u8>> {
-    Download::new(http, url)
-        .read_to_end(max_bytes as usize)
-        .await
-        .with_context(|| format!("cannot download {url}"))
+/// Returns the first mirror that has the `InRelease` of `suite`, and that file. A mirror that does not
+/// answer is retried only after all have failed.
+async fn download_release(
+    http: &HttpClient,
+    mirror_urls: impl Iterator<Item = HttpUrl> + Clone,
+    suite: &str,
+) -> anyhow::Result<(HttpUrl, Vec<u8>)> {
+    let try_mirrors = |has_fallback| {
+        find_first_success(mirror_urls.clone(), async move |mirror_url: HttpUrl| {
+            let url = mirror_url.join(&format!("dists/{suite}/InRelease"));
+            let download = Download::new(http, &url).with_fallback(has_fallback);
+            let result = download.read_to_end(MAX_RELEASE_BYTES).await;
+            let message = result.with_context(|| format!("cannot download {url}"))?;
+            Ok((mirror_url, message))
+        })
+    };
+    match try_mirrors(true).await {
+        Err(_) => try_mirrors(false).await,
+        success => success,
+    }
 }
 
 /// Returns the text that `gpgv` verified, so that nothing outside the signature is ever parsed.
@@ -290,4 +301,44 @@ pub(crate) fn has_good_signature(status: &str) -> bool {
     count_lines("GOODSIG") > 0
         && count_lines("PLAINTEXT") <= 1
         && ["BADSIG", "BADARMOR", "ERROR", "NODATA", "UNEXPECTED"].map(count_lines) == [0; 5]
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+
+    use super::*;
+
+    /// Sends one of `responses` to each connection.
+    fn start_mirror(responses: &'static [&'static str]) -> HttpUrl {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for response in responses {
+                let mut stream = listener.accept().unwrap().0;
+                BufReader::new(&stream)
+                    .lines()
+                    .map_while(Result::ok)
+                    .find(String::is_empty);
+                stream.write_all(response.as_bytes()).unwrap();
+            }
+        });
+        url.parse().unwrap()
+    }
+
+    #[tokio::test]
+    async fn unanswering_mirror_is_retried_only_after_the_others() {
+        const RELEASE: &str = "HTTP/1.0 200 OK\r\n\r\nrelease";
+        let http = build_client(&ClientOptions::default()).unwrap();
+        for (second_responses, expected_index) in
+            [(&[RELEASE], 1), (&["HTTP/1.0 404 No\r\n\r\n"], 0)]
+        {
+            let urls = [
+                start_mirror(&["", "", RELEASE]),
+                start_mirror(second_responses),
+            ];
+            let result = download_release(&http, urls.iter().cloned(), "trixie").await;
+            assert_eq!(result.unwrap().0, urls[expected_index]);
+        }
+    }
 }

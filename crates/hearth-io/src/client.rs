@@ -1,5 +1,6 @@
 //! The HTTP/1.1 client of every role.
 
+use std::collections::HashSet;
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -74,6 +75,8 @@ struct Shared {
     /// Creates requests, and sends none.
     request_factory: reqwest::Client,
     pools: Mutex<Pools<reqwest::Client>>,
+    /// The origins on which a [`crate::Download`] has used up its retries, and none has succeeded since.
+    failed_origins: Mutex<HashSet<url::Origin>>,
 }
 
 /// Builds a client with its own connections.
@@ -93,6 +96,7 @@ pub fn build_client(options: &ClientOptions) -> anyhow::Result<HttpClient> {
             .context("cannot create the HTTP client")?,
         proxies: Proxies::new(&options.proxy_rules)?,
         pools: Mutex::new(Pools::new()),
+        failed_origins: Mutex::default(),
         options,
         tls,
     })))
@@ -156,6 +160,10 @@ impl HttpClient {
     /// Returns how long the user lets a download make no progress, unless that is the default.
     pub fn get_network_timeout(&self) -> Option<Duration> {
         self.0.options.network_timeout.map(|timeout| timeout.0)
+    }
+
+    pub(crate) fn get_failed_origins(&self) -> &Mutex<HashSet<url::Origin>> {
+        &self.0.failed_origins
     }
 
     /// Makes later requests use new connections, except to a server that has just responded. Call it

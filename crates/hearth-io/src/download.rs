@@ -7,7 +7,7 @@ use reqwest::header::{self, HeaderValue};
 use reqwest::{Response, StatusCode};
 
 use crate::wire::check_status;
-use crate::{HttpClient, HttpUrl, Redirects, RequestError, Retry, RetryPolicy};
+use crate::{HttpClient, HttpUrl, Redirects, RequestError, Retry, RetryPolicy, Retryable};
 
 /// The body of a `GET`, which follows redirects to any host. The caller checks its hash or signature.
 #[derive(Debug)]
@@ -15,6 +15,7 @@ pub struct Download {
     http: HttpClient,
     url: HttpUrl,
     policy: RetryPolicy,
+    has_fallback: bool,
     response: Option<Response>,
     /// The bytes that the caller has received.
     offset: u64,
@@ -23,7 +24,8 @@ pub struct Download {
 }
 
 impl Download {
-    /// Retries under [`RetryPolicy::DOWNLOAD`], with the network timeout of `http` if it has one.
+    /// Retries under [`RetryPolicy::DOWNLOAD`], with the network timeout of `http` if it has one. Once the
+    /// retries have failed, that origin gets none from `http` until it serves bytes again.
     pub fn new(http: &HttpClient, url: &HttpUrl) -> Self {
         let policy = RetryPolicy::DOWNLOAD;
         Self {
@@ -33,6 +35,7 @@ impl Download {
                 timeout: http.get_network_timeout().unwrap_or(policy.timeout),
                 ..policy
             },
+            has_fallback: false,
             response: None,
             offset: 0,
             skip_count: 0,
@@ -46,18 +49,46 @@ impl Download {
         self
     }
 
+    /// With `has_fallback`, an unanswered first request is not retried. The caller tries its other
+    /// sources, and then a new `Download`.
+    #[must_use]
+    pub fn with_fallback(mut self, has_fallback: bool) -> Self {
+        self.has_fallback = has_fallback;
+        self
+    }
+
     /// Returns the next bytes, or `None` at the end. No byte is returned twice.
     pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, RequestError> {
         // The timeout starts at the first failure, which a stall may have delayed.
         let mut retry: Option<Retry> = None;
         loop {
-            match self.try_read_chunk().await {
-                Ok(chunk) => return Ok(chunk),
-                Err(error) => {
-                    self.response = None;
-                    let retry = retry.get_or_insert_with(|| self.policy.start());
-                    retry.wait(error).await?;
+            let is_connecting = self.response.is_none();
+            let result = self.try_read_chunk().await;
+            let failed_origins = self.http.get_failed_origins();
+            let error = match result {
+                Ok(chunk) => {
+                    if is_connecting {
+                        failed_origins.lock().remove(&self.url.get_origin());
+                    }
+                    return Ok(chunk);
                 }
+                Err(error) => error,
+            };
+            self.response = None;
+            let origin = self.url.get_origin();
+            let is_first_attempt = self.offset == 0 && retry.is_none();
+            if is_first_attempt
+                && (self.has_fallback && error.is_unanswered()
+                    || failed_origins.lock().contains(&origin))
+            {
+                return Err(error);
+            }
+            let retry = retry.get_or_insert_with(|| self.policy.start());
+            if let Err(error) = retry.wait(error).await {
+                if error.is_transient() {
+                    failed_origins.lock().insert(origin);
+                }
+                return Err(error);
             }
         }
     }

@@ -92,6 +92,13 @@ impl Retryable for RequestError {
     }
 }
 
+impl RequestError {
+    /// Returns whether the failure is transient and has no status, as when a server is down.
+    pub fn is_unanswered(&self) -> bool {
+        self.is_transient() && self.get_status().is_none()
+    }
+}
+
 /// Returns whether the handshake of a request was refused, as for an untrusted certificate.
 fn is_tls_failure(error: &reqwest::Error) -> bool {
     let mut causes = std::iter::successors(error.source(), |&cause| {

@@ -160,3 +160,23 @@ async fn download_resumes_after_transient_failures() {
     assert_eq!(download.read_to_end(10).await.unwrap(), b"0123456789");
     assert_eq!(server.await.unwrap(), ["bytes=2-", "bytes=5-", "bytes=5-"]);
 }
+
+#[tokio::test]
+async fn origin_gets_one_retry_window_until_it_serves_a_file() {
+    let statuses = Arc::new(Mutex::new(Vec::new()));
+    let remaining_statuses = statuses.clone();
+    let answer = async move || {
+        let status = remaining_statuses.lock().pop().unwrap_or(503);
+        axum::http::StatusCode::from_u16(status).unwrap()
+    };
+    let address = start_server(Router::new().fallback(answer));
+    let client = create_client();
+    let url = format!("http://{address}/").parse().unwrap();
+    let download = Download::new(&client, &url).with_timeout(Duration::from_millis(1));
+    download.read_to_end(0).await.unwrap_err();
+    *statuses.lock() = vec![200, 503, 200, 503];
+    for expected in [false, true, true] {
+        let result = Download::new(&client, &url).read_to_end(0).await;
+        assert_eq!(result.is_ok(), expected);
+    }
+}
