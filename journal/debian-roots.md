@@ -52,6 +52,12 @@ archive's binaries, as on Debian's own builders, under names with a digest. Only
 From trixie to trixie-security, `changed` rewrites 153 of 37,476 recipes: 115 with a new version, and 38 that embed one of those. `transitive` rebuilds all.
 The release then has 31,293 pinned binaries instead of 10,805.
 
+A kept root broke when a patched input was rebuilt in a newer root, whose libraries its `.deb` then required. Adding the patch's digest to the
+dependent's key would miss `--refresh` and chains of patches, so the key has the digest of the input's whole recipe.
+
+A recipe that was never published is lost once the mirror drops one of its binaries. A list of unpublished sources would miss a manual import, and
+reading the release before each import downloads every recipe. So `follow` reads it only after a collection has failed to load.
+
 ## File times
 
 Every file of a root was dated 1980, and Sphinx copies files with their times into a `.deb`.

@@ -89,7 +89,7 @@ impl Collection {
         }))
     }
 
-    pub(crate) fn create_empty() -> Self {
+    pub fn create_empty() -> Self {
         Self::from_packages(Vec::<Package>::new()).expect("no package is invalid")
     }
 

@@ -12,8 +12,8 @@ use hearth_api::status::{Regressions, StatusClient};
 use hearth_api::{LogClient, LogError, UrlOverrides};
 use hearth_core::{
     Advisory, BlobRef, ChannelName, Charter, Format, NetworkId, Object, ObjectBatch, OperatorId,
-    OperatorName, PackageName, Platform, PublicKey, Release, SecretKey, Signed, Submission,
-    TrieLink, TrustDomain,
+    OperatorName, Package, PackageName, Platform, PublicKey, Release, SecretKey, Signed,
+    Submission, TrieLink, TrustDomain,
 };
 use hearth_io::HttpClient;
 use hearth_transfer::{UploadAuthorization, UploadError, Uploader};
@@ -107,8 +107,8 @@ pub struct PublishOptions {
     /// The sequence that the channel's latest release must have, with 0 for none.
     pub previous_sequence: Option<u64>,
     pub removal_policy: RemovalPolicy,
-    /// Whether an importer adds and removes a dependency of this name by itself.
-    pub is_generated_input: fn(&PackageName) -> bool,
+    /// Whether an importer adds and removes this package by itself.
+    pub is_generated_input: fn(&Package) -> bool,
 }
 
 impl PublishOptions {

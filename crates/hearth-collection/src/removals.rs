@@ -1,9 +1,7 @@
 //! A release replaces all packages of its channel, so omitting one needs the publisher's consent.
 
-use std::collections::HashSet;
-
 use hearth_api::LogClient;
-use hearth_core::{PackageName, Platform, Release, TrieLink};
+use hearth_core::{Package, PackageName, Platform, Release, TrieLink};
 use serde::Serialize;
 
 use crate::trie_difference::TrieDifference;
@@ -33,31 +31,23 @@ pub struct RemovedPackage {
 
 impl RemovalPolicy {
     /// Returns the packages of `previous` that the trie `root` lacks. The log holds every object of that
-    /// trie that `local_objects` lacks. A dependency of `previous` with `is_generated_input` does not count.
+    /// trie that `local_objects` lacks. A package with `is_generated_input` does not count.
     pub(crate) async fn check_release(
         self,
         log: &LogClient,
         local_objects: &Collection,
         previous: Option<&Release>,
         root: TrieLink,
-        is_generated_input: fn(&PackageName) -> bool,
+        is_generated_input: fn(&Package) -> bool,
     ) -> Result<Vec<RemovedPackage>, PublishError> {
         let Some(previous) = previous.filter(|_| self != Self::Unchecked) else {
             return Ok(Vec::new());
         };
         let difference = TrieDifference::fetch(log, local_objects, previous.root, root).await?;
-        // Each dependent of a removed package has changed, so it is among the old packages.
-        let old_recipes = difference
-            .old_packages
-            .values()
-            .map(|package| &package.recipe);
-        let inputs =
-            old_recipes.flat_map(|recipe| recipe.dependencies.keys().map(|input| &input.package));
-        let generated_inputs: HashSet<_> = inputs.filter(|name| is_generated_input(name)).collect();
         let packages: Vec<_> = difference
             .list_removed_packages()
             .iter()
-            .filter(|package| !generated_inputs.contains(&package.recipe.name))
+            .filter(|package| !is_generated_input(package))
             .map(|package| RemovedPackage {
                 name: package.recipe.name.clone(),
                 version: package.recipe.version.clone(),

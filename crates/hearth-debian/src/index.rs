@@ -151,6 +151,22 @@ impl SuitePriority {
             Self::NotAutomatic
         }
     }
+
+    /// Returns apt's number, or `None` for [`Self::Default`].
+    pub(crate) fn format_number(self) -> Option<&'static str> {
+        match self {
+            Self::NotAutomatic => Some("1"),
+            Self::ButAutomaticUpgrades => Some("100"),
+            Self::Default => None,
+        }
+    }
+
+    pub(crate) fn from_number(number: Option<&str>) -> Self {
+        [Self::NotAutomatic, Self::ButAutomaticUpgrades]
+            .into_iter()
+            .find(|priority| priority.format_number() == number)
+            .unwrap_or(Self::Default)
+    }
 }
 
 /// The suite that was named for a source, by the source's name.
@@ -250,7 +266,7 @@ pub(crate) struct Source {
     pub outdated_binaries: Vec<usize>,
     /// The suite that was named for it, if that has a version of it.
     pub requested_suite: Option<String>,
-    priority: SuitePriority,
+    pub priority: SuitePriority,
     /// The field `Binary`.
     binary_names: String,
 }

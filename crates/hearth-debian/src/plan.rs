@@ -1,6 +1,6 @@
 //! Selects the sources, and resolves their roots.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::{Context, bail, ensure};
 use hearth_core::MAX_OUTPUT_COUNT;
@@ -20,7 +20,7 @@ use crate::resolve::Resolver;
 const BASE_NAMES: [&str; 3] = ["build-essential", "debhelper", "fakeroot"];
 
 /// The sources to import, besides those that the output directory already has.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub struct Selection {
     /// Each is `SOURCE` or `SOURCE/SUITE`.
     pub sources: Vec<String>,
@@ -31,6 +31,11 @@ pub struct Selection {
     pub rebuild_policy: Option<RebuildPolicy>,
     /// Sources that get a current root under every policy.
     pub refreshed_sources: Vec<String>,
+    /// Whether an earlier import accepted these names, so that one which can no longer be imported is no error.
+    pub is_repeated: bool,
+    /// The packages of the channel. If present, a source gets a current root instead of keeping a
+    /// pinned binary that is neither among them nor in the archive.
+    pub released_names: Option<HashSet<String>>,
 }
 
 impl Selection {
@@ -48,6 +53,7 @@ pub(crate) struct Plan {
     pub base: BTreeSet<usize>,
     pub layers: BTreeMap<usize, SourceLayers>,
     pub refreshed_sources: BTreeSet<usize>,
+    pub released_names: Option<HashSet<String>>,
     pub patches: BTreeMap<String, Patch>,
     pub overrides: Overrides,
     /// The reason, by the source's name. It includes sources that have a recipe from an earlier import.
@@ -70,9 +76,10 @@ impl Plan {
         let essential = resolver.resolve_closure(&essential, &[])?;
         let base = resolver.resolve_closure(&essential, &BASE_NAMES)?;
         let refreshed_sources = find_sources(index, &selection.refreshed_sources)?;
-        let (mut named_sources, mut sources) = select_sources(resolver, selection)?;
+        let (mut named_sources, mut sources) = select_sources(resolver, selection, directory)?;
         named_sources.retain(|source| {
-            !policy.keeps_recipes() || !directory.has_source(&index.sources[*source].name)
+            !selection.is_repeated
+                && (!policy.keeps_recipes() || !directory.has_source(&index.sources[*source].name))
         });
         named_sources.extend(&refreshed_sources);
         sources.extend(&refreshed_sources);
@@ -86,7 +93,11 @@ impl Plan {
         }
         let resolve_root = |source: usize| {
             let extra_dependencies = overrides.get_extra_dependencies(&index.sources[source].name);
-            let root = resolve_source(resolver, &index.sources[source], extra_dependencies, &base);
+            let root = directory
+                .check_priority(&index.sources[source])
+                .and_then(|()| {
+                    resolve_source(resolver, &index.sources[source], extra_dependencies, &base)
+                });
             (source, root)
         };
         let results: Vec<_> = sources.into_par_iter().map(resolve_root).collect();
@@ -122,6 +133,7 @@ impl Plan {
             essential,
             base,
             refreshed_sources,
+            released_names: selection.released_names.clone(),
             patches,
             overrides,
             unresolved,
@@ -157,18 +169,33 @@ fn find_source(index: &Index, text: &str) -> anyhow::Result<usize> {
 fn select_sources(
     resolver: &Resolver<'_>,
     selection: &Selection,
+    directory: &RecipeDirectory,
 ) -> anyhow::Result<(BTreeSet<usize>, BTreeSet<usize>)> {
     let index = resolver.index;
-    let mut sources = find_sources(index, &selection.sources)?;
+    // A name that the archive has removed since an earlier import selects nothing.
+    let mut sources = BTreeSet::new();
+    for text in &selection.sources {
+        match find_source(index, text) {
+            Ok(source) => drop(sources.insert(source)),
+            Err(_) if selection.is_repeated || directory.has_selected_source(text) => {}
+            Err(error) => return Err(error),
+        }
+    }
     let mut targets = BTreeSet::new();
     for name in &selection.dependents_of {
         if let (None, Some(binary)) = (index.find_source(name), index.find_binary(name)) {
             sources.extend(index.find_source(&index.binaries[binary].source_name));
             targets.insert(binary);
-        } else {
-            let source = find_source(index, name)?;
-            sources.insert(source);
-            targets.extend(&index.sources[source].binaries);
+            continue;
+        }
+        match find_source(index, name) {
+            Ok(source) => {
+                sources.insert(source);
+                targets.extend(&index.sources[source].binaries);
+            }
+            Err(_) if selection.is_repeated || directory.has_selected_source(name) => {}
+            Err(_) if directory.has_output(name)? => {}
+            Err(error) => return Err(error),
         }
     }
     let is_selected = |source: &Source| {

@@ -1,6 +1,6 @@
 //! Decides which changes in the archive give a source a new recipe.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -46,7 +46,13 @@ impl RebuildPolicy {
 /// Returns a digest of all that must be unchanged for `source` to keep its recipe, if the policy keeps any.
 ///
 /// It covers each input from another build, so the kept recipes have the edges of `plan`, and no cycle.
-pub(crate) fn compute_rebuild_key(index: &Index, plan: &Plan, source: usize) -> Option<String> {
+/// `recipe_digests` has that of each patched source: a binary from a newer root may need newer dependencies.
+pub(crate) fn compute_rebuild_key(
+    index: &Index,
+    plan: &Plan,
+    source: usize,
+    recipe_digests: &BTreeMap<usize, String>,
+) -> Option<String> {
     if !plan.policy.keeps_recipes() {
         return None;
     }
@@ -70,6 +76,7 @@ pub(crate) fn compute_rebuild_key(index: &Index, plan: &Plan, source: usize) -> 
     };
     let mut lines = BTreeSet::from([
         format!("source {} {:?}", source.version, source.requested_suite),
+        format!("priority {:?}", source.priority.format_number()),
         format!("stage1 {}", layers.stage1.is_some()),
         format!(
             "overrides {}",
@@ -94,6 +101,12 @@ pub(crate) fn compute_rebuild_key(index: &Index, plan: &Plan, source: usize) -> 
                 "embedded {} {}",
                 input.source_name, input.source_version
             ));
+        }
+        if let Origin::Stage1(producer) | Origin::Final(producer) = origin
+            && index.sources[producer].name != source.name
+        {
+            let digest = recipe_digests.get(&producer);
+            lines.extend(digest.map(|digest| format!("recipe {digest}")));
         }
         let kind = match origin {
             Origin::Stage1(_) => "stage1",

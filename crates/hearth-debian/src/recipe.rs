@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hearth_core::PackageName;
+use hearth_core::{Job, Package};
 
 use crate::archive::compute_sha256;
 use crate::index::{ArchiveFile, Binary, Index, Source};
@@ -28,17 +28,23 @@ pub(crate) const TEMPLATE_NAME: &str = "debian";
 pub(crate) const DATA_FILE_PREFIX: &str = "generated-";
 /// The output of a package whose only purpose is its runtime dependencies.
 const INPUT_GROUP_TEXT: &str = "A group of the inputs of a Debian root.\n";
+/// The descriptions of a pinned binary and of a group of inputs start with these.
+const PINNED_DESCRIPTION: &str = "The archive's binary of";
+const INPUT_GROUP_DESCRIPTION: &str = "Inputs of";
 /// dh-r omits a dependency on an R package unless `apt-cache dumpavail` lists it.
 const R_HELPER_NAME: &str = "dh-r";
 const R_PACKAGE_PREFIX: &str = "r-";
 
-/// Whether `name` is that of a pinned binary, a stage 1 or a group of inputs, which exist only for other packages.
-pub fn is_generated_input(name: &PackageName) -> bool {
-    let name = name.as_str();
-    let group_name = name.trim_end_matches(|character: char| character.is_ascii_digit());
-    name.ends_with(PINNED_SUFFIX)
-        || name.ends_with(STAGE1_SUFFIX)
-        || group_name != name && group_name.ends_with(INPUT_GROUP_INFIX)
+/// Whether a package is a pinned binary, a stage 1 or a group of inputs, which exist only for other packages.
+pub fn is_generated_input(Package { recipe, metadata }: &Package) -> bool {
+    let name = recipe.name.as_str();
+    if let Job::Command(job) = &recipe.job {
+        return job.root.as_str() == STAGE1_BOOTSTRAP_NAME;
+    }
+    let description = &metadata.description;
+    name == STAGE1_BOOTSTRAP_NAME
+        || name.ends_with(PINNED_SUFFIX) && description.starts_with(PINNED_DESCRIPTION)
+        || name.contains(INPUT_GROUP_INFIX) && description.starts_with(INPUT_GROUP_DESCRIPTION)
 }
 
 pub(crate) fn quote_text(text: impl ToString) -> toml::Value {
@@ -161,7 +167,7 @@ impl<'a> Formatter<'a> {
         } = self.get_binary(binary);
         format!(
             "[[package]]\nname = \"{}\"\nversion = {}\n\
-             description = \"The archive's binary of {name}\"\nimport = {}\n",
+             description = \"{PINNED_DESCRIPTION} {name}\"\nimport = {}\n",
             self.pinned_names[binary],
             quote_text(version),
             format_download(file),
@@ -303,7 +309,7 @@ impl<'a> Formatter<'a> {
             let mut add_group = |inputs: &[String]| {
                 let name = format!("{package_name}{INPUT_GROUP_INFIX}{}", groups.len() + 1);
                 groups.push(format!(
-                    "\n[[package]]\nname = \"{name}\"\ndescription = \"Inputs of {package_name}\"\n\
+                    "\n[[package]]\nname = \"{name}\"\ndescription = \"{INPUT_GROUP_DESCRIPTION} {package_name}\"\n\
                      {}runtime_dependencies = {}\n",
                     format_local_path("import", &path),
                     format_inputs(inputs),
@@ -348,6 +354,12 @@ pub(crate) fn list_recipe_fields(text: &str) -> impl Iterator<Item = (&str, &str
                 _ => (line, ""),
             }
         })
+}
+
+/// Returns a digest of the [`list_recipe_fields`] of `text`.
+pub(crate) fn compute_recipe_digest(text: &str) -> String {
+    let fields = list_recipe_fields(text).flat_map(|(key, value)| [key, value, "\n"]);
+    compute_sha256(String::from_iter(fields).as_bytes())
 }
 
 /// Returns each name in the generated file `text` that another file may define: of a dependency, a

@@ -1,6 +1,7 @@
 //! Suites with `NotAutomatic`.
 
 use super::*;
+use crate::RebuildPolicy;
 
 /// Adds a suite in which each of `binaries`, a name and fields, has `version`, and so has each of `sources`.
 fn add_suite(
@@ -178,4 +179,65 @@ fn backport_that_an_earlier_importer_pinned_is_taken_back() {
     fixture.import_all();
     let base_file = fixture.read_file("debian/binaries/debhelper.toml");
     assert_eq!(find_value(&base_file, "version"), Some("1"));
+}
+
+#[test]
+fn source_that_leaves_its_suite_is_not_taken_from_a_lower_priority() {
+    for policy in RebuildPolicy::ALL {
+        let mut fixture = Fixture::new();
+        fixture.add_source("app", "");
+        add_suite(&mut fixture, EXPERIMENTAL, &[], &[("app", ""), ("new", "")]);
+        add_suite(&mut fixture, BACKPORTS, &[], &[("new", "")]);
+        let selection = Selection {
+            sources: vec!["app".to_owned(), "new".to_owned()],
+            rebuild_policy: Some(policy),
+            ..Selection::default()
+        };
+        fixture.import_selection(&selection).unwrap();
+        assert!(fixture.import_all().outdated.is_empty());
+        let expected = fixture.read_generated_files();
+        fixture.sources.clear();
+        fixture.other_suites.pop();
+        for names in [&[][..], &["app", "new"]] {
+            let message = match fixture.import_sources(names) {
+                Ok(report) => report.outdated.into_values().collect(),
+                Err(error) => format!("{error:#}"),
+            };
+            assert!(message.contains("app/SUITE"), "{message}");
+            assert_eq!(fixture.read_generated_files(), expected);
+        }
+        let names = ["app/experimental", "new/experimental"];
+        fixture.import_sources(&names).unwrap();
+        assert_eq!(fixture.read_package("app")["version"], "3".into());
+    }
+}
+
+#[test]
+fn import_without_the_security_suite_fails_under_every_policy() {
+    for policy in RebuildPolicy::ALL {
+        let mut fixture = Fixture::new();
+        fixture.add_binary("library", "");
+        fixture.add_binary("tool", "");
+        fixture.add_source("app", "library");
+        fixture.add_binary("app-bin", "Source: app\nStatic-Built-Using: library (= 1)");
+        fixture.add_source("new", "tool (>= 2)");
+        fixture.add_source("old", "tool");
+        let security = ("security", SuitePriority::Default, "1+deb13u1");
+        add_suite(&mut fixture, security, &[("library", "")], &[]);
+        add_suite(&mut fixture, BACKPORTS, &[("tool", "")], &[]);
+        let selection = Selection {
+            includes_all: true,
+            rebuild_policy: Some(policy),
+            ..Selection::default()
+        };
+        fixture.import_selection(&selection).unwrap();
+        // The loss of a backport takes back no update.
+        fs_err::remove_file(fixture.directory.path().join("debian/packages/new.toml")).unwrap();
+        fixture.other_suites.pop();
+        fixture.import_all();
+        fixture.other_suites.pop();
+        let error = format!("{:#}", fixture.import_sources(&[]).unwrap_err());
+        assert!(error.contains("has version 1+deb13u1"), "{error}");
+        assert_eq!(fixture.list_pinned_versions("app"), "library=1+deb13u1");
+    }
 }

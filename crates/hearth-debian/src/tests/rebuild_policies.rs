@@ -1,5 +1,7 @@
 //! Which recipes an update of the archive changes.
 
+use std::collections::HashSet;
+
 use super::*;
 use crate::RebuildPolicy;
 use crate::recipe::list_references;
@@ -186,4 +188,73 @@ fn return_to_the_transitive_policy_leaves_no_old_file() {
         Vec::from_iter(fixture.read_generated_files().into_values())
     });
     assert_eq!(files, expected_files);
+}
+
+#[test]
+fn new_recipe_of_a_patched_input_gives_its_dependents_a_current_root() {
+    for is_refreshed in [false, true] {
+        let mut fixture = create_fixture(RebuildPolicy::Changed);
+        fixture.add_source("outer", "app");
+        fixture.write_patch("library");
+        fixture.write_patch("app");
+        fixture.import_all();
+        upload_source(&mut fixture, "dpkg");
+        let mut selection = Selection::default();
+        assert_eq!(list_changed_sources(&fixture, &selection), "");
+        if is_refreshed {
+            selection.refreshed_sources.push("library".to_owned());
+        } else {
+            let text = fixture.read_file("patches/library.patch");
+            fixture.write_file("patches/library.patch", &text.replace("patched", "edited"));
+        }
+        assert_eq!(
+            list_changed_sources(&fixture, &selection),
+            "app built indirect library outer static"
+        );
+        let get_template = |name| fixture.read_package(name)["command"]["template"].clone();
+        assert_eq!(get_template("outer"), get_template("library"));
+        assert_eq!(fixture.import_all().written_file_count, 0);
+    }
+}
+
+#[test]
+fn selection_may_name_an_imported_source_that_the_archive_has_removed() {
+    let mut fixture = create_fixture(RebuildPolicy::Changed);
+    for text in [&mut fixture.sources, &mut fixture.binaries] {
+        *text = text.replace("Package: wrapper", "Package: renamed");
+    }
+    upload_source(&mut fixture, "xml");
+    let mut selection = Selection {
+        sources: vec!["wrapper".to_owned()],
+        dependents_of: vec!["wrapper".to_owned(), "wrapper-dev".to_owned()],
+        ..Selection::default()
+    };
+    assert_eq!(list_changed_sources(&fixture, &selection), "xml");
+    selection.dependents_of.push("unknown".to_owned());
+    assert!(fixture.import_selection(&selection).is_err());
+    selection.is_repeated = true;
+    assert_eq!(list_changed_sources(&fixture, &selection), "");
+}
+
+#[test]
+fn source_gets_a_current_root_if_neither_archive_nor_channel_has_a_pinned_binary() {
+    for (source, expected) in [
+        ("wrapper", "built indirect static wrapper"),
+        ("dpkg", "app built indirect library static wrapper xml"),
+    ] {
+        let mut fixture = create_fixture(RebuildPolicy::Changed);
+        let files = fixture.read_generated_files();
+        let names = files.values().filter_map(|text| find_value(text, "name"));
+        let mut released_names = HashSet::from_iter(names.map(str::to_owned));
+        upload_source(&mut fixture, "library");
+        fixture.import_all();
+        released_names.retain(|name| !name.starts_with(source));
+        upload_source(&mut fixture, source);
+        let selection = Selection {
+            released_names: Some(released_names),
+            ..Selection::default()
+        };
+        assert_eq!(list_changed_sources(&fixture, &selection), expected);
+        assert_eq!(list_changed_sources(&fixture, &selection), "");
+    }
 }

@@ -129,3 +129,27 @@ fn source_with_many_files_lists_their_prefix_once() {
             .starts_with("-1.dsc .orig-0.tar .orig-1.tar ")
     );
 }
+
+#[test]
+fn bootstrap_loads_although_git_ignores_its_files() {
+    let fixture = Fixture::new();
+    let text = crate::template::format_bootstrap("bootstrap-1", true);
+    fixture.write_file("collection/debian/template.toml", &text);
+    fixture.write_file(
+        "collection/debian/sources/bootstrap-1/usr/lib/libc.so.6",
+        "",
+    );
+    fixture.write_file(".git/HEAD", "ref: refs/heads/main\n");
+    let [directory, cache] =
+        ["collection", "cache"].map(|name| fixture.directory.path().join(name));
+    for pattern in ["/collection/", "lib/", "*.so.*"] {
+        fixture.write_file(".gitignore", pattern);
+        let result =
+            futures::executor::block_on(hearth_collection::load_collection(&directory, &cache));
+        assert_eq!(
+            result.err().map(|error| error.to_string()),
+            None,
+            "{pattern}"
+        );
+    }
+}

@@ -1,13 +1,17 @@
 //! `hearth debian follow`: imports and publishes each update of the archive.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
+use hearth_collection::{Collection, Difference};
 use hearth_core::ChannelName;
 use hearth_debian::{RebuildPolicy, Selection};
+use hearth_io::Diagnostic;
 
 use super::import::{DebianArguments, format_report};
 use super::publish::{ReleaseArguments, publish_directory};
 use crate::context::Context;
+use crate::network::{convert_log_error, require_channel};
 
 /// Import and publish each update of Debian's archive, until interrupted.
 ///
@@ -34,7 +38,8 @@ pub(super) async fn follow_archive(arguments: Arguments, context: &Context) -> a
         .get_or_insert(RebuildPolicy::Changed);
     let mut imported_digest = None;
     update_channel(&arguments, &selection, &mut imported_digest, context).await?;
-    // The directory now has these, and the archive may remove them.
+    selection.is_repeated = true;
+    // The directory now has these.
     selection.sources.clear();
     selection.refreshed_sources.clear();
     loop {
@@ -71,11 +76,51 @@ async fn update_channel(
         *imported_digest = digest;
     }
     let directory = &arguments.import.output_directory;
-    publish_directory(
-        directory,
-        arguments.channel.clone(),
-        &arguments.release,
-        context,
-    )
-    .await
+    let publish = || {
+        publish_directory(
+            directory,
+            arguments.channel.clone(),
+            &arguments.release,
+            context,
+        )
+    };
+    let error = match publish().await {
+        Err(error) if error.is::<Diagnostic>() => error,
+        result => return result,
+    };
+    // The mirror may have dropped a pinned binary between its import and its first publication.
+    let selection = Selection {
+        released_names: Some(fetch_released_names(arguments, context).await?),
+        ..selection.clone()
+    };
+    let report = arguments
+        .import
+        .import_selection(&archive, &selection, context)
+        .await?;
+    if report.written_file_count == 0 {
+        return Err(error);
+    }
+    context.print_progress(format_report(&report).trim_end());
+    publish().await
+}
+
+/// Returns the package names of the channel's latest release. It downloads every recipe of that.
+async fn fetch_released_names(
+    arguments: &Arguments,
+    context: &Context,
+) -> anyhow::Result<HashSet<String>> {
+    let network = arguments.release.publisher.network.connect(context)?;
+    let (charter, state) = network.fetch_heads().await?;
+    let channel = require_channel(arguments.channel.clone(), &charter)?;
+    let Some((_, release)) = state.releases.get(&channel) else {
+        return Ok(HashSet::new());
+    };
+    let difference =
+        Difference::fetch(&network.log, &Collection::create_empty(), release.body.root)
+            .await
+            .map_err(convert_log_error)?;
+    let packages = difference.removed.iter();
+    Ok(packages
+        .map(|package| package.recipe.name.to_string())
+        .collect())
 }

@@ -87,6 +87,7 @@ impl DebianArguments {
             includes_all: self.all,
             rebuild_policy: self.rebuild,
             refreshed_sources: self.refresh.clone(),
+            ..Selection::default()
         }
     }
 

@@ -104,3 +104,23 @@ fn only_an_unrelated_collection_replaces_the_sample_without_consent() {
     write_recipes(&network, "recipes/all.toml", 3..4, "1");
     network.assert_failure("publish recipes --channel stable", 3, "--allow-removals");
 }
+
+#[test]
+fn only_a_generated_input_without_dependents_is_removed_without_consent() {
+    let network = TestNetwork::start();
+    write_recipes(&network, "recipes/all.toml", 0..1, "1");
+    network.write_file("recipes/tool.deb", "content");
+    let format_import = |name: &str, description: &str| {
+        format!(
+            "[[package]]\nname = {name:?}\ndescription = {description:?}\nimport.path = \"tool.deb\"\n"
+        )
+    };
+    let pinned = format_import("tool_0123456789ab_archive", "The archive's binary of tool");
+    let own = format_import("mail_archive", "Mail");
+    network.write_file("recipes/imports.toml", pinned + &own);
+    network.run("publish recipes --channel staging");
+    network.write_file("recipes/imports.toml", own);
+    network.run("publish recipes --channel staging");
+    network.write_file("recipes/imports.toml", "");
+    network.assert_failure("publish recipes --channel staging", 3, "mail_archive");
+}

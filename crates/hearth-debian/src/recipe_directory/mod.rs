@@ -1,5 +1,7 @@
 //! The subdirectory `debian` of a collection. A file whose content would not change is left untouched.
 
+mod source_files;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
@@ -8,10 +10,11 @@ use hearth_io::WithHint;
 use hearth_io::fs::{ignore_not_found, write_durable};
 use rayon::prelude::*;
 
+use self::source_files::SourceFiles;
 use crate::ImportReport;
 use crate::bootstrap::BOOTSTRAP_PREFIX;
-use crate::link::Origin;
-use crate::rebuild::{RebuildPolicy, compute_rebuild_key};
+use crate::index::{Source, SuitePriority};
+use crate::rebuild::RebuildPolicy;
 use crate::recipe::{
     DATA_FILE_PREFIX, Formatter, PINNED_SUFFIX, STAGE1_BOOTSTRAP_NAME, TEMPLATE_NAME, find_value,
     list_recipe_fields, list_references, parse_archive_version,
@@ -25,6 +28,7 @@ pub(crate) const TEMPLATE_FILE: &str = "template.toml";
 /// The keys of what the importer records for itself, in comments.
 pub(crate) const OVERRIDES_KEY: &str = "# overrides_digest";
 const POLICY_KEY: &str = "# rebuild";
+const PRIORITY_KEY: &str = "# suite_priority";
 const REBUILD_KEY: &str = "# rebuild_key";
 const SUITE_KEY: &str = "# suite";
 
@@ -46,6 +50,7 @@ struct ExistingFile {
     rebuild_key: Option<String>,
     requested_suite: Option<String>,
     archive_version: Option<Version>,
+    priority: SuitePriority,
 }
 
 /// A file that the directory has after the import.
@@ -113,6 +118,7 @@ impl RecipeDirectory {
                 rebuild_key: find_value(&text, REBUILD_KEY).map(str::to_owned),
                 requested_suite: find_value(&text, SUITE_KEY).map(str::to_owned),
                 archive_version: parse_archive_version(&text),
+                priority: SuitePriority::from_number(find_value(&text, PRIORITY_KEY)),
             };
             Ok((name, file))
         };
@@ -156,76 +162,37 @@ impl RecipeDirectory {
             .contains_key(&get_source_file_name(name))
     }
 
-    /// Returns the files of the planned sources, and of those that cannot be updated. It writes nothing.
-    pub(crate) fn format_sources(&self, formatter: &Formatter<'_>) -> anyhow::Result<SourceFiles> {
-        let plan = formatter.plan;
-        let index = formatter.resolver.index;
-        let mut files = self.keep_unresolved_sources(formatter)?;
-        let format_source = |(source, _): (&usize, _)| {
-            let name = get_source_file_name(&index.sources[*source].name);
-            let key = compute_rebuild_key(index, plan, *source);
-            let old_key = self.existing_files.get(&name).map(|file| &file.rebuild_key);
-            if key.is_some() && old_key == Some(&key) && !plan.refreshed_sources.contains(source) {
-                return self.keep_file(name);
-            }
-            let suite = index.sources[*source].requested_suite.as_ref();
-            let comments = format_comment(SUITE_KEY, suite) + &format_comment(REBUILD_KEY, key);
-            let file = self.format_file(name, &comments, |epoch| {
-                formatter.format_source(*source, epoch)
-            })?;
-            self.check_version(&file, parse_archive_version(&file.text).as_ref())?;
-            Ok(file)
-        };
-        let planned_files = plan.layers.par_iter().map(format_source);
-        files.extend(planned_files.collect::<anyhow::Result<Vec<_>>>()?);
-        Ok(SourceFiles(files))
+    /// Whether an earlier import has selected `text`, which is `SOURCE` or `SOURCE/SUITE`.
+    pub(crate) fn has_selected_source(&self, text: &str) -> bool {
+        match text.split_once('/') {
+            Some(request) => self.list_requested_suites().any(|other| other == request),
+            None => self.has_source(text),
+        }
     }
 
-    /// Keeps the recipe of each source that cannot be updated, or fails if one would be wrong.
-    fn keep_unresolved_sources(
-        &self,
-        formatter: &Formatter<'_>,
-    ) -> anyhow::Result<Vec<CurrentFile>> {
-        let plan = formatter.plan;
-        let index = formatter.resolver.index;
-        let mut rebuilt_inputs = HashSet::new();
-        for (source, layers) in &plan.layers {
-            let source_name = &index.sources[*source].name;
-            if plan.patches.contains_key(source_name) {
-                let stage1 = layers.stage1.as_ref().map(|_| Origin::Stage1(*source));
-                for origin in stage1.into_iter().chain([Origin::Final(*source)]) {
-                    let binaries = index.sources[*source].binaries.iter();
-                    rebuilt_inputs
-                        .extend(binaries.map(|binary| formatter.format_input(*binary, origin)));
-                }
+    /// Whether a source's recipe builds `binary`. It reads every such file.
+    pub(crate) fn has_output(&self, binary: &str) -> anyhow::Result<bool> {
+        let key = format!("outputs.\"{binary}\"");
+        for (source, _) in self.list_sources() {
+            if find_value(&self.keep_file(get_source_file_name(source))?.text, &key).is_some() {
+                return Ok(true);
             }
         }
-        let mut files = Vec::new();
-        let mut failures = Vec::new();
-        for (source, reason) in plan
-            .unresolved
-            .iter()
-            .filter(|(source, _)| self.has_source(source))
-        {
-            let file = self.keep_file(get_source_file_name(source))?;
-            let has_rebuilt_inputs = list_references(&file.text)
-                .all(|name| !name.contains(':') || rebuilt_inputs.contains(name));
-            let is_patched =
-                plan.patches.contains_key(source) || file.text.contains("patch.path = ");
-            let has_key = self.existing_files[&file.name].rebuild_key.is_some();
-            if plan.policy.keeps_recipes() && has_key && has_rebuilt_inputs && !is_patched {
-                files.push(file);
-            } else {
-                failures.push(format!("cannot update {source}: {reason}"));
-            }
-        }
-        if !failures.is_empty() {
-            return Err(anyhow!(failures.join("\n"))).with_hint(
-                "pass every --suite of the earlier import, wait for the archive, or delete \
-                 debian/packages/SOURCE.toml to drop the source",
-            );
-        }
-        Ok(files)
+        Ok(false)
+    }
+
+    /// Fails if `source` is from a suite of a lower priority than its recipe is.
+    pub(crate) fn check_priority(&self, source: &Source) -> anyhow::Result<()> {
+        let file = self.existing_files.get(&get_source_file_name(&source.name));
+        ensure!(
+            file.is_none_or(
+                |file| file.archive_version.is_none() || file.priority <= source.priority
+            ),
+            "only a NotAutomatic suite has it, at version {}; name it as {}/SUITE to take that",
+            source.version,
+            source.name
+        );
+        Ok(())
     }
 
     /// Writes `sources` and the files that they refer to, and removes all others. `bootstrap_name` is
@@ -357,18 +324,36 @@ impl RecipeDirectory {
             let Some(binary) = binaries.get(name) else {
                 return Some(self.keep_referenced_file(file_name));
             };
-            let file = self.format_file(file_name, "", |_| formatter.format_binary(*binary));
+            let priority = index.binaries[*binary].get_priority();
+            let comments = format_comment(PRIORITY_KEY, priority.format_number());
+            let file = self.format_file(file_name, &comments, |_| formatter.format_binary(*binary));
             Some(file.and_then(|file| {
                 // A return from a backport, whose suite is still given, loses no update.
                 let versions = index.list_versions(*binary);
                 let max_version = versions
                     .map(|version| &index.binaries[version].version)
                     .max();
-                self.check_version(&file, max_version)?;
+                for name in self.list_default_pins(&index.binaries[*binary].name) {
+                    self.check_version(name, max_version)?;
+                }
                 Ok(file)
             }))
         };
         references.par_iter().filter_map(format_binary).collect()
+    }
+
+    /// Returns the existing files that pin a version of `binary`, other than those of a backport.
+    fn list_default_pins(&self, binary: &str) -> impl Iterator<Item = &String> {
+        let plain_file = self
+            .existing_files
+            .get_key_value(&format!("binaries/{binary}.toml"));
+        let prefix = format!("binaries/{binary}_");
+        let files = self.existing_files.range(prefix.clone()..);
+        files
+            .take_while(move |(name, _)| name.starts_with(&prefix))
+            .chain(plain_file)
+            .filter(|(_, file)| file.priority == SuitePriority::Default)
+            .map(|(name, _)| name)
     }
 
     fn keep_file(&self, name: String) -> anyhow::Result<CurrentFile> {
@@ -414,15 +399,15 @@ impl RecipeDirectory {
     }
 
     /// Without its security suite, an import would take back that suite's updates.
-    fn check_version(&self, file: &CurrentFile, version: Option<&Version>) -> anyhow::Result<()> {
-        let existing = self.existing_files.get(&file.name);
+    fn check_version(&self, name: &str, version: Option<&Version>) -> anyhow::Result<()> {
+        let existing = self.existing_files.get(name);
         match (
             existing.and_then(|file| file.archive_version.as_ref()),
             version,
         ) {
             (Some(old), Some(new)) if new < old => Err(anyhow!(
                 "{} has version {old}, but these suites have only {new}",
-                self.path.join(&file.name).display()
+                self.path.join(name).display()
             ))
             .with_hint(
                 "pass every --suite of the earlier import, name a backport as SOURCE/SUITE, or \
@@ -432,6 +417,3 @@ impl RecipeDirectory {
         }
     }
 }
-
-/// The files of `packages` after an import.
-pub(crate) struct SourceFiles(Vec<CurrentFile>);
