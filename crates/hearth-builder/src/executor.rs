@@ -23,6 +23,7 @@ use crate::{BuildResult, Content, Executor, Run, RunError};
 /// The derived trees may take this fraction of the inputs' limit, in addition to it.
 const DERIVED_SPACE_DIVISOR: u64 = 4;
 
+#[derive(Clone)]
 pub(crate) struct HostExecutor(Arc<Machine>);
 
 struct Machine {
@@ -104,6 +105,11 @@ impl HostExecutor {
     /// Lets a shortage of disk space evict from `cache` too.
     pub(crate) fn register_served_cache(&self, cache: Arc<VolunteerCache>) {
         self.0.served_cache.get_or_init(|| cache);
+    }
+
+    /// Evicts unused entries until the disk has its reserve. It blocks.
+    pub(crate) fn free_reserve(&self) -> std::io::Result<()> {
+        self.0.disk.free_space(0, &self.0.list_caches())
     }
 
     /// Evicts unused entries until the missing inputs of `plan` and its build fit on the disk.

@@ -138,7 +138,12 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     tracing::info!(key = %key.public_key(), slot_count = config.slot_count, "starting the builder");
     let cache_directory = directory.join("served");
     let scratch_directory = directory.join("scratch");
-    let probe = move |profile: &_| hearth_sandbox::probe(&scratch_directory, profile);
+    let probed_executor = executor.clone();
+    let probe = move |profile: &_| {
+        // A builder without a profile starts no run, so nothing else would evict.
+        probed_executor.free_reserve()?;
+        hearth_sandbox::probe(&scratch_directory, profile)
+    };
     let (profiles, pending_profiles) = probe_profiles(&probe);
     let options = BuilderOptions {
         genesis,

@@ -2,7 +2,8 @@
 # CI: required
 # Trigger: builders hold 120 MB of unused inputs, within `max_cache_bytes`, when their owners fill the rest of the disks.
 #   One release has a new input of 50 MB. After the disks are filled again, the build of another writes 60 MB.
-# Expected: both are built, because the builders evict the unused inputs.
+#   Then the builders restart on full disks.
+# Expected: every release is built, because the builders evict the unused inputs.
 # CONTROL=1 does not fill the disks.
 . "$(dirname "$0")/../lib/host_environment.sh"
 start_network --operators 3
@@ -38,4 +39,9 @@ fill_disks 20000000
 publish_version 4 50000000 1 || report_bug "the new input did not fit"
 fill_disks 40000000
 publish_version 5 1 60000000 || report_bug "the build did not fit"
-report_pass "both releases were built"
+publish_version 6 40000000 1 || fail_setup "release 6"
+for index in 0 1 2; do stop_node builder $index TERM; done
+fill_disks 0
+for index in 0 1 2; do start_node builder $index; done
+publish_version 7 1 1 || report_bug "nothing was built after a start on a full disk"
+report_pass "every release was built"
