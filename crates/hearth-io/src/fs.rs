@@ -280,6 +280,11 @@ pub fn link_or_copy(source: &Path, destination: &Path) -> io::Result<()> {
     if metadata.is_symlink() {
         return fs_err::os::unix::fs::symlink(fs_err::read_link(source)?, destination);
     }
+    // Opening a FIFO would block.
+    if !metadata.is_file() {
+        let message = format!("{} is not a regular file or a symlink", source.display());
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+    }
     let mut file = fs_err::File::create_new(destination)?;
     io::copy(&mut fs_err::File::open(source)?, &mut file)?;
     file.set_permissions(metadata.permissions())?;

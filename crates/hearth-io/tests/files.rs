@@ -130,3 +130,13 @@ fn traversal_does_not_follow_a_moved_directory_out_of_the_tree() {
     assert!(result.unwrap_err().to_string().contains("was moved"));
     assert_eq!(visited_names, [c"file"]);
 }
+
+#[test]
+fn a_special_file_that_cannot_be_linked_is_not_opened() {
+    let directory = tempfile::tempdir().unwrap();
+    let destination = directory.path().join("copy");
+    // `/dev` is another file system, so the link fails.
+    let error = hearth_io::fs::link_or_copy("/dev/null".as_ref(), &destination).unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::InvalidInput);
+    assert!(!destination.exists());
+}

@@ -75,11 +75,12 @@ impl Upstream {
     pub(super) async fn probe_forever(&self) -> Infallible {
         loop {
             let charter = self.log.as_ref().map(LogClient::get_charter);
-            let answers = probe_servers(&self.http, &self.get_urls(), charter.as_deref()).await;
+            let urls = self.get_urls();
+            let answers = probe_servers(&self.http, &urls, charter.as_deref()).await;
             self.freshness.send_modify(|freshness| {
                 freshness
                     .get_or_insert_with(Freshness::new)
-                    .record_probes(answers);
+                    .record_probes(&urls, answers);
             });
             if self.check_health().is_err() {
                 self.report_failure();

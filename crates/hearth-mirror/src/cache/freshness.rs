@@ -20,10 +20,8 @@ const MAX_LAG_SECONDS: u64 = 15;
 
 /// The Unix times at which the servers' checkpoints were cosigned.
 pub(super) struct Freshness {
-    /// The latest time that each server has shown.
+    /// The time in the last answer of each server.
     times: HashMap<HttpUrl, u64>,
-    /// The latest time among the servers that answered the last probe.
-    reachable_time: u64,
     advanced_at: Instant,
 }
 
@@ -31,28 +29,27 @@ impl Freshness {
     pub(super) fn new() -> Self {
         Self {
             times: HashMap::new(),
-            reachable_time: 0,
             advanced_at: Instant::now(),
         }
     }
 
-    pub(super) fn record_probes(&mut self, answers: Vec<(HttpUrl, u64)>) {
-        self.reachable_time = answers.iter().map(|(_, time)| *time).max().unwrap_or(0);
+    /// `answers` came from some of `urls`, which are all of the cache's servers.
+    pub(super) fn record_probes(&mut self, urls: &[HttpUrl], answers: Vec<(HttpUrl, u64)>) {
+        self.times.retain(|url, _| urls.contains(url));
         for (url, time) in answers {
-            if self
-                .times
-                .insert(url, time)
-                .is_none_or(|previous| time > previous)
-            {
+            if self.times.insert(url, time) != Some(time) {
                 self.advanced_at = Instant::now();
             }
         }
     }
 
-    /// Whether no reachable server has much newer evidence than the one at `url`.
+    /// Whether no server, reachable or not, has shown much newer evidence than the one at `url`.
     pub(super) fn is_current(&self, url: &HttpUrl) -> bool {
         let time = self.times.get(url).copied().unwrap_or(0);
-        time.saturating_add(MAX_LAG_SECONDS) >= self.reachable_time
+        let max_time = time.saturating_add(MAX_LAG_SECONDS);
+        self.times
+            .values()
+            .all(|&other_time| other_time <= max_time)
     }
 
     /// Returns the time since any server's checkpoint was last new.
@@ -92,7 +89,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_lagging_server_is_used_only_while_no_newer_one_answers() {
+    async fn a_lagging_server_is_not_used_even_while_the_newer_ones_are_down() {
         let urls: [HttpUrl; 3] =
             ["http://a", "http://b", "http://c"].map(|url| url.parse().unwrap());
         let mut freshness = Freshness::new();
@@ -100,12 +97,15 @@ mod tests {
             ([Some(100), Some(104), None], [true, true, false], 0),
             ([Some(100), Some(116), Some(116)], [false, true, true], 0),
             ([Some(100), None, Some(120)], [false, true, true], 0),
-            ([Some(100), None, None], [true, true, true], 5),
-            ([None, None, None], [true, true, true], 10),
+            ([Some(100), None, None], [false, true, true], 5),
+            ([None, None, None], [false, true, true], 10),
+            // The replicas have corrected their clocks.
+            ([Some(50), Some(50), Some(50)], [true, true, true], 0),
         ] {
             tokio::time::advance(PROBE_INTERVAL).await;
             let answers = urls.iter().zip(times);
             freshness.record_probes(
+                &urls,
                 answers
                     .filter_map(|(url, time)| Some((url.clone(), time?)))
                     .collect(),

@@ -67,8 +67,17 @@ pub(crate) struct ReleaseArguments {
     #[arg(long, value_name = "NAME")]
     reference_operator: Option<OperatorName>,
     /// Remove the channel's packages that the new release lacks.
-    #[arg(long, env = "HEARTH_ALLOW_REMOVALS", hide_env_values = true, value_parser = clap::builder::BoolishValueParser::new())]
+    #[arg(long, env = "HEARTH_ALLOW_REMOVALS", hide_env_values = true, value_parser = parse_consent)]
     allow_removals: bool,
+}
+
+/// An empty value is false, because CI systems give that for an unset variable.
+fn parse_consent(text: &str) -> Result<bool, &'static str> {
+    match text.to_ascii_lowercase().as_str() {
+        "true" | "yes" | "on" | "1" => Ok(true),
+        "false" | "no" | "off" | "0" | "" => Ok(false),
+        _ => Err("expected true or false"),
+    }
 }
 
 /// The options of every command that signs as a publisher.
