@@ -180,8 +180,12 @@ impl HttpClient {
 
     /// Sends `request` once, and waits for the head of its response.
     pub(crate) async fn execute(&self, mut request: Request) -> reqwest::Result<Response> {
-        if !request.headers().contains_key(header::AUTHORIZATION)
-            && let Some(value) = self.0.options.netrc.find_authorization(request.url())
+        let authorization = request.headers().get(header::AUTHORIZATION);
+        if let Some(value) = self
+            .0
+            .options
+            .netrc
+            .find_authorization(request.url(), authorization)
         {
             request.headers_mut().insert(header::AUTHORIZATION, value);
         }

@@ -21,6 +21,8 @@ pub struct Download {
     offset: u64,
     /// The bytes at the start of `response` that the caller has received before.
     skip_count: u64,
+    /// The file's size, from the response that had its first byte.
+    total_bytes: Option<u64>,
 }
 
 impl Download {
@@ -39,6 +41,7 @@ impl Download {
             response: None,
             offset: 0,
             skip_count: 0,
+            total_bytes: None,
         }
     }
 
@@ -120,17 +123,36 @@ impl Download {
                 return Ok(Some(chunk));
             }
         }
+        // A server may send less than the requested range.
+        self.check_size(self.offset - self.skip_count)?;
         Ok(None)
     }
 
+    fn check_size(&self, actual_bytes: u64) -> Result<(), RequestError> {
+        match self.total_bytes {
+            Some(expected_bytes) if expected_bytes != actual_bytes => {
+                Err(RequestError::SizeMismatch {
+                    expected_bytes,
+                    actual_bytes,
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+
     async fn send_request(&mut self) -> Result<Response, RequestError> {
-        let mut request = self.http.get(&self.url).redirects(Redirects::Any);
+        let create_request = || self.http.get(&self.url).redirects(Redirects::Any);
+        let mut request = create_request();
         // A range that starts at the file's end would be refused.
         let start = self.offset.saturating_sub(1);
         if start > 0 {
             request = request.header(header::RANGE, format!("bytes={start}-"));
         }
-        let response = check_status(request.send().await?).await?;
+        let mut response = request.send().await?;
+        if start > 0 && response.status() == StatusCode::RANGE_NOT_SATISFIABLE {
+            response = create_request().send().await?;
+        }
+        let response = check_status(response).await?;
         self.skip_count = self.offset;
         if response.status() == StatusCode::PARTIAL_CONTENT {
             let expected = format!("bytes {start}-");
@@ -141,6 +163,11 @@ impl Download {
                 return Err(RequestError::Malformed(std::io::Error::other(message)));
             }
             self.skip_count -= start;
+        } else if self.offset == 0 {
+            self.total_bytes = response.content_length();
+        } else if let Some(actual_bytes) = response.content_length() {
+            // It may be a maintenance page.
+            self.check_size(actual_bytes)?;
         }
         Ok(response)
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use url::{Position, Url};
 
 /// Stands for a secret in a message.
-const PLACEHOLDER: &str = "***";
+pub(crate) const PLACEHOLDER: &str = "***";
 
 /// An `http://` or `https://` URL, which may have credentials and a query.
 ///
@@ -27,19 +27,23 @@ pub struct UrlError {
 
 impl UrlError {
     pub(crate) fn new(text: &str, cause: impl fmt::Display) -> Self {
-        // An unescaped password may contain any delimiter.
-        let redacted_text = match text.rsplit_once('@') {
-            Some((_, rest)) => format!("{PLACEHOLDER}@{rest}"),
-            None => text.to_owned(),
-        };
-        let redacted_text = match redacted_text.split_once('?') {
-            Some((start, _)) => format!("{start}?{PLACEHOLDER}"),
-            None => redacted_text,
-        };
         Self {
-            redacted_text,
+            redacted_text: redact_text(text),
             cause: cause.to_string(),
         }
+    }
+}
+
+/// Replaces whatever may be the credentials or the query of the unparsed URL `text`.
+fn redact_text(text: &str) -> String {
+    // An unescaped password may contain any delimiter.
+    let text = match text.rsplit_once('@') {
+        Some((_, rest)) => format!("{PLACEHOLDER}@{rest}"),
+        None => text.to_owned(),
+    };
+    match text.split_once('?') {
+        Some((start, _)) => format!("{start}?{PLACEHOLDER}"),
+        None => text,
     }
 }
 
@@ -167,16 +171,15 @@ pub(crate) fn redact_url(url: &mut Url) {
     url.set_query(url.query().map(|_| PLACEHOLDER));
 }
 
-/// Replaces the credentials of each URL in `message`, which quotes text that was not parsed.
+/// Replaces the credentials and the query of each URL in `message`, which quotes text that was not parsed.
 pub fn redact_credentials(message: &str) -> String {
     let redact_word = |word: &str| {
-        let parts = word
-            .split_once("://")
-            .and_then(|(scheme, rest)| Some((scheme, rest.rsplit_once('@')?.1)));
-        match parts {
-            Some((scheme, rest)) => format!("{scheme}://{PLACEHOLDER}@{rest}"),
-            None => word.to_owned(),
-        }
+        let Some((scheme, rest)) = word.split_once("://") else {
+            return word.to_owned();
+        };
+        let url =
+            rest.trim_end_matches(|last: char| last.is_whitespace() || "\"'`,".contains(last));
+        format!("{scheme}://{}{}", redact_text(url), &rest[url.len()..])
     };
     message
         .split_inclusive(char::is_whitespace)
@@ -223,6 +226,10 @@ mod tests {
         assert_eq!(
             redact_credentials("string \"http://a:b/c@host/d\", expected x@y"),
             "string \"http://***@host/d\", expected x@y"
+        );
+        assert_eq!(
+            redact_credentials("string \"http://host?signature=a\", or not?"),
+            "string \"http://host?***\", or not?"
         );
     }
 

@@ -87,11 +87,24 @@ impl Netrc {
         Some((&entry.login, &entry.password))
     }
 
-    /// Returns the `Authorization` header for `url`.
-    pub(crate) fn find_authorization(&self, url: &Url) -> Option<HeaderValue> {
-        let (login, password) = self.find_login(url)?;
-        let token = BASE64_STANDARD.encode(format!("{login}:{password}"));
-        let mut value = HeaderValue::try_from(format!("Basic {token}")).ok()?;
+    /// Returns the `Authorization` header for `url`. It replaces the header `present` only if that has
+    /// the entry's login and no password, as for `http://LOGIN@HOST`.
+    pub(crate) fn find_authorization(
+        &self,
+        url: &Url,
+        present: Option<&HeaderValue>,
+    ) -> Option<HeaderValue> {
+        let format_header = |login: &str, password: &str| {
+            format!(
+                "Basic {}",
+                BASE64_STANDARD.encode(format!("{login}:{password}"))
+            )
+        };
+        let entry = self.0.iter().find(|entry| {
+            entry.matches_url(url)
+                && present.is_none_or(|value| *value == format_header(&entry.login, ""))
+        })?;
+        let mut value = HeaderValue::try_from(format_header(&entry.login, &entry.password)).ok()?;
         value.set_sensitive(true);
         Some(value)
     }
@@ -174,7 +187,7 @@ mod tests {
             ("http://127.0.0.1:7600/", Some("local:2")),
             ("https://other.example/", None),
         ] {
-            let header = netrc.find_authorization(&url.parse().unwrap());
+            let header = netrc.find_authorization(&url.parse().unwrap(), None);
             assert_eq!(
                 header.map(|value| value.to_str().unwrap().to_owned()),
                 expected.map(|login| format!("Basic {}", BASE64_STANDARD.encode(login))),

@@ -79,7 +79,7 @@ impl Retryable for RequestError {
         match self {
             Self::Transport(error) => !error.is_builder() && !is_tls_failure(error),
             Self::Status(error) => error.status.is_transient(),
-            Self::TimedOut(_) => true,
+            Self::TimedOut(_) | Self::SizeMismatch { .. } => true,
             Self::TooLarge { .. } | Self::Malformed(_) => false,
         }
     }

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::RequestBuilder;
-use crate::http_url::redact_url;
+use crate::http_url::{PLACEHOLDER, redact_url};
 use crate::request::{get_redirect_target, redact_error};
 
 const MAX_ERROR_BYTES: usize = 4096;
@@ -131,6 +131,12 @@ pub enum RequestError {
     TimedOut(Duration),
     #[error("response exceeds the limit of {max_bytes} bytes")]
     TooLarge { max_bytes: usize },
+    /// A resumed download ended early, or its server sent another file.
+    #[error("the server sent a file of {actual_bytes} bytes, but first announced {expected_bytes}")]
+    SizeMismatch {
+        expected_bytes: u64,
+        actual_bytes: u64,
+    },
     #[error("malformed response body")]
     Malformed(#[source] std::io::Error),
 }
@@ -197,10 +203,15 @@ pub async fn check_status(response: reqwest::Response) -> Result<reqwest::Respon
             && !response
                 .headers()
                 .contains_key(header::X_CONTENT_TYPE_OPTIONS));
+    let query = response.url().query().unwrap_or_default().to_owned();
     let body = read_body(response, MAX_ERROR_BYTES)
         .await
         .unwrap_or_default();
-    let text = String::from_utf8_lossy(&body);
+    let mut text = String::from_utf8_lossy(&body).into_owned();
+    // Some of those servers set the header too.
+    for parameter in query.split('&').filter(|parameter| parameter.contains('=')) {
+        text = text.replace(parameter, PLACEHOLDER);
+    }
     let message = match redirect {
         Some(message) => message,
         None if is_hidden || text.trim().is_empty() => status

@@ -52,7 +52,12 @@ async fn credentials_of_the_url_take_precedence_over_netrc() {
         .netrc
         .append_text(&format!("machine {address} login a password b"));
     let client = build_client(&options).unwrap();
-    for (credentials, expected) in [("", "Basic YTpi"), ("c:%40@", "Basic YzpA")] {
+    for (credentials, expected) in [
+        ("", "Basic YTpi"),
+        ("c:%40@", "Basic YzpA"),
+        ("a@", "Basic YTpi"),
+        ("c@", "Basic Yzo="),
+    ] {
         let url: HttpUrl = format!("http://{credentials}{address}").parse().unwrap();
         let body = fetch_bytes(client.get(url.join("echo")), 100).await;
         assert_eq!(body.unwrap(), expected);
@@ -127,20 +132,14 @@ async fn one_timeout_discards_every_dead_connection() {
     result.unwrap().unwrap();
 }
 
-#[tokio::test]
-async fn download_resumes_after_transient_failures() {
+/// Downloads from a server that sends one of `responses` to each connection, and expects `0123456789`.
+/// Returns the ranges of the requests.
+async fn download_from_responses(responses: &'static [&'static str]) -> Vec<String> {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}/file", listener.local_addr().unwrap());
     let server = tokio::spawn(async move {
         let mut ranges = Vec::new();
-        for response in [
-            "503 Unavailable\r\nConnection: close\r\n\r\n",
-            "200 OK\r\nContent-Length: 10\r\n\r\n012",
-            // A server that ignores the range.
-            "200 OK\r\nContent-Length: 10\r\n\r\n012345",
-            "429 Busy\r\nRetry-After: 0\r\nConnection: close\r\n\r\n",
-            "206 Partial\r\nContent-Range: bytes 5-9/10\r\nContent-Length: 5\r\n\r\n56789",
-        ] {
+        for response in responses {
             let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
             while let Some(line) = lines.next_line().await.unwrap()
                 && !line.is_empty()
@@ -158,7 +157,47 @@ async fn download_resumes_after_transient_failures() {
     });
     let download = Download::new(&create_client(), &url.parse().unwrap());
     assert_eq!(download.read_to_end(10).await.unwrap(), b"0123456789");
-    assert_eq!(server.await.unwrap(), ["bytes=2-", "bytes=5-", "bytes=5-"]);
+    server.await.unwrap()
+}
+
+#[tokio::test]
+async fn download_resumes_after_transient_failures() {
+    let ranges = download_from_responses(&[
+        "503 Unavailable\r\nConnection: close\r\n\r\n",
+        "200 OK\r\nContent-Length: 10\r\n\r\n012",
+        // A server that ignores the range.
+        "200 OK\r\nContent-Length: 10\r\n\r\n012345",
+        "429 Busy\r\nRetry-After: 0\r\nConnection: close\r\n\r\n",
+        "206 Partial\r\nContent-Range: bytes 5-9/10\r\nContent-Length: 5\r\n\r\n56789",
+    ])
+    .await;
+    assert_eq!(ranges, ["bytes=2-", "bytes=5-", "bytes=5-"]);
+}
+
+#[tokio::test]
+async fn resumed_download_ends_only_at_the_size_of_the_file() {
+    let ranges = download_from_responses(&[
+        "200 OK\r\nContent-Length: 10\r\n\r\n012",
+        "200 OK\r\nContent-Length: 7\r\nConnection: close\r\n\r\noffline",
+        "206 Partial\r\nContent-Range: bytes 2-5/10\r\nContent-Length: 4\r\nConnection: close\r\n\r\n2345",
+        "416 Range Not Satisfiable\r\nConnection: close\r\n\r\n",
+        "200 OK\r\nContent-Length: 10\r\n\r\n0123456789",
+    ])
+    .await;
+    assert_eq!(ranges, ["bytes=2-", "bytes=2-", "bytes=5-"]);
+}
+
+#[tokio::test]
+async fn status_errors_omit_a_quoted_query() {
+    let refuse = async |RawQuery(query): RawQuery| {
+        let headers = [(header::X_CONTENT_TYPE_OPTIONS, "nosniff")];
+        let status = axum::http::StatusCode::FORBIDDEN;
+        (status, headers, format!("denied: /?{}", query.unwrap()))
+    };
+    let address = start_server(Router::new().fallback(refuse));
+    let request = create_client().get(format!("http://{address}/?a&signature=secret"));
+    let message = fetch_bytes(request, 100).await.unwrap_err().to_string();
+    assert_eq!(message, "denied: /?a&*** (HTTP 403)");
 }
 
 #[tokio::test]
