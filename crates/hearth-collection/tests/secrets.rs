@@ -27,6 +27,12 @@ impl Fixture {
         self.0.path().join(relative_path)
     }
 
+    fn run_git(&self, arguments: &[&str]) {
+        let mut command = std::process::Command::new("git");
+        let output = command.args(arguments).current_dir(&self.0).output();
+        assert!(output.unwrap().status.success());
+    }
+
     async fn load_import(&self, fields: &str) -> Result<BlobRef, String> {
         let recipe = format!("[[package]]\nname = 'tool'\n[package.import]\n{fields}\n");
         std::fs::write(self.get_path("collection/tool.toml"), recipe).unwrap();
@@ -327,14 +333,9 @@ async fn only_a_wildcard_that_covers_an_untracked_recipe_is_skipped() {
             ("../../tool.toml", ""),
             ("config/tool.env", "PASSWORD=1"),
         ]);
-        let run_git = |arguments: &[&str]| {
-            let mut command = std::process::Command::new("git");
-            let output = command.args(arguments).current_dir(&fixture.0).output();
-            assert!(output.unwrap().status.success());
-        };
-        run_git(&["init"]);
+        fixture.run_git(&["init"]);
         if is_recipe_tracked {
-            run_git(&["add", "--force", "*.toml", "*.c"]);
+            fixture.run_git(&["add", "--force", "*.toml", "*.c"]);
         }
         let error = fixture.load_source("").await.err().unwrap_or_default();
         assert_eq!(
@@ -403,4 +404,14 @@ async fn binary_keys_and_netrc_passwords_are_refused() {
                 .await;
         }
     }
+}
+
+#[tokio::test]
+async fn patterns_follow_the_case_sensitivity_of_the_repository() {
+    let fixture = Fixture::new(&[(".gitignore", ".env"), (".ENV", "")]);
+    fixture.run_git(&["init"]);
+    fixture.run_git(&["config", "core.ignoreCase", "false"]);
+    fixture.assert_published_whole("").await;
+    fixture.run_git(&["config", "core.ignoreCase", "yes"]);
+    fixture.assert_refused("", "\".ENV\" is ignored").await;
 }

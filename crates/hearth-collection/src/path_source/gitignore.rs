@@ -30,6 +30,7 @@ pub(super) struct IgnoreScope {
     /// The last one that matches decides.
     matchers: Vec<Arc<Matcher>>,
     repository: Option<Arc<Repository>>,
+    ignores_case: bool,
 }
 
 impl IgnoreScope {
@@ -43,11 +44,15 @@ impl IgnoreScope {
                 tracked_paths: OnceLock::new(),
             };
             paths.extend(repository.list_exclude_files());
+            scope.ignores_case =
+                repository.run_git(&["config", "--bool", "core.ignoreCase"]) == b"true\n";
             scope.repository = Some(Arc::new(repository));
         }
         paths.push(directory.join(".gitignore"));
         for path in paths.iter().filter(|path| path.is_file()) {
-            scope.matchers.extend(read_matchers(directory, path)?);
+            scope
+                .matchers
+                .extend(read_matchers(directory, path, scope.ignores_case)?);
         }
         Ok(scope)
     }
@@ -186,6 +191,15 @@ impl Repository {
 
     /// Returns the NUL-terminated paths that `git` prints, or none if it fails.
     fn query_paths(&self, arguments: &[&str]) -> Vec<PathBuf> {
+        self.run_git(arguments)
+            .split(|byte| *byte == 0)
+            .filter(|bytes| !bytes.is_empty())
+            .map(|bytes| self.root.join(OsStr::from_bytes(bytes)))
+            .collect()
+    }
+
+    /// Returns the standard output of `git`.
+    fn run_git(&self, arguments: &[&str]) -> Vec<u8> {
         let mut command = Command::new("git");
         // The first setting names a program, and a hook's variables name another repository.
         command.args(["-c", "core.fsmonitor=false"]).args(arguments);
@@ -196,17 +210,16 @@ impl Repository {
             .current_dir(&self.root)
             .stdin(Stdio::null())
             .output();
-        output
-            .iter()
-            .flat_map(|output| output.stdout.split(|byte| *byte == 0))
-            .filter(|bytes| !bytes.is_empty())
-            .map(|bytes| self.root.join(OsStr::from_bytes(bytes)))
-            .collect()
+        output.map(|output| output.stdout).unwrap_or_default()
     }
 }
 
 /// `GitignoreBuilder::add` would stop at the first line that is not UTF-8.
-fn read_matchers(directory: &Path, path: &Path) -> io::Result<Vec<Arc<Matcher>>> {
+fn read_matchers(
+    directory: &Path,
+    path: &Path,
+    ignores_case: bool,
+) -> io::Result<Vec<Arc<Matcher>>> {
     let bytes = read_limited(path, MAX_IGNORE_FILE_BYTES)?;
     let text = String::from_utf8_lossy(&bytes);
     let lines = Vec::from_iter(text.trim_start_matches('\u{feff}').lines());
@@ -216,6 +229,9 @@ fn read_matchers(directory: &Path, path: &Path) -> io::Result<Vec<Arc<Matcher>>>
     };
     let create_matcher = |lines: &[&str]| {
         let mut builder = GitignoreBuilder::new(directory);
+        builder
+            .case_insensitive(ignores_case)
+            .map_err(io::Error::other)?;
         for line in lines {
             // In Git, an invalid pattern matches nothing.
             let _ = builder.add_line(Some(path.to_owned()), line);
