@@ -41,7 +41,8 @@ fn redact_text(text: &str) -> String {
         Some((_, rest)) => format!("{PLACEHOLDER}@{rest}"),
         None => text.to_owned(),
     };
-    match text.split_once('?') {
+    // That `@` may have been in the query.
+    match text.split_once(['?', '&']) {
         Some((start, _)) => format!("{start}?{PLACEHOLDER}"),
         None => text,
     }
@@ -218,6 +219,7 @@ mod tests {
             "http://reader:secret/1@example.org",
             "http://reader:secret?1@example.org",
             "http://example.org:port/?signature=secret",
+            "http://host:port/?mail=a@example.org&signature=secret",
         ] {
             let message = text.parse::<HttpUrl>().unwrap_err().to_string();
             assert!(message.contains("example.org"), "{message}");
