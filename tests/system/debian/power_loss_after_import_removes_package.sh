@@ -4,8 +4,9 @@
 # Expected: the release has the imported source, or `publish` fails.
 # Got: the new recipe is an empty file. `publish` exits 0 without a warning, and the release lacks the source.
 # CONTROL=1 unmounts the disk cleanly. The script needs a loop device.
-. "$(dirname "$0")/../lib/debian_import.sh"
+. "$(dirname "$0")/../lib/debian.sh"
 mount_disk() { mount -o loop,commit=1 image disk || report_setup_error "loop mount failed"; }
+trap 'exit_status=$?; umount -l "$work_directory/disk"; (exit $exit_status); clean_up' EXIT
 truncate -s 400M image && mkfs.ext4 -q image && mkdir disk && mount_disk && mkdir disk/collection && ln -s disk/collection collection || exit 2
 create_archive
 create_source demo 1.0-1 'tool\nArchitecture: any'

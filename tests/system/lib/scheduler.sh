@@ -1,23 +1,16 @@
 # Shared helpers: a devnet in a temporary directory, and recipe writers.
-set -u
-WORK=$(mktemp -d); NET=$WORK/net; EXTRA_PIDS=()
-export HEARTH_HOME=$WORK/home HEARTH_TRUST_FILE=$NET/trust.toml HEARTH_PUBLISHER_KEY_FILE=$NET/keys/publisher.key
+. "$(dirname "${BASH_SOURCE[0]}")/harness.sh"
+export HEARTH_TRUST_FILE=$NET/trust.toml HEARTH_PUBLISHER_KEY_FILE=$NET/keys/publisher.key
 clean_up() {
   for pid in "${EXTRA_PIDS[@]}"; do kill -9 "$pid" 2>/dev/null; wait "$pid" 2>/dev/null; done
   hearth devnet --directory "$NET" down >/dev/null 2>&1
   chmod -R u+rwx "$WORK" 2>/dev/null; rm -rf "$WORK"
 }
 trap clean_up EXIT
-is_control() { [ -n "${CONTROL:-}" ]; }
-fail_setup() { echo "set-up error: $*"; exit 2; }
 start_network() {
   hearth -q devnet --directory "$NET" up "$@" >/dev/null 2>&1 || fail_setup "devnet up $*"
   hearth -q init --trust-file "$NET/trust.toml" --channel stable >/dev/null 2>&1 || fail_setup "init"
 }
-# Arguments: role, index, field of devnet.json.
-get_node_field() { jq -r "[.nodes[] | select(.role == \"$1\")][$2].$3" "$NET/devnet.json"; }
-get_node_pid() { cat "$WORK/$1-$2.pid" 2>/dev/null || get_node_field "$1" "$2" pid; }
-stop_node() { local pid; pid=$(get_node_pid "$1" "$2"); kill -9 "$pid"; wait "$pid" 2>/dev/null; sleep 0.2; }
 start_node() {
   hearth node "$1" --config "$NET/nodes/$1-$2/config.toml" >>"$NET/nodes/$1-$2/node.log" 2>&1 &
   EXTRA_PIDS+=($!); echo $! >"$WORK/$1-$2.pid"
