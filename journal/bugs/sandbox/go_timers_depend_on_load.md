@@ -22,6 +22,9 @@ In one of those eight runs a write deadline of 200 ms counted as 100 ms, which [
 
 **Fix.** In version 4, a send without a waiting receiver counts only once the channel is empty again. The sender alone reads the time of the expiry, as the channel's value.
 During the send an empty channel is ambiguous, so a breakpoint at the return of `time.sendTime` ends it, and other threads repeat their readings until then.
+That still failed 3 of 12 starved runs: a second thread ran the next tick while the receiver was waiting for the first. So only one thread sends at a time.
+
+From Go 1.23 only a receiver runs such a timer, but the runtime subtracts its real lateness from the value: with Go 1.24 a timer of 200 ms sent a time 300 ms before its start. The sender's reading now includes that lateness.
 
 Rejected by argument: a breakpoint in the receive, which every channel shares; and a marker in the channel's buffer, which a direct hand-off to a late receiver leaves in place.
 

@@ -66,14 +66,27 @@ struct Send {
 
 #[derive(Default)]
 pub(super) struct GoSends {
-    /// The send that each thread is making.
-    running: HashMap<Tracee, Send>,
+    /// The only thread that is sending.
+    sender: Option<Tracee>,
+    /// Its send, unless a goroutine waits for that.
+    running: Option<Send>,
     buffered: VecDeque<Send>,
+    /// The real lateness that each thread subtracts from its next reading, from Go 1.23.
+    delays: HashMap<Tracee, u64>,
 }
 
 impl GoSends {
     pub(super) fn is_empty(&self) -> bool {
-        self.running.is_empty() && self.buffered.is_empty()
+        self.running.is_none() && self.buffered.is_empty() && self.delays.is_empty()
+    }
+
+    pub(super) fn record_delay(&mut self, sender: Tracee, delay: u64) {
+        self.delays.insert(sender, (delay as i64).max(0) as u64);
+    }
+
+    /// Returns what to add to a reading of `tracee`, so that the sent value has no real time.
+    pub(super) fn take_delay(&mut self, tracee: Tracee) -> u64 {
+        self.delays.remove(&tracee).unwrap_or(0)
     }
 
     /// Call it before `sender` sends the time of `expiry`. Returns false if a goroutine waits for that.
@@ -83,6 +96,7 @@ impl GoSends {
         channel_address: u64,
         expiry: Expiry,
     ) -> bool {
+        self.sender = Some(sender);
         let Some(channel) =
             Channel::read(sender, channel_address).filter(|channel| !channel.has_receiver)
         else {
@@ -95,25 +109,36 @@ impl GoSends {
             was_full: channel.value_count != 0,
             is_received: false,
         };
-        self.running.insert(sender, send);
+        self.running = Some(send);
         true
     }
 
     /// Returns whether `tracee` must wait for another thread's send. Meanwhile an empty channel can
     /// precede the send or follow the receive.
     pub(super) fn is_blocking(&self, tracee: Tracee) -> bool {
-        !self.running.is_empty() && !self.running.contains_key(&tracee)
+        self.running.is_some() && self.sender != Some(tracee)
+    }
+
+    /// Returns whether `tracee` must wait before it runs a timer. A goroutine that waits at a channel
+    /// may be about to receive another thread's send.
+    pub(super) fn has_other_sender(&self, tracee: Tracee) -> bool {
+        self.sender.is_some_and(|sender| sender != tracee)
     }
 
     /// Returns the time that `tracee` sends, if it is a sender.
     pub(super) fn get_sent_time(&self, tracee: Tracee) -> Option<u64> {
-        let expiry = self.running.get(&tracee)?.expiry;
+        let expiry = self
+            .running
+            .as_ref()
+            .filter(|_| self.sender == Some(tracee))?
+            .expiry;
         Some(expiry.timer.get_end_time(expiry.duration) + READ_DURATION)
     }
 
     /// Call it when `sender` returns. Returns the expiry if a full channel has dropped its value.
     pub(super) fn finish_send(&mut self, sender: Tracee, has_succeeded: bool) -> Option<Expiry> {
-        let send = self.running.remove(&sender)?;
+        self.sender.take_if(|tracee| *tracee == sender)?;
+        let send = self.running.take()?;
         if send.was_full && !has_succeeded {
             return Some(send.expiry);
         }

@@ -43,6 +43,8 @@ enum TimerFunction {
     /// These defer an expiry until its value is received. The first has a breakpoint at each `ret`.
     Send,
     Stop,
+    /// From Go 1.23, where only a receiver runs the timer of a channel.
+    SendLate,
     /// These serve Go before 1.14, where a goroutine runs the timers, and only a callback shows an expiry.
     StartCallback,
     StopCallback,
@@ -62,6 +64,7 @@ impl TimerFunction {
                 | Self::RequestReset
                 | Self::RequestDeadline
                 | Self::Send
+                | Self::SendLate
                 | Self::Stop
         )
     }
@@ -108,6 +111,9 @@ fn select_functions(
             }
             TimerFunction::Stop if has_goroutine => TimerFunction::StopCallback,
             TimerFunction::Send if has_goroutine => TimerFunction::RunCallback,
+            TimerFunction::Send if !has_eager_sends && features.ignores_go_timer_lateness => {
+                TimerFunction::SendLate
+            }
             TimerFunction::Stop | TimerFunction::Send if !has_eager_sends => return None,
             TimerFunction::RunCallback if !has_goroutine => return None,
             TimerFunction::ServeTimers | TimerFunction::Modify => return None,
@@ -278,7 +284,9 @@ pub(super) fn handle_breakpoint(
         // The function starts again on a larger stack.
         registers.rip = instruction.near_branch_target();
         return tracee.set_registers(&registers).map(|()| true);
-    } else if function != TimerFunction::ExpireOnProcessor && process.go_sends.is_blocking(tracee) {
+    } else if process.go_sends.is_blocking(tracee)
+        || function == TimerFunction::ExpireOnProcessor && process.go_sends.has_other_sender(tracee)
+    {
         // The thread stops here again.
         registers.rip = instruction.ip();
         return tracee.set_registers(&registers).map(|()| true);
@@ -324,7 +332,7 @@ impl TimerCall<'_> {
         goroutine: u64,
         arguments: [u64; 5],
     ) -> Option<()> {
-        let [first, second, third, _, fifth] = arguments;
+        let [first, second, third, fourth, fifth] = arguments;
         let now = read_clock(ClockId::Monotonic);
         // The thread has computed `when` from its latest reading, unless the goroutine was preempted.
         let reading = self
@@ -361,6 +369,8 @@ impl TimerCall<'_> {
                 self.arm_timer(TimerKey::Sleep { goroutine }, now + first, first);
             }
             TimerFunction::Sleep | TimerFunction::ServeTimers | TimerFunction::Modify => {}
+            // (channel any, sequence, delay)
+            TimerFunction::SendLate => self.process.go_sends.record_delay(self.tracee, fourth),
             // The result of `selectnbsend`.
             TimerFunction::Send => self.finish_send(first as u8 != 0)?,
             // (timer)

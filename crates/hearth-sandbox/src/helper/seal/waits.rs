@@ -203,7 +203,7 @@ impl Call<'_, '_> {
         {
             process.grant_readings(time);
         }
-        time
+        time + process.go_sends.take_delay(self.tracee)
     }
 
     /// Returns whether Go's scheduler makes the call, while [`super::go_timers`] sees the program's waits.
