@@ -47,3 +47,9 @@ its marker takes half of the sixth argument, and it moves the stack pointer, on 
 remaining time to the kernel. A timer of 20 ms and one of 13 ms, started 7 ms apart, can give the same calls, and a timer that is already due gives no wait at all. So no rule on system calls recovers the duration.
 A logical monotonic clock would, but every runtime's scheduler and watchdog reads it, and each of their races would then reach the wall clock. Breakpoints, as for Go, would have to be written for each
 event loop. Neither was built.
+
+## 32-bit programs do not run
+
+The build of Debian's `fasm` runs one. The filter refuses the i386 call table, so the program crashes, and the log now names it. Admitting that table would expose the kernel's
+compatibility layer to every recipe. It also has `socketcall`, whose arguments are in memory, where the filter cannot check the address family; glibc's i386 port uses it for sockets.
+A sealed build would further need a second stub and a second layout of every emulated structure. It was not built.

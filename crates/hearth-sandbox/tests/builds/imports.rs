@@ -65,7 +65,7 @@ fn optional_and_unreachable_imports_are_no_need() {
         "{PRELUDE}
         write $python/a/__init__.py 'try:' '  import answer' 'except ImportError: pass' 'def f():' '  import answer' 'import absent'
         for path in a/plugin.py a/tests/test_a.py tests/__init__.py pytest_a.py; do write $python/$path 'import answer'; done
-        write share/doc/example.py '#!/usr/bin/python3' 'import answer'
+        for path in share/doc/example.py setup.py libexec/installed-tests/a; do write $path '#!/usr/bin/python3' 'import answer'; done
         write $perl/A.pm 'use strict;' 'eval {{ require Answer }};' '__END__' 'use Answer;'
         write $perl/B.pm 'use Answer;'; write $perl/x86_64-linux/auto/A/.packlist
         write $perl/A/Plugin.pm 'use Answer;'
@@ -87,4 +87,16 @@ fn module_of_the_output_or_of_an_interpreter_is_no_need() {
         &format!("{PRELUDE}; write bin/python3.12; write lib/python3.12/answer.py"),
     );
     fixture.read_log(&script);
+}
+
+#[test]
+fn linked_package_of_a_runtime_dependency_satisfies_an_import() {
+    let mut fixture = create_fixture();
+    let script = format!(
+        "{PRELUDE}; write share/a/answer/__init__.py; mkdir -p $python; ln -s $out/share/a/answer $python"
+    );
+    build_input(&mut fixture, "links", &script).runtime_tree_count = 1;
+    fixture.read_log(&format!(
+        "{PRELUDE}; write bin/tool '#!/usr/bin/python3' 'import answer'"
+    ));
 }

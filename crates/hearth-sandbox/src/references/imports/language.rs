@@ -1,6 +1,6 @@
 //! The conventions by which each interpreter finds and names its modules.
 
-use super::{node, perl, python};
+use super::{MAX_IMPORT_COUNT, MAX_MODULE_NAME_BYTES, node, perl, python};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Language {
@@ -42,11 +42,14 @@ impl Language {
 
     pub(super) fn list_imports(self, source: &str) -> Vec<String> {
         let source = source.trim_start_matches('\u{feff}').replace("\r\n", "\n");
-        match self {
+        let mut imports = match self {
             Self::Python => python::list_imports(&source),
             Self::Perl => perl::list_imports(&source),
             Self::Node => node::list_imports(&source),
-        }
+        };
+        imports.retain(|module| module.len() <= MAX_MODULE_NAME_BYTES);
+        imports.truncate(MAX_IMPORT_COUNT);
+        imports
     }
 
     /// Returns the suffixes that turn a module's path into that of a file which provides it.

@@ -19,6 +19,11 @@ use self::providers::ModuleProviders;
 use super::{Checker, describe_need};
 use crate::HostError;
 
+/// Longer names are not checked.
+const MAX_MODULE_NAME_BYTES: usize = 256;
+/// Further imports of one file, and further modules that the output lacks, are not checked.
+const MAX_IMPORT_COUNT: usize = 1 << 16;
+
 impl Checker<'_> {
     /// `files` are those of `output_directory`.
     pub(super) fn list_missing_modules(
@@ -70,6 +75,7 @@ impl Checker<'_> {
                 loaded_paths.extend(own_modules.find_main_module(path)?);
             }
             for module in language.list_imports(&own_modules.read_source(path)?) {
+                self.build.check_interruption(self.started)?;
                 let packages = language.list_enclosing_modules(&module);
                 // Only Python executes the packages around a module.
                 let first_index = if language == Language::Python {
@@ -80,7 +86,8 @@ impl Checker<'_> {
                 let packages = packages[first_index..].iter();
                 loaded_paths
                     .extend(packages.filter_map(|name| own_modules.find_module(file, name)));
-                if !module.starts_with(['.', '/'])
+                if imports.len() < MAX_IMPORT_COUNT
+                    && !module.starts_with(['.', '/'])
                     && own_modules.find_module(file, &module).is_none()
                 {
                     imports.entry((language, module)).or_insert(path);

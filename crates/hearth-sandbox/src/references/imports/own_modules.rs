@@ -9,8 +9,8 @@ use crate::references::{PATH_DELIMITERS, normalize_path};
 
 /// A larger file is not searched for imports.
 const MAX_SOURCE_BYTES: u64 = 16 << 20;
-const PROGRAM_DIRECTORIES: [&str; 3] = ["bin/", "sbin/", "libexec/"];
-/// A library's users import no top-level module whose name starts with one of these.
+
+/// Users neither import nor start a top-level file whose name starts with one of these.
 const AUXILIARY_PREFIXES: [&str; 9] = [
     "_", "bench", "conftest", "doc.", "docs", "example", "pytest_", "setup.", "test",
 ];
@@ -116,23 +116,17 @@ impl<'a> OwnModules<'a> {
     pub(super) fn list_entry_points(&self) -> io::Result<BTreeSet<SourceFile<'a>>> {
         let mut entry_points = BTreeSet::from_iter(self.list_main_perl_modules());
         for &path in &self.paths {
-            if !path.contains('/')
-                || PROGRAM_DIRECTORIES
-                    .iter()
-                    .any(|name| path.starts_with(name))
-            {
+            if is_program_path(path) {
                 entry_points.extend(self.list_started_scripts(path)?);
             }
             let (directory, module) = split_module_path(path);
-            let is_auxiliary = AUXILIARY_PREFIXES
-                .iter()
-                .any(|prefix| module.starts_with(prefix));
+
             let is_top_level = |suffix| {
                 module.strip_suffix(suffix).is_some_and(|name| {
                     name.matches('/').count() == usize::from(name.starts_with('@'))
                 })
             };
-            if is_auxiliary {
+            if is_auxiliary(module) {
                 continue;
             } else if directory.ends_with("-packages/")
                 && [".py", "/__init__.py"].into_iter().any(is_top_level)
@@ -194,11 +188,25 @@ impl<'a> OwnModules<'a> {
     }
 }
 
+fn is_auxiliary(path: &str) -> bool {
+    AUXILIARY_PREFIXES
+        .iter()
+        .any(|prefix| path.starts_with(prefix))
+}
+
+fn is_program_path(path: &str) -> bool {
+    match path.split_once('/') {
+        None => !is_auxiliary(path),
+        Some(("libexec", rest)) => !rest.contains("test"),
+        Some((directory, _)) => matches!(directory, "bin" | "sbin"),
+    }
+}
+
 /// Returns the file name of `path`, after that of its directory if many directories have such a file.
 fn get_index_key(path: &str) -> String {
     let mut names = path.rsplit('/');
     match names.next().unwrap_or_default() {
-        name @ ("__init__.py" | "package.json" | ".packlist") => {
+        name @ ("__init__.py" | "index.js" | "package.json" | ".packlist") => {
             format!("{}/{name}", names.next().unwrap_or_default())
         }
         name => remove_abi_tag(name),

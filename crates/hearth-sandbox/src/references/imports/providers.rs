@@ -81,7 +81,11 @@ impl<'a> ModuleProviders<'a> {
             let mut provider = None;
             for &index in indexes.into_iter().flatten() {
                 let ModuleDirectory { host_path, input } = &self.directories[index];
-                if !has_module(host_path, language, package)? {
+                // A link can lead to a package's directory.
+                let is_installed_link = input.is_none_or(Input::is_runtime)
+                    && find_in_tree(host_path, Path::new(package))?
+                        .is_some_and(|(_, metadata)| metadata.is_symlink());
+                if !is_installed_link && !has_module(host_path, language, package)? {
                     continue;
                 }
                 match input {

@@ -1,5 +1,7 @@
 //! Lists the imports that a Python module executes unconditionally.
 
+use super::{MAX_IMPORT_COUNT, MAX_MODULE_NAME_BYTES};
+
 /// Returns the imported modules as paths without an extension. That of a relative import starts with
 /// `.` or `..`. `from a import b` gives `a` and `a/b`, because `b` can be a module.
 pub(super) fn list_imports(source: &str) -> Vec<String> {
@@ -16,9 +18,13 @@ pub(super) fn list_imports(source: &str) -> Vec<String> {
                 ["import", ref names @ ..] => {
                     imports.extend(list_names(names).map(convert_to_path))
                 }
-                ["from", module, "import", ref names @ ..] => {
+                ["from", module, "import", ref names @ ..]
+                    if module.len() <= MAX_MODULE_NAME_BYTES =>
+                {
                     let directory = convert_to_path(module);
-                    imports.extend(list_names(names).map(|name| format!("{directory}/{name}")));
+                    let names =
+                        list_names(names).take(MAX_IMPORT_COUNT.saturating_sub(imports.len()));
+                    imports.extend(names.map(|name| format!("{directory}/{name}")));
                     imports.push(directory);
                 }
                 ["raise" | "exit" | "sys.exit", ..] => return imports,
@@ -101,6 +107,15 @@ mod tests {
             list_imports(source).join(" "),
             "a/b d e g/h g/i g .//k ./ ./../l/m ./../l"
         );
+    }
+
+    #[test]
+    fn one_statement_cannot_multiply_a_long_name() {
+        let names = "a,".repeat(4 * MAX_IMPORT_COUNT);
+        let count_imports =
+            |length| list_imports(&format!("from {} import {names}", "m".repeat(length))).len();
+        assert_eq!(count_imports(MAX_MODULE_NAME_BYTES), MAX_IMPORT_COUNT + 1);
+        assert_eq!(count_imports(1 << 20), 0);
     }
 
     #[test]
