@@ -17,3 +17,6 @@ dependencies at run time, all 36 passed. Without, 17 failed. The other 19 were n
 The first version failed fontTools, whose `__init__.py` imports its own package while another copy is a build dependency. It also missed Express, whose `index.js` assigns to `module.exports`.
 
 **Not covered.** An import in a function or a condition, a computed name, and a path in a data file. Whether a program reaches those is undecidable, and correct packages contain all three.
+
+An independent model-run review found more false failures, all fixed: a Perl `require` whose condition is on another line, `use base` of an inline package, newer built-in modules of Node.js,
+installed tests, `setup.py`, and a program that extends its own search path.

@@ -12,6 +12,7 @@ mod namespaces;
 mod binary_formats;
 #[cfg(target_arch = "x86_64")]
 mod bytecode;
+#[cfg(target_arch = "x86_64")]
 mod file_times;
 #[cfg(target_arch = "x86_64")]
 mod filter;

@@ -31,7 +31,10 @@ fn output_that_imports_a_module_of_a_build_dependency_fails() {
         ("write bin/tool '#!/usr/bin/env python3' 'from answer.text import format'", "bin/tool needs the Python module answer from"),
         ("write $python/a/__init__.py 'from .b import c'; write $python/a/b/__init__.py
           write $python/a/b/c.py 'from .. import d'; write $python/a/d.py 'import os, fast_answer'", "a/d.py needs the Python module fast_answer from"),
-        ("write $python/a/__init__.py 'import answer'; write $python/a/answer.py", "a/__init__.py needs the Python module answer from"), ("write $python/a.py 'from space import answer'; write $python/space/other.py", "a.py needs the Python module space.answer from"),
+        ("write $python/a/__init__.py 'import answer'; write $python/a/answer.py", "a/__init__.py needs the Python module answer from"), ("write $python/other/a/__init__.py 'import answer'", "other/a/__init__.py needs the Python module answer from"),
+("write bin/tool '#!/bin/sh' 'exec python3 -m a.cli'; write $python/a/cli.py 'import answer'", "cli.py needs the Python module answer from"),
+("write $node/a/package.json '{\"exports\": \"./b.js\"}'; write $node/a/b.js 'export * from \"answer\"'", "b.js needs the Node.js module answer from"),
+("write $python/a.py 'from space import answer'; write $python/space/other.py", "a.py needs the Python module space.answer from"),
         ("write bin/tool '#!/bin/sh' \"exec python3 $out/share/a/main.py\"; write share/a/main.py 'import answer'", "main.py needs the Python module answer from"),
         ("write share/cli '#!/usr/bin/env node' \"require('./b')\"; write share/b.js \"const c = require('answer/c')\"
           mkdir bin; ln -s ../share/cli bin/tool", "b.js needs the Node.js module answer from"),
@@ -99,4 +102,26 @@ fn linked_package_of_a_runtime_dependency_satisfies_an_import() {
     fixture.read_log(&format!(
         "{PRELUDE}; write bin/tool '#!/usr/bin/python3' 'import answer'"
     ));
+}
+
+#[test]
+fn program_that_changes_its_search_path_finds_a_module_in_any_installed_directory() {
+    let mut fixture = create_fixture();
+    let script = format!(
+        "{PRELUDE}; write bin/tool '#!/usr/bin/python3' 'sys.path.insert(0, directory)' 'import answer'"
+    );
+    assert!(matches!(
+        fixture.run_script(&script).unwrap(),
+        Outcome::Failure { .. }
+    ));
+    fixture.read_log(&format!(
+        "{script}; write share/a/__init__.py; write share/a/answer.py"
+    ));
+    build_input(
+        &mut fixture,
+        "private",
+        &format!("{PRELUDE}; write share/a/answer/__init__.py"),
+    )
+    .runtime_tree_count = 1;
+    fixture.read_log(&script);
 }

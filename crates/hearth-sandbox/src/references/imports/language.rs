@@ -1,5 +1,7 @@
 //! The conventions by which each interpreter finds and names its modules.
 
+use std::path::PathBuf;
+
 use super::{MAX_IMPORT_COUNT, MAX_MODULE_NAME_BYTES, node, perl, python};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -10,7 +12,7 @@ pub(super) enum Language {
 }
 
 impl Language {
-    const ALL: [Self; 3] = [Self::Python, Self::Perl, Self::Node];
+    pub(super) const ALL: [Self; 3] = [Self::Python, Self::Perl, Self::Node];
 
     /// Returns the language of a script whose `#!` line is `first_line`.
     pub(super) fn detect_in_script(first_line: &str) -> Option<Self> {
@@ -59,6 +61,20 @@ impl Language {
             Self::Perl => &[".pm"],
             Self::Node => &[".js", ".cjs", ".mjs", "/package.json", "/index.js"],
         }
+    }
+
+    /// Returns whether any directory above `files` has `module`.
+    pub(super) fn is_module_among(self, module: &str, files: &[PathBuf]) -> bool {
+        let endings = Vec::from_iter(
+            self.list_suffixes()
+                .iter()
+                .map(|suffix| format!("{module}{suffix}")),
+        );
+        files.iter().any(|file| {
+            let name = file.file_name().unwrap_or_default().to_string_lossy();
+            let file = file.with_file_name(remove_abi_tag(&name));
+            endings.iter().any(|ending| file.ends_with(ending))
+        })
     }
 
     /// Returns the modules that an import of `module` loads or consults, outermost first.

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use self::language::Language;
-use self::own_modules::OwnModules;
+use self::own_modules::{OwnModules, SourceFile};
 use self::providers::ModuleProviders;
 use super::{Checker, describe_need};
 use crate::HostError;
@@ -41,17 +41,24 @@ impl Checker<'_> {
             return Ok(messages);
         }
         let own_modules = OwnModules::new(output_directory, self.build.get_output_name(), files);
-        let imports = self.list_external_imports(&own_modules)?;
+        let mut source_files = own_modules.list_entry_points()?;
+        let imports = self.list_external_imports(&own_modules, &mut source_files)?;
         if imports.is_empty() {
             return Ok(messages);
         }
         let providers = ModuleProviders::new(self)?;
+        let mut searchable_files = Vec::new();
+        if own_modules.has_custom_search_path(&source_files)? {
+            searchable_files = providers.list_runtime_files()?;
+            searchable_files.extend(files.iter().cloned());
+        }
         for ((language, module), importer) in imports {
             self.build.check_interruption(self.started)?;
             if let Some((package, input)) = providers.find_build_only_provider(language, &module)?
                 && own_modules
                     .find_module((importer, language), package)
                     .is_none()
+                && !language.is_module_among(package, &searchable_files)
             {
                 let need = describe_need(Path::new(&language.format_module(package)), input);
                 messages.insert(format!("{importer} {need}"));
@@ -61,11 +68,12 @@ impl Checker<'_> {
     }
 
     /// Returns each reachable module that the output lacks, with a file that imports it.
+    /// `visited_files` has the entry points, and receives each file that they reach.
     fn list_external_imports<'a>(
         &self,
         own_modules: &OwnModules<'a>,
+        visited_files: &mut BTreeSet<SourceFile<'a>>,
     ) -> Result<BTreeMap<(Language, String), &'a str>, HostError> {
-        let mut visited_files = own_modules.list_entry_points()?;
         let mut pending_files = visited_files.clone();
         let mut imports = BTreeMap::new();
         while let Some(file @ (path, language)) = pending_files.pop_first() {

@@ -11,11 +11,24 @@ use crate::references::{PATH_DELIMITERS, normalize_path};
 const MAX_SOURCE_BYTES: u64 = 16 << 20;
 
 /// Users neither import nor start a top-level file whose name starts with one of these.
-const AUXILIARY_PREFIXES: [&str; 9] = [
-    "_", "bench", "conftest", "doc.", "docs", "example", "pytest_", "setup.", "test",
+const AUXILIARY_PREFIXES: [&str; 13] = [
+    "_", "bench", "conftest", "doc.", "docs", "example", "pytest_", "setup.", "test.", "test/",
+    "test_", "testing", "tests",
 ];
 
 const VENDOR_NAME_PARTS: [&str; 6] = ["bundled", "deps", "extern", "lib", "party", "vendor"];
+
+const SEARCH_PATH_NAMES: [&str; 9] = [
+    "sys.path",
+    "addsitedir",
+    "PYTHONPATH",
+    "use lib",
+    "@INC",
+    "PERL5LIB",
+    "perl -I",
+    "module.paths",
+    "NODE_PATH",
+];
 
 /// A path relative to the output, and the language of that file.
 pub(super) type SourceFile<'a> = (&'a str, Language);
@@ -108,7 +121,17 @@ impl<'a> OwnModules<'a> {
     pub(super) fn find_main_module(&self, path: &str) -> io::Result<Option<&'a str>> {
         let manifest: serde_json::Value =
             serde_json::from_str(&self.read_source(path)?).unwrap_or_default();
-        let main = manifest["main"].as_str().unwrap_or("index");
+        let pointers = [
+            "/exports",
+            "/exports/.",
+            "/exports/./default",
+            "/exports/default",
+            "/main",
+        ];
+        let main = pointers
+            .iter()
+            .find_map(|pointer| manifest.pointer(pointer)?.as_str())
+            .unwrap_or("index");
         Ok(self.find_module((path, Language::Node), &format!("./{main}")))
     }
 
@@ -129,7 +152,7 @@ impl<'a> OwnModules<'a> {
             if is_auxiliary(module) {
                 continue;
             } else if directory.ends_with("-packages/")
-                && [".py", "/__init__.py"].into_iter().any(is_top_level)
+                && (is_top_level(".py") || self.is_outermost_package(directory, module))
             {
                 entry_points.insert((path, Language::Python));
             } else if directory.ends_with("node_modules/") && is_top_level("/package.json") {
@@ -137,6 +160,36 @@ impl<'a> OwnModules<'a> {
             }
         }
         Ok(entry_points)
+    }
+
+    /// Returns whether `module`, a path in the module directory `directory`, is the `__init__.py` of a package
+    /// with at most a namespace around it.
+    fn is_outermost_package(&self, directory: &str, module: &str) -> bool {
+        match Vec::from_iter(module.split('/'))[..] {
+            [_, "__init__.py"] => true,
+            [namespace, name, "__init__.py"] => {
+                !is_auxiliary(&format!("{name}/"))
+                    && !self
+                        .paths
+                        .contains(format!("{directory}{namespace}/__init__.py").as_str())
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns whether one of the output's programs or `source_files` may change an interpreter's search path.
+    pub(super) fn has_custom_search_path(
+        &self,
+        source_files: &BTreeSet<SourceFile<'a>>,
+    ) -> io::Result<bool> {
+        let programs = self.paths.iter().filter(|path| is_program_path(path));
+        for path in programs.chain(source_files.iter().map(|(path, _)| path)) {
+            let source = self.read_source(path)?;
+            if SEARCH_PATH_NAMES.iter().any(|name| source.contains(name)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the script at `path`, or those that it names if it is a link or a shell script.
@@ -155,13 +208,27 @@ impl<'a> OwnModules<'a> {
             u8::try_from(character)
                 .is_ok_and(|byte| byte <= b' ' || PATH_DELIMITERS.contains(&byte))
         });
+        let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
+        let modules = words.windows(3).filter_map(|command| {
+            let &[program, "-m", module] = command else {
+                return None;
+            };
+            let module = module.replace('.', "/");
+            let importer = (path, Language::Python);
+            let script = self
+                .find_module(importer, &format!("{module}/__main__"))
+                .or_else(|| self.find_module(importer, &module))?;
+            (program.contains("python") && script.ends_with(".py"))
+                .then_some((script, Language::Python))
+        });
         let scripts = words
+            .iter()
             .filter(|word| word.starts_with("/pkg/"))
             .filter_map(|word| {
                 self.resolve_reference(path, Path::new(word))
                     .zip(Language::detect_in_path(word))
             });
-        Ok(scripts.collect())
+        Ok(scripts.chain(modules).collect())
     }
 
     /// Returns the modules that name a distribution's `.packlist`, or else those of the least depth.

@@ -1,12 +1,16 @@
 //! Lists the modules that a Perl file loads unconditionally.
 
+use std::collections::HashSet;
+
 /// Returns the modules as paths without an extension. Only Perl can parse Perl, so the search ends at
 /// the first line that may start a string of several lines.
 pub(super) fn list_imports(source: &str) -> Vec<String> {
     let mut imports = Vec::new();
     let mut is_documentation = false;
     let mut has_block = false;
-    for line in source.lines() {
+    let mut is_continuation = false;
+    let mut inline_packages = HashSet::new();
+    'lines: for line in source.lines() {
         let is_command = line
             .strip_prefix('=')
             .is_some_and(|rest| rest.starts_with(char::is_alphabetic));
@@ -18,7 +22,11 @@ pub(super) fn list_imports(source: &str) -> Vec<String> {
         if code.starts_with('#') {
             continue;
         }
-        for statement in code.split(';').map(str::trim) {
+        for part in code.split_inclusive(';') {
+            let statement = part.trim_end_matches(';').trim();
+            // A condition can be on the previous or the next line.
+            let is_whole = !is_continuation && part.ends_with(';');
+            is_continuation = !part.ends_with(';');
             let words = list_words(statement);
             let is_import = statement.starts_with(['u', 'r']);
             let modules = match words[..] {
@@ -26,20 +34,25 @@ pub(super) fn list_imports(source: &str) -> Vec<String> {
                     modules
                 }
                 ["use", _, ..] => &words[1..2],
-                ["require", _] if !has_block && !statement.contains(['$', '"', '\'']) => {
+                ["require", _]
+                    if is_whole && !has_block && !statement.contains(['$', '"', '\'']) =>
+                {
                     &words[1..]
                 }
                 _ => &[],
             };
-            if is_import {
+            if let ["package", name, ..] = words[..] {
+                inline_packages.insert(name.replace("::", "/"));
+            } else if is_import {
                 imports.extend(modules.iter().map(|module| module.replace("::", "/")));
             }
             if may_end_code(statement, &words) {
-                return imports;
+                break 'lines;
             }
             has_block |= statement.contains('{');
         }
     }
+    imports.retain(|module| !inline_packages.contains(module));
     imports
 }
 
@@ -82,6 +95,9 @@ mod tests {
             "eval { require A; 1 };",
             "eval {\nrequire A;\n};",
             "require A if $b;",
+            "require A\n  if $b;",
+            "$b and\n  require A;",
+            "package A; package main; use base qw(A);",
             "eval 'use A; use B; 1';",
             "eval q{\nuse A;\n};",
             "eval q!\nuse A;\n!;",

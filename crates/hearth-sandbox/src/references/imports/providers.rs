@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use super::language::{Language, is_module_directory, remove_abi_tag};
-use crate::references::Checker;
+use crate::references::{Checker, list_files};
 use crate::{HostError, Input, find_in_tree};
 
 /// The depth of `usr/local/lib/x86_64-linux-gnu/perl5/site_perl/5.40/x86_64-linux`.
@@ -90,7 +90,7 @@ impl<'a> ModuleProviders<'a> {
                 }
                 match input {
                     Some(input)
-                        if !input.is_runtime() && !self.has_interpreter(input, language)? =>
+                        if !input.is_runtime() && !self.has_interpreter(input, &[language])? =>
                     {
                         provider = provider.or(Some((package, *input)));
                     }
@@ -104,11 +104,33 @@ impl<'a> ModuleProviders<'a> {
         Ok(None)
     }
 
+    /// Returns the relative paths in the runtime dependencies. An interpreter's package is left out,
+    /// because its installer has private copies of common modules.
+    pub(super) fn list_runtime_files(&self) -> Result<Vec<PathBuf>, HostError> {
+        let mut files = Vec::new();
+        for input in self.checker.inputs.values().flatten() {
+            self.checker
+                .build
+                .check_interruption(self.checker.started)?;
+            if input.is_runtime()
+                && input.has_directory("")?
+                && !self.has_interpreter(input, &Language::ALL)?
+            {
+                files.extend(list_files(&input.trees[0])?);
+            }
+        }
+        Ok(files)
+    }
+
     /// Any interpreter brings its standard library, so a library need not depend on this one.
-    fn has_interpreter(&self, input: &Input, language: Language) -> io::Result<bool> {
+    fn has_interpreter(&self, input: &Input, languages: &[Language]) -> io::Result<bool> {
         let programs = input.list_directory("bin", self.checker.build.profile)?;
         let mut names = programs.keys().filter_map(|name| name.to_str());
-        Ok(names.any(|name| language.is_interpreter(name)))
+        Ok(names.any(|name| {
+            languages
+                .iter()
+                .any(|language| language.is_interpreter(name))
+        }))
     }
 }
 
