@@ -31,3 +31,8 @@ The proxies now hold each request of at least the amendment's size.
 
 `scheduler/builder_power_loss_loses_waived_variant` assumed that the builder's record is logged 5 s after the release is decided,
 which other builders can do alone. It now waits for that record. This cause was found by reading; the failure was not reproduced.
+
+## Unoptimized simulations
+
+`tests/simulate` of `hearth-bench` took 147 s of the Rust tier, and `tests/workload` 41 s. With `opt-level = 1` for five crates in the
+dev profile they took 78 s on eight threads and 16 s on six, one run each on a busy machine. The cost in compile time was not measured.
