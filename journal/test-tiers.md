@@ -17,7 +17,7 @@ from 0.1 to 1.7 cores each. So the number of scripts says little about the load.
 **Headroom.** The first whole run took 1,282 s on 32 cores: builds and lints 281 s, Rust tests 518 s, the system tier 359 s and the
 timed tier 124 s. Its table came from an overloaded machine and understated the cores, so a factor of 2 still gave a load average of 130.
 With that run's own times, a replay of the schedule gives the system tier 548 s at a factor of 2, 421 s at 1.5 and 359 s at 1.25.
-The factor is 1.25, for the target of 20 minutes.
+The factor is 1.5: a minute costs less than a test that fails for lack of a core.
 
 Open bugs are strict expected failures. Two of 32 scripts passed by chance in the first such run (`log/throttled_log_stops`,
 `sandbox/go_timers_on_starved_cpu`). They declare that, and CI skips them, because they can confirm nothing.

@@ -12,7 +12,7 @@ OPEN_BUGS_PATH = TESTS_DIRECTORY / "system/open.tsv"
 # The tiers in the order in which they run, with the fewest cores that a script of each gets.
 TIERS = {"system": 1, "timed": 4}
 # A script's bursts, such as the start of a network, exceed its mean use of the CPU (journal/test-tiers.md).
-HEADROOM_FACTOR = 1.25
+HEADROOM_FACTOR = 1.5
 
 
 @dataclass(frozen=True)

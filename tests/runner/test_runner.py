@@ -37,7 +37,7 @@ class DeclarationTests(unittest.TestCase):
 
     def test_cores_are_the_larger_of_the_declared_and_the_measured(self) -> None:
         self.assertEqual(create_script("# Cores: 4\n", cpu_seconds=10).core_count, 4)
-        self.assertEqual(create_script("# Cores: 4\n", cpu_seconds=40).core_count, 5)
+        self.assertEqual(create_script("# Cores: 4\n", cpu_seconds=40).core_count, 6)
 
 
 class SchedulingTests(unittest.TestCase):
