@@ -65,6 +65,9 @@ Now the build leaves the entry out. To refuse it would break every patch that `d
 they would be wrong without their version: a later upstream release, and a literal relation to the entry. The costs: any update by Debian removes a
 patch until the next import, and a dependent that fails to rebuild no longer holds back its library.
 
+A backport still changes the version. The first design checked no upgrade at all, and `apt full-upgrade` then removed an installed binary that
+required `(<< 1.1)`. A source above the machine's archive is now withheld for such a binary, without any prediction of pins or providers.
+
 ### Machines and releases that have such a version
 
 | Option | Result |

@@ -4,7 +4,7 @@
 
 use std::path::PathBuf;
 
-use hearth_io::{ClientOptions, LOOPBACK_HOSTS, Netrc, ProxyRule};
+use hearth_io::{ClientOptions, LOOPBACK_HOSTS, Netrc, ProxyRule, build_client};
 use reqwest::Url;
 
 use super::message::Message;
@@ -21,12 +21,25 @@ pub(super) fn read_http_options(configuration: &Message) -> ClientOptions {
         netrc,
         ..ClientOptions::default()
     };
+    let mut ca_files = Vec::new();
     for scope in ["https", "http"] {
         let settings = configuration.list_scoped_options(&format!("Acquire::{scope}::CAInfo"));
-        // As in apt, a missing file affects only the hosts that need it.
-        let paths = settings.into_iter().map(|(_, path)| PathBuf::from(path));
-        options.ca_files.extend(paths.filter(|path| path.is_file()));
+        ca_files.extend(settings.into_iter().map(|(_, path)| PathBuf::from(path)));
     }
+    // As in apt, an invalid file or an invalid proxy for one host does not affect the other hosts.
+    let is_valid = |ca_files, proxy_rules| {
+        let options = ClientOptions {
+            ca_files,
+            proxy_rules,
+            ..ClientOptions::default()
+        };
+        build_client(&options).is_ok()
+    };
+    ca_files.retain(|path| is_valid(vec![path.clone()], Vec::new()));
+    options.ca_files.extend(ca_files);
+    options
+        .proxy_rules
+        .retain(|rule| rule.host.is_none() || is_valid(Vec::new(), vec![rule.clone()]));
     options
 }
 
@@ -148,7 +161,11 @@ mod tests {
                 "parts/0.conf.bak",
                 "machine second.test login backup password 5",
             ),
-            ("ca.pem", ""),
+            ("empty.pem", ""),
+            (
+                "ca.pem",
+                &rcgen::generate_simple_self_signed([]).unwrap().cert.pem(),
+            ),
         ] {
             fs_err::write(directory.path().join("etc").join(name), text).unwrap();
         }
@@ -159,7 +176,10 @@ mod tests {
             "Dir::Etc::netrcparts=parts",
             &format!("Acquire::https::CaInfo::first.test={root}/etc/ca.pem"),
             &format!("Acquire::https::CaInfo::other.test={root}/etc/missing.pem"),
+            &format!("Acquire::https::CaInfo::third.test={root}/etc/empty.pem"),
+            "Acquire::http::Proxy::other.test=http://user:a#b@proxy.test",
         ]));
+        build_client(&options).unwrap();
         for (url, expected) in [
             ("https://first.test/", "main"),
             ("https://second.test/", "earlier"),

@@ -18,6 +18,7 @@ mod model_tests;
 mod offers;
 mod packages_file;
 mod privileges;
+mod removals;
 mod setup;
 mod worker;
 

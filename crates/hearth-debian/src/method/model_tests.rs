@@ -209,7 +209,13 @@ impl Model {
             .set_archive_stanzas(HashMap::from_iter(archive.clone()));
         let binaries = self.offer_builds(&installed);
         let summary = String::from_iter(archive.values().map(|control| format!("{control}\n")));
-        let selector = OfferSelector::new(&binaries, &installed, &self.history, &self.history);
+        let mut selector = OfferSelector::new(&binaries, &installed, &self.history, &self.history);
+        let mut warnings = selector
+            .withhold_breaking_sources(|names| {
+                self.query_count += names.len();
+                Ok(HashMap::from_iter(archive.clone()))
+            })
+            .unwrap();
         let names = selector.list_archive_names(&ArchiveListing::parse(&summary));
         self.query_count += names.len();
         let stanzas = HashMap::from_iter(
@@ -239,7 +245,8 @@ impl Model {
         }));
         candidates
             .sort_by_key(|(_, candidate)| parse_version(candidate.stanza.get_value("Version")));
-        (BTreeMap::from_iter(candidates), offers.warnings)
+        warnings.extend(offers.warnings);
+        (BTreeMap::from_iter(candidates), warnings)
     }
 
     /// Installs the candidates of `names`, and checks that neither apt nor dpkg would remove one.
@@ -475,6 +482,34 @@ fn later_upstream_release_stays_while_it_is_offered_or_required() {
             expected_version
         );
         assert!(warnings.contains(expected_warning), "{warnings}");
+    }
+}
+
+#[test]
+fn version_above_the_archives_is_withheld_while_it_would_remove_a_dependent() {
+    for (names, archive_fix_count, expected_version) in [
+        (&["lib", "tool"][..], 0, "1-1+deb13u2+~r2"),
+        (&["lib", "tool", "viewer"], 0, "1-1+~r1"),
+        (&["lib", "tool", "viewer"], 1, "1-1+deb13u1"),
+        (&["lib", "tool", "viewer"], 2, "1-1+deb13u2+~r2"),
+    ] {
+        let mut model = Model {
+            sequence: 1,
+            recipe: Some(Recipe::default()),
+            ..Model::default()
+        };
+        model.upgrade_binaries(names, "");
+        model.sequence = 2;
+        model.archive_fix_count = archive_fix_count;
+        model.recipe = Some(Recipe {
+            fix_count: 2,
+            ..Recipe::default()
+        });
+        model.upgrade_binaries(names, "");
+        assert_eq!(
+            model.installed["tool"].get_value("Version"),
+            expected_version
+        );
     }
 }
 

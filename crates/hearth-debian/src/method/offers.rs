@@ -17,11 +17,12 @@ use hearth_core::OutputRef;
 use super::archive_lists::ArchiveListing;
 use super::index_entry::IndexEntry;
 use super::installed_builds::{InstalledBuild, list_installed_builds};
+use super::removals::list_breaking_upgrades;
 use crate::build_history::{Build, ChannelHistory, list_version_pairs};
 use crate::channel::Binary;
 use crate::control::Control;
 use crate::installed::InstalledBinaries;
-use crate::siblings::{list_relation_groups, list_versioned_relations};
+use crate::siblings::list_relation_groups;
 use crate::version::{
     ARCHIVE_REVISION, REPLACES_MARKER, VersionLabel, format_alias, is_later_upstream, is_lower,
     is_revision_of, strip_revisions,
@@ -109,6 +110,66 @@ impl<'a> OfferSelector<'a> {
     /// Returns the shown and the base version of the installed and of the offered build of `name`.
     fn list_version_pairs(&self, name: &str) -> Vec<(&'a str, &'a str)> {
         list_version_pairs(self.installed.controls.get(name), self.find_build(name))
+    }
+
+    /// Removes the builds of each source whose version would remove an installed binary, unless the archive
+    /// has that version too, and so updates its dependents. Returns a warning for each.
+    /// `fetch_stanzas` returns the stanza of the archive's highest version of each name.
+    pub(super) fn withhold_breaking_sources(
+        &mut self,
+        mut fetch_stanzas: impl FnMut(&BTreeSet<String>) -> anyhow::Result<HashMap<String, Control>>,
+    ) -> anyhow::Result<Vec<String>> {
+        let mut warnings = Vec::new();
+        loop {
+            let causes = self.list_breaking_builds()?;
+            let archive = fetch_stanzas(&causes.keys().map(ToString::to_string).collect())?;
+            let mut packages = BTreeSet::new();
+            for (name, cause) in causes {
+                let (output, build) = self.builds[name];
+                let version = build.get_base_version();
+                if archive
+                    .get(name)
+                    .is_none_or(|file| is_lower(file.get_value("Version"), version))
+                    && packages.insert(&output.package)
+                {
+                    warnings.push(format!(
+                        "not offered: {} {version}, since {cause}",
+                        output.package
+                    ));
+                }
+            }
+            if packages.is_empty() {
+                return Ok(warnings);
+            }
+            self.builds
+                .retain(|_, (output, _)| !packages.contains(&output.package));
+            self.superseded_names
+                .retain(|name| self.builds.contains_key(name));
+        }
+    }
+
+    /// Returns [`list_breaking_upgrades`] of the builds with a later base version than the installed one.
+    fn list_breaking_builds(&self) -> anyhow::Result<BTreeMap<&'a str, String>> {
+        let mut upgrades = HashMap::new();
+        let mut later_names = Vec::new();
+        for (&name, &(output, build)) in &self.builds {
+            if let Some(installed) = self.installed.controls.get(name)
+                && (is_lower(installed.get_value("Version"), &build.apt_version)
+                    || self.superseded_names.contains(name))
+                && let Some(entry) = self.create_build_entry(output, build, false)?
+            {
+                let old = self.installed_builds.get(name);
+                let old_version =
+                    old.map_or(installed.get_value("Version"), |old| &old.archive_version);
+                later_names.extend(is_lower(old_version, build.get_base_version()).then_some(name));
+                upgrades.insert(name, entry.control.apply_label(&entry.label));
+            }
+        }
+        Ok(list_breaking_upgrades(
+            self.installed,
+            &upgrades,
+            later_names.into_iter(),
+        ))
     }
 
     /// Returns the binaries whose stanzas [`Self::select_offers`] needs from the archive. That is usually none.
@@ -413,15 +474,7 @@ impl<'a> OfferSelector<'a> {
     /// Removes each alias for an earlier release than an installed dependent requires. apt would check
     /// that dependency against the alias, and dpkg does not check it.
     fn withhold_breaking_downgrades(&self, offers: &mut Offers<'a>) {
-        while let Some((name, cause)) = offers
-            .archive_files
-            .iter()
-            .chain(&offers.builds)
-            .filter(|(_, entry)| entry.alias.is_some())
-            .find_map(|(name, entry)| {
-                Some((*name, self.find_broken_dependent(name, entry, offers)?))
-            })
-        {
+        while let Some((name, cause)) = self.list_breaking_downgrades(offers).pop_first() {
             let version = match offers.archive_files.remove(name) {
                 Some(entry) => format!("the archive's {name} {}", entry.get_base_version()),
                 None => {
@@ -436,35 +489,26 @@ impl<'a> OfferSelector<'a> {
         }
     }
 
-    fn find_broken_dependent(
-        &self,
-        name: &str,
-        entry: &IndexEntry<'a>,
-        offers: &Offers<'a>,
-    ) -> Option<String> {
-        let old = self.installed_builds.get(name)?;
-        if !is_lower(entry.get_base_version(), &old.archive_version)
-            && !is_later_upstream(strip_revisions(old.version), entry.get_base_version())
-        {
-            return None;
+    fn list_breaking_downgrades(&self, offers: &Offers<'a>) -> BTreeMap<&'a str, String> {
+        let mut upgrades = HashMap::new();
+        let mut earlier_names = Vec::new();
+        for (&name, entry) in offers.builds.iter().chain(&offers.archive_files) {
+            let installed = self.installed.controls.get(name);
+            if installed
+                .is_some_and(|old| is_lower(old.get_value("Version"), entry.get_listed_version()))
+            {
+                upgrades.insert(name, entry.control.clone().apply_label(&entry.label));
+            }
+            if let Some(old) = self
+                .installed_builds
+                .get(name)
+                .filter(|_| entry.alias.is_some())
+                && (is_lower(entry.get_base_version(), &old.archive_version)
+                    || is_later_upstream(strip_revisions(old.version), entry.get_base_version()))
+            {
+                earlier_names.push(name);
+            }
         }
-        let file = entry.control.clone().apply_label(&entry.label);
-        let find_cause = |dependent: &Control| {
-            let dependent_name = dependent.get_value("Package");
-            let upgrade = [&offers.archive_files, &offers.builds]
-                .into_iter()
-                .filter_map(|entries| entries.get(dependent_name))
-                .find(|entry| is_lower(dependent.get_value("Version"), entry.get_listed_version()));
-            let (relation, _) = list_versioned_relations(
-                upgrade.map_or(dependent, |entry| &entry.control),
-            )
-            .find(|(relation, is_required)| {
-                *is_required
-                    && old.control.matches_relation(relation)
-                    && !file.matches_relation(relation)
-            })?;
-            Some(format!("{dependent_name} requires {relation}"))
-        };
-        self.installed.list_controls().filter_map(find_cause).min()
+        list_breaking_upgrades(self.installed, &upgrades, earlier_names.into_iter())
     }
 }

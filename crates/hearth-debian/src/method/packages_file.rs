@@ -107,7 +107,12 @@ impl PackagesGenerator<'_> {
         listing: &ArchiveListing,
     ) -> anyhow::Result<String> {
         let merged_history = file.merge_other_channels()?;
-        let selector = OfferSelector::new(binaries, self.installed, &file.history, &merged_history);
+        let mut selector =
+            OfferSelector::new(binaries, self.installed, &file.history, &merged_history);
+        let warnings = selector
+            .withhold_breaking_sources(|names| fetch_archive_stanzas(names, self.send_query))
+            .map_err(|error| report_archive_error(self.warnings, error))?;
+        self.warnings.extend(warnings);
         let archive = fetch_archive_stanzas(&selector.list_archive_names(listing), self.send_query)
             .map_err(|error| report_archive_error(self.warnings, error))?;
         let offers = selector.select_offers(&archive)?;
