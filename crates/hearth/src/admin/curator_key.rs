@@ -3,8 +3,8 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, anyhow};
-use hearth_core::{MultiSigned, NetworkId, PublicKey, SecretKey};
+use anyhow::{Context, anyhow, ensure};
+use hearth_core::{CharterChange, MultiSigned, NetworkId, PublicKey, SecretKey};
 use hearth_io::WithHint;
 use hearth_io::fs::{ignore_not_found, write_durable};
 use hearth_io::hint::add_hint;
@@ -61,6 +61,17 @@ impl CuratorKey {
         network: &NetworkId,
         proposal: &mut MultiSigned<Epoch>,
     ) -> anyhow::Result<()> {
+        // One signature by a retired key would invalidate the proposal.
+        let mut amendments = proposal.body.amendments.iter().rev();
+        let curators = amendments.find_map(|amendment| match &amendment.body.change {
+            CharterChange::Curators(curators) => Some(curators),
+            _ => None,
+        });
+        ensure!(
+            curators.is_none_or(|curators| curators.keys.contains(&self.get_public_key())),
+            "{} is no curator's key in the charter of this epoch, so nothing was signed",
+            self.path.display()
+        );
         let lock = fs_err::File::open(&self.path)?;
         lock.file().lock()?;
         let number = proposal.body.number;
@@ -91,6 +102,47 @@ impl CuratorKey {
 mod tests {
     use super::*;
 
+    fn create_epoch(number: u64, nonce: u32) -> Epoch {
+        Epoch {
+            number,
+            nonce,
+            previous_group_id: NetworkId([0; 32]),
+            amendments: Vec::new(),
+            base: hearth_log::Base {
+                size: 1,
+                root: [0; 32],
+                command_count: 1,
+                file_hash: [0; 32],
+            },
+            base_source: String::new(),
+            signers: Default::default(),
+        }
+    }
+
+    #[test]
+    fn a_retired_key_signs_nothing_and_keeps_its_counter() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("curator.key");
+        hearth_io::key_file::write_key_file(&path, &SecretKey::from_seed([1; 32])).unwrap();
+        let key = CuratorKey::read(&path).unwrap();
+        let network = NetworkId([0; 32]);
+        let amendment = hearth_core::Amendment {
+            previous: hearth_core::CharterHash([0; 32]),
+            change: CharterChange::Curators(hearth_core::Quorum {
+                threshold: 1,
+                keys: [SecretKey::from_seed([2; 32]).public_key()].into(),
+            }),
+        };
+        let mut epoch = create_epoch(1, 0);
+        epoch
+            .amendments
+            .push(MultiSigned::new(&network, [], amendment));
+        let mut proposal = MultiSigned::new(&network, [], epoch);
+        key.sign_epoch(&network, &mut proposal).unwrap_err();
+        assert!(proposal.signatures.is_empty());
+        assert_eq!(key.read_next_number().unwrap(), 1);
+    }
+
     #[test]
     fn a_key_signs_one_epoch_of_each_number_and_no_lower_one() {
         let directory = tempfile::tempdir().unwrap();
@@ -98,20 +150,7 @@ mod tests {
         hearth_io::key_file::write_key_file(&path, &SecretKey::from_seed([1; 32])).unwrap();
         let network = NetworkId([0; 32]);
         let sign = |number, nonce| {
-            let epoch = Epoch {
-                number,
-                nonce,
-                previous_group_id: network,
-                amendments: Vec::new(),
-                base: hearth_log::Base {
-                    size: 1,
-                    root: [0; 32],
-                    command_count: 1,
-                    file_hash: [0; 32],
-                },
-                base_source: String::new(),
-                signers: Default::default(),
-            };
+            let epoch = create_epoch(number, nonce);
             let mut proposal = MultiSigned::new(&network, [], epoch);
             let result = CuratorKey::read(&path)
                 .unwrap()
