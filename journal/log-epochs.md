@@ -25,7 +25,8 @@ signatures of all of them, who must be a majority, and of a majority of that cha
 
 1. **Propose.** One waiting replica asks its peers for the ends of their logs. It replays the most advanced log into a scratch index, and
    compares it with each replica's index, which can outlast a damaged log, and each mirror's checkpoint. One that holds more is audited from the first leaf, and becomes the base. Its source blobs are copied too.
-   A mirror that fails the audit, or whose checkpoint lacks a majority, is skipped. Every member and every mirror must answer or be named as lost. If two sources contradict
+   Every member must answer, and every mirror must pass the audit, or be named as lost. The first version skipped an invalid mirror, and so lost the entries of a stopped one whose proxy answered 404.
+   It also knew only the mirrors of the genesis after a loss of all disks, so the schedulers and `--mirror` now supply later ones. If two sources contradict
    each other in committed entries, the command names both and fails, and the operator omits one. This step promises nothing.
 2. **The curators sign.** Each key stores its last number beside the key file first, and signs only higher numbers. That orders the epochs without a clock,
    also when no replica remembers the previous one.

@@ -42,6 +42,10 @@ pub struct LossDeclaration {
     pub lost_ids: BTreeSet<u64>,
     /// The URLs, as in the charter, of the mirrors that are not read.
     pub omitted_mirror_urls: BTreeSet<String>,
+    /// The URLs of mirrors to read, besides those that the known charters list.
+    pub extra_mirror_urls: BTreeSet<String>,
+    /// Whether the base may consist of the genesis leaf alone.
+    pub allow_empty_log: bool,
     /// The lowest number for the epoch.
     pub min_number: u64,
 }

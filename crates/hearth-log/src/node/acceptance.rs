@@ -206,9 +206,7 @@ async fn propose_epoch(
 ) -> anyhow::Result<EpochProposal> {
     let lost_ids = &declaration.lost_ids | &node.consensus.list_absent_ids().await;
     // Replicas that have all lost their disks learn their later peers only from the mirrors.
-    discovery
-        .fetch_mirror_amendments(&declaration.omitted_mirror_urls)
-        .await;
+    let mut mirror_urls = discovery.discover_mirrors(&declaration).await;
     let deadline = Instant::now() + SURVEY_TIMEOUT;
     let (survey, known_charter, mut missing_ids) = loop {
         let survey = survey_replicas(node).await;
@@ -219,12 +217,13 @@ async fn propose_epoch(
         }
         sleep(RETRY_DELAY).await;
     };
+    mirror_urls.extend(known_charter.services.mirror_urls);
     let (source_id, source) = find_most_advanced(&survey)?;
     let selected = select_base(
         node,
         source_id,
         survey.clone(),
-        known_charter,
+        mirror_urls,
         declaration.omitted_mirror_urls,
     )
     .await?;
@@ -235,6 +234,11 @@ async fn propose_epoch(
     );
     missing_ids.extend(list_missing_ids(&survey, &selected.charter, &lost_ids)?);
     check_answers(&survey, &selected.charter, &missing_ids)?;
+    ensure!(
+        selected.base.size > 1 || declaration.allow_empty_log,
+        "no source holds more than the genesis leaf, so every entry would be lost; name a current mirror with `--mirror URL`, \
+         or continue without any entry with `--allow-empty-log`"
+    );
     let numbers = survey.values().map(|log| log.max_number.saturating_add(1));
     Ok(EpochProposal {
         network: node.network,

@@ -7,13 +7,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use axum::http::StatusCode;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use futures::StreamExt;
 use hearth_consensus::Command;
 use hearth_core::{Amendment, BlobRef, Charter, MultiSigned};
-use hearth_evidence::{LeafReader, ReadError};
+use hearth_evidence::LeafReader;
 use hearth_io::{CancellationToken, remove_tree};
 use hearth_tlog::Hash;
 use hearth_transfer::{Source, run_blocking};
@@ -23,7 +22,7 @@ use super::acceptance::{EpochRequest, LogDescription, Survey, call_replica};
 use super::{Node, apply_command, decode_command, list_required_blobs, verify_commands};
 use crate::epoch::{Base, BaseWriter};
 use crate::layout::{Layout, remove_scratch_index};
-use crate::{AuditError, Auditor, DiskLogStore, LogMachine, LogStore, StoreError};
+use crate::{Auditor, DiskLogStore, LogMachine, LogStore};
 
 const MAX_CONCURRENT_FETCH_COUNT: usize = 16;
 
@@ -49,13 +48,12 @@ struct Candidate {
 impl Candidate {
     fn find_next_mirror(
         &self,
-        known_charter: &Charter,
+        known_urls: &BTreeSet<String>,
         visited_urls: &BTreeSet<String>,
     ) -> Option<String> {
-        let charters = [self.machine.get_registry().get_charter(), known_charter];
-        let mut urls = charters
-            .into_iter()
-            .flat_map(|charter| &charter.services.mirror_urls);
+        // `known_urls` come first, because this history's charter may list only retired mirrors.
+        let charter = self.machine.get_registry().get_charter();
+        let mut urls = known_urls.iter().chain(&charter.services.mirror_urls);
         urls.find(|url| !visited_urls.contains(*url)).cloned()
     }
 
@@ -219,27 +217,20 @@ impl Selection {
         newest.replace_with(candidate)
     }
 
-    /// Returns the history of the mirror at `url`, if it is valid and `newest` lacks a part of it.
+    /// Returns the history of the mirror at `url`, if `newest` lacks a part of it. An invalid
+    /// response is an error, because it may come from a proxy in front of a stopped mirror.
     fn read_mirror(
         &mut self,
         url: &str,
         newest: &mut Candidate,
     ) -> anyhow::Result<Option<Candidate>> {
         let name = format!("mirror {url}");
-        let mut read_history = || {
-            let url = self.node.url_overrides.resolve_url(url).parse()?;
-            let mut reader =
-                LeafReader::open(self.node.http.clone(), &url, self.cancellation.clone())?;
-            let signed = reader.get_checkpoint().clone();
-            let size = signed.checkpoint.size;
-            if newest.compute_root(size)? != Some(signed.checkpoint.root) {
-                let tree = (size, signed.checkpoint.root);
-                let candidate =
-                    self.audit_leaves(name.clone(), tree, |_| Ok(reader.read_page()?))?;
-                let charter = candidate.machine.get_registry().get_charter();
-                verify_checkpoint(&signed, charter, &Default::default())?;
-                return anyhow::Ok((size, Some(candidate)));
-            }
+        let url = self.node.url_overrides.resolve_url(url).parse()?;
+        let mut reader = LeafReader::open(self.node.http.clone(), &url, self.cancellation.clone())?;
+        let signed = reader.get_checkpoint().clone();
+        let size = signed.checkpoint.size;
+        let root = signed.checkpoint.root;
+        let candidate = if newest.compute_root(size)? == Some(root) {
             let is_signed = newest
                 .machine
                 .get_registry()
@@ -248,14 +239,15 @@ impl Selection {
             if is_signed {
                 newest.committed_size = newest.committed_size.max(size);
             }
-            Ok((size, None))
+            None
+        } else {
+            let candidate =
+                self.audit_leaves(name.clone(), (size, root), |_| Ok(reader.read_page()?))?;
+            let charter = candidate.machine.get_registry().get_charter();
+            verify_checkpoint(&signed, charter, &Default::default())?;
+            Some(candidate)
         };
-        let (description, candidate) = match read_history() {
-            Ok((size, candidate)) => (format!("has {size} entries"), candidate),
-            Err(error) if is_transient(&error) => return Err(error),
-            Err(error) => (format!("has no valid log: {}", error.root_cause()), None),
-        };
-        self.sources.push(format!("{name} {description}"));
+        self.sources.push(format!("{name} has {size} entries"));
         Ok(candidate)
     }
 
@@ -263,7 +255,7 @@ impl Selection {
         &mut self,
         source_id: u64,
         survey: &Survey,
-        known_charter: &Charter,
+        known_urls: &BTreeSet<String>,
         mut visited_urls: BTreeSet<String>,
     ) -> anyhow::Result<Candidate> {
         let mut newest = self
@@ -276,10 +268,11 @@ impl Selection {
             self.read_index(*id, log.index_tree, &mut newest)?;
         }
         // A newer history can list further mirrors.
-        while let Some(url) = newest.find_next_mirror(known_charter, &visited_urls) {
+        while let Some(url) = newest.find_next_mirror(known_urls, &visited_urls) {
             let mirror = self.read_mirror(&url, &mut newest).with_context(|| {
                 format!(
-                    "cannot read mirror {url}, which may hold later entries; start it, or give those up with `--without-mirror {url}`"
+                    "cannot read mirror {url}, which may hold later entries; start it, or name a mirror that has replaced it with `--mirror URL`, \
+                     or give those entries up with `--without-mirror {url}`"
                 )
             })?;
             visited_urls.insert(url);
@@ -291,29 +284,17 @@ impl Selection {
     }
 }
 
-/// Whether `error` is a failure of the disk or the network, and so no proof that a mirror has no valid log.
-fn is_transient(error: &anyhow::Error) -> bool {
-    match error.downcast_ref() {
-        Some(ReadError::Request(cause)) => cause.get_status() != Some(StatusCode::NOT_FOUND),
-        Some(cause) => matches!(cause, ReadError::TimedOut),
-        None => {
-            error.is::<std::io::Error>()
-                || error.is::<StoreError>()
-                || matches!(error.downcast_ref(), Some(AuditError::Store(_)))
-        }
-    }
-}
-
 /// Saves the file of the base. Replica `source_id` has the most advanced Raft log of `survey`.
 pub(super) async fn select_base(
     node: &Arc<Node>,
     source_id: u64,
     survey: Survey,
-    known_charter: Charter,
+    known_mirror_urls: BTreeSet<String>,
     omitted_mirror_urls: BTreeSet<String>,
 ) -> anyhow::Result<SelectedBase> {
     let peer_ids = survey.keys().copied().filter(|id| *id != node.id).collect();
     let visited_urls = omitted_mirror_urls.clone();
+    let mut mirror_urls = known_mirror_urls.clone();
     let cancellation = node.stop.child_token();
     let _cancel_on_return = cancellation.clone().drop_guard();
     let data_directory = node.blobs.get_root().to_owned();
@@ -328,7 +309,7 @@ pub(super) async fn select_base(
         // The thread of a cancelled proposal may still use the scratch directory.
         let _scratch_lock = node.scratch_lock.lock();
         remove_tree(&selection.scratch_directory)?;
-        let result = selection.select_newest(source_id, &survey, &known_charter, visited_urls);
+        let result = selection.select_newest(source_id, &survey, &known_mirror_urls, visited_urls);
         let result = result.and_then(|newest| {
             let registry = newest.machine.get_registry();
             let store = newest.machine.get_store();
@@ -346,7 +327,8 @@ pub(super) async fn select_base(
     };
     let (mut selected, required_blobs) = run_blocking(select).await?;
     let mut blob_sources = node.list_sources(peer_ids);
-    for url in &selected.charter.services.mirror_urls {
+    mirror_urls.extend(selected.charter.services.mirror_urls.clone());
+    for url in &mirror_urls {
         // Each absent blob would wait for a mirror that is down.
         if !omitted_mirror_urls.contains(url) {
             blob_sources.push(Source::parse(&node.url_overrides.resolve_url(url)));

@@ -30,8 +30,8 @@ use tokio::time::{sleep, timeout};
 use super::certificates::{EPOCH_PATH, exchange_certificates, handle_exchange};
 use super::peer::PeerRequest;
 use super::{Node, NodeError, decode_command};
-use crate::Operation;
 use crate::epoch::EpochStore;
+use crate::{LossDeclaration, Operation};
 
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -267,28 +267,69 @@ impl Discovery {
             .collect()
     }
 
+    /// Returns the URLs of the mirrors and the schedulers in the newest known charter.
+    fn list_service_urls(&self) -> Vec<String> {
+        let services = &self.get_chain().charter.services;
+        let scheduler_urls = services.schedulers.iter().map(|each| &each.url);
+        let urls = services.mirror_urls.iter().chain(scheduler_urls);
+        urls.map(|url| self.url_overrides.resolve_url(url))
+            .collect()
+    }
+
+    /// Returns the unverified amendments that the node at `url` knows, or none if the request fails.
+    async fn request_amendments(&self, url: String) -> Vec<MultiSigned<Amendment>> {
+        let request = self.http.get(url + KNOWN_AMENDMENTS_PATH);
+        let response = fetch_borsh(request.timeout(EXCHANGE_TIMEOUT), MAX_BODY_BYTES).await;
+        response.unwrap_or_default()
+    }
+
     async fn fetch_amendments(&self, urls: impl IntoIterator<Item = String>) {
         let fetch = async |url: String| {
-            let request = self.http.get(url + KNOWN_AMENDMENTS_PATH);
-            if let Ok(amendments) =
-                fetch_borsh(request.timeout(EXCHANGE_TIMEOUT), MAX_BODY_BYTES).await
-            {
-                self.merge_amendments(amendments).await;
-            }
+            self.merge_amendments(self.request_amendments(url).await)
+                .await;
         };
         join_all(Vec::from_iter(urls.into_iter().map(fetch))).await;
     }
 
-    pub(super) async fn fetch_mirror_amendments(&self, omitted_urls: &BTreeSet<String>) {
-        let chain = self.get_chain();
-        let urls = chain
-            .charter
-            .services
-            .mirror_urls
-            .iter()
-            .filter(|url| !omitted_urls.contains(*url));
-        let urls = Vec::from_iter(urls.map(|url| self.url_overrides.resolve_url(url)));
-        self.fetch_amendments(urls).await;
+    /// Merges the amendments of every mirror that `declaration`, the chain or a scheduler names, and
+    /// returns the URLs of the current ones. A scheduler's own chain is not merged: it holds no
+    /// leaves, so the base may lack its amendments.
+    pub(super) async fn discover_mirrors(&self, declaration: &LossDeclaration) -> BTreeSet<String> {
+        let mut visited_urls = declaration.omitted_mirror_urls.clone();
+        let mut newest = self.get_chain();
+        loop {
+            let services = &newest.charter.services;
+            let mut mirror_urls = declaration.extra_mirror_urls.clone();
+            mirror_urls.extend(services.mirror_urls.clone());
+            let mut visit_url = |url: &String| {
+                let is_new = visited_urls.insert(url.clone());
+                is_new.then(|| self.url_overrides.resolve_url(url))
+            };
+            let new_mirror_urls = Vec::from_iter(mirror_urls.iter().filter_map(&mut visit_url));
+            let scheduler_urls = services
+                .schedulers
+                .iter()
+                .filter_map(|each| visit_url(&each.url));
+            let requests = Vec::from_iter(scheduler_urls.map(|url| self.request_amendments(url)));
+            let ((), responses) =
+                tokio::join!(self.fetch_amendments(new_mirror_urls), join_all(requests));
+            let previous_count = newest.amendments.len();
+            let mut chains = vec![self.get_chain()];
+            for amendments in responses {
+                chains.push(Arc::new(self.verify_chain(amendments).await));
+            }
+            let applied = self.get_applied_chain();
+            for chain in chains {
+                if chain.amendments.len() > newest.amendments.len()
+                    && chain.amendments.starts_with(&applied.amendments)
+                {
+                    newest = chain;
+                }
+            }
+            if newest.amendments.len() == previous_count {
+                return mirror_urls;
+            }
+        }
     }
 
     /// Returns the last id that an amendment gave to `key`. A removed replica may still be a voter.
@@ -329,14 +370,22 @@ impl Discovery {
     /// Returns the id of `key`, once a signed amendment lists it.
     pub(super) async fn wait_for_id(&self, key: PublicKey) -> u64 {
         self.joining_key.get_or_init(|| key);
-        let mut ask_peers = std::pin::pin!(async {
+        let ask_replicas = async {
             loop {
                 self.fetch_amendments(self.list_urls()).await;
                 sleep(RETRY_DELAY).await;
             }
-        });
+        };
+        // After a loss of every replica's disk, only mirrors and schedulers have the amendments.
+        let ask_services = async {
+            loop {
+                sleep(EXCHANGE_INTERVAL).await;
+                self.fetch_amendments(self.list_service_urls()).await;
+            }
+        };
+        let mut ask_peers = std::pin::pin!(futures::future::join(ask_replicas, ask_services));
         loop {
-            let _: Result<(), _> = timeout(RETRY_DELAY, &mut ask_peers).await;
+            let _: Result<((), ()), _> = timeout(RETRY_DELAY, &mut ask_peers).await;
             if let Some(id) = self.find_amended_id(key) {
                 return id;
             }

@@ -1,8 +1,11 @@
 //! Accepted losses of data, and their certificates.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use hearth_api::log::{ReplicaStatus, STATUS_PATH};
+use axum::http::StatusCode;
+use axum::routing::get;
+use hearth_api::log::{KNOWN_AMENDMENTS_PATH, ReplicaStatus, STATUS_PATH};
 use hearth_core::*;
 use hearth_evidence::EvidenceService;
 use hearth_io::{CancellationToken, Listener};
@@ -71,6 +74,7 @@ impl Cluster {
     ) -> anyhow::Result<MultiSigned<Epoch>> {
         let declaration = LossDeclaration {
             lost_ids: lost_ids.iter().copied().collect(),
+            allow_empty_log: true,
             min_number,
             ..LossDeclaration::default()
         };
@@ -112,26 +116,69 @@ impl Cluster {
             .count()
     }
 
-    /// Lists a mirror in the charter. It follows the log, and serves its files until `stop`.
-    async fn start_mirror(&self, stop: &CancellationToken) -> (String, EvidenceService) {
-        let genesis = &self.network.genesis;
-        let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), None).unwrap();
-        let url = listener.get_url().to_string();
+    /// Amends `charter` to have `services`. Returns the amendment and the new charter.
+    async fn amend_services(
+        &self,
+        charter: &Charter,
+        services: Services,
+    ) -> (MultiSigned<Amendment>, Charter) {
         let amendment = Amendment {
-            previous: genesis.compute_hash(),
-            change: CharterChange::Services(Services {
-                mirror_urls: vec![url.clone()],
-                ..genesis.services.clone()
-            }),
+            previous: charter.compute_hash(),
+            change: CharterChange::Services(services),
         };
         let signed = MultiSigned::new(&self.network.id, [&create_key("curator", 0)], amendment);
-        self.append_all(&[Submission::Amendment(signed)]).await;
+        self.append_all(&[Submission::Amendment(signed.clone())])
+            .await;
+        let amended = charter.apply_amendment(&self.network.id, &signed).unwrap();
+        (signed, amended)
+    }
+
+    /// Lists a mock scheduler in the charter, which serves `amendments` once they are set.
+    async fn start_scheduler(
+        &self,
+        amendments: Arc<OnceLock<Vec<u8>>>,
+        stop: &CancellationToken,
+    ) -> (MultiSigned<Amendment>, Charter) {
+        let handler = get(async move || amendments.get().cloned().unwrap_or_default());
+        let router = axum::Router::new().route(KNOWN_AMENDMENTS_PATH, handler);
+        let mut services = self.network.genesis.services.clone();
+        services.schedulers[0].url = start_server(router, stop);
+        self.amend_services(&self.network.genesis, services).await
+    }
+
+    /// Returns the tree of replica 0 once `mirror` serves it.
+    async fn wait_for_mirror(&self, mirror: &EvidenceService) -> Checkpoint {
+        wait_until("the mirror", async || {
+            let checkpoint = self.fetch_checkpoint(0).await.checkpoint;
+            (mirror.get_served_size() == checkpoint.size).then_some(checkpoint)
+        })
+        .await
+    }
+
+    /// Adds a mirror to `charter`. It follows the log, and serves its files until `stop`.
+    async fn start_mirror(
+        &self,
+        charter: &Charter,
+        stop: &CancellationToken,
+    ) -> (String, EvidenceService) {
+        let genesis = &self.network.genesis;
         let directory = self.get_data_directory(9);
         let mirror = EvidenceService::open(directory, genesis.clone()).unwrap();
-        tokio::spawn(listener.serve(mirror.create_router(), stop.clone()));
+        let url = start_server(mirror.create_router(), stop);
+        let mut services = charter.services.clone();
+        services.mirror_urls = vec![url.clone()];
+        self.amend_services(charter, services).await;
         tokio::spawn(mirror.clone().follow_log(self.log.clone(), stop.clone()));
         (url, mirror)
     }
+}
+
+/// Serves `router` until `stop`, and returns its URL.
+fn start_server(router: axum::Router, stop: &CancellationToken) -> String {
+    let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), None).unwrap();
+    let url = listener.get_url().to_string();
+    tokio::spawn(listener.serve(router, stop.clone()));
+    url
 }
 
 fn assert_refusal(result: anyhow::Result<impl std::fmt::Debug>, expected: &str) {
@@ -334,7 +381,7 @@ async fn the_base_comes_from_an_index_that_has_outlasted_every_raft_log() {
 async fn the_base_comes_from_a_mirror_that_holds_more_than_any_replica() {
     let mut cluster = start_cluster().await;
     let stop = CancellationToken::new();
-    let (_, mirror) = cluster.start_mirror(&stop).await;
+    let (_, mirror) = cluster.start_mirror(&cluster.network.genesis, &stop).await;
     cluster.fetch_checkpoint(2).await;
     cluster.stop_replica(2).await;
     cluster.accept_actions(1..40).await;
@@ -362,7 +409,7 @@ async fn the_base_comes_from_a_mirror_that_holds_more_than_any_replica() {
 async fn a_mirror_that_is_down_or_holds_an_abandoned_history_must_be_named() {
     let mut cluster = start_cluster().await;
     let stop = CancellationToken::new();
-    let (url, mirror) = cluster.start_mirror(&stop).await;
+    let (url, mirror) = cluster.start_mirror(&cluster.network.genesis, &stop).await;
     cluster.fetch_checkpoint(2).await;
     cluster.stop_replica(2).await;
     cluster.accept_actions(1..2).await;
@@ -394,6 +441,91 @@ async fn a_mirror_that_is_down_or_holds_an_abandoned_history_must_be_named() {
             .then_some(())
     })
     .await;
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_whose_proxy_serves_no_log_must_be_named() {
+    for status in [StatusCode::NOT_FOUND, StatusCode::OK] {
+        let mut cluster = start_cluster().await;
+        let stop = CancellationToken::new();
+        let router = axum::Router::new().fallback(async move || (status, "<html></html>"));
+        let mut services = cluster.network.genesis.services.clone();
+        services.mirror_urls = vec![start_server(router, &stop)];
+        cluster
+            .amend_services(&cluster.network.genesis, services)
+            .await;
+        cluster.fetch_checkpoint(2).await;
+        cluster.restart_replicas(&[0, 1], &[0, 1, 2]).await;
+        assert_refusal(cluster.propose_epoch(&[], 0).await, "cannot read mirror");
+        stop.cancel();
+        cluster.stop().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_base_is_refused_and_the_operator_can_name_a_mirror() {
+    let mut cluster = start_cluster().await;
+    let stop = CancellationToken::new();
+    let (url, mirror) = cluster.start_mirror(&cluster.network.genesis, &stop).await;
+    let expected = cluster.wait_for_mirror(&mirror).await;
+    cluster.restart_replicas(&[0, 1, 2], &[0, 1, 2]).await;
+    let mut declaration = LossDeclaration::default();
+    assert_refusal(
+        cluster.sign_proposal(declaration.clone()).await,
+        "`--mirror URL`",
+    );
+    declaration.extra_mirror_urls.insert(url);
+    let proposal = cluster.sign_proposal(declaration).await.unwrap();
+    cluster.start_epoch(proposal).await.unwrap();
+    assert_eq!(cluster.wait_for_epoch(0, 1).await, expected);
+    stop.cancel();
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scheduler_names_a_mirror_that_no_replica_remembers() {
+    let mut cluster = start_cluster().await;
+    let amendments = Arc::new(OnceLock::new());
+    let stop = CancellationToken::new();
+    let (_, charter) = cluster.start_scheduler(amendments.clone(), &stop).await;
+    cluster.fetch_checkpoint(2).await;
+    cluster.stop_replica(2).await;
+    let (_, mirror) = cluster.start_mirror(&charter, &stop).await;
+    let expected = cluster.wait_for_mirror(&mirror).await;
+    let body = cluster.get(0, KNOWN_AMENDMENTS_PATH).await.unwrap();
+    amendments.set(body.to_vec()).unwrap();
+    cluster.restart_replicas(&[0, 1], &[0, 1, 2]).await;
+    cluster.accept_loss(&[], 0).await;
+    assert_eq!(cluster.wait_for_epoch(0, 1).await, expected);
+    stop.cancel();
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replacement_with_an_empty_disk_gets_its_id_from_a_scheduler() {
+    let mut cluster = start_cluster().await;
+    let amendments = Arc::new(OnceLock::new());
+    let stop = CancellationToken::new();
+    let (first, charter) = cluster.start_scheduler(amendments.clone(), &stop).await;
+    cluster.start_replica(3);
+    submit_replacement(&cluster, &charter, 2, 3).await;
+    cluster.fetch_checkpoint(3).await;
+    let body = cluster.get(3, KNOWN_AMENDMENTS_PATH).await.unwrap();
+    amendments.set(body.to_vec()).unwrap();
+    cluster.restart_replicas(&[3], &[]).await;
+    cluster.start_replica(3);
+    // The genesis lacks the scheduler's URL, so the test supplies the amendment that lists it.
+    wait_until("the offer", async || {
+        let request = cluster
+            .http
+            .post([&cluster.urls[3], KNOWN_AMENDMENTS_PATH].concat());
+        let request = request.body(hearth_io::wire::encode(&vec![first.clone()]));
+        hearth_io::wire::fetch_bytes(request, 0).await.ok()
+    })
+    .await;
+    cluster.wait_for_status(3, |_| true).await;
+    stop.cancel();
     cluster.stop().await;
 }
 

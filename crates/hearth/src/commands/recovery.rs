@@ -32,9 +32,15 @@ pub(super) struct DeclarationArguments {
     /// With --accept-data-loss, a curator's private key file. Repeat it for each curator.
     #[arg(long, value_name = "FILE", env = "HEARTH_CURATOR_KEY_FILE")]
     curator_key: Vec<PathBuf>,
-    /// A mirror of the charter that is lost, or holds an abandoned history. Repeat it for each.
+    /// A current mirror that the replicas do not know, because they have lost its amendment. Repeat it for each.
+    #[arg(long, value_name = "URL", requires = "accept_data_loss")]
+    mirror: Vec<String>,
+    /// A mirror of the charter that is lost or damaged, or holds an abandoned history. Repeat it for each.
     #[arg(long, value_name = "URL", requires = "accept_data_loss")]
     without_mirror: Vec<String>,
+    /// Continue although no source holds any entry after the genesis.
+    #[arg(long, requires = "accept_data_loss")]
+    allow_empty_log: bool,
     /// Start nothing, and write the epoch as a proposal, for curators who sign on other machines.
     #[arg(long, short, value_name = "FILE", requires = "accept_data_loss")]
     output: Option<PathBuf>,
@@ -57,6 +63,12 @@ struct Report {
 fn to_refusal(error: anyhow::Error) -> anyhow::Error {
     let hint = "`hearth replica status` shows which replicas wait";
     ExitStatus::InvalidInput.wrap_with_hint(error, hint)
+}
+
+fn normalize_urls(urls: &[String]) -> BTreeSet<String> {
+    urls.iter()
+        .map(|url| url.trim().trim_end_matches('/').to_owned())
+        .collect()
 }
 
 fn describe_start(epoch: &Epoch) -> String {
@@ -108,12 +120,11 @@ fn accept_data_loss(arguments: DeclarationArguments, context: &Context) -> anyho
     let lost_replica_ids = BTreeSet::from_iter(arguments.ids);
     let client =
         RecoveryClient::open(&arguments.data_directory, REQUEST_TIMEOUT).map_err(to_refusal)?;
-    let urls = arguments.without_mirror.iter();
     let declaration = LossDeclaration {
         lost_ids: lost_replica_ids.clone(),
-        omitted_mirror_urls: urls
-            .map(|url| url.trim().trim_end_matches('/').to_owned())
-            .collect(),
+        omitted_mirror_urls: normalize_urls(&arguments.without_mirror),
+        extra_mirror_urls: normalize_urls(&arguments.mirror),
+        allow_empty_log: arguments.allow_empty_log,
         min_number,
     };
     let proposal = client.propose_epoch(declaration).map_err(to_refusal)?;
