@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hearth_core::{ActionId, Seed};
+use hearth_core::{ActionId, Platform, Seed};
 use hearth_verify::{DrawRule, Walk};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use crate::ground_truth::GroundTruth;
 use crate::report::select_quantile;
-use crate::roster::FleetRoster;
+use crate::roster::{FleetRoster, PlatformRoster};
 use crate::workload::{Behaviour, EventKind, Phase, Workload};
 
 const DRAW_SAMPLE_COUNT: usize = 2048;
@@ -50,6 +50,40 @@ pub fn compute_lower_bound(
         .map(|package| path_lengths[package])
         .collect();
 
+    let mut cumulative_works = Vec::new();
+    for (platform, roster) in &roster.platforms {
+        cumulative_works.extend(accumulate_work(workload, ground_truth, platform, roster));
+    }
+    let quorum_sizes = roster
+        .platforms
+        .values()
+        .map(|roster| roster.rule.quorum_size());
+
+    let mut compute_bound = |quantile| {
+        let path_ms = select_quantile(&mut paths, quantile).unwrap_or(0.0);
+        let work_ms = select_quantile(&mut cumulative_works, quantile).unwrap_or(0.0);
+        Bound {
+            path_ms,
+            work_ms,
+            bound_ms: path_ms.max(work_ms),
+        }
+    };
+    LowerBound {
+        threshold: quorum_sizes.max().unwrap_or(0),
+        p50: compute_bound(0.5),
+        p90: compute_bound(0.9),
+        p99: compute_bound(0.99),
+        p100: compute_bound(1.0),
+    }
+}
+
+/// Returns, for each count of the scored actions of `platform`, the least time that its fleet needs.
+fn accumulate_work(
+    workload: &Workload,
+    ground_truth: &GroundTruth,
+    platform: &Platform,
+    roster: &PlatformRoster,
+) -> Vec<f64> {
     let has_collusion_started = workload.events.iter().any(|event| {
         event.kind == EventKind::CollusionStart
             && (event.phase, event.at_ms) <= (Phase::Rebuild, ground_truth.get_change_start_ms())
@@ -61,7 +95,11 @@ pub fn compute_lower_bound(
         .zip(&roster.capped_capacities)
         .map(|(operator, &weight)| {
             let honest_share = compute_honest_share(operator.behaviour, has_collusion_started);
-            (honest_share, weight, weight / operator.compute_capacity())
+            (
+                honest_share,
+                weight,
+                weight / operator.compute_capacity(platform),
+            )
         })
         .collect::<Vec<_>>();
     let honest_weight: f64 = operators
@@ -75,40 +113,26 @@ pub fn compute_lower_bound(
             let fraction = index as f64 / DRAW_SAMPLE_COUNT as f64;
             let costs: Vec<_> = operators
                 .iter()
-                .map(|&(honest_share, _, cost)| (fraction < honest_share).then_some(cost))
+                .map(|&(honest_share, weight, cost)| {
+                    (weight > 0.0 && fraction < honest_share).then_some(cost)
+                })
                 .collect();
             compute_acceptance_cost(&roster.rule, &costs, &Seed(rng.random()))
         })
         .collect();
     let mut works: Vec<_> = ground_truth
         .list_scored()
+        .filter(|&package| workload.packages[package].get_platform() == *platform)
         .filter_map(|package| Some(workload.packages[package].cpu_ms * samples.choose(&mut rng)?))
         .collect();
     works.sort_by(f64::total_cmp);
-    let mut cumulative_works: Vec<_> = works
+    works
         .iter()
         .scan(0.0, |sum, work| {
             *sum += work / honest_weight;
             Some(*sum)
         })
-        .collect();
-
-    let mut compute_bound = |quantile| {
-        let path_ms = select_quantile(&mut paths, quantile).unwrap_or(0.0);
-        let work_ms = select_quantile(&mut cumulative_works, quantile).unwrap_or(0.0);
-        Bound {
-            path_ms,
-            work_ms,
-            bound_ms: path_ms.max(work_ms),
-        }
-    };
-    LowerBound {
-        threshold: roster.rule.quorum_size(),
-        p50: compute_bound(0.5),
-        p90: compute_bound(0.9),
-        p99: compute_bound(0.99),
-        p100: compute_bound(1.0),
-    }
+        .collect()
 }
 
 /// Returns the share of the actions for which an operator can vouch for the right output.

@@ -33,16 +33,12 @@ pub(crate) fn create_devnet_options(directory: impl Into<PathBuf>) -> Result<Dev
     })
 }
 
-/// Returns an operator with a new root key, for [`Devnet::admit_operators`].
-pub(crate) fn create_operator(
-    name: &str,
-    weight: u32,
-    builder_keys: &[SecretKey],
-) -> Result<DevnetOperator> {
+/// Returns an operator with a new root key and weight 1 on the host's platform, for [`Devnet::admit_operators`].
+pub(crate) fn create_operator(name: &str, builder_keys: &[SecretKey]) -> Result<DevnetOperator> {
     Ok(DevnetOperator {
         name: name.parse()?,
         root_key: SecretKey::generate(),
-        weight,
+        weights: [(Platform::get_host(), 1)].into(),
         builder_keys: builder_keys.iter().map(SecretKey::public_key).collect(),
     })
 }
@@ -57,6 +53,7 @@ pub(crate) fn create_publisher(devnet: &Devnet, http: &HttpClient) -> Publisher 
 pub(crate) fn create_builder(
     genesis: Arc<Charter>,
     key: SecretKey,
+    platform: Platform,
     slot_count: u32,
     url_overrides: UrlOverrides,
     cache_proxy: Option<hearth_io::ProxyRule>,
@@ -65,7 +62,7 @@ pub(crate) fn create_builder(
     let options = BuilderOptions {
         genesis,
         key,
-        platform: Platform::get_host(),
+        platform,
         slot_count,
         profiles: Vec::new(),
         url_overrides,

@@ -20,6 +20,7 @@ pub(crate) fn create_base_recipes(workload: &Workload) -> Result<Vec<Arc<Package
     let mut published = Vec::<Arc<Package>>::with_capacity(workload.packages.len());
     for (package, dependencies) in workload.packages.iter().zip(&workload.dependencies) {
         let mut recipe = create_recipe(&package.name, package.output_bytes)?;
+        recipe.platform = package.get_platform();
         for &index in dependencies {
             let kind = if package.build_deps.contains(&workload.packages[index].name) {
                 DependencyKind::Build

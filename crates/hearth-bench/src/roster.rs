@@ -1,10 +1,12 @@
 //! The roster that the product's weight tool gives a workload's fleet.
 
-use hearth_core::{DrawPolicy, Format};
+use std::collections::BTreeMap;
+
+use hearth_core::{DrawPolicy, Format, Platform};
 use hearth_verify::DrawRule;
 use hearth_verify::weights::{WEIGHT_PER_CAPACITY, choose_weights};
 
-use crate::workload::{Fleet, Operator};
+use crate::workload::Fleet;
 
 /// The policy that the network builds to and that clients install under.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -29,11 +31,16 @@ impl PolicyName {
     }
 }
 
-/// Vectors are indexed like `Fleet::operators`.
 #[derive(Debug, Clone)]
 pub struct FleetRoster {
-    pub weights: Vec<u32>,
-    /// The weights in units of capacity.
+    pub platforms: BTreeMap<Platform, PlatformRoster>,
+    /// The positive weights of each of `Fleet::operators`.
+    pub weights: Vec<BTreeMap<Platform, u32>>,
+}
+
+#[derive(Debug, Clone)]
+pub struct PlatformRoster {
+    /// The weight of each of `Fleet::operators`, in units of capacity.
     pub capped_capacities: Vec<f64>,
     pub rule: DrawRule,
 }
@@ -41,19 +48,35 @@ pub struct FleetRoster {
 impl FleetRoster {
     pub fn new(fleet: &Fleet, policy: PolicyName) -> Self {
         let policy = policy.to_draw_policy();
-        let capacities: Vec<_> = fleet
-            .operators
-            .iter()
-            .map(Operator::compute_capacity)
-            .collect();
-        let weights = choose_weights(&capacities, &policy).weights;
-        Self {
-            capped_capacities: weights
+        let mut roster = Self {
+            platforms: BTreeMap::new(),
+            weights: vec![BTreeMap::new(); fleet.operators.len()],
+        };
+        for platform in fleet.list_platforms() {
+            let (indexes, capacities): (Vec<usize>, Vec<_>) = fleet
+                .operators
                 .iter()
-                .map(|&weight| f64::from(weight) / WEIGHT_PER_CAPACITY)
-                .collect(),
-            rule: DrawRule::new(weights.clone(), &policy, Format::LATEST),
-            weights,
+                .map(|operator| operator.compute_capacity(&platform))
+                .enumerate()
+                .filter(|(_, capacity)| *capacity > 0.0)
+                .unzip();
+            let mut weights = vec![0; fleet.operators.len()];
+            for (index, weight) in indexes
+                .into_iter()
+                .zip(choose_weights(&capacities, &policy).weights)
+            {
+                weights[index] = weight;
+                roster.weights[index].insert(platform.clone(), weight);
+            }
+            let platform_roster = PlatformRoster {
+                capped_capacities: weights
+                    .iter()
+                    .map(|&weight| f64::from(weight) / WEIGHT_PER_CAPACITY)
+                    .collect(),
+                rule: DrawRule::new(weights, &policy, Format::LATEST),
+            };
+            roster.platforms.insert(platform, platform_roster);
         }
+        roster
     }
 }

@@ -19,7 +19,7 @@ fn create_workload(operator_count: usize) -> Workload {
         forge_probability: 1.0,
         supersede: true,
         background_interval_ms: Some(1000.0),
-        cache_share: 0.0,
+        cache_share: Some(0.0),
         ..GenerateOptions::new(Shape::Deep, 0.0004)
     };
     generate_workload(&options).unwrap()

@@ -7,7 +7,7 @@ use hearth_bench::ground_truth::GroundTruth;
 use hearth_bench::installability::{Installability, OutputBinding};
 use hearth_bench::report::select_quantile;
 use hearth_bench::roster::{FleetRoster, PolicyName};
-use hearth_bench::workload::{Behaviour, NondeterminismCause, Workload};
+use hearth_bench::workload::{Behaviour, Machine, NondeterminismCause, Workload};
 
 fn compute_depth(workload: &Workload) -> usize {
     let mut depths = Vec::<usize>::new();
@@ -20,6 +20,41 @@ fn compute_depth(workload: &Workload) -> usize {
 fn compute_quantile(values: impl Iterator<Item = usize>, quantile: f64) -> f64 {
     let mut values: Vec<_> = values.map(|value| value as f64).collect();
     select_quantile(&mut values, quantile).unwrap()
+}
+
+#[test]
+fn large_has_two_platforms_and_mostly_part_time_machines() {
+    let workload = generate_workload(&GenerateOptions::new(Shape::Large, 0.1)).unwrap();
+    assert_eq!(workload.packages.len(), 24_000);
+    assert_eq!(
+        GroundTruth::new(&workload).unwrap().count_invalidated(),
+        20_000
+    );
+    assert_eq!(workload.fleet.operators.len(), 100);
+    let count_machines = |filter: fn(&Machine) -> bool| {
+        workload
+            .fleet
+            .list_machines()
+            .filter(|(_, machine)| filter(machine))
+            .count()
+    };
+    assert_eq!(count_machines(|_| true), 1_000);
+    assert_eq!(count_machines(|machine| machine.serves_cache), 10);
+    assert!((700..800).contains(&count_machines(|machine| machine.churn.is_some())));
+    assert!((470..530).contains(&count_machines(|machine| machine.platform.is_some())));
+    let roster = FleetRoster::new(&workload.fleet, PolicyName::Default);
+    assert_eq!(roster.platforms.len(), 2);
+    assert!(roster.weights.iter().any(|weights| weights.len() == 1));
+
+    let mut packages = workload.packages;
+    packages[0].platform = packages[23_999].platform.clone();
+    let error = Workload::new(packages, workload.fleet, workload.events, workload.metadata);
+    assert!(
+        error
+            .unwrap_err()
+            .to_string()
+            .contains("a dependency whose platform is not")
+    );
 }
 
 #[test]
@@ -222,9 +257,11 @@ fn bound_counts_colluders_for_the_actions_that_they_do_not_forge() {
             .iter()
             .find(|each| matches!(each.behaviour, Behaviour::Collude { .. }));
         let behaviour = colluder.unwrap().behaviour;
-        let largest = operators
-            .iter_mut()
-            .max_by(|left, right| left.compute_capacity().total_cmp(&right.compute_capacity()));
+        let host = hearth_core::Platform::get_host();
+        let largest = operators.iter_mut().max_by(|left, right| {
+            left.compute_capacity(&host)
+                .total_cmp(&right.compute_capacity(&host))
+        });
         largest.unwrap().behaviour = behaviour;
         workload
     };

@@ -5,7 +5,9 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use hearth_api::{LogClient, UrlOverrides, format_trust_file};
-use hearth_core::{ChannelName, Charter, DrawPolicy, Quorum, Scheduler, SecretKey, Services};
+use hearth_core::{
+    ChannelName, Charter, DrawPolicy, Platform, Quorum, Scheduler, SecretKey, Services,
+};
 use hearth_io::hint::add_hint;
 use hearth_io::{ClientOptions, build_client};
 
@@ -151,7 +153,7 @@ fn create_nodes(
                 operators.push(DevnetOperator {
                     root_key: create_key(&options.directory.join(format!("keys/{name}.key")))?,
                     name: name.parse()?,
-                    weight: 1,
+                    weights: [(Platform::get_host(), 1)].into(),
                     builder_keys: vec![create_node_key(&mut node)?.public_key()],
                 });
             }

@@ -25,8 +25,8 @@ const ROSTER_UPDATE_LENGTH: usize = 256;
 pub struct DevnetOperator {
     pub name: OperatorName,
     pub root_key: SecretKey,
-    /// The draw weight on the host's platform.
-    pub weight: u32,
+    /// The draw weight on each platform.
+    pub weights: BTreeMap<Platform, u32>,
     pub builder_keys: Vec<PublicKey>,
 }
 
@@ -125,7 +125,7 @@ impl Devnet {
             for (id, operator) in (roster.operators.len() as u32..).map(OperatorId).zip(chunk) {
                 let name = operator.name.clone();
                 let root_key = operator.root_key.public_key();
-                let weights = [(Platform::get_host(), operator.weight)].into();
+                let weights = operator.weights.clone();
                 changes.insert(
                     id,
                     Operator {

@@ -65,6 +65,18 @@ impl UnsignedLog {
         key_operators: impl IntoIterator<Item = OperatorId>,
         target_policy: DrawPolicy,
     ) -> Result<Self, StoreError> {
+        let weights = weights
+            .iter()
+            .map(|&weight| [(Platform::get_host(), weight)].into());
+        Self::with_platforms(&Vec::from_iter(weights), key_operators, target_policy)
+    }
+
+    /// As [`Self::new`], with each operator's weight on each platform.
+    pub fn with_platforms(
+        weights: &[BTreeMap<Platform, u32>],
+        key_operators: impl IntoIterator<Item = OperatorId>,
+        target_policy: DrawPolicy,
+    ) -> Result<Self, StoreError> {
         let genesis = Charter {
             origin: "simulation".to_owned(),
             sequence: 0,
@@ -88,13 +100,13 @@ impl UnsignedLog {
         };
         log.append(Entry::Genesis(Box::new(genesis)))?;
         let mut changes = BTreeMap::new();
-        for (index, &weight) in (0..).zip(weights) {
+        for (index, weights) in (0..).zip(weights) {
             let operator = Operator {
                 name: format!("operator-{index}")
                     .parse()
                     .expect("the name is valid"),
                 root_key: SecretKey::from_seed(hash_in_domain("operator", &index)).public_key(),
-                weights: [(Platform::get_host(), weight)].into(),
+                weights: weights.clone(),
             };
             changes.insert(OperatorId(index), operator);
         }

@@ -147,7 +147,7 @@ impl Fleet {
         self.keys
             .iter()
             .enumerate()
-            .map(|(index, keys)| create_operator(&format!("operator-{index}"), 1, keys))
+            .map(|(index, keys)| create_operator(&format!("operator-{index}"), keys))
             .collect()
     }
 
@@ -176,6 +176,7 @@ impl Fleet {
             let builder = create_builder(
                 genesis,
                 key,
+                hearth_core::Platform::get_host(),
                 SLOT_COUNT,
                 self.url_overrides.clone(),
                 None,

@@ -4,20 +4,17 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 use rand_distr::Exp1;
 
-use super::graph::{CORE_PACKAGE, sample_costs};
+use super::graph::sample_costs;
 use super::{GenerateOptions, NodeFault};
 use crate::ground_truth::GroundTruth;
 use crate::workload::{
-    BASE_REVISION, ClientName, Event, EventKind, FaultKind, FaultRole, Fleet, Package, Phase,
-    Profile, Workload,
+    BASE_REVISION, ClientName, Event, EventKind, FaultKind, FaultRole, Fleet, Phase, Profile,
+    Workload,
 };
 
 const MAINTAINER: &str = "maintainer";
 const CHANGE_REVISION: &str = "core-change";
 const FIX_REVISION: &str = "core-change-fix";
-const BACKGROUND_SUBMITTER_COUNT: usize = 4;
-/// Before the time factor.
-const BACKGROUND_INTERVAL_MS: f64 = 60_000.0;
 const MIN_BACKGROUND_INTERVAL_MS: f64 = 200.0;
 /// Churn and background jobs last for this multiple of the lower bound.
 const HORIZON_BOUND_RATIO: f64 = 6.0;
@@ -34,7 +31,7 @@ fn create_event(phase: Phase, at_ms: f64, kind: EventKind) -> Event {
 }
 
 /// Returns the submissions. They fix the scored set and the bound, which the other events need.
-pub(super) fn generate_submissions(packages: &[Package]) -> Vec<Event> {
+pub(super) fn generate_submissions(changed: Vec<String>) -> Vec<Event> {
     let submit = |revision: &str, parent: Option<&str>, changed| EventKind::Submit {
         revision: revision.to_owned(),
         submitter: MAINTAINER.to_owned(),
@@ -42,7 +39,6 @@ pub(super) fn generate_submissions(packages: &[Package]) -> Vec<Event> {
         changed,
         supersedes: None,
     };
-    let changed = vec![packages[CORE_PACKAGE].name.clone()];
     vec![
         create_event(Phase::Setup, 0.0, submit(BASE_REVISION, None, Vec::new())),
         create_event(Phase::Rebuild, 0.0, EventKind::CollusionStart),
@@ -180,12 +176,14 @@ fn generate_background_jobs(
     horizon_ms: f64,
     rng: &mut impl Rng,
 ) -> Vec<Event> {
+    let dimensions = options.shape.get_dimensions();
     let mean_interval_ms = options
         .background_interval_ms
         .unwrap_or(match options.shape {
             super::Shape::Noop => MIN_BACKGROUND_INTERVAL_MS,
             super::Shape::Chain => f64::INFINITY,
-            _ => (BACKGROUND_INTERVAL_MS * options.time_factor).max(MIN_BACKGROUND_INTERVAL_MS),
+            _ => (dimensions.background_interval_ms * options.time_factor)
+                .max(MIN_BACKGROUND_INTERVAL_MS),
         });
     let mut events = Vec::new();
     let mut at_ms = mean_interval_ms * rng.sample::<f64, _>(Exp1);
@@ -193,7 +191,10 @@ fn generate_background_jobs(
         let (cpu_ms, output_bytes) = sample_costs(options, rng);
         let job = EventKind::BackgroundJob {
             name: format!("background-{}", events.len()),
-            submitter: format!("developer-{}", events.len() % BACKGROUND_SUBMITTER_COUNT),
+            submitter: format!(
+                "developer-{}",
+                events.len() % dimensions.background_channel_count
+            ),
             // A small job takes at most a minute before the time factor.
             cpu_ms: cpu_ms.min((60_000.0 * options.time_factor).round()),
             output_bytes,
@@ -209,8 +210,11 @@ fn generate_profiles(
     ground_truth: &GroundTruth,
     rng: &mut impl Rng,
 ) -> Vec<Profile> {
-    let scored: Vec<_> = ground_truth.list_scored().collect();
+    // Clients install for the host's platform.
+    let is_for_host = |package: &usize| workload.packages[*package].platform.is_none();
+    let scored: Vec<_> = ground_truth.list_scored().filter(is_for_host).collect();
     let blocked: Vec<_> = (0..workload.packages.len())
+        .filter(is_for_host)
         .filter(|&package| ground_truth.is_blocked[package])
         .collect();
     let definitions = [

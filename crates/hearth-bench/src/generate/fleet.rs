@@ -1,12 +1,12 @@
 //! Operators, machines and download sources.
 
+use hearth_core::Platform;
 use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
 
 use super::{GenerateOptions, Shape, sample_log_normal};
 use crate::workload::{Behaviour, Churn, Fleet, Machine, Operator, Source, SourceBehaviour};
 
-const MACHINES_PER_OPERATOR: f64 = 2_500.0 / 400.0;
 const STRATUM_SIZE: usize = 32;
 const COLLUDER_KEY_COUNT: u32 = 4;
 const MEAN_ONLINE_MS: f64 = 2.0 * 3_600_000.0;
@@ -41,9 +41,11 @@ const BAD_SOURCE_BEHAVIOURS: [SourceBehaviour; 8] = [
 ];
 
 pub(super) fn generate_fleet(options: &GenerateOptions, rng: &mut impl Rng) -> Fleet {
-    let operator_count = options
-        .operator_count
-        .unwrap_or(options.scale_count(400).max(4));
+    let operator_count = options.operator_count.unwrap_or(
+        options
+            .scale_count(options.shape.get_dimensions().operator_count)
+            .max(4),
+    );
     let machine_counts = sample_machine_counts(options.shape, operator_count, rng);
     let behaviours = assign_behaviours(options, operator_count, rng);
     let operators = machine_counts
@@ -98,7 +100,7 @@ pub(super) fn assign_links(options: &GenerateOptions, fleet: &mut Fleet, rng: &m
     fleet.mirror_mbit_s = scale_rate(MIRROR_MBIT_S);
 }
 
-/// Lets `options.cache_share` of the machines with the fastest link serve caches, a fifth of them
+/// Lets `--cache-share` of the machines with the fastest link serve caches, a fifth of them
 /// faulty.
 pub(super) fn assign_caches(options: &GenerateOptions, fleet: &mut Fleet, rng: &mut impl Rng) {
     let mirror_mbit_s = fleet.mirror_mbit_s;
@@ -109,7 +111,7 @@ pub(super) fn assign_caches(options: &GenerateOptions, fleet: &mut Fleet, rng: &
         .filter(|machine| machine.upload_mbit_s == mirror_mbit_s)
         .collect();
     machines.shuffle(rng);
-    machines.truncate((machines.len() as f64 * options.cache_share).round() as usize);
+    machines.truncate((machines.len() as f64 * options.get_cache_share()).round() as usize);
     let mut bad_behaviours = [&BAD_SOURCE_BEHAVIOURS[..], &[SourceBehaviour::Pending]].concat();
     bad_behaviours.shuffle(rng);
     let faulty_count = if options.shape.is_overhead_only() {
@@ -125,7 +127,17 @@ pub(super) fn assign_caches(options: &GenerateOptions, fleet: &mut Fleet, rng: &
     }
 }
 
-/// The median is 3 machines, and a tenth of the operators have 45% of them.
+/// Moves every other machine of each operator to `platform`, so most operators have both platforms.
+pub(super) fn assign_platform(fleet: &mut Fleet, platform: &Platform, rng: &mut impl Rng) {
+    for operator in &mut fleet.operators {
+        let first_index = rng.random_range(0..2);
+        for machine in operator.machines.iter_mut().skip(first_index).step_by(2) {
+            machine.platform = Some(platform.clone());
+        }
+    }
+}
+
+/// In `deep` the median is 3 machines, and a tenth of the operators have 45% of them.
 fn sample_machine_counts(shape: Shape, operator_count: usize, rng: &mut impl Rng) -> Vec<usize> {
     let sigma = if shape.is_overhead_only() { 0.0 } else { 1.35 };
     // One share from each stratum of a larger sample keeps the heavy tail alike across seeds.
@@ -138,7 +150,10 @@ fn sample_machine_counts(shape: Shape, operator_count: usize, rng: &mut impl Rng
         .map(|stratum| stratum[STRATUM_SIZE / 2])
         .collect();
     shares.shuffle(rng);
-    let spare_count = (MACHINES_PER_OPERATOR - 1.0) * operator_count as f64;
+    let dimensions = shape.get_dimensions();
+    let machines_per_operator =
+        f64::from(dimensions.machine_count) / f64::from(dimensions.operator_count);
+    let spare_count = (machines_per_operator - 1.0) * operator_count as f64;
     let machines_per_share = spare_count / shares.iter().sum::<f64>();
     // Rounding the running sum keeps the total exact.
     let mut cumulative_count = 0.0_f64;
@@ -160,6 +175,7 @@ fn sample_machine(
 ) -> Machine {
     let mut machine = Machine {
         name: String::new(),
+        platform: None,
         slots: ((EQUAL_OPERATOR_SLOTS + machine_index) / machine_count) as u32,
         speed: 1.0,
         key_count: 1,
@@ -172,8 +188,10 @@ fn sample_machine(
     if !options.shape.is_overhead_only() {
         machine.slots = rng.random_range(1..=4);
         machine.speed = (40.0 * 5.0_f64.powf(rng.random())).round() / 100.0;
-        machine.churn = rng.random_ratio(1, 3).then_some(Churn {
-            availability: 0.8,
+        let dimensions = options.shape.get_dimensions();
+        let (numerator, denominator) = dimensions.part_time_ratio;
+        machine.churn = rng.random_ratio(numerator, denominator).then_some(Churn {
+            availability: dimensions.part_time_availability,
             mean_online_ms: MEAN_ONLINE_MS * options.time_factor,
         });
     }

@@ -1,5 +1,6 @@
 //! The package graph: dependency structure, the core library, costs and nondeterminism.
 
+use hearth_core::Platform;
 use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
 
@@ -9,7 +10,6 @@ use crate::workload::{NondeterminismCause, NondeterminismKind, Package};
 /// The package that the timed change modifies.
 pub(super) const CORE_PACKAGE: usize = 0;
 
-const INVALIDATED_SHARE: f64 = 2.0 / 3.0;
 const NONDETERMINISTIC_SHARE: f64 = 0.05;
 /// Unless it is spread uniformly, nondeterminism avoids packages with more transitive dependents.
 const MAX_NONDETERMINISTIC_DEPENDENTS: usize = 60;
@@ -21,17 +21,22 @@ const MAX_DEMAND: f64 = 1e6;
 const NOOP_OUTPUT_BYTES: u64 = 256;
 
 pub(super) fn generate_packages(options: &GenerateOptions, rng: &mut impl Rng) -> Vec<Package> {
+    let dimensions = options.shape.get_dimensions();
     let mut dependencies = if options.shape == Shape::Chain {
         (0..usize::from(options.chain_length))
             .map(|index| index.checked_sub(1).into_iter().collect())
             .collect()
     } else {
-        let package_count = options.scale_count(60_000).max(12);
+        let package_count = options.scale_count(dimensions.package_count).max(12);
         generate_dependencies(&compute_level_sizes(options.shape, package_count - 1), rng)
     };
     let mut reachability = Reachability::new(&dependencies);
     if options.shape != Shape::Chain {
-        attach_core_package(&mut dependencies, &mut reachability);
+        attach_core_package(
+            &mut dependencies,
+            &mut reachability,
+            dimensions.invalidated_share,
+        );
     }
 
     let name_package = |index: usize| match index {
@@ -53,6 +58,21 @@ pub(super) fn generate_packages(options: &GenerateOptions, rng: &mut impl Rng) -
         add_nondeterminism(options, &mut packages, &mut reachability, rng);
     }
     packages
+}
+
+/// Returns the same graph for `platform`, which is appended to each name.
+pub(super) fn copy_to_platform(packages: &[Package], platform: &Platform) -> Vec<Package> {
+    let add_suffix = |name: &String| format!("{name}-{platform}");
+    let add_suffixes = |names: &Vec<String>| names.iter().map(add_suffix).collect();
+    let copy_package = |package: &Package| Package {
+        name: add_suffix(&package.name),
+        platform: Some(platform.clone()),
+        deps: add_suffixes(&package.deps),
+        build_deps: add_suffixes(&package.build_deps),
+        embedded_deps: package.embedded_deps.as_ref().map(add_suffixes),
+        ..*package
+    };
+    packages.iter().map(copy_package).collect()
 }
 
 /// Assigns demand by Zipf's law with exponent 1, to ranks that are independent of the graph.
@@ -95,7 +115,7 @@ pub(super) fn sample_costs(options: &GenerateOptions, rng: &mut impl Rng) -> (f6
     let size = sample_log_normal(60_000.0, 2.608, rng).min(MAX_OUTPUT_BYTES);
     match options.shape {
         Shape::Noop | Shape::Chain => (0.0, NOOP_OUTPUT_BYTES),
-        Shape::Deep | Shape::Uniform | Shape::Flat => (
+        Shape::Deep | Shape::Uniform | Shape::Flat | Shape::Large => (
             (build_ms * options.time_factor).round(),
             (size * options.size_factor).ceil() as u64,
         ),
@@ -107,7 +127,7 @@ pub(super) fn sample_costs(options: &GenerateOptions, rng: &mut impl Rng) -> (f6
 fn compute_level_sizes(shape: Shape, package_count: usize) -> Vec<usize> {
     let shares: Vec<f64> = match shape {
         Shape::Flat => vec![0.4, 0.6],
-        Shape::Deep | Shape::Uniform | Shape::Noop | Shape::Chain => {
+        Shape::Deep | Shape::Uniform | Shape::Noop | Shape::Chain | Shape::Large => {
             let level_count = (package_count / 4).min(40) as u32;
             (1..=level_count)
                 .map(|level| f64::from(level) / f64::from(level_count))
@@ -170,10 +190,14 @@ fn generate_dependencies(level_sizes: &[usize], rng: &mut impl Rng) -> Vec<Vec<u
     dependencies
 }
 
-/// Makes low packages depend on the core package until it invalidates exactly the target share.
-fn attach_core_package(dependencies: &mut [Vec<usize>], reachability: &mut Reachability) {
+/// Makes low packages depend on the core package until it invalidates exactly `invalidated_share`.
+fn attach_core_package(
+    dependencies: &mut [Vec<usize>],
+    reachability: &mut Reachability,
+    invalidated_share: f64,
+) {
     let package_count = dependencies.len();
-    let mut remaining_count = (package_count as f64 * INVALIDATED_SHARE).round() as usize - 1;
+    let mut remaining_count = (package_count as f64 * invalidated_share).round() as usize - 1;
     let mut is_invalidated = vec![false; package_count];
     for (package, direct) in dependencies.iter_mut().enumerate().skip(1) {
         if is_invalidated[package] || direct.len() == MAX_DIRECT_DEPENDENCIES {

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use hearth_core::Platform;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
 use serde::Serialize;
@@ -32,9 +33,65 @@ pub enum Shape {
     Noop,
     /// The fleet of `noop` and one chain of 300 packages, for the latency of a dependency level.
     Chain,
+    /// `deep` with 240,000 packages on two platforms, a 200,000-action change, and 10,000 mostly
+    /// part-time machines of 1,000 operators.
+    Large,
+}
+
+/// The sizes of a shape at scale 1.
+struct Dimensions {
+    /// On each platform.
+    package_count: u32,
+    invalidated_share: f64,
+    operator_count: u32,
+    machine_count: u32,
+    /// The numerator and the denominator of the share of part-time machines.
+    part_time_ratio: (u32, u32),
+    /// The share of the time for which a part-time machine is online.
+    part_time_availability: f64,
+    /// The default of `--cache-share`.
+    cache_share: f64,
+    background_channel_count: usize,
+    /// The mean interval between background jobs, before the time factor.
+    background_interval_ms: f64,
+    /// The platform that the packages have besides the host's.
+    second_platform: Option<Platform>,
 }
 
 impl Shape {
+    fn get_dimensions(self) -> Dimensions {
+        if self != Self::Large {
+            return Dimensions {
+                package_count: 60_000,
+                invalidated_share: 2.0 / 3.0,
+                operator_count: 400,
+                machine_count: 2_500,
+                part_time_ratio: (1, 3),
+                part_time_availability: 0.8,
+                cache_share: 0.1,
+                background_channel_count: 4,
+                background_interval_ms: 60_000.0,
+                second_platform: None,
+            };
+        }
+        let mut platforms = ["aarch64-linux", "x86_64-linux"]
+            .into_iter()
+            .flat_map(str::parse);
+        Dimensions {
+            package_count: 120_000,
+            invalidated_share: 5.0 / 6.0,
+            operator_count: 1_000,
+            machine_count: 10_000,
+            part_time_ratio: (3, 4),
+            part_time_availability: 0.5,
+            // A third of the machines have a gigabit link, so this is 1% of all.
+            cache_share: 0.03,
+            background_channel_count: 8,
+            background_interval_ms: 86_400_000.0 / 500.0,
+            second_platform: platforms.find(|platform| *platform != Platform::get_host()),
+        }
+    }
+
     /// Whether builds take no time, and the fleet is uniform and honest.
     fn is_overhead_only(self) -> bool {
         matches!(self, Self::Noop | Self::Chain)
@@ -53,7 +110,7 @@ pub enum NodeFault {
 #[derive(Debug, Clone, clap::Parser, Serialize)]
 pub struct GenerateOptions {
     pub shape: Shape,
-    /// 1 is 60,000 packages, 2,500 machines and 400 operators.
+    /// 1 is 60,000 packages, 2,500 machines and 400 operators, or the sizes of `large`.
     #[arg(long, default_value_t = 1.0)]
     pub scale: f64,
     #[arg(long, default_value_t = 1)]
@@ -67,9 +124,10 @@ pub struct GenerateOptions {
     /// Omit the machines' and the mirrors' link rates.
     #[arg(long)]
     pub unlimited_links: bool,
-    /// The share of the gigabit machines that serve a cache. With --unlimited-links none does.
-    #[arg(long, default_value_t = 0.1)]
-    pub cache_share: f64,
+    /// The share of the gigabit machines that serve a cache. With --unlimited-links none does
+    /// [default: 0.1, and 0.03 for `large`].
+    #[arg(long)]
+    pub cache_share: Option<f64>,
     /// Spread nondeterminism over all packages, not only those with few dependents.
     #[arg(long)]
     pub uniform_nondeterminism: bool,
@@ -142,6 +200,11 @@ impl GenerateOptions {
         (f64::from(count_at_scale_one) * self.scale).round() as usize
     }
 
+    fn get_cache_share(&self) -> f64 {
+        self.cache_share
+            .unwrap_or(self.shape.get_dimensions().cache_share)
+    }
+
     fn validate(&self) -> Result<()> {
         ensure!(
             self.scale > 0.0 && self.scale <= MAX_SCALE,
@@ -161,7 +224,7 @@ impl GenerateOptions {
             );
         }
         for (name, share) in [
-            ("--cache-share", self.cache_share),
+            ("--cache-share", self.get_cache_share()),
             ("--lost-cache-share", self.lost_cache_share),
         ] {
             ensure!(
@@ -213,7 +276,8 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<Workload> {
         mut cause_rng,
         mut embedding_rng,
         mut cache_rng,
-    ] = [(); 8].map(|()| Xoshiro256PlusPlus::seed_from_u64(seeds.random()));
+        mut platform_rng,
+    ] = [(); 9].map(|()| Xoshiro256PlusPlus::seed_from_u64(seeds.random()));
     let mut packages = graph::generate_packages(options, &mut graph_rng);
     graph::assign_demand(&mut packages, &mut demand_rng);
     if options.shape == Shape::Uniform && !options.irreducible {
@@ -227,7 +291,14 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<Workload> {
         fleet::assign_links(options, &mut fleet, &mut link_rng);
         fleet::assign_caches(options, &mut fleet, &mut cache_rng);
     }
-    let submissions = events::generate_submissions(&packages);
+    let mut changed_names = vec![packages[graph::CORE_PACKAGE].name.clone()];
+    if let Some(platform) = options.shape.get_dimensions().second_platform {
+        let copies = graph::copy_to_platform(&packages, &platform);
+        changed_names.push(copies[graph::CORE_PACKAGE].name.clone());
+        packages.extend(copies);
+        fleet::assign_platform(&mut fleet, &platform, &mut platform_rng);
+    }
+    let submissions = events::generate_submissions(changed_names);
     let draft = Workload::new(packages, fleet, submissions, Metadata::default())?;
 
     let ground_truth = GroundTruth::new(&draft)?;

@@ -339,6 +339,7 @@ mod tests {
         const BYTE_COUNT: usize = 100_000;
         let machine = Machine {
             name: String::new(),
+            platform: None,
             slots: 1,
             speed: 1.0,
             key_count: 1,

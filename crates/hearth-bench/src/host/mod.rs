@@ -118,6 +118,7 @@ impl HostCommand {
                     .list_keys()
                     .next()
                     .context("the machine has no key")?,
+                machine.machine.get_platform(),
                 machine.machine.slots * slot_multiplier,
                 url_overrides,
                 Some(cache_proxy),

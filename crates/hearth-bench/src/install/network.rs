@@ -137,7 +137,7 @@ impl Witnesses {
         let operators = builder_keys
             .iter()
             .enumerate()
-            .map(|(index, keys)| create_operator(&format!("operator-{index}"), 1, keys))
+            .map(|(index, keys)| create_operator(&format!("operator-{index}"), keys))
             .collect::<Result<Vec<_>>>()?;
         let roster = devnet.admit_operators(&operators).await?;
         let rule = DrawRule::new(

@@ -201,7 +201,8 @@ impl Checker<'_> {
             action.seed.is_some_and(|(_, seed)| seed == binding.seed),
             "its seed is not the one of its draw"
         );
-        let judge = self.roster.rule.create_judge(binding.seed, binding.action);
+        let rule = &self.roster.platforms[&action.platform].rule;
+        let judge = rule.create_judge(binding.seed, binding.action);
         action
             .records
             .retain(|record| record.leaf_index < entry_index);

@@ -143,9 +143,12 @@ impl FleetDriver {
             .iter()
             .zip(&roster.weights)
             .zip(operator_machines)
-            .map(|((operator, &weight), machines)| {
+            .map(|((operator, weights), machines)| {
                 let keys = machines.iter().flat_map(|(_, script)| script.list_keys());
-                create_operator(&operator.name, weight, &keys.collect::<Vec<_>>())
+                Ok(DevnetOperator {
+                    weights: weights.clone(),
+                    ..create_operator(&operator.name, &keys.collect::<Vec<_>>())?
+                })
             })
             .collect()
     }

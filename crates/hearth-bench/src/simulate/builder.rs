@@ -56,6 +56,7 @@ pub(super) struct Run {
 pub(super) struct Builder {
     pub operator: OperatorId,
     pub behaviour: Behaviour,
+    platform: Platform,
     speed: f64,
     pub slot_count: u32,
     pub is_online: bool,
@@ -94,6 +95,7 @@ impl Builder {
         Self {
             operator,
             behaviour,
+            platform: machine.get_platform(),
             speed: machine.speed,
             slot_count: machine.slots * slot_multiplier,
             is_online: false,
@@ -245,7 +247,7 @@ impl World<'_> {
         };
         let mut poll = Box::new(Poll {
             sequence: builder.sequence,
-            platform: Platform::clone(&self.platform),
+            platform: builder.platform.clone(),
             profiles: Vec::new(),
             slot_count: builder.slot_count,
             capacity: builder.capacity,

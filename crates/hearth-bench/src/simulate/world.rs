@@ -5,9 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::Result;
 use hearth_api::heartbeat::Heartbeat;
 use hearth_api::scheduler::{LeaseId, Poll, PollResponse};
-use hearth_core::{
-    BlobRef, KeyIndex, OperatorId, Outcome, Platform, Recipe, Record, Schedule, Seed,
-};
+use hearth_core::{BlobRef, KeyIndex, OperatorId, Outcome, Recipe, Record, Schedule, Seed};
 use hearth_planner::protocol::{JobId, NodeIndex, Order, Report};
 use hearth_planner::{Estimates, Millis, Replication, TICK_INTERVAL_MS};
 use hearth_state::fixture::UnsignedLog;
@@ -97,7 +95,6 @@ pub(super) struct World<'a> {
     pub ground_truth: &'a GroundTruth,
     pub options: &'a SimulateOptions,
     pub settings: Settings,
-    pub platform: Platform,
     pub now: Millis,
     events: BTreeMap<Millis, Vec<Event>>,
     pub rng: Xoshiro256PlusPlus,
@@ -163,10 +160,9 @@ impl<'a> World<'a> {
             ground_truth,
             options,
             settings,
-            platform: Platform::get_host(),
             now: 0,
             events: BTreeMap::new(),
-            log: UnsignedLog::new(
+            log: UnsignedLog::with_platforms(
                 &roster.weights,
                 builders.iter().map(|builder| builder.operator),
                 options.policy.to_draw_policy(),

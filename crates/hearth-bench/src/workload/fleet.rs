@@ -1,8 +1,9 @@
 //! `fleet.json`: operators, their machines, and download sources.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Result, ensure};
+use hearth_core::Platform;
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -69,6 +70,9 @@ pub enum Behaviour {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Machine {
     pub name: String,
+    /// `None` is the host's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub platform: Option<Platform>,
     pub slots: u32,
     /// A run takes `cpu_ms / speed`.
     pub speed: f64,
@@ -147,18 +151,36 @@ impl Source {
     }
 }
 
+impl Machine {
+    pub fn get_platform(&self) -> Platform {
+        self.platform.clone().unwrap_or_else(Platform::get_host)
+    }
+
+    /// Returns slots x speed x availability.
+    fn compute_capacity(&self) -> f64 {
+        let availability = self.churn.map_or(1.0, |churn| churn.availability);
+        f64::from(self.slots) * self.speed * availability
+    }
+}
+
 impl Operator {
-    /// Sums slots x speed x availability over the operator's machines.
-    pub fn compute_capacity(&self) -> f64 {
-        let compute_machine_capacity = |machine: &Machine| {
-            let availability = machine.churn.map_or(1.0, |churn| churn.availability);
-            f64::from(machine.slots) * machine.speed * availability
-        };
-        self.machines.iter().map(compute_machine_capacity).sum()
+    /// Sums the capacities of the operator's machines on `platform`.
+    pub fn compute_capacity(&self, platform: &Platform) -> f64 {
+        self.machines
+            .iter()
+            .filter(|machine| machine.get_platform() == *platform)
+            .map(Machine::compute_capacity)
+            .sum()
     }
 }
 
 impl Fleet {
+    pub fn list_platforms(&self) -> BTreeSet<Platform> {
+        self.list_machines()
+            .map(|(_, machine)| machine.get_platform())
+            .collect()
+    }
+
     /// Lists every machine with the index of its operator. The position is the machine's index.
     pub fn list_machines(&self) -> impl Iterator<Item = (usize, &Machine)> {
         self.operators

@@ -11,6 +11,7 @@ use std::io::{BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use hearth_core::Platform;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,9 @@ pub(crate) fn strip_rename_suffix(recipe_name: &str) -> &str {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Package {
     pub name: String,
+    /// `None` is the host's. A package has the platform of its dependencies.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub platform: Option<Platform>,
     /// Both build and runtime dependencies. Each precedes this package in the file.
     pub deps: Vec<String>,
     /// Dependencies that are not installed with this package, even if `deps` lists them too.
@@ -69,6 +73,7 @@ impl Package {
     pub(crate) fn new(name: String, cpu_ms: f64, output_bytes: u64) -> Self {
         Self {
             name,
+            platform: None,
             deps: Vec::new(),
             build_deps: Vec::new(),
             embedded_deps: None,
@@ -79,6 +84,10 @@ impl Package {
             nondeterminism_cause: NondeterminismCause::Irreducible,
             demand: get_default_demand(),
         }
+    }
+
+    pub fn get_platform(&self) -> Platform {
+        self.platform.clone().unwrap_or_else(Platform::get_host)
     }
 
     /// Whether a difference in the dependency `dependency_name` reaches this package's output.
@@ -133,11 +142,13 @@ impl Workload {
         mut events: Vec<Event>,
         metadata: Metadata,
     ) -> Result<Self> {
+        fleet.validate()?;
+        let platforms = fleet.list_platforms();
         let mut package_indexes = HashMap::with_capacity(packages.len());
         let mut dependencies = Vec::with_capacity(packages.len());
         for (index, package) in packages.iter().enumerate() {
             let name = &package.name;
-            let mut resolved = Vec::with_capacity(package.deps.len());
+            let mut resolved = Vec::<usize>::with_capacity(package.deps.len());
             for dependency in package.deps.iter().chain(&package.build_deps) {
                 resolved.push(*package_indexes.get(dependency).with_context(|| {
                     format!("package {name:?} depends on {dependency:?}, which does not precede it")
@@ -145,6 +156,17 @@ impl Workload {
             }
             resolved.sort_unstable();
             resolved.dedup();
+            let platform = package.get_platform();
+            ensure!(
+                resolved
+                    .iter()
+                    .all(|&index| packages[index].get_platform() == platform),
+                "package {name:?} has a dependency whose platform is not {platform}"
+            );
+            ensure!(
+                platforms.contains(&platform),
+                "package {name:?} has platform {platform}, which no machine has"
+            );
             for embedded in package.embedded_deps.iter().flatten() {
                 ensure!(
                     package_indexes
@@ -167,7 +189,6 @@ impl Workload {
                 "package {name:?} is defined twice"
             );
         }
-        fleet.validate()?;
         events.sort_by(|left, right| {
             left.phase
                 .cmp(&right.phase)
@@ -227,7 +248,15 @@ impl Workload {
                 churn,
                 ..
             } = *machine;
-            (operator, behaviour, slots, speed, key_count, churn)
+            (
+                operator,
+                behaviour,
+                slots,
+                speed,
+                key_count,
+                churn,
+                &machine.platform,
+            )
         });
         let events = self
             .get_phase_events(Phase::Setup)

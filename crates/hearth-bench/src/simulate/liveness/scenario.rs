@@ -48,6 +48,7 @@ pub(super) fn draw_workload(rng: &mut impl Rng) -> Result<Workload> {
         machines: Vec::from_iter((0..1 + u32::from(rng.random_ratio(1, 4))).map(|machine| {
             Machine {
                 name: format!("machine-{index}-{machine}"),
+                platform: None,
                 slots: rng.random_range(1..=max_slot_count),
                 speed: rng.random_range(0.5..2.0),
                 key_count: 1,
