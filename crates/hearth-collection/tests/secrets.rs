@@ -415,3 +415,125 @@ async fn patterns_follow_the_case_sensitivity_of_the_repository() {
     fixture.run_git(&["config", "core.ignoreCase", "yes"]);
     fixture.assert_refused("", "\".ENV\" is ignored").await;
 }
+
+/// The PKCS #8 structure of an Ed25519 key whose seed is zero.
+fn create_binary_key() -> Vec<u8> {
+    let prefix = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+    [&prefix[..], &[0; 32]].concat()
+}
+
+fn create_tar(member_path: &str, content: &[u8]) -> Vec<u8> {
+    let mut builder = tar::Builder::new(Vec::new());
+    for (path, content) in [("padding", &[b' '; 100_000][..]), (member_path, content)] {
+        let mut header = tar::Header::new_gnu();
+        header.set_size(content.len() as u64);
+        builder.append_data(&mut header, path, content).unwrap();
+    }
+    builder.into_inner().unwrap()
+}
+
+fn create_zip(member_path: &str, content: &[u8]) -> Vec<u8> {
+    let mut writer = zip::ZipWriter::new(std::io::Cursor::new(Vec::new()));
+    let options = zip::write::SimpleFileOptions::default();
+    writer.start_file(member_path, options).unwrap();
+    std::io::Write::write_all(&mut writer, content).unwrap();
+    writer.finish().unwrap().into_inner()
+}
+
+fn read_all(mut input: impl std::io::Read) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    input.read_to_end(&mut bytes).unwrap();
+    bytes
+}
+
+fn compress_gzip(bytes: &[u8]) -> Vec<u8> {
+    read_all(flate2::read::GzEncoder::new(bytes, Default::default()))
+}
+
+/// Breaks the text after each `line_length` digits.
+fn encode_base64(bytes: &[u8], line_length: usize, separator: &str) -> Vec<u8> {
+    let text = base64::Engine::encode(&base64::prelude::BASE64_STANDARD, bytes);
+    let lines = Vec::from_iter(text.as_bytes().chunks(line_length));
+    [
+        b"data: ",
+        &lines.join(separator.as_bytes())[..],
+        b"\nnext: 1",
+    ]
+    .concat()
+}
+
+fn create_binary_fixture(bytes: &[u8]) -> Fixture {
+    let fixture = Fixture::new(&[]);
+    std::fs::write(fixture.get_path("collection/sources/tool/data"), bytes).unwrap();
+    fixture
+}
+
+#[tokio::test]
+async fn keys_are_found_in_base64_compressed_files_and_archives() {
+    type Encoder = fn(&[u8]) -> Vec<u8>;
+    let encoders: [Encoder; 10] = [
+        |bytes| encode_base64(bytes, usize::MAX, ""),
+        |bytes| encode_base64(bytes, 76, "\r\n    "),
+        |bytes| encode_base64(bytes, 64, "\\n"),
+        compress_gzip,
+        |bytes| read_all(bzip2::read::BzEncoder::new(bytes, Default::default())),
+        |bytes| read_all(liblzma::read::XzEncoder::new(bytes, 1)),
+        |bytes| zstd::encode_all(bytes, 1).unwrap(),
+        |bytes| create_tar("a/b", bytes),
+        |bytes| create_zip("a/b", bytes),
+        |bytes| {
+            compress_gzip(&create_tar(
+                "a.zip",
+                &create_zip("b", &compress_gzip(bytes)),
+            ))
+        },
+    ];
+    let text_key = format_key("PRIVATE KEY", "\n").into_bytes();
+    let late_key = [&[b'#'; 200_001][..], &text_key].concat();
+    for encode in encoders {
+        for key in [&create_binary_key(), &text_key, &late_key] {
+            let fixture = create_binary_fixture(&encode(key));
+            let expected = "\"data\" has a private key";
+            fixture.assert_refused("", expected).await;
+            let fields = "allow.private_keys = ['data']";
+            fixture.assert_published_whole(fields).await;
+        }
+        let bytes = encode(format_key("CERTIFICATE", "\n").as_bytes());
+        for length in [bytes.len(), bytes.len() / 2] {
+            let fixture = create_binary_fixture(&bytes[..length]);
+            fixture.assert_published_whole("").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn version_control_data_is_found_in_archives() {
+    for create_archive in [create_tar, create_zip] {
+        let bytes = compress_gzip(&create_archive("tool/.git/config", b"token"));
+        let fixture = create_binary_fixture(&bytes);
+        let expected = "\"data\" has version control data";
+        fixture.assert_refused("", expected).await;
+        let fixture = create_binary_fixture(&create_archive("tool/.gitignore", b"*.o"));
+        fixture.assert_published_whole("").await;
+    }
+}
+
+#[tokio::test]
+async fn deeply_nested_file_is_refused() {
+    let nest = |depth| (0..depth).fold(b"text".to_vec(), |bytes, _| compress_gzip(&bytes));
+    let fixture = create_binary_fixture(&nest(12));
+    fixture.assert_published_whole("").await;
+    let fixture = create_binary_fixture(&nest(13));
+    fixture.assert_refused("", "over 12 levels").await;
+}
+
+#[tokio::test]
+async fn braces_in_an_ignore_file_are_literal() {
+    let ignore_file = (".gitignore", "*.{c,h}\n\\{a}");
+    let fixture = Fixture::new(&[ignore_file]);
+    fixture.assert_published_whole("").await;
+    for path in ["a.{c,h}", "{a}"] {
+        let fixture = Fixture::new(&[ignore_file, (path, "")]);
+        fixture.assert_refused("", "is ignored by").await;
+    }
+}

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::path::PathBuf;
 
+use super::secrets::{MAX_DECODED_BYTES, MAX_DEPTH};
+
 const MAX_LISTED_COUNT: usize = 20;
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -11,6 +13,7 @@ pub(super) enum Cause {
     VersionControl,
     PrivateKey,
     Password,
+    SearchLimit,
     /// Holds the pattern and the file that has it.
     Ignored(String),
 }
@@ -19,7 +22,7 @@ impl Cause {
     fn get_recipe_key(&self) -> &'static str {
         match self {
             Self::VersionControl => "`allow.version_control`",
-            Self::PrivateKey | Self::Password => "`allow.private_keys`",
+            Self::PrivateKey | Self::Password | Self::SearchLimit => "`allow.private_keys`",
             Self::Ignored(_) => "`allow.ignored`",
         }
     }
@@ -60,6 +63,11 @@ impl fmt::Display for Findings {
                 Cause::VersionControl => write!(formatter, "has version control data"),
                 Cause::PrivateKey => write!(formatter, "has a private key"),
                 Cause::Password => write!(formatter, "has a password"),
+                Cause::SearchLimit => write!(
+                    formatter,
+                    "cannot be searched for keys: it has over {MAX_DEPTH} levels of encoding, or expands to over {} GiB",
+                    MAX_DECODED_BYTES >> 30
+                ),
                 Cause::Ignored(pattern) => write!(formatter, "is ignored by {pattern}"),
             }?;
         }

@@ -1,4 +1,4 @@
-//! Finds the files that Git ignores.
+//! Finds the files that Git or Mercurial ignores.
 //!
 //! The rules differ between machines, so they only ever refuse a source and never change its content.
 
@@ -31,6 +31,8 @@ pub(super) struct IgnoreScope {
     matchers: Vec<Arc<Matcher>>,
     repository: Option<Arc<Repository>>,
     ignores_case: bool,
+    /// The untracked files that the innermost Mercurial repository ignores.
+    mercurial_paths: Option<Arc<HashSet<PathBuf>>>,
 }
 
 impl IgnoreScope {
@@ -47,6 +49,9 @@ impl IgnoreScope {
             scope.ignores_case =
                 repository.run_git(&["config", "--bool", "core.ignoreCase"]) == b"true\n";
             scope.repository = Some(Arc::new(repository));
+        }
+        if directory.join(".hg").is_dir() && directory.join(".hgignore").is_file() {
+            scope.mercurial_paths = Some(list_mercurial_ignored_paths(directory)?.into());
         }
         paths.push(directory.join(".gitignore"));
         for path in paths.iter().filter(|path| path.is_file()) {
@@ -86,6 +91,12 @@ impl IgnoreScope {
             }
         }
         None
+    }
+
+    pub(super) fn is_ignored_by_mercurial(&self, path: &Path) -> bool {
+        self.mercurial_paths
+            .as_ref()
+            .is_some_and(|paths| paths.contains(path))
     }
 
     /// Git applies no pattern to a tracked file. Without a working `git`, no file is tracked.
@@ -191,18 +202,16 @@ impl Repository {
 
     /// Returns the NUL-terminated paths that `git` prints, or none if it fails.
     fn query_paths(&self, arguments: &[&str]) -> Vec<PathBuf> {
-        self.run_git(arguments)
-            .split(|byte| *byte == 0)
-            .filter(|bytes| !bytes.is_empty())
-            .map(|bytes| self.root.join(OsStr::from_bytes(bytes)))
-            .collect()
+        parse_paths(&self.root, &self.run_git(arguments)).collect()
     }
 
     /// Returns the standard output of `git`.
     fn run_git(&self, arguments: &[&str]) -> Vec<u8> {
         let mut command = Command::new("git");
         // The first setting names a program, and a hook's variables name another repository.
-        command.args(["-c", "core.fsmonitor=false"]).args(arguments);
+        command.args(["-c", "core.fsmonitor=false"]);
+        // No other setting makes these queries run a program, so another user may own the repository.
+        command.args(["-c", "safe.directory=*"]).args(arguments);
         for name in ["GIT_DIR", "GIT_INDEX_FILE", "GIT_WORK_TREE"] {
             command.env_remove(name);
         }
@@ -212,6 +221,50 @@ impl Repository {
             .output();
         output.map(|output| output.stdout).unwrap_or_default()
     }
+}
+
+/// `output` has NUL-terminated paths, which are relative to `root`.
+fn parse_paths(root: &Path, output: &[u8]) -> impl Iterator<Item = PathBuf> {
+    output
+        .split(|byte| *byte == 0)
+        .filter(|bytes| !bytes.is_empty())
+        .map(|bytes| root.join(OsStr::from_bytes(bytes)))
+}
+
+fn list_mercurial_ignored_paths(root: &Path) -> io::Result<HashSet<PathBuf>> {
+    let create_error = |cause: &dyn std::fmt::Display| {
+        io::Error::other(format!(
+            "cannot list the ignored files of {root:?} with `hg status`: {cause}"
+        ))
+    };
+    let output = Command::new("hg")
+        .args(["status", "--ignored", "--no-status", "--print0"])
+        // The repository's own settings can name programs.
+        .envs([("HGPLAIN", "1"), ("HGRCSKIPREPO", "1")])
+        .current_dir(root)
+        .stdin(Stdio::null())
+        .output()
+        .map_err(|error| create_error(&error))?;
+    if !output.status.success() {
+        return Err(create_error(
+            &String::from_utf8_lossy(&output.stderr).trim(),
+        ));
+    }
+    Ok(parse_paths(root, &output.stdout).collect())
+}
+
+/// Git has no alternatives in braces, unlike `GitignoreBuilder`.
+fn escape_braces(line: &str) -> String {
+    let mut escaped_line = String::new();
+    let mut is_escaped = false;
+    for character in line.chars() {
+        if !is_escaped && matches!(character, '{' | '}') {
+            escaped_line.push('\\');
+        }
+        is_escaped = !is_escaped && character == '\\';
+        escaped_line.push(character);
+    }
+    escaped_line
 }
 
 /// `GitignoreBuilder::add` would stop at the first line that is not UTF-8.
@@ -234,7 +287,7 @@ fn read_matchers(
             .map_err(io::Error::other)?;
         for line in lines {
             // In Git, an invalid pattern matches nothing.
-            let _ = builder.add_line(Some(path.to_owned()), line);
+            let _ = builder.add_line(Some(path.to_owned()), &escape_braces(line));
         }
         Ok(Arc::new(Matcher {
             patterns: builder.build().map_err(io::Error::other)?,

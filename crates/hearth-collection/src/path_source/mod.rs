@@ -4,6 +4,7 @@
 //! match `exclude`. Every other rule only refuses, so equal files and recipes give equal blobs.
 
 mod binary_keys;
+mod containers;
 mod findings;
 mod gitignore;
 mod patterns;
@@ -250,6 +251,10 @@ impl<'a> SourceScan<'a> {
             && !state.scope.is_tracked(path)
         {
             self.check_permission(Cause::Ignored(pattern.clone()), relative_path, false);
+        } else if state.scope.is_ignored_by_mercurial(path)
+            && !state.scope.is_ignored_by_mercurial(&self.recipe_path)
+        {
+            self.check_permission(Cause::Ignored("Mercurial".to_owned()), relative_path, false);
         }
         if entry.file_type().is_file() {
             let secrets = scan_file(path, fs_err::File::open(path)?)?;
@@ -262,6 +267,9 @@ impl<'a> SourceScan<'a> {
             if secrets.has_password {
                 self.check_permission(Cause::Password, relative_path, false);
             }
+            if secrets.exceeds_limits {
+                self.check_permission(Cause::SearchLimit, relative_path, false);
+            }
             if secrets.has_version_control_data {
                 self.check_permission(Cause::VersionControl, relative_path, false);
             }
@@ -273,7 +281,7 @@ impl<'a> SourceScan<'a> {
     fn check_permission(&mut self, cause: Cause, relative_path: &Path, is_directory: bool) -> bool {
         let patterns = match cause {
             Cause::VersionControl => &self.allowed_version_control,
-            Cause::PrivateKey | Cause::Password => &self.allowed_private_keys,
+            Cause::PrivateKey | Cause::Password | Cause::SearchLimit => &self.allowed_private_keys,
             Cause::Ignored(_) => &self.allowed_ignored,
         };
         let is_allowed = patterns.is_match(relative_path, is_directory);
