@@ -48,6 +48,17 @@ fn redact_text(text: &str) -> String {
     }
 }
 
+/// Whether `text` may be `http://user:12/34@host`, which `url` has as a host, a port and a path.
+fn may_have_unescaped_password(text: &str, url: &Url) -> bool {
+    let rest = text.split_once("://").map_or(text, |(_, rest)| rest);
+    let (authority, path) = rest.split_at(rest.find(['/', '?', '#']).unwrap_or(rest.len()));
+    // npm's scopes and Go's proxies start a component with `@`.
+    url.domain().is_some_and(|domain| domain != "localhost")
+        && authority.contains(':')
+        && !authority.contains('@')
+        && path.replace("/@", "").contains('@')
+}
+
 impl HttpUrl {
     /// Returns the URL of `path` below this one. `path` is percent-encoded, and may start with a
     /// slash and end in a query, which then precedes the query of `self`.
@@ -120,6 +131,10 @@ impl FromStr for HttpUrl {
             return Err(UrlError::new(text, "expected http:// or https://"));
         }
         match Url::parse(text) {
+            Ok(url) if may_have_unescaped_password(text, &url) => Err(UrlError::new(
+                text,
+                "percent-encode any /, ? or # in the password, or write an @ after the port as %40",
+            )),
             Ok(url) => Ok(Self(url)),
             Err(error) if text.contains('@') => Err(UrlError::new(
                 text,
@@ -218,6 +233,8 @@ mod tests {
             "ftp://reader:secret@example.org",
             "http://reader:secret/1@example.org",
             "http://reader:secret?1@example.org",
+            "http://reader:12/secret@example.org",
+            "http://reader:/secret@example.org",
             "http://example.org:port/?signature=secret",
             "http://host:port/?mail=a@example.org&signature=secret",
         ] {
@@ -233,6 +250,17 @@ mod tests {
             redact_credentials("string \"http://host?signature=a\", or not?"),
             "string \"http://host?***\", or not?"
         );
+    }
+
+    #[test]
+    fn at_sign_in_a_path_is_no_password() {
+        for text in [
+            "https://example.org/tool@1.0.tgz",
+            "http://127.0.0.1:8080/tool@1.0.tgz",
+            "http://example.org:8080/@scope/tool",
+        ] {
+            assert_eq!(parse_url(text).to_string(), text);
+        }
     }
 
     #[test]

@@ -59,10 +59,15 @@ impl FromStr for SourceLocation {
                 Ok(Self::Directory(path.into()))
             }
             Some(_) => Ok(Self::Http(text.parse::<HttpUrl>()?.without_final_slash())),
-            None if text.is_empty() || first_component.contains(':') => Err(UrlError::new(
-                text,
-                "expected http:// or https:// before a host, or ./ before a directory",
-            )),
+            None if text.is_empty()
+                || first_component.contains([':', '@'])
+                || (text.contains('?') && !text.starts_with(['.', '/', '~'])) =>
+            {
+                Err(UrlError::new(
+                    text,
+                    "expected http:// or https:// before a host, or ./ before a directory",
+                ))
+            }
             None => parse_path(text)
                 .map(Self::Directory)
                 .map_err(|cause| UrlError::new(text, cause)),
@@ -105,6 +110,8 @@ mod tests {
             "[::1]:7600/a",
             "http:/host",
             "s3://bucket",
+            "token@host/a",
+            "host/a?signature=1",
             " ",
         ] {
             assert!(text.parse::<SourceLocation>().is_err(), "{text}");
