@@ -102,7 +102,7 @@ pub fn roll_back_profile(
 pub struct GcReport {
     pub removed_generation_count: usize,
     pub removed_tree_count: usize,
-    /// The total size of the files in the removed trees, and in the removed inputs of local builds.
+    /// The total size of the files in the removed trees, partial downloads and inputs of local builds.
     pub removed_bytes: u64,
 }
 
@@ -161,6 +161,7 @@ pub fn collect_garbage(
         .filter(|id| !matches!(id, TreeId::Union(_)))
         .map(|id| store.get_path(*id));
     report.removed_bytes = dead_paths.map(|path| measure_files(&path)).sum();
+    report.removed_bytes += measure_files(&writer.get_staging_directory());
     report.removed_tree_count = dead_ids.len();
     writer.remove_trees(&dead_ids)?;
     let is_installed = |id| live.tree_ids.contains(&TreeId::Local(id));
@@ -210,5 +211,20 @@ impl LiveSet {
                 self.local_actions.extend(&run.inputs);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn removed_bytes_include_partial_downloads() {
+        let home = tempfile::tempdir().unwrap();
+        let directories = Directories::under(home.path());
+        let path = directories.data.join("staging/partial");
+        hearth_io::fs::write_atomic(&path, &[0; 1000]).unwrap();
+        let report = collect_garbage(&directories, 0, &()).unwrap();
+        assert_eq!((report.removed_bytes, path.exists()), (1000, false));
     }
 }
