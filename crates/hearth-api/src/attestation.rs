@@ -44,6 +44,8 @@ pub enum Claim {
     Leaves { start: u64, roots: Vec<Hash> },
     /// Each submission with the index in its receipt.
     Receipts(Vec<(u64, SubmissionRef)>),
+    /// The root of a tree of only the leaves `start..log_size`.
+    Range { start: u64, root: Hash },
 }
 
 impl Claim {

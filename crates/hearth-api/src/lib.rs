@@ -10,6 +10,7 @@ pub mod closures;
 pub mod heartbeat;
 pub mod log;
 pub mod mirror;
+pub mod receipt_proof;
 pub mod scheduler;
 pub mod status;
 

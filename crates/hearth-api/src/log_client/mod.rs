@@ -7,6 +7,7 @@ mod quorum;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -33,6 +34,7 @@ use crate::log::{
     EntryPage, HAS_OBJECTS_PATH, LogState, MAX_BODY_BYTES, NETWORK_HEADER, Receipt, Rejection,
     ReplicaStatus, SIZE_PATH, STATE_PATH, STATUS_PATH, SUBTREES_PATH,
 };
+use crate::receipt_proof::{PROOF_HEADER, ReceiptProof};
 use crate::replica_set::{CallOptions, ReplicaSet, Responder};
 use charter::CharterChain;
 
@@ -179,9 +181,8 @@ impl LogClient {
         let body = Bytes::from(encode(&submissions));
         let leader_index = &self.replicas.leader_index;
         let create_request = |url: &str| {
-            self.http
-                .post([url, APPEND_PATH].concat())
-                .body(body.clone())
+            let request = self.http.post([url, APPEND_PATH].concat());
+            request.header(PROOF_HEADER, 1).body(body.clone())
         };
         let [wait, upload_time] = [bytes_per_second, MIN_UPLOAD_BYTES_PER_SECOND]
             .map(|rate| Duration::from_secs_f64(body.len() as f64 / rate));
@@ -191,14 +192,16 @@ impl LogClient {
             upload_time,
             is_append: true,
         };
-        let decode = |body| decode_list(body, submissions.len()..=submissions.len());
+        let decode = |body| decode_append_response(body, submissions.len());
         self.retry_until_attested(|| async {
-            let (mut results, responder) = self
+            let ((mut results, proof), responder) = self
                 .send(leader_index, options, &create_request, &decode)
                 .await?;
-            let is_attested = self
-                .check_results(submissions, &mut results, &responder)
-                .await?;
+            let is_attested = proof
+                .is_some_and(|proof| self.check_proof(&proof, submissions, &results))
+                || self
+                    .check_results(submissions, &mut results, &responder)
+                    .await?;
             if is_attested {
                 // The leader is the first replica to have each entry.
                 self.replicas
@@ -329,6 +332,13 @@ impl LogClient {
         let body = fetch_bytes(self.http.get(url).timeout(timeout), MAX_BODY_BYTES).await;
         let status: ReplicaStatus = serde_json::from_slice(&body.ok()?).ok()?;
         Some(status.log_size)
+    }
+
+    /// Returns the status of any one replica.
+    pub async fn fetch_replica_status(&self) -> Result<ReplicaStatus, LogError> {
+        let decode = |body: Bytes| Ok(serde_json::from_slice(&body)?);
+        let response = self.get_decoded(STATUS_PATH, Duration::ZERO, &decode);
+        Ok(response.await?.0)
     }
 
     /// [`Self::fetch_leaves`], decoded. Also returns the replica's log size.
@@ -574,11 +584,24 @@ fn decode_body<T: BorshDeserialize>(body: Bytes) -> io::Result<T> {
     borsh::from_slice(&body)
 }
 
+fn decode_append_response(
+    body: Bytes,
+    length: usize,
+) -> io::Result<(Vec<AppendResult>, Option<ReceiptProof>)> {
+    let mut remaining = &body[..];
+    let results = check_length(Vec::deserialize(&mut remaining)?, length..=length)?;
+    let proof = (!remaining.is_empty()).then(|| borsh::from_slice(remaining));
+    Ok((results, proof.transpose()?))
+}
+
 fn decode_list<T: BorshDeserialize>(
     body: Bytes,
-    lengths: std::ops::RangeInclusive<usize>,
+    lengths: RangeInclusive<usize>,
 ) -> io::Result<Vec<T>> {
-    let items: Vec<T> = decode_body(body)?;
+    check_length(decode_body(body)?, lengths)
+}
+
+fn check_length<T>(items: Vec<T>, lengths: RangeInclusive<usize>) -> io::Result<Vec<T>> {
     match items.len() {
         length if lengths.contains(&length) => Ok(items),
         length => Err(io::Error::other(format!(

@@ -18,6 +18,7 @@ use super::{LogClient, LogError};
 use crate::Backoff;
 use crate::attestation::{ATTEST_PATH, Attestation, AttestationRequest, Claim, SubmissionRef};
 use crate::log::{AppendResult, NETWORK_HEADER, UNREACHABLE_HEADER};
+use crate::receipt_proof::ReceiptProof;
 use crate::relay::RELAY_DELAY;
 use crate::replica_set::Responder;
 
@@ -219,6 +220,20 @@ impl LogClient {
             .await
             .ok()??;
         attestations.iter().map(|each| each.log_size).max()
+    }
+
+    /// Whether `proof` makes [`Self::check_results`] unnecessary. It counts only under the newest
+    /// charter that one of its signers knows.
+    pub(super) fn check_proof(
+        &self,
+        proof: &ReceiptProof,
+        submissions: &[Submission],
+        results: &[AppendResult],
+    ) -> bool {
+        let charter = self.get_charter();
+        let mut attestations = proof.attestations.iter();
+        attestations.all(|signed| signed.body.charter_sequence <= charter.sequence)
+            && proof.proves_results(&self.replicas.network, &charter, submissions, results)
     }
 
     /// Whether a majority holds each submission that has a receipt. Some rules are the leader's

@@ -9,8 +9,11 @@ use axum::body::Body;
 use axum::extract::{ConnectInfo, State};
 use axum::http::HeaderMap;
 use hearth_api::log::{AppendResult, MAX_APPEND_LENGTH, UNREACHABLE_HEADER};
+use hearth_api::receipt_proof::{PROOF_HEADER, ReceiptProof};
 use hearth_consensus::{PeerError, Role};
-use hearth_io::{Borsh, HttpError, RequestError};
+use hearth_core::Submission;
+use hearth_io::wire::encode;
+use hearth_io::{HttpError, RequestError};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::oneshot::error::RecvError;
 
@@ -27,13 +30,23 @@ pub(super) async fn handle_append(
     ConnectInfo(client): ConnectInfo<SocketAddr>,
     headers: HeaderMap,
     body: Body,
-) -> Result<Borsh<Vec<AppendResult>>, NodeError> {
+) -> Result<Vec<u8>, NodeError> {
     let (body, address_permit) = node.address_limits.admit_body(client.ip(), body).await?;
-    let results = match node.find_unreachable_leader(&headers) {
-        Some(leader_id) => node.forward_append(leader_id, client.ip(), body).await,
-        None => node.queue_append(body, address_permit).await,
-    };
-    results.map(Borsh)
+    if let Some(leader_id) = node.find_unreachable_leader(&headers) {
+        return Ok(encode(
+            &node.forward_append(leader_id, client.ip(), body).await?,
+        ));
+    }
+    let accepts_proof = headers.contains_key(PROOF_HEADER);
+    Ok(
+        match node
+            .queue_append(body, address_permit, accepts_proof)
+            .await?
+        {
+            (results, Some(proof)) => encode(&(results, proof)),
+            (results, None) => encode(&results),
+        },
+    )
 }
 
 impl Node {
@@ -78,7 +91,7 @@ impl Node {
         body: Vec<u8>,
     ) -> Result<Vec<AppendResult>, NodeError> {
         let (body, address_permit) = self.address_limits.admit_body(address, body.into()).await?;
-        self.queue_append(body, address_permit).await
+        Ok(self.queue_append(body, address_permit, false).await?.0)
     }
 
     fn reserve_queue_bytes(&self, body: &[u8]) -> Result<OwnedSemaphorePermit, NodeError> {
@@ -95,14 +108,15 @@ impl Node {
     ) -> Result<Vec<AppendResult>, NodeError> {
         let (request, reply) = Request::new(seeds, self.reserve_queue_bytes(&[])?, None);
         let _ = self.seed_queue.send(request);
-        reply.await.map_err(create_stopping_error)?
+        Ok(reply.await.map_err(create_stopping_error)??.0)
     }
 
     async fn queue_append(
         &self,
         body: Vec<u8>,
         address_permit: Option<OwnedSemaphorePermit>,
-    ) -> Result<Vec<AppendResult>, NodeError> {
+        accepts_proof: bool,
+    ) -> Result<(Vec<AppendResult>, Option<ReceiptProof>), NodeError> {
         let start_time = Instant::now();
         let status = self.consensus.get_status();
         if status.role != Role::Leader {
@@ -112,7 +126,7 @@ impl Node {
             });
         }
         match body.first_chunk().map(|length| u32::from_le_bytes(*length)) {
-            Some(0) if body.len() == size_of::<u32>() => return Ok(Vec::new()),
+            Some(0) if body.len() == size_of::<u32>() => return Ok((Vec::new(), None)),
             Some(length) if length as usize > MAX_APPEND_LENGTH => {
                 let message = format!("a request holds at most {MAX_APPEND_LENGTH} submissions");
                 return Err(HttpError::bad_request(message).into());
@@ -123,20 +137,23 @@ impl Node {
         let submissions: Vec<_> = borsh::from_slice(&body)
             .map_err(|error| HttpError::bad_request(format!("malformed submissions: {error}")))?;
         drop(body);
-        let (request, reply) = Request::new(
+        let is_record = |submission| matches!(submission, &Submission::Record(_));
+        let accepts_proof = accepts_proof && submissions.iter().all(is_record);
+        let (mut request, reply) = Request::new(
             submissions.into_iter().map(Operation::Submit),
             queued_bytes,
             address_permit,
         );
+        request.accepts_proof = accepts_proof;
         self.append_queue
             .try_send(request)
             .map_err(|_| create_overload_error())?;
-        let results = reply.await.map_err(create_stopping_error)??;
+        let (results, proof) = reply.await.map_err(create_stopping_error)??;
         self.metrics.count_results(&results);
         self.metrics
             .append_seconds
             .observe(start_time.elapsed().as_secs_f64());
-        Ok(results)
+        Ok((results, proof))
     }
 }
 

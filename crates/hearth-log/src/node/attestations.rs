@@ -47,8 +47,11 @@ pub(super) async fn sign_attestation(
     request: AttestationRequest,
 ) -> Result<Signed<Attestation>, NodeError> {
     node.check_recovered()?;
-    // Builds wait for these two, and no later entry makes them false.
-    let is_immutable = matches!(request.claim, Claim::Leaves { .. } | Claim::Receipts(_));
+    // Builds wait for these, and no later entry makes them false.
+    let is_immutable = matches!(
+        request.claim,
+        Claim::Leaves { .. } | Claim::Receipts(_) | Claim::Range { .. }
+    );
     if !is_immutable || node.wait_for_size(request.log_size).await.is_err() {
         node.wait_for_barrier().await?;
     }
@@ -64,20 +67,29 @@ pub(super) async fn sign_attestation(
         } else {
             (false, false)
         };
-        let attestation = Attestation {
-            request_hash: request.compute_hash(),
-            is_true,
-            is_latest,
-            log_size,
-            charter_sequence: node.get_charter().sequence,
-            leader_id: node.consensus.get_status().leader_id,
-        };
-        Ok(node.keys.sign_response(&node.network, attestation))
+        Ok(node.sign_verdict(&request, log_size, (is_true, is_latest)))
     };
     node.run_read(queue, attest).await
 }
 
 impl Node {
+    pub(super) fn sign_verdict(
+        &self,
+        request: &AttestationRequest,
+        log_size: u64,
+        (is_true, is_latest): (bool, bool),
+    ) -> Signed<Attestation> {
+        let attestation = Attestation {
+            request_hash: request.compute_hash(),
+            is_true,
+            is_latest,
+            log_size,
+            charter_sequence: self.get_charter().sequence,
+            leader_id: self.consensus.get_status().leader_id,
+        };
+        self.keys.sign_response(&self.network, attestation)
+    }
+
     /// Returns [`Attestation::is_true`] and [`Attestation::is_latest`]. The log has `size` leaves or more.
     fn check_claim(&self, claim: &Claim, size: u64) -> Result<(bool, bool), StoreError> {
         Ok(match claim {
@@ -102,6 +114,10 @@ impl Node {
                         .collect()
                 })?;
                 (own_roots == *roots, false)
+            }
+            Claim::Range { start, root } => {
+                let tree = self.read_range_tree(*start..size)?;
+                (tree.is_some_and(|tree| tree.range.root == *root), false)
             }
             Claim::Receipts(receipts) => {
                 for (index, submission) in receipts {

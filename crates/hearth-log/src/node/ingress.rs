@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use hearth_api::receipt_proof::list_new_indexes;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::coop::unconstrained;
 
 use super::Node;
 use super::appends::create_overload_error;
 use super::pacer::Pacer;
+use super::receipt_proofs::AttestedRange;
 use super::round::{GroupPermits, MAX_GROUP_BYTES, Request, commit_round, prepare_round};
 
 /// Requests that wait for a group. Beyond it the leader answers 429.
@@ -125,8 +127,35 @@ async fn process_group(node: Arc<Node>, mut requests: Vec<Request>, permit: Grou
                 .into_iter()
                 .for_each(|request| drop(request.reply.send(Err(error.clone()))));
         }
-        requests
-            .extract_if(.., |request| request.is_screened())
-            .for_each(Request::send_results);
+        let finished = requests.extract_if(.., |request| request.is_screened());
+        send_results(&node, finished);
     }
+}
+
+fn send_results(node: &Arc<Node>, requests: impl Iterator<Item = Request>) {
+    let mut provable = Vec::new();
+    let mut all_indexes = Vec::new();
+    for request in requests {
+        let results = request.list_results();
+        match list_new_indexes(&results).filter(|_| request.accepts_proof) {
+            Some(indexes) => {
+                all_indexes.extend(&indexes);
+                provable.push((request, results, indexes));
+            }
+            None => drop(request.reply.send(Ok((results, None)))),
+        }
+    }
+    if provable.is_empty() {
+        return;
+    }
+    let task_node = node.clone();
+    node.spawn(async move {
+        let range = AttestedRange::collect(&task_node, &all_indexes).await;
+        for (request, results, indexes) in provable {
+            let proof = range
+                .as_ref()
+                .and_then(|range| range.prove_leaves(&indexes));
+            let _ = request.reply.send(Ok((results, proof)));
+        }
+    });
 }

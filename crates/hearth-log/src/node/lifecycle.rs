@@ -318,6 +318,7 @@ async fn open_node(
         queued_bytes: Arc::new(Semaphore::new(ingress::MAX_QUEUED_BYTES)),
         address_limits: Default::default(),
         reads: super::reads::ReadQueues::new(),
+        attestation_permits: Default::default(),
         release_reports: Default::default(),
         deferred_checkpoint: Arc::new(Semaphore::new(1)),
         buckets: Mutex::default(),

@@ -26,6 +26,7 @@ mod pacer;
 mod peer;
 mod quota;
 mod reads;
+mod receipt_proofs;
 mod relay;
 mod release_status;
 mod round;
@@ -109,6 +110,7 @@ struct Node {
     queued_bytes: Arc<Semaphore>,
     address_limits: fairness::AddressLimits,
     reads: reads::ReadQueues,
+    attestation_permits: receipt_proofs::PeerPermits,
     release_reports: release_status::ReleaseReports,
     /// Held while a checkpoint beyond `size` waits for this replica to catch up.
     deferred_checkpoint: Arc<Semaphore>,

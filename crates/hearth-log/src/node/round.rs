@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use hearth_api::log::{AppendResult, Rejection};
+use hearth_api::receipt_proof::ReceiptProof;
 use hearth_core::{CharterChange, LATEST_RULES_VERSION, ObjectId, Submission};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -24,7 +25,7 @@ pub(super) const MAX_GROUP_BYTES: usize = 2 << 20;
 /// A group's share of the limits on concurrent groups and on their submissions.
 pub(super) type GroupPermits = [OwnedSemaphorePermit; 2];
 
-type Reply = Result<Vec<AppendResult>, NodeError>;
+type Reply = Result<(Vec<AppendResult>, Option<ReceiptProof>), NodeError>;
 
 pub(super) struct Request {
     /// A submission is taken from its slot while it is being proposed.
@@ -32,6 +33,8 @@ pub(super) struct Request {
     /// The first slot that has not been screened.
     next_index: usize,
     pub received_at: Instant,
+    /// Whether the client accepts a [`ReceiptProof`], and has sent only records.
+    pub accepts_proof: bool,
     pub reply: oneshot::Sender<Reply>,
     queued_bytes: OwnedSemaphorePermit,
     /// Kept here, so that disconnecting does not free the client's share of the queue.
@@ -57,6 +60,7 @@ impl Request {
                 slots,
                 next_index: 0,
                 received_at: Instant::now(),
+                accepts_proof: false,
                 reply,
                 queued_bytes,
                 _address_permit: address_permit,
@@ -91,12 +95,12 @@ impl Request {
         self.next_index == self.slots.len()
     }
 
-    pub(super) fn send_results(self) {
-        let results = self.slots.into_iter().filter_map(|slot| match slot {
-            Slot::Finished(result) => Some(result),
+    pub(super) fn list_results(&self) -> Vec<AppendResult> {
+        let results = self.slots.iter().filter_map(|slot| match slot {
+            Slot::Finished(result) => Some(result.clone()),
             _ => None,
         });
-        let _ = self.reply.send(Ok(results.collect()));
+        results.collect()
     }
 }
 

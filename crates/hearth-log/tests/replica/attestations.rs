@@ -8,6 +8,7 @@ use hearth_api::log::{
     APPEND_PATH, AppendResult, CHECKPOINT_PATH, ENTRIES_PATH, EntryPage, KNOWN_AMENDMENTS_PATH,
     LEADER_HEADER, Receipt, Rejection, STATE_PATH, UNREACHABLE_HEADER,
 };
+use hearth_api::receipt_proof::{PROOF_HEADER, ReceiptProof};
 use hearth_api::{LogClient, LogError, LogFollower, UrlOverrides};
 use hearth_core::{Amendment, CharterChange, Entry, MultiSigned, Submission};
 use hearth_io::wire::encode;
@@ -16,7 +17,7 @@ use hearth_log::describe_replica;
 use hearth_tlog::SignedCheckpoint;
 
 use crate::support::cluster::Cluster;
-use crate::support::{create_key, get_channel};
+use crate::support::{create_key, create_success, get_channel};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// A reader starts at a random one of three replicas, so this many include the false one.
@@ -126,6 +127,68 @@ async fn an_append_is_logged_whatever_the_first_replica_answers() {
             }
         );
     }
+    cluster.stop().await;
+}
+
+/// Appends `submissions` at the leader, and returns its response.
+async fn append_with_proof(
+    cluster: &Cluster,
+    submissions: &[Submission],
+) -> (Vec<AppendResult>, ReceiptProof) {
+    let url = [&cluster.urls[cluster.find_leader().await], APPEND_PATH].concat();
+    let request = cluster.http.post(url).header(PROOF_HEADER, 1);
+    let response = hearth_io::wire::fetch_borsh(request.body(encode(&submissions)), 1 << 20);
+    response.await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_receipt_proof_covers_only_its_records_and_needs_a_majority() {
+    let mut cluster = start_cluster().await;
+    let network = &cluster.network;
+    cluster.append_all(&[network.create_schedule(0..8)]).await;
+    let create_record = |action| network.create_record(0, action, create_success(0));
+    let records = [0, 1, 2].map(create_record);
+    let (results, proof) = append_with_proof(&cluster, &records).await;
+    let (_, other_proof) = append_with_proof(&cluster, &[create_record(3)]).await;
+    let is_proved = |proof: &ReceiptProof, records: &[Submission], results: &[AppendResult]| {
+        proof.proves_results(&network.id, &network.genesis, records, results)
+    };
+    assert!(is_proved(&proof, &records, &results));
+    assert!(!is_proved(&proof, &[0, 1, 4].map(create_record), &results));
+    assert!(!is_proved(
+        &proof,
+        &[0, 1, 2, 4].map(create_record),
+        &results
+    ));
+    let reversed_results = Vec::from_iter(results.iter().rev().cloned());
+    assert!(!is_proved(&proof, &records, &reversed_results));
+    let forgeries: [&dyn Fn(&mut ReceiptProof); 7] = [
+        &|proof| proof.attestations.truncate(1),
+        &|proof| proof.attestations[1] = proof.attestations[0].clone(),
+        &|proof| proof.attestations[1] = other_proof.attestations[1].clone(),
+        &|proof| proof.attestations[1].body.log_size += 1,
+        &|proof| {
+            let body = proof.attestations[1].body.clone();
+            proof.attestations[1] = network.sign("publisher", 0, body);
+        },
+        &|proof| proof.range = other_proof.range,
+        &|proof| *proof.leaves[0].last_mut().unwrap() ^= 1,
+    ];
+    for (index, forge) in forgeries.into_iter().enumerate() {
+        let mut forged_proof = proof.clone();
+        forge(&mut forged_proof);
+        assert!(!is_proved(&forged_proof, &records, &results), "{index}");
+    }
+
+    // A replica that replays the proof for other records does not keep them out of the log.
+    let records = [5, 6, 7].map(create_record);
+    cluster.stop_replica(0).await;
+    let response = encode(&(&results, proof));
+    let overrides = serve_response(&cluster, APPEND_PATH, StatusCode::OK, response);
+    let log = create_client(&cluster, &overrides);
+    assert_ne!(log.append_batch(&records).await.unwrap(), results);
+    let results = cluster.log.append_batch(&records).await.unwrap();
+    assert!(results.into_iter().all(|each| each.unwrap().is_duplicate));
     cluster.stop().await;
 }
 
