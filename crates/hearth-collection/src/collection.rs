@@ -1,12 +1,12 @@
 //! A validated set of recipes, with its release trie and the locations of its sources.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use hearth_core::{
-    BlobId, MAX_PACKAGE_BYTES, Object, ObjectId, ObjectSource, Package, PackageName, TrieLink,
-    TrustDomain, build_trie,
+    BlobId, BlobRef, MAX_PACKAGE_BYTES, Object, ObjectId, ObjectSource, Package, PackageName,
+    TrieLink, TrustDomain, build_trie,
 };
 use hearth_state::{GraphError, PackageGraph};
 use rayon::prelude::*;
@@ -100,6 +100,10 @@ impl Collection {
 
     pub fn get_source(&self, id: BlobId) -> Option<&Source> {
         self.sources.get(&id)
+    }
+
+    pub(crate) fn list_sources(&self) -> BTreeSet<BlobRef> {
+        self.sources.values().map(Source::get_blob).collect()
     }
 
     pub fn get_graph(&self) -> &PackageGraph {

@@ -256,10 +256,32 @@ impl Publisher {
                 platform: recipe.platform.clone(),
             });
         }
-        let sources: BTreeSet<_> = recipes
-            .iter()
-            .flat_map(|recipe| recipe.list_sources())
-            .collect();
+        let sources = recipes.iter().flat_map(|recipe| recipe.list_sources());
+        self.upload_sources(collection, sources.collect(), head, on_upload)
+            .await?;
+        let uploaded_recipe_count = recipes.len();
+        let publication = self
+            .append_release(objects, collection.get_root(), head, options)
+            .await?;
+        // An accepted loss may have kept a recipe without its source.
+        if !publication.is_new && self.log.fetch_replica_status().await?.epoch > 0 {
+            self.upload_sources(collection, collection.list_sources(), head, on_upload)
+                .await?;
+        }
+        Ok(Publication {
+            uploaded_recipe_count,
+            removed_packages,
+            ..publication
+        })
+    }
+
+    async fn upload_sources(
+        &self,
+        collection: &Collection,
+        sources: BTreeSet<BlobRef>,
+        head: &ChannelHead,
+        on_upload: &mut impl FnMut(u64, u64),
+    ) -> Result<(), PublishError> {
         let uploader = Uploader::new(self.http.clone(), &head.charter, |url| {
             self.overrides.resolve_url(url)
         });
@@ -273,14 +295,7 @@ impl Publisher {
             uploads.try_next().await?;
             on_upload(finished_count, total_count);
         }
-        let uploaded_recipe_count = recipes.len();
-        Ok(Publication {
-            uploaded_recipe_count,
-            removed_packages,
-            ..self
-                .append_release(objects, collection.get_root(), head, options)
-                .await?
-        })
+        Ok(())
     }
 
     /// Makes the packages of the latest release of `source_channel` the next release of
