@@ -10,10 +10,10 @@ open_private_apt() {
   if [ -z "$mirror" ]; then
     # shellcheck disable=SC2016 # apt expands the fields.
     mirror=$(apt-get indextargets --no-release-info --format '$(REPO_URI) $(RELEASE) $(COMPONENT)' |
-      awk '!found && $1 ~ /\/debian\/?$/ && $2 == "bookworm" && $3 == "main" { print $1; found = 1 }')
+      awk '!found && $1 ~ /\/debian\/?$/ && $2 ~ /^(bookworm|trixie|forky|sid|stable|testing|unstable)$/ && $3 == "main" { print $1; found = 1 }')
   fi
   if [ -z "$mirror" ]; then
-    echo "error: apt has no source for Debian 12 (bookworm); set DEBIAN_MIRROR to a mirror's URL" >&2
+    echo "error: apt has no source for Debian; set DEBIAN_MIRROR to a mirror's URL" >&2
     return 1
   fi
   mkdir -p "$apt_directory"/{lists/partial,cache/archives/partial}

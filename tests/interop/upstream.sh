@@ -13,10 +13,6 @@ collection=$work_directory/collection
 trap '"$HEARTH" devnet down --directory "$network" >/dev/null || true; rm -rf "$work_directory"' EXIT
 export HEARTH_HOME=$work_directory/home
 
-assert_equal() {
-  [ "$2" = "$3" ] || report_failure "$1: expected ${2@Q}, got ${3@Q}"
-}
-
 # Publishes the collection, and writes one line with each package's name and action to $1.
 publish_collection() {
   "$HEARTH" publish "$collection" --channel staging --key-file "$network/keys/publisher.key" \

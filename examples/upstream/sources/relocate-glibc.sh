@@ -8,6 +8,7 @@ system_directory=/usr/lib/x86_64-linux-gnu
 # Replaces the whole C string OLD. Leading slashes pad NEW, because the code knows the length.
 replace_path() {
   local padding
+  ((${#3} <= ${#2})) || { echo "$3 is longer than $2; shorten the package name" >&2; exit 1; }
   printf -v padding '%*s' $((${#2} - ${#3})) ''
   grep -qazxF "$2" "$1"
   sed -zi "s|^$2\$|${padding// //}$3|" "$1"

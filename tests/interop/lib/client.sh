@@ -22,13 +22,6 @@ enter_namespaces() {
   ip link set lo up
 }
 
-# Runs "$2"..., which must exit with status "$1". Its stderr is left in stderr.txt.
-expect_status() {
-  local status=0
-  "${@:2}" 2>stderr.txt || status=$?
-  [ "$status" = "$1" ] || report_failure "${*:2} exited with $status, not $1: $(cat stderr.txt)"
-}
-
 # Creates the client directory "$1", with the further `init` options "$2"....
 create_client() {
   "$HEARTH" --home "$1" init --trust-file trust.toml --channel staging "${@:2}" >/dev/null

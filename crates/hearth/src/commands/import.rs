@@ -7,7 +7,7 @@ use hearth_io::HttpUrl;
 use crate::context::Context;
 use crate::format::{format_count, format_table};
 
-/// Write recipes for the packages of another distribution.
+/// Write recipes for the packages of another distribution or of a language's registry.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(subcommand)]
@@ -22,6 +22,8 @@ enum Command {
     /// already has are updated. Build dependencies that are not selected, or that are in a cycle, are
     /// pinned binaries of the archive.
     Debian(DebianArguments),
+    #[command(flatten)]
+    Language(super::import_language::Command),
 }
 
 #[derive(clap::Args)]
@@ -108,7 +110,10 @@ impl DebianArguments {
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let Command::Debian(arguments) = arguments.command;
+    let arguments = match arguments.command {
+        Command::Debian(arguments) => arguments,
+        Command::Language(command) => return super::import_language::run(command, context),
+    };
     let report = context.block_on(async {
         let archive = arguments.archive.open_archive().await?;
         arguments

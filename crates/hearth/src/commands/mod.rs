@@ -18,6 +18,7 @@ mod fsck;
 mod gc;
 mod hash;
 mod import;
+mod import_language;
 mod info;
 mod init;
 mod install;
