@@ -13,8 +13,8 @@ use hearth_state::{
 };
 
 use crate::status::{
-    MAX_LISTED_PACKAGE_COUNT, MAX_LOST_COUNT, OutputReport, PackageReport, ReleaseQuery,
-    ReleaseStatus, format_yank,
+    MAX_LISTED_BLOCKER_COUNT, MAX_LISTED_PACKAGE_COUNT, MAX_LOST_COUNT, OutputReport,
+    PackageReport, ReleaseQuery, ReleaseStatus, format_yank,
 };
 
 /// A query that names something that the state lacks.
@@ -62,10 +62,10 @@ pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
         yanks.retain(|yank| graph.find_package(&yank.package, platform).is_some());
         view = ReleaseView::new(derivations);
     }
-    let report_packages = |filter: fn(PackageStatus) -> bool| {
+    let report_packages = |filter: fn(PackageStatus) -> bool, max_count| {
         view.rank_by_dependents(|derivation| filter(derivation.status))
             .into_iter()
-            .take(MAX_LISTED_PACKAGE_COUNT)
+            .take(max_count)
             .map(|(_, derivation, count)| report_package(&*lock_state(), derivation, count))
             .collect::<Result<_, _>>()
     };
@@ -79,8 +79,11 @@ pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
         error: logged.error,
         progress: view.progress,
         package,
-        blockers: report_packages(PackageStatus::is_blocker)?,
-        building: report_packages(|status| status == PackageStatus::Building)?,
+        blockers: report_packages(PackageStatus::is_blocker, MAX_LISTED_BLOCKER_COUNT)?,
+        building: report_packages(
+            |status| status == PackageStatus::Building,
+            MAX_LISTED_PACKAGE_COUNT,
+        )?,
         lost: Vec::new(),
         unbuildable_actions: Default::default(),
         yanks,

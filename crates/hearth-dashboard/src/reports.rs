@@ -13,6 +13,7 @@ use hearth_api::status::{
     LoggedStatus, MACHINES_PATH, MAX_STATUS_BYTES, ReleaseDisputes, ReleaseQuery, ReleaseStatus,
 };
 use hearth_core::{ChannelName, KeyIndex, Platform};
+use hearth_inspect::{FailureCauses, FailureGroup};
 use hearth_io::wire::fetch_borsh;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout};
@@ -26,6 +27,8 @@ const LOG_SIZE_INTERVAL: Duration = Duration::from_millis(5);
 /// Of each kind of report, at most this many requests start in each [`REPORT_INTERVAL`].
 const MAX_REPORT_COUNT: usize = 4;
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
+/// The logs that take longer are downloaded by the next request.
+const FAILURE_LOG_TIMEOUT: Duration = Duration::from_secs(3);
 const MACHINES_TIMEOUT: Duration = Duration::from_secs(1);
 /// A machine that has not polled for this long is offline.
 const OFFLINE_TIMEOUT: Duration = Duration::from_millis(2 * POLL_WAIT_MS);
@@ -63,6 +66,8 @@ pub(crate) struct Reports {
     package_availability: SharedRequests<ReportKey, Arc<MirrorReport>>,
     planner_status: SharedRequests<ReportKey, Arc<ReleaseStatus>>,
     disputes: SharedRequests<ReportKey, Arc<ReleaseDisputes>>,
+    failure_groups: SharedRequests<ReportKey, Arc<Vec<FailureGroup>>>,
+    failure_causes: FailureCauses,
     machines: SharedRequests<(), Arc<Machines>>,
 }
 
@@ -74,6 +79,8 @@ impl Default for Reports {
             package_availability: SharedRequests::new(MAX_REPORT_COUNT, REPORT_INTERVAL),
             planner_status: SharedRequests::new(MAX_REPORT_COUNT, REPORT_INTERVAL),
             disputes: SharedRequests::new(MAX_REPORT_COUNT, REPORT_INTERVAL),
+            failure_groups: SharedRequests::new(MAX_REPORT_COUNT, REPORT_INTERVAL),
+            failure_causes: FailureCauses::default(),
             machines: SharedRequests::new(1, REPORT_INTERVAL),
         }
     }
@@ -165,6 +172,21 @@ impl Dashboard {
                 .map(Arc::new)
         };
         self.reports.disputes.fetch_recent(key, request).await
+    }
+
+    pub(crate) async fn fetch_failure_groups(
+        self: &Arc<Self>,
+        key: &ReportKey,
+    ) -> Option<Arc<Vec<FailureGroup>>> {
+        let dashboard = self.clone();
+        let owned_key = key.clone();
+        let request = async move {
+            let blockers = dashboard.read_logged_status(&owned_key)?.status.blockers;
+            let causes = &dashboard.reports.failure_causes;
+            let groups = causes.group_failures(&dashboard.fetcher, &blockers, FAILURE_LOG_TIMEOUT);
+            Some(Arc::new(groups.await))
+        };
+        self.reports.failure_groups.fetch_recent(key, request).await
     }
 
     /// Returns `None` if no scheduler answers.

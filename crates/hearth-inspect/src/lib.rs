@@ -3,6 +3,7 @@
 
 mod artifacts;
 mod explain;
+mod failure_causes;
 mod finding;
 mod provenance;
 
@@ -11,6 +12,7 @@ pub use explain::{
     Answer, DrawExplanation, DrawStep, Explanation, ResultGroup, explain_output, group_outputs,
     group_outputs_at,
 };
+pub use failure_causes::{FailureCauses, FailureGroup};
 pub use finding::{Finding, LogCheck, list_findings};
 pub use provenance::export_provenance;
 

@@ -28,8 +28,9 @@ pub const NODE_STATUS_PATH: &str = "/v1/status";
 /// `GET`: `Vec<(KeyIndex, u64)>`, with the milliseconds since each builder key last polled this node.
 /// It covers the time since the node started.
 pub const MACHINES_PATH: &str = "/v1/machines";
-/// The maximum length of each list of packages in a [`ReleaseStatus`].
+/// The maximum length of a list of packages in a [`ReleaseStatus`], unless it has a limit below.
 pub const MAX_LISTED_PACKAGE_COUNT: usize = 50;
+pub const MAX_LISTED_BLOCKER_COUNT: usize = 1000;
 pub const MAX_UNBUILDABLE_COUNT: usize = 100_000;
 pub const MAX_LOST_COUNT: usize = 1000;
 pub const MAX_LISTED_REGRESSION_COUNT: usize = 1000;

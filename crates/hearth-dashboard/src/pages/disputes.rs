@@ -3,11 +3,12 @@
 use axum::extract::{Path, Query};
 use hearth_api::status::{Dispute, DisputeCost, DisputeStage};
 use hearth_core::{ChannelName, Platform};
+use hearth_inspect::FailureGroup;
 use maud::{Markup, html};
 
 use super::frame::{Page, PageResult};
 use super::table::{Pager, render_table};
-use super::widgets::{load_snapshot, render_package_link, render_status};
+use super::widgets::{load_snapshot, render_package_link, render_status, render_text_cell};
 use super::{PageQuery, State};
 use crate::LogState;
 use crate::snapshot::Snapshot;
@@ -59,9 +60,10 @@ pub(super) async fn show_disputes(
     Query(query): Query<PageQuery>,
 ) -> PageResult {
     let mut snapshot = load_snapshot(&dashboard, &channel, None)?;
-    let report;
-    (report, snapshot.planned) = tokio::join!(
+    let (report, failure_groups);
+    (report, failure_groups, snapshot.planned) = tokio::join!(
         dashboard.fetch_disputes(&snapshot.key),
+        dashboard.fetch_failure_groups(&snapshot.key),
         snapshot.fetch_planned(&dashboard)
     );
     let render_dispute = |Dispute { package, cost }: &Dispute| {
@@ -72,6 +74,15 @@ pub(super) async fn show_disputes(
             html! { @if let Some(cost) = cost { (explain_dispute(cost)) } },
         ])
     };
+    let render_group = |group: &FailureGroup| {
+        let links = group.packages.iter();
+        let links = links.map(|name| render_package_link(&snapshot, name, &Platform::get_host()));
+        Ok([
+            html! { (group.packages.len()) },
+            render_text_cell(group.get_cause()),
+            html! { span.text { @for link in links { (link) " " } } },
+        ])
+    };
     let headings = [
         "Package",
         "Settled by",
@@ -79,6 +90,10 @@ pub(super) async fn show_disputes(
         "Explanation",
     ];
     let body = html! {
+        @if let Some(groups) = failure_groups.filter(|groups| !groups.is_empty()) {
+            h2 { "Failures by cause" }
+            (render_table(["Failed", "Cause", "Packages"], groups.iter(), Pager::new(query.page), render_group)?)
+        }
         h2 { "Packages that block others" }
         (dashboard.read_state(|state| render_blockers(state, &snapshot, usize::MAX, query.page))?)
         h2 { "Packages that do not reproduce" }

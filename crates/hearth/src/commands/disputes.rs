@@ -5,14 +5,19 @@ use std::time::Duration;
 use anyhow::anyhow;
 use hearth_api::status::{Dispute, DisputeCost, ReleaseDisputes, ReleaseStatus};
 use hearth_core::{ChannelName, OutputName};
+use hearth_inspect::{FailureCauses, FailureGroup};
+use hearth_transfer::{Fetcher, Source};
 use indicatif::HumanDuration;
 use serde::Serialize;
 
 use crate::context::Context;
 use crate::exit::ExitStatus;
-use crate::format::{format_count, format_release_options, format_table};
+use crate::format::{format_count, format_names, format_release_options, format_table};
 use crate::network::NetworkArguments;
 use crate::release_status::{StatusArguments, WaitArguments, fetch_status};
+
+/// The time for the downloads of all failure logs.
+const FAILURE_LOG_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// List the packages of a release that fail or do not reproduce, the most costly first.
 ///
@@ -35,13 +40,18 @@ struct Report {
     blocked_count: u32,
     needs_local_build_count: u32,
     disputes: Vec<Dispute>,
+    /// The largest first.
+    failure_groups: Vec<FailureGroup>,
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let Arguments { release, network } = arguments;
     let options = format_release_options(release.channel.as_ref(), release.release);
     let network = network.connect(context)?;
-    let (status, ranking) = context.block_on(async {
+    let (status, ranking, failure_groups) = context.block_on(async {
+        let (charter, _) = network.fetch_heads().await?;
+        let sources = Source::list_nodes(&charter, str::to_owned);
+        let fetcher = Fetcher::new(network.http.clone(), sources);
         let (client, channel, query) = release.select_release(network, context).await?;
         let logged = fetch_status(
             &client,
@@ -52,10 +62,17 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         )
         .await?;
         let ranking = client.fetch_disputes(&logged).await;
-        Ok((logged.status, ranking))
+        // Without a mirror, each download would wait for the timeout.
+        let timeout = ranking
+            .as_ref()
+            .map_or(Duration::ZERO, |_| FAILURE_LOG_TIMEOUT);
+        let failure_groups = FailureCauses::default()
+            .group_failures(&fetcher, &logged.status.blockers, timeout)
+            .await;
+        Ok((logged.status, ranking, failure_groups))
     })?;
     let is_complete = ranking.is_some();
-    let report = create_report(status, ranking.unwrap_or_default());
+    let report = create_report(status, ranking.unwrap_or_default(), failure_groups);
     if is_complete || !report.disputes.is_empty() {
         context.print_report(&report, |report| format_report(report, &options))?;
     }
@@ -67,7 +84,11 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     Ok(())
 }
 
-fn create_report(mut status: ReleaseStatus, ranking: ReleaseDisputes) -> Report {
+fn create_report(
+    mut status: ReleaseStatus,
+    ranking: ReleaseDisputes,
+    failure_groups: Vec<FailureGroup>,
+) -> Report {
     status.building.retain(|package| package.is_unbuildable);
     let progress = status.progress;
     let counts = [
@@ -92,6 +113,7 @@ fn create_report(mut status: ReleaseStatus, ranking: ReleaseDisputes) -> Report 
         blocked_count: progress.blocked_count,
         needs_local_build_count: progress.needs_local_build_count,
         disputes: blockers.chain(ranking.disputes).collect(),
+        failure_groups,
     }
 }
 
@@ -112,6 +134,11 @@ fn format_report(report: &Report, options: &str) -> String {
         );
         let blocked = format_count(report.blocked_count as usize, "other package");
         let _ = writeln!(text, "They block {blocked} of {release}.");
+    }
+    if !report.failure_groups.is_empty() {
+        let header = ["FAILED", "PACKAGES", "CAUSE"].map(str::to_owned);
+        let rows = report.failure_groups.iter().map(format_failure_group);
+        text += &format_table([header].into_iter().chain(rows));
     }
     if !others.is_empty() {
         let header = [
@@ -169,6 +196,14 @@ fn format_blocker(Dispute { package, .. }: &Dispute) -> [String; 5] {
         package.dependent_count.to_string(),
         package.outputs.len().to_string(),
         package.detail.clone().unwrap_or_default(),
+    ]
+}
+
+fn format_failure_group(group: &FailureGroup) -> [String; 3] {
+    [
+        group.packages.len().to_string(),
+        format_names(&group.packages),
+        group.get_cause().to_owned(),
     ]
 }
 

@@ -242,6 +242,28 @@ fn pages_and_commands_agree_on_packages_that_cannot_be_installed() {
 }
 
 #[test]
+fn failures_are_grouped_by_cause() {
+    let network = TestNetwork::start();
+    let dashboard = Dashboard::start(&network);
+    write_root(&network);
+    let format_failure = |name, error| {
+        let script = format!("echo \"{name}.c:1: error: {error}\"; exit 1");
+        format_command(name, "", &script, "")
+    };
+    network.publish(&[
+        ROOT_RECIPE.to_owned(),
+        format_failure("first", "<b> is missing"),
+        format_failure("other", "invalid syntax"),
+        format_failure("second", "<b> is missing"),
+    ]);
+    let page = dashboard.wait_for_text("/channels/stable/disputes", "invalid syntax");
+    assert_eq!(page.matches("error: &lt;b&gt; is missing").count(), 1);
+    let groups = &network.run_json("disputes")["failure_groups"];
+    assert_eq!(groups[0]["packages"].as_array().unwrap().len(), 2);
+    assert_eq!(groups[1]["error_line"], "other.c:1: error: invalid syntax");
+}
+
+#[test]
 fn every_unbuildable_package_is_listed_as_such() {
     let network = TestNetwork::start();
     let dashboard = Dashboard::start(&network);
