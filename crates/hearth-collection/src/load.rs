@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use futures::StreamExt;
 use hearth_api::{LogClient, LogError};
 use hearth_core::{
-    BlobRef, Package, RecipeFormat, TrieLink, TrustDomain, YankScope, format_patch_suffix,
+    BlobRef, Package, PackageName, RecipeFormat, TrieLink, TrustDomain, YankScope,
+    format_patch_suffix,
 };
 use hearth_io::Diagnostic;
 use rayon::prelude::*;
@@ -175,6 +176,22 @@ impl CollectionDraft {
     /// Discards the blob ids from [`Self::apply_release`]. Only that release's signer attests their `sha256`.
     pub fn clear_released_blobs(&mut self) {
         self.released_blobs.clear();
+    }
+
+    /// Limits the packages that [`Self::apply_release`] has kept to `names` and their dependencies.
+    pub fn limit_kept_packages(&mut self, names: impl IntoIterator<Item = PackageName>) {
+        let packages = std::mem::take(&mut self.kept_packages).into_iter();
+        let mut packages: HashMap<_, _> = packages
+            .map(|package| (package.recipe.name.clone(), package))
+            .collect();
+        let mut pending_names = Vec::from_iter(names);
+        while let Some(name) = pending_names.pop() {
+            if let Some(package) = packages.remove(&name) {
+                let inputs = package.recipe.dependencies.keys();
+                pending_names.extend(inputs.map(|input| input.package.clone()));
+                self.kept_packages.push(package);
+            }
+        }
     }
 
     pub fn get_kept_packages(&self) -> &[Arc<Package>] {

@@ -1,6 +1,6 @@
 //! Turns an archive's sources into a collection, and checks that collection before it is used.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -31,6 +31,8 @@ pub struct ImportReport {
     pub unresolved: BTreeMap<String, String>,
     /// Why each source that keeps the recipe of an earlier import cannot be updated.
     pub outdated: BTreeMap<String, String>,
+    /// The packages whose dependents are built with a fallback.
+    pub failed_names: BTreeSet<String>,
 }
 
 /// Writes the recipes of `selection` to `output_directory/debian`, and updates those already there.

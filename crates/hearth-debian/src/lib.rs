@@ -12,6 +12,7 @@ mod deb;
 mod dependents;
 mod dropped_builds;
 mod extract;
+mod fallback;
 mod foreign_deb;
 mod import;
 mod index;
@@ -44,6 +45,7 @@ mod yank_targets;
 pub use archive::Archive;
 pub use channel::ChannelIndex;
 pub use compare::{Comparison, Verdict, compare_channel};
+pub use fallback::{BuildResults, Fallbacks};
 pub use import::{ImportReport, check_imports, import_sources};
 pub use kept_sources::check_kept_sources;
 pub use method::{

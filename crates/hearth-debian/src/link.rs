@@ -6,16 +6,36 @@ use petgraph::graph::DiGraph;
 use rayon::prelude::*;
 
 use crate::index::Index;
+use crate::recipe::{PREVIOUS_PATCH_SUFFIX, STAGE1_SUFFIX};
 use crate::resolve::Resolver;
 use crate::shared_layer::SharedLayers;
 
 /// What supplies a binary of a root. A source is an index into [`Index::sources`].
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Origin {
     Archive,
     /// The private first build of a patched source, for the roots that its final build cannot supply.
     Stage1(usize),
     Final(usize),
+    /// A private build with the last accepted patch, for as long as the current patch fails.
+    PreviousPatch(usize),
+}
+
+impl Origin {
+    /// Returns the source, and what the name of its package adds to that of the source.
+    pub(crate) fn get_producer(self) -> Option<(usize, &'static str)> {
+        match self {
+            Self::Archive => None,
+            Self::Stage1(source) => Some((source, STAGE1_SUFFIX)),
+            Self::Final(source) => Some((source, "")),
+            Self::PreviousPatch(source) => Some((source, PREVIOUS_PATCH_SUFFIX)),
+        }
+    }
+
+    pub(crate) fn format_package_name(self, index: &Index) -> Option<String> {
+        let (source, suffix) = self.get_producer()?;
+        Some([&index.sources[source].name, suffix].concat())
+    }
 }
 
 /// The binaries that one script installs.
@@ -25,6 +45,8 @@ pub(crate) type Layer = BTreeMap<usize, Origin>;
 pub(crate) struct SourceLayers {
     pub stage1: Option<Vec<Layer>>,
     pub final_build: Vec<Layer>,
+    /// The packages that would supply an input, but have failed or cannot be updated.
+    pub omitted_names: BTreeSet<String>,
 }
 
 impl SourceLayers {
@@ -80,6 +102,7 @@ pub(crate) fn link_sources(
         let layers = SourceLayers {
             stage1: None,
             final_build: link_build(*source, false),
+            omitted_names: BTreeSet::new(),
         };
         (*source, layers)
     };
@@ -90,7 +113,7 @@ pub(crate) fn link_sources(
     let origins = sources.values().flat_map(SourceLayers::list_inputs);
     let staged_sources = BTreeSet::from_iter(origins.filter_map(|(_, origin)| match origin {
         Origin::Stage1(source) => Some(source),
-        Origin::Archive | Origin::Final(_) => None,
+        _ => None,
     }));
     for (source, layers) in &mut sources {
         if patched_base

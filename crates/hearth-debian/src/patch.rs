@@ -18,6 +18,7 @@ pub(crate) const PATCH_MARKER: &str = "+patch";
 pub(crate) struct Patch {
     /// Ends the recipe's version, so that the yank of one patch does not cover another.
     pub version_suffix: String,
+    pub bytes: Vec<u8>,
 }
 
 impl Patch {
@@ -99,6 +100,7 @@ impl Patch {
         }
         Ok(Self {
             version_suffix: format_patch_suffix(&compute_sha256(bytes)),
+            bytes: bytes.to_vec(),
         })
     }
 }
@@ -249,8 +251,10 @@ pub(crate) fn check_patches(import_directory: &Path) -> anyhow::Result<()> {
     let get_recipe_path = |source: &str| recipe_directory.join(format!("{source}.toml"));
     for (source, patch) in read_patches(directory, |source| get_recipe_path(source).exists())? {
         let recipe = fs_err::read_to_string(get_recipe_path(&source))?;
+        // An unavailable source has no recipe.
         find_value(&recipe, "version")
-            .filter(|version| version.ends_with(&patch.version_suffix))
+            .is_none_or(|version| version.ends_with(&patch.version_suffix))
+            .then_some(())
             .with_context(|| format!("patches/{source}.patch has changed since the last import"))
             .with_hint("run `hearth import debian` again")?;
     }

@@ -1,6 +1,6 @@
 //! Selects the sources, and resolves their roots.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Context, bail, ensure};
 use hearth_core::MAX_OUTPUT_COUNT;
@@ -8,6 +8,7 @@ use hearth_io::WithHint;
 use rayon::prelude::*;
 
 use crate::ARCHITECTURE;
+use crate::fallback::{BuildResults, Fallbacks};
 use crate::index::{Alternatives, Index, Source};
 use crate::link::{SourceLayers, link_sources};
 use crate::overrides::Overrides;
@@ -33,9 +34,12 @@ pub struct Selection {
     pub refreshed_sources: Vec<String>,
     /// Whether an earlier import accepted these names, so that one which can no longer be imported is no error.
     pub is_repeated: bool,
-    /// The packages of the channel. If present, a source gets a current root instead of keeping a
-    /// pinned binary that is neither among them nor in the archive.
-    pub released_names: Option<HashSet<String>>,
+    /// The version of each package of the channel. If present, no recipe keeps a file that is neither
+    /// among them nor in the archive.
+    pub released_versions: Option<HashMap<String, String>>,
+    /// Present if the import follows the archive. A source that cannot be updated then keeps its recipe
+    /// under every policy, and a failed build supplies no root.
+    pub build_results: Option<BuildResults>,
 }
 
 impl Selection {
@@ -53,7 +57,9 @@ pub(crate) struct Plan {
     pub base: BTreeSet<usize>,
     pub layers: BTreeMap<usize, SourceLayers>,
     pub refreshed_sources: BTreeSet<usize>,
-    pub released_names: Option<HashSet<String>>,
+    pub released_versions: Option<HashMap<String, String>>,
+    pub build_results: Option<BuildResults>,
+    pub fallbacks: Fallbacks,
     pub patches: BTreeMap<String, Patch>,
     pub overrides: Overrides,
     /// The reason, by the source's name. It includes sources that have a recipe from an earlier import.
@@ -77,9 +83,10 @@ impl Plan {
         let base = resolver.resolve_closure(&essential, &BASE_NAMES)?;
         let refreshed_sources = find_sources(index, &selection.refreshed_sources)?;
         let (mut named_sources, mut sources) = select_sources(resolver, selection, directory)?;
+        let retains_sources = policy.keeps_recipes() || selection.build_results.is_some();
         named_sources.retain(|source| {
-            !selection.is_repeated
-                && (!policy.keeps_recipes() || !directory.has_source(&index.sources[*source].name))
+            let is_retained = retains_sources && directory.has_source(&index.sources[*source].name);
+            !selection.is_repeated && !is_retained
         });
         named_sources.extend(&refreshed_sources);
         sources.extend(&refreshed_sources);
@@ -127,17 +134,45 @@ impl Plan {
             RebuildPolicy::Transitive => &producers,
             RebuildPolicy::Changed | RebuildPolicy::Direct => &patched_producers,
         };
+        let mut layers = link_sources(resolver, &base, &roots, producers, &patched_producers);
+        let mut fallbacks = Fallbacks::read(&directory.output_directory)?;
+        let patch_suffixes = patches.iter().map(|(source, patch)| {
+            let imported_suffix = directory.find_patch_suffix(source);
+            (source, imported_suffix, &patch.version_suffix)
+        });
+        fallbacks.apply_results(selection.build_results.as_ref(), patch_suffixes);
+        fallbacks.replace_failed_inputs(index, &base, &mut layers);
+        let is_omitted = |name: &&String| {
+            unresolved.contains_key(*name) && !overrides.get_source(name).use_archive
+        };
+        for name in patches.keys().filter(is_omitted) {
+            let is_output = |binary: &usize| index.binaries[*binary].source_name == *name;
+            let is_in_base = base.iter().any(is_output);
+            for (source, source_layers) in &mut layers {
+                if is_in_base || roots[source].iter().any(is_output) {
+                    source_layers.omitted_names.insert(name.clone());
+                }
+            }
+        }
         Ok(Self {
-            layers: link_sources(resolver, &base, &roots, producers, &patched_producers),
+            layers,
+            fallbacks,
             policy,
             essential,
             base,
             refreshed_sources,
-            released_names: selection.released_names.clone(),
+            released_versions: selection.released_versions.clone(),
+            build_results: selection.build_results.clone(),
             patches,
             overrides,
             unresolved,
         })
+    }
+
+    /// Returns the packages that block others in the channel's latest release.
+    pub(crate) fn list_new_failures(&self) -> impl Iterator<Item = &String> {
+        let results = self.build_results.iter();
+        results.flat_map(|results| &results.failed_names)
     }
 }
 

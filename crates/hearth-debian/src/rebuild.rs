@@ -1,6 +1,6 @@
 //! Decides which changes in the archive give a source a new recipe.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -43,7 +43,8 @@ impl RebuildPolicy {
     }
 }
 
-/// Returns a digest of all that must be unchanged for `source` to keep its recipe, if the policy keeps any.
+/// Returns digests of all that must be unchanged for `source` to keep its recipe, if the policy keeps any:
+/// its own, and `SOURCE=DIGEST` for each source that supplies an input.
 ///
 /// It covers each input from another build, so the kept recipes have the edges of `plan`, and no cycle.
 /// `recipe_digests` has that of each patched source: a binary from a newer root may need newer dependencies.
@@ -93,6 +94,7 @@ pub(crate) fn compute_rebuild_key(
     );
     let outputs = source.binaries.iter();
     lines.extend(outputs.map(|binary| format!("output {}", describe_binary(*binary))));
+    let mut producer_lines: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
     let base_inputs = plan.base.iter().map(|binary| (*binary, Origin::Archive));
     for (binary, origin) in base_inputs.chain(layers.list_inputs()) {
         let input = &index.binaries[binary];
@@ -102,24 +104,36 @@ pub(crate) fn compute_rebuild_key(
                 input.source_name, input.source_version
             ));
         }
-        if let Origin::Stage1(producer) | Origin::Final(producer) = origin
-            && index.sources[producer].name != source.name
-        {
-            let digest = recipe_digests.get(&producer);
-            lines.extend(digest.map(|digest| format!("recipe {digest}")));
+        if let Some((producer, suffix)) = origin.get_producer() {
+            let producer_name = &index.sources[producer].name;
+            let digest = recipe_digests
+                .get(&producer)
+                .filter(|_| *producer_name != source.name);
+            let line = format!("{suffix} {} {digest:?}", describe_binary(binary));
+            producer_lines
+                .entry(producer_name)
+                .or_default()
+                .insert(line);
         }
-        let kind = match origin {
-            Origin::Stage1(_) => "stage1",
-            Origin::Final(_) => "final",
-            Origin::Archive if declared_dependencies.contains(&binary) => "declared",
-            Origin::Archive => continue,
-        };
-        lines.insert(format!(
-            "{kind} {} {}",
-            input.source_name,
-            describe_binary(binary)
-        ));
+        if declared_dependencies.contains(&binary) {
+            lines.insert(format!("declared {}", describe_binary(binary)));
+        }
     }
-    let text = Vec::from_iter(lines).join("\n");
-    Some(compute_sha256(text.as_bytes()))
+    let compute_digest =
+        |lines: BTreeSet<String>| compute_sha256(Vec::from_iter(lines).join("\n").as_bytes());
+    let mut key = compute_digest(lines);
+    for (name, lines) in producer_lines {
+        key += &format!(" {name}={:.16}", compute_digest(lines));
+    }
+    Some(key)
+}
+
+/// Whether a recipe with `old_key` is current. It keeps its inputs from `retained_sources`, which
+/// supply no new recipe.
+pub(crate) fn is_same_key(old_key: &str, key: &str, retained_sources: &HashSet<&str>) -> bool {
+    let is_compared = |word: &&str| {
+        word.split_once('=')
+            .is_none_or(|(source, _)| !retained_sources.contains(source))
+    };
+    old_key.split(' ').filter(is_compared).eq(key.split(' '))
 }

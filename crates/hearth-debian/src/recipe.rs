@@ -21,6 +21,12 @@ pub(crate) const BOOTSTRAP_NAME: &str = "debian_bootstrap";
 /// The apt method offers only packages whose root is [`BOOTSTRAP_NAME`], and so no stage 1.
 pub(crate) const STAGE1_BOOTSTRAP_NAME: &str = "debian_bootstrap_stage1";
 pub(crate) const STAGE1_SUFFIX: &str = "_stage1";
+pub(crate) const PREVIOUS_PATCH_SUFFIX: &str = "_previous";
+/// Ends the name of a copy of an earlier import's package, which a retained source needs.
+pub(crate) const FROZEN_SUFFIX: &str = "_frozen";
+const PATCH_PATH_KEY: &str = "sources.versionless_patch.path";
+/// The number of omitted inputs that a description names.
+const MAX_OMITTED_NAME_COUNT: usize = 8;
 pub(crate) const INPUT_GROUP_INFIX: &str = "_inputs";
 /// The name of the template if the policy keeps no recipes.
 pub(crate) const TEMPLATE_NAME: &str = "debian";
@@ -35,7 +41,7 @@ const INPUT_GROUP_DESCRIPTION: &str = "Inputs of";
 const R_HELPER_NAME: &str = "dh-r";
 const R_PACKAGE_PREFIX: &str = "r-";
 
-/// Whether a package is a pinned binary, a stage 1 or a group of inputs, which exist only for other packages.
+/// Whether a package is a pinned binary, a private build or a group of inputs, which exist only for other packages.
 pub fn is_generated_input(Package { recipe, metadata }: &Package) -> bool {
     let name = recipe.name.as_str();
     if let Job::Command(job) = &recipe.job {
@@ -71,12 +77,44 @@ fn format_download(file: &ArchiveFile) -> String {
     format!("{{ url = {url}, sha256 = {} }}", quote_text(&file.sha256))
 }
 
-fn compute_short_digest(text: &str) -> String {
+pub(crate) fn compute_short_digest(text: &str) -> String {
     format!("{:.12}", compute_sha256(text.as_bytes()))
 }
 
 fn compute_data_file_name(text: &str) -> String {
     format!("{DATA_FILE_PREFIX}{}", compute_short_digest(text))
+}
+
+/// Returns the name in `sources` of the copy of the patch with the version suffix `suffix`.
+pub(crate) fn format_patch_copy_name(suffix: &str) -> String {
+    format!("{DATA_FILE_PREFIX}{}", suffix.trim_start_matches('+'))
+}
+
+fn format_patch_copy_path(suffix: &str) -> String {
+    format!("../sources/{}", format_patch_copy_name(suffix))
+}
+
+/// Formats the sources that apply the patch of `source`. A comment refers to a copy of the patch,
+/// which outlasts a change of the maintainer's file.
+pub(crate) fn format_patch_sources(source: &str, suffix: &str) -> String {
+    let functions_path = format!("../sources/{}", compute_data_file_name(&PATCH_SCRIPT));
+    format!("# copy.path = \"{}\"\n", format_patch_copy_path(suffix))
+        + &format_local_path(
+            "sources.versionless_patch",
+            &format!("../../patches/{source}.patch"),
+        )
+        + &format_local_path("sources.functions", &functions_path)
+}
+
+/// Returns what a description says about `omitted_names`.
+fn format_omitted_inputs(omitted_names: &BTreeSet<String>) -> String {
+    let names = omitted_names.iter().take(MAX_OMITTED_NAME_COUNT);
+    let names = Vec::from_iter(names.map(String::as_str)).join(", ");
+    match omitted_names.len() {
+        0 => String::new(),
+        1..=MAX_OMITTED_NAME_COUNT => format!(" [built with a fallback for {names}]"),
+        _ => format!(" [built with a fallback for {names} and others]"),
+    }
 }
 
 /// Returns the stanzas that `apt-cache dumpavail` prints in the build of an R package.
@@ -94,8 +132,8 @@ pub(crate) struct Formatter<'a> {
     /// The name of each binary's import.
     pub pinned_names: Vec<String>,
     pub template_name: String,
-    /// The text of each file in `sources` that a recipe may name.
-    pub data_files: BTreeMap<String, String>,
+    /// The content of each file in `sources` that a recipe may name.
+    pub data_files: BTreeMap<String, Vec<u8>>,
     available_file_name: String,
 }
 
@@ -117,20 +155,24 @@ impl<'a> Formatter<'a> {
             template_name = format!("{TEMPLATE_NAME}_{}", compute_short_digest(&text));
         }
         let available_text = format_available_packages(resolver.index);
+        let available_file_name = compute_data_file_name(&available_text);
+        let texts = [
+            available_text,
+            INPUT_GROUP_TEXT.to_owned(),
+            PATCH_SCRIPT.clone(),
+        ];
+        let patch_copies = plan.patches.values().map(|patch| {
+            let name = format_patch_copy_name(&patch.version_suffix);
+            (name, patch.bytes.clone())
+        });
+        let data_files = texts.map(|text| (compute_data_file_name(&text), text.into_bytes()));
         Self {
             resolver,
             plan,
             pinned_names,
             template_name,
-            available_file_name: compute_data_file_name(&available_text),
-            data_files: BTreeMap::from(
-                [
-                    available_text,
-                    INPUT_GROUP_TEXT.to_owned(),
-                    PATCH_SCRIPT.clone(),
-                ]
-                .map(|text| (compute_data_file_name(&text), text)),
-            ),
+            available_file_name,
+            data_files: patch_copies.chain(data_files).collect(),
         }
     }
 
@@ -140,12 +182,9 @@ impl<'a> Formatter<'a> {
 
     /// Returns the dependency that supplies `binary`.
     pub(crate) fn format_input(&self, binary: usize, origin: Origin) -> String {
-        let name = &self.get_binary(binary).name;
-        let sources = &self.resolver.index.sources;
-        match origin {
-            Origin::Archive => self.pinned_names[binary].clone(),
-            Origin::Stage1(source) => format!("{}{STAGE1_SUFFIX}:{name}", sources[source].name),
-            Origin::Final(source) => format!("{}:{name}", sources[source].name),
+        match origin.format_package_name(self.resolver.index) {
+            Some(package_name) => format!("{package_name}:{}", self.get_binary(binary).name),
+            None => self.pinned_names[binary].clone(),
         }
     }
 
@@ -177,26 +216,38 @@ impl<'a> Formatter<'a> {
     /// Formats the package of `source`, followed by the private ones that it needs.
     pub(crate) fn format_source(&self, source: usize, epoch: u64) -> String {
         let layers = &self.plan.layers[&source];
-        let source = &self.resolver.index.sources[source];
-        let mut text = self.format_build(source, &source.name, "", &layers.final_build, epoch);
+        let mut text = self.format_build(source, "", &layers.final_build, epoch);
         if let Some(layers) = &layers.stage1 {
-            let name = format!("{}{STAGE1_SUFFIX}", source.name);
-            let root_line = format!("root = \"{STAGE1_BOOTSTRAP_NAME}\"\n");
             text += "\n";
-            text += &self.format_build(source, &name, &root_line, layers, epoch);
+            text += &self.format_build(source, STAGE1_SUFFIX, layers, epoch);
         }
         text
     }
 
+    /// Formats the build of `source` with its previous patch. It replaces the stage 1 too, if there is one.
+    pub(crate) fn format_previous_build(&self, source: usize, epoch: u64) -> String {
+        let layers = &self.plan.layers[&source];
+        let layers = layers.stage1.as_ref().unwrap_or(&layers.final_build);
+        self.format_build(source, PREVIOUS_PATCH_SUFFIX, layers, epoch)
+    }
+
+    /// Formats a build of `source`, which is private unless `name_suffix` is empty.
     fn format_build(
         &self,
-        source: &Source,
-        package_name: &str,
-        root_line: &str,
+        source: usize,
+        name_suffix: &str,
         layers: &[Layer],
         epoch: u64,
     ) -> String {
-        let patch = self.plan.patches.get(&source.name);
+        let omitted_names = &self.plan.layers[&source].omitted_names;
+        let source = &self.resolver.index.sources[source];
+        let package_name = &[&source.name, name_suffix].concat();
+        let patch_suffix = if name_suffix == PREVIOUS_PATCH_SUFFIX {
+            self.plan.fallbacks.previous_patches.get(&source.name)
+        } else {
+            let patch = self.plan.patches.get(&source.name);
+            patch.map(|patch| &patch.version_suffix)
+        };
         let overrides = self.plan.overrides.get_source(&source.name);
         let binaries = Vec::from_iter(
             source
@@ -209,7 +260,7 @@ impl<'a> Formatter<'a> {
             Some((number, _)) => format!("{}+b{number}", source.version),
             None => source.version.to_string(),
         };
-        let version = archive_version.clone() + patch.map_or("", |patch| &patch.version_suffix);
+        let version = archive_version.clone() + patch_suffix.map_or("", String::as_str);
         let main_binary = binaries
             .iter()
             .find(|binary| binary.name == source.name)
@@ -217,7 +268,7 @@ impl<'a> Formatter<'a> {
         let mut text = format!(
             "[[package]]\nname = \"{package_name}\"\nversion = {}\ndescription = {}\nhomepage = {}\n",
             quote_text(&version),
-            quote_text(&main_binary.description),
+            quote_text(main_binary.description.clone() + &format_omitted_inputs(omitted_names)),
             quote_text(&source.homepage),
         );
         if let Some(resources) = &overrides.resources {
@@ -229,9 +280,12 @@ impl<'a> Formatter<'a> {
                 .map(|binary| format!("outputs.\"{0}\" = [\"{0}\"]\n", binary.name)),
         );
         text += &format!(
-            "\n[package.command]\ntemplate = \"{}\"\n{root_line}",
+            "\n[package.command]\ntemplate = \"{}\"\n",
             self.template_name
         );
+        if !name_suffix.is_empty() {
+            text += &format!("root = \"{STAGE1_BOOTSTRAP_NAME}\"\n");
+        }
         text += &match overrides.profile {
             Profile::Sealed => format!("seal.epoch = {epoch}\n"),
             Profile::Isolated => "profile = \"isolated\"\n".to_owned(),
@@ -277,11 +331,11 @@ impl<'a> Formatter<'a> {
         for (position, file) in source.files.iter().enumerate() {
             text += &format!("sources.file{position} = {}\n", format_download(file));
         }
-        if patch.is_some() {
-            let path = format!("../../patches/{}.patch", source.name);
-            text += &format_local_path("sources.versionless_patch", &path);
-            let path = format!("../sources/{}", compute_data_file_name(&PATCH_SCRIPT));
-            text += &format_local_path("sources.functions", &path);
+        if let Some(suffix) = patch_suffix {
+            text += &format_patch_sources(&source.name, suffix);
+            if name_suffix == PREVIOUS_PATCH_SUFFIX {
+                text = use_patch_copy(&text);
+            }
         }
         let mut inputs = layers.iter().flat_map(Layer::keys);
         if inputs.any(|binary| self.get_binary(*binary).name == R_HELPER_NAME) {
@@ -365,14 +419,33 @@ pub(crate) fn compute_recipe_digest(text: &str) -> String {
 /// Returns each name in the generated file `text` that another file may define: of a dependency, a
 /// root, a template or a file in `sources`.
 pub(crate) fn list_references(text: &str) -> impl Iterator<Item = &str> {
-    text.lines().filter_map(|line| {
-        let prefixes = ["  \"", "root = \"", "template = \""];
-        let value = prefixes
-            .iter()
-            .find_map(|prefix| line.strip_prefix(prefix))
-            .or_else(|| Some(line.split_once(".path = \"../sources/")?.1))?;
-        Some(value.split_once('"')?.0)
-    })
+    text.lines()
+        .filter_map(|line| Some(split_reference(line)?.1))
+}
+
+/// Returns the reference in `line`, with the text before and after it.
+pub(crate) fn split_reference(line: &str) -> Option<(&str, &str, &str)> {
+    let prefixes = ["  \"", "root = \"", "template = \""];
+    let value = prefixes
+        .iter()
+        .find_map(|prefix| line.strip_prefix(prefix))
+        .or_else(|| Some(line.split_once(".path = \"../sources/")?.1))?;
+    let (reference, suffix) = value.split_at(value.find('"')?);
+    Some((&line[..line.len() - value.len()], reference, suffix))
+}
+
+/// Returns what the patch of the generated file `text` adds to its version.
+pub(crate) fn find_patch_suffix(text: &str) -> Option<&str> {
+    let version = find_value(text, "version").filter(|_| text.contains("patch.path = "))?;
+    Some(&version[version.rfind(PATCH_MARKER)?..])
+}
+
+/// Makes the package `text` apply the copy of its patch, if it has one.
+pub(crate) fn use_patch_copy(text: &str) -> String {
+    match find_patch_suffix(text).zip(find_value(text, PATCH_PATH_KEY)) {
+        Some((suffix, path)) => text.replace(path, &format_patch_copy_path(suffix)),
+        None => text.to_owned(),
+    }
 }
 
 /// Returns the unquoted value of `key` in the generated file `text`.
@@ -389,10 +462,8 @@ pub(crate) fn find_value<'a>(text: &'a str, key: &str) -> Option<&'a str> {
 /// Returns the archive's version from which the file `text` was generated.
 pub(crate) fn parse_archive_version(text: &str) -> Option<Version> {
     let version = find_value(text, "version")?;
-    let marker = version
-        .rsplit_once(PATCH_MARKER)
-        .filter(|_| text.contains("patch.path = "));
-    marker.map_or(version, |(version, _)| version).parse().ok()
+    let suffix = find_patch_suffix(text).unwrap_or_default();
+    version.strip_suffix(suffix)?.parse().ok()
 }
 
 /// Returns the number of a binary-only rebuild (`+bN`), and a binary that should have its changelog

@@ -1,22 +1,26 @@
 //! Imports small archives from index text. `tests/interop/debian.sh` covers the real one, and apt.
 
 mod backports;
+mod fallbacks;
 mod overrides;
 mod rebuild_policies;
 mod resolver;
+mod retained_sources;
 mod roots;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use crate::archive::{Suite, has_good_signature, parse_date};
+use hearth_collection::CollectionDraft;
+
+use crate::archive::{Suite, compute_sha256, has_good_signature, parse_date};
 use crate::import::import_indexes;
 use crate::index::{SuiteIndex, SuitePriority};
 use crate::recipe::find_value;
 use crate::recipe_directory::RecipeDirectory;
 use crate::resolve::Resolver;
 use crate::shared_layer::{MIN_DEPENDENT_COUNT, MIN_DOWNLOAD_BYTES};
-use crate::{ImportReport, Selection, check_imports, serve_apt_method};
+use crate::{BuildResults, ImportReport, Selection, check_imports, serve_apt_method};
 
 struct Fixture {
     sources: String,
@@ -47,7 +51,8 @@ impl Fixture {
     /// The version is 1 unless `fields` has another.
     fn add_binary(&mut self, name: &str, fields: &str) {
         let text = format!(
-            "Package: {name}\n{fields}\nVersion: 1\nArchitecture: amd64\nFilename: pool/{name}.deb\nSize: 1\nSHA256: {name}-digest"
+            "Package: {name}\n{fields}\nVersion: 1\nArchitecture: amd64\nFilename: pool/{name}.deb\nSize: 1\nSHA256: {}",
+            compute_sha256(name.as_bytes())
         );
         self.binaries += &(text.replace("\n\n", "\n") + "\n\n");
     }
@@ -55,7 +60,8 @@ impl Fixture {
     /// Also adds a binary of the same name.
     fn add_source(&mut self, name: &str, build_depends: &str) {
         self.sources += &format!(
-            "Package: {name}\nBuild-Depends: {build_depends}\nVersion: 1\nDirectory: pool\nChecksums-Sha256:\n 00 1 {name}_1~rc.dsc\n\n"
+            "Package: {name}\nBuild-Depends: {build_depends}\nVersion: 1\nDirectory: pool\nChecksums-Sha256:\n {:064} 1 {name}_1~rc.dsc\n\n",
+            0
         );
         self.add_binary(name, "");
     }
@@ -136,10 +142,11 @@ impl Fixture {
     /// Returns the package `name`, which may be a private one.
     fn find_package(&self, name: &str) -> Option<toml::Value> {
         let source = name.split('_').next().unwrap();
-        let file: toml::Table = self
-            .read_file(&format!("debian/packages/{source}.toml"))
-            .parse()
-            .unwrap();
+        let mut path = format!("debian/private/{name}.toml");
+        if !self.directory.path().join(&path).exists() {
+            path = format!("debian/packages/{source}.toml");
+        }
+        let file: toml::Table = self.read_file(&path).parse().unwrap();
         let mut packages = file["package"].as_array().unwrap().iter();
         packages
             .find(|package| package["name"].as_str() == Some(name))
@@ -177,6 +184,29 @@ impl Fixture {
     fn write_patch(&self, source: &str) {
         let text = "--- a/marker\n+++ b/marker\n@@ -0,0 +1 @@\n+patched\n";
         self.write_file(format!("patches/{source}.patch"), text);
+    }
+
+    /// Imports as `follow` does, and checks that the result is a valid collection.
+    fn follow_archive(&self, failed_names: &[&str], accepted_names: &[&str]) -> ImportReport {
+        let convert_names = |names: &[&str]| names.iter().map(ToString::to_string).collect();
+        let selection = Selection {
+            build_results: Some(BuildResults {
+                failed_names: convert_names(failed_names),
+                accepted_names: convert_names(accepted_names),
+            }),
+            ..Selection::default()
+        };
+        let report = self.import_selection(&selection).unwrap();
+        self.load_collection();
+        report
+    }
+
+    fn load_collection(&self) {
+        let directory = self.directory.path();
+        check_imports(&hearth_collection::list_recipe_files(directory).unwrap()).unwrap();
+        let cache_directory = tempfile::tempdir().unwrap();
+        let (selection, domain) = Default::default();
+        CollectionDraft::load(directory, cache_directory.path(), &selection, domain).unwrap();
     }
 
     fn check_import(&self) -> anyhow::Result<()> {
@@ -359,7 +389,7 @@ fn binary_only_rebuild_keeps_its_version_until_a_patch_replaces_it() {
     assert_eq!(command["arguments"]["build_types"], "all any".into());
     assert_eq!(
         command["sources"]["changelog"]["sha256"],
-        "libapp-digest".into()
+        compute_sha256(b"libapp").into()
     );
 
     let mut versions = BTreeSet::new();

@@ -8,6 +8,7 @@ use hearth_collection::{
     Collection, CollectionDraft, DownloadProgress, Selection, list_recipe_files,
 };
 use hearth_core::{ChannelName, Charter, Format, PackageName, TrustDomain};
+use hearth_debian::Fallbacks;
 use indicatif::DecimalBytes;
 use parking_lot::Mutex;
 
@@ -98,14 +99,20 @@ pub(crate) async fn load_next_release(
             require_current_signer(charter, state, channel)?;
         }
         if release.body.format != Format::V1 {
+            let is_signer_current = charter.is_publisher(channel, &release.signer);
+            let unavailable_sources = Fallbacks::read(directory)?.unavailable_sources;
+            let keeps_others =
+                !names.is_empty() || is_signer_current && !unavailable_sources.is_empty();
             let replaced = draft
-                .apply_release(&network.log, release.body.root, !names.is_empty())
+                .apply_release(&network.log, release.body.root, keeps_others)
                 .await
                 .map_err(convert_log_error)?;
-            if !charter.is_publisher(channel, &release.signer) {
+            if !is_signer_current {
                 draft.clear_released_blobs();
             }
-            if !names.is_empty() {
+            if names.is_empty() {
+                draft.limit_kept_packages(unavailable_sources.iter().flat_map(|name| name.parse()));
+            } else {
                 hearth_debian::check_kept_sources(
                     &list_recipe_files(directory)?,
                     draft.get_kept_packages(),

@@ -4,18 +4,7 @@
 # Trigger: the mirror fails. Then the archive updates a library and the base layer, while another source is only half built.
 # Expected: apt is offered the new library. Its dependent and the half-built source keep their recipes and their builds.
 # CONTROL=1 omits the failure and the half-built source.
-. "$(dirname "$0")/../lib/debian.sh"
-# Usage: wait_until COMMAND...
-wait_until() {
-  local deadline=$((SECONDS + 300))
-  until "$@"; do
-    kill -0 "$follow_pid" || report_failure "follow has ended: $(tail -n 3 follow.log)"
-    ((SECONDS < deadline)) || report_failure "timeout in '$*': $(tail -n 3 follow.log)"
-    sleep 1
-  done
-}
-is_offered() { apt-get update >update.log 2>&1 && [ "$(get_offered_version "$1")" = "$2" ]; }
-is_offered_with_revision() { apt-get update >update.log 2>&1 && [[ $(get_offered_version "$1") == "$2"+~r* ]]; }
+. "$(dirname "$0")/../lib/debian_follow.sh"
 unset HEARTH_ALLOW_REMOVALS
 start_devnet
 create_archive
@@ -26,10 +15,7 @@ sed -i '1a Build-Depends: library' sources/app/debian/control
 sed -i '1a Build-Depends: tool' sources/library/debian/control
 for name in library app late; do upload_source main $name; done
 sign_suite main
-hearth debian follow --suite main --mirror "$mirror_url" --keyring keyring.gpg --output-directory collection --all \
-  --channel staging --interval 1 >follow.log 2>&1 &
-follow_pid=$!
-child_pids+=("$follow_pid")
+start_follow --all
 create_apt_root
 wait_until is_offered app 1.0-1+~r1
 cat collection/debian/packages/{app,late}.toml >old-recipes

@@ -1,7 +1,9 @@
 //! The subdirectory `debian` of a collection. A file whose content would not change is left untouched.
 
+mod retained;
 mod source_files;
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
@@ -13,10 +15,12 @@ use rayon::prelude::*;
 use self::source_files::SourceFiles;
 use crate::ImportReport;
 use crate::bootstrap::BOOTSTRAP_PREFIX;
+use crate::fallback::Fallbacks;
 use crate::index::{Source, SuitePriority};
 use crate::rebuild::RebuildPolicy;
 use crate::recipe::{
-    DATA_FILE_PREFIX, Formatter, PINNED_SUFFIX, STAGE1_BOOTSTRAP_NAME, TEMPLATE_NAME, find_value,
+    DATA_FILE_PREFIX, FROZEN_SUFFIX, Formatter, PINNED_SUFFIX, PREVIOUS_PATCH_SUFFIX,
+    STAGE1_BOOTSTRAP_NAME, TEMPLATE_NAME, find_patch_suffix, find_value, format_patch_copy_name,
     list_recipe_fields, list_references, parse_archive_version,
 };
 use crate::template::format_bootstrap;
@@ -45,8 +49,9 @@ pub(crate) struct RecipeDirectory {
 }
 
 struct ExistingFile {
-    /// Only a source has these three.
+    /// Only a source has these four.
     epoch: Option<u64>,
+    patch_suffix: Option<String>,
     rebuild_key: Option<String>,
     requested_suite: Option<String>,
     archive_version: Option<Version>,
@@ -54,14 +59,27 @@ struct ExistingFile {
 }
 
 /// A file that the directory has after the import.
+#[derive(Clone)]
 struct CurrentFile {
     name: String,
     text: String,
     is_changed: bool,
 }
 
+/// `SourceFiles::inputs` by name.
+type InputFiles<'a> = HashMap<&'a str, &'a CurrentFile>;
+
 fn get_source_file_name(source: &str) -> String {
     format!("packages/{source}.toml")
+}
+
+fn get_private_file_name(package: &str) -> String {
+    format!("private/{package}.toml")
+}
+
+/// Returns `reference` without the name of an output.
+fn get_package_name(reference: &str) -> &str {
+    reference.split(':').next().unwrap_or(reference)
 }
 
 fn format_comment(key: &str, value: Option<impl AsRef<str>>) -> String {
@@ -90,7 +108,7 @@ impl RecipeDirectory {
         let path = output_directory.join("debian");
         let template = ignore_not_found(fs_err::read_to_string(path.join(TEMPLATE_FILE)))?;
         let mut names = Vec::from_iter(template.as_ref().map(|_| TEMPLATE_FILE.to_owned()));
-        for directory in ["binaries", "packages", "templates"] {
+        for directory in ["binaries", "packages", "private", "templates"] {
             let entries = ignore_not_found(fs_err::read_dir(path.join(directory)))?;
             for entry in entries.into_iter().flatten() {
                 let name = format!("{directory}/{}", entry?.file_name().to_string_lossy());
@@ -115,6 +133,7 @@ impl RecipeDirectory {
             );
             let file = ExistingFile {
                 epoch,
+                patch_suffix: find_patch_suffix(&text).map(str::to_owned),
                 rebuild_key: find_value(&text, REBUILD_KEY).map(str::to_owned),
                 requested_suite: find_value(&text, SUITE_KEY).map(str::to_owned),
                 archive_version: parse_archive_version(&text),
@@ -162,6 +181,12 @@ impl RecipeDirectory {
             .contains_key(&get_source_file_name(name))
     }
 
+    /// Returns the version suffix of the patch with which `source` was imported.
+    pub(crate) fn find_patch_suffix(&self, source: &str) -> Option<&String> {
+        let file = self.existing_files.get(&get_source_file_name(source))?;
+        file.patch_suffix.as_ref()
+    }
+
     /// Whether an earlier import has selected `text`, which is `SOURCE` or `SOURCE/SUITE`.
     pub(crate) fn has_selected_source(&self, text: &str) -> bool {
         match text.split_once('/') {
@@ -200,28 +225,46 @@ impl RecipeDirectory {
     pub(crate) fn write_recipes(
         &self,
         formatter: &Formatter<'_>,
-        SourceFiles(sources): SourceFiles,
+        sources: SourceFiles,
         bootstrap_name: &str,
     ) -> anyhow::Result<ImportReport> {
         let plan = formatter.plan;
-        let mut references = collect_references(&sources);
+        let fallbacks = Fallbacks {
+            unavailable_sources: sources.unavailable_sources,
+            ..plan.fallbacks.clone()
+        };
+        let new_inputs = sources.inputs.iter().map(|file| (&*file.name, file));
+        let new_inputs = &InputFiles::from_iter(new_inputs);
+        let mut references = collect_references(&sources.planned);
+        references.extend(collect_references(&sources.retained));
+        let private_files = self.collect_private_files(&references, new_inputs)?;
+        references.extend(collect_references(&private_files));
         let main_file = [self.format_main_file(formatter, &references, bootstrap_name)?];
-        let templates = self.format_templates(formatter, &references)?;
+        let templates = self.format_templates(formatter, &references, new_inputs)?;
         references.extend(collect_references(&main_file));
         references.extend(collect_references(&templates));
-        let binaries = self.format_binaries(formatter, &references)?;
+        let binaries = self.format_binaries(formatter, &references, new_inputs)?;
         let data_directory = self.path.join("sources");
-        for (name, text) in &formatter.data_files {
+        for (name, bytes) in &formatter.data_files {
             let path = data_directory.join(name);
             if references.contains(name.as_str())
-                && fs_err::read(&path).ok().as_deref() != Some(text.as_bytes())
+                && fs_err::read(&path).ok().as_deref() != Some(bytes)
             {
-                write_durable(&path, text.as_bytes())?;
+                write_durable(&path, bytes)?;
             }
         }
-        // A later import may keep a source's file, so what it refers to is written first. The main
-        // file records the overrides, which the sources must have by then.
-        let file_lists = [&binaries[..], &templates, &sources, &main_file];
+        fallbacks.write(&self.output_directory)?;
+        // A later import may keep a source's file, so what it refers to is written first. A retained
+        // source names the frozen copy of an input before that changes. The main file records the
+        // overrides, which the sources must have by then.
+        let file_lists = [
+            &binaries[..],
+            &templates,
+            &private_files,
+            &sources.retained,
+            &sources.planned,
+            &main_file,
+        ];
         for files in file_lists {
             let changed_files = files.par_iter().filter(|file| file.is_changed);
             changed_files.try_for_each(|file| {
@@ -237,6 +280,10 @@ impl RecipeDirectory {
             fs_err::remove_file(self.path.join(name))?;
         }
         references.insert(bootstrap_name);
+        let suffixes = fallbacks.previous_patches.values();
+        let patch_copy_names =
+            Vec::from_iter(suffixes.map(|suffix| format_patch_copy_name(suffix)));
+        references.extend(patch_copy_names.iter().map(String::as_str));
         for entry in ignore_not_found(fs_err::read_dir(&data_directory))?
             .into_iter()
             .flatten()
@@ -253,15 +300,41 @@ impl RecipeDirectory {
             .clone()
             .into_iter()
             .partition(|(source, _)| self.has_source(source));
+        let source_files = || sources.planned.iter().chain(&sources.retained);
         Ok(ImportReport {
-            source_count: sources.len(),
-            updated_source_count: sources.iter().filter(|file| file.is_changed).count(),
+            source_count: source_files().count(),
+            updated_source_count: source_files().filter(|file| file.is_changed).count(),
             pinned_binary_count: binaries.len(),
             written_file_count: files().filter(|file| file.is_changed).count(),
             removed_file_count: stale_names.len(),
             unresolved,
             outdated,
+            failed_names: fallbacks.failed_names,
         })
+    }
+
+    /// Returns the files in `private` that `references` need, directly or through each other.
+    fn collect_private_files(
+        &self,
+        references: &HashSet<&str>,
+        new_inputs: &InputFiles<'_>,
+    ) -> anyhow::Result<Vec<CurrentFile>> {
+        let find_file_name = |reference: &str| {
+            let name = get_package_name(reference);
+            let is_private = name.ends_with(FROZEN_SUFFIX) || name.ends_with(PREVIOUS_PATCH_SUFFIX);
+            is_private.then(|| get_private_file_name(name))
+        };
+        let mut pending_names =
+            Vec::from_iter(references.iter().copied().filter_map(find_file_name));
+        let mut files = BTreeMap::new();
+        while let Some(name) = pending_names.pop() {
+            if let Entry::Vacant(entry) = files.entry(name) {
+                let file = self.keep_referenced_file(entry.key().clone(), new_inputs)?;
+                pending_names.extend(list_references(&file.text).filter_map(find_file_name));
+                entry.insert(file);
+            }
+        }
+        Ok(files.into_values().collect())
     }
 
     /// Returns [`TEMPLATE_FILE`].
@@ -287,6 +360,7 @@ impl RecipeDirectory {
         &self,
         formatter: &Formatter<'_>,
         references: &HashSet<&str>,
+        new_inputs: &InputFiles<'_>,
     ) -> anyhow::Result<Vec<CurrentFile>> {
         let mut files = Vec::new();
         let is_template = |name: &&&str| {
@@ -300,7 +374,7 @@ impl RecipeDirectory {
             files.push(if *name == formatter.template_name {
                 self.format_file(file_name, "", |_| formatter.format_template())?
             } else {
-                self.keep_referenced_file(file_name)?
+                self.keep_referenced_file(file_name, new_inputs)?
             });
         }
         Ok(files)
@@ -311,6 +385,7 @@ impl RecipeDirectory {
         &self,
         formatter: &Formatter<'_>,
         references: &HashSet<&str>,
+        new_inputs: &InputFiles<'_>,
     ) -> anyhow::Result<Vec<CurrentFile>> {
         let index = formatter.resolver.index;
         let binaries: HashMap<_, _> = formatter
@@ -322,7 +397,7 @@ impl RecipeDirectory {
         let format_binary = |name: &&str| {
             let file_name = format!("binaries/{}.toml", name.strip_suffix(PINNED_SUFFIX)?);
             let Some(binary) = binaries.get(name) else {
-                return Some(self.keep_referenced_file(file_name));
+                return Some(self.keep_referenced_file(file_name, new_inputs));
             };
             let priority = index.binaries[*binary].get_priority();
             let comments = format_comment(PRIORITY_KEY, priority.format_number());
@@ -365,7 +440,14 @@ impl RecipeDirectory {
     }
 
     /// Keeps a file that only the recipe of an earlier import needs.
-    fn keep_referenced_file(&self, name: String) -> anyhow::Result<CurrentFile> {
+    fn keep_referenced_file(
+        &self,
+        name: String,
+        new_inputs: &InputFiles<'_>,
+    ) -> anyhow::Result<CurrentFile> {
+        if let Some(file) = new_inputs.get(name.as_str()) {
+            return Ok(CurrentFile::clone(file));
+        }
         self.keep_file(name)
             .context("a recipe of an earlier import needs a file that the archive no longer gives")
             .with_hint("restore the file, or pass --refresh for each source that refers to it")

@@ -2,36 +2,105 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use hearth_io::WithHint;
 use rayon::prelude::*;
 
+use super::retained::{Freezer, get_source_name, replace_patch};
 use super::{
     CurrentFile, PRIORITY_KEY, REBUILD_KEY, RecipeDirectory, SUITE_KEY, format_comment,
-    get_source_file_name,
+    get_package_name, get_private_file_name, get_source_file_name,
 };
 use crate::index::Source;
-use crate::link::Origin;
-use crate::rebuild::compute_rebuild_key;
+use crate::link::{Origin, SourceLayers};
+use crate::rebuild::{compute_rebuild_key, is_same_key};
 use crate::recipe::{
-    Formatter, PINNED_SUFFIX, compute_recipe_digest, list_references, parse_archive_version,
+    Formatter, PINNED_SUFFIX, PREVIOUS_PATCH_SUFFIX, compute_recipe_digest, find_value,
+    list_references, parse_archive_version,
 };
+use crate::version::strip_recipe_suffixes;
 
-/// The files of `packages` after an import.
-pub(crate) struct SourceFiles(pub(super) Vec<CurrentFile>);
+const UNAVAILABLE_TEXT: &str =
+    "# Neither the archive nor the channel has the files of this source's last import.\n";
+
+/// The files of an import that depend on its sources.
+#[derive(Default)]
+pub(crate) struct SourceFiles {
+    pub(super) planned: Vec<CurrentFile>,
+    /// Those of the sources that cannot be updated.
+    pub(super) retained: Vec<CurrentFile>,
+    /// The new definitions that either list may refer to: frozen ones, and builds with a previous patch.
+    pub(super) inputs: Vec<CurrentFile>,
+    /// The sources among `retained` whose file has no recipe.
+    pub(super) unavailable_sources: BTreeSet<String>,
+}
 
 impl RecipeDirectory {
     /// Returns the files of the planned sources, and of those that cannot be updated. It writes nothing.
     pub(crate) fn format_sources(&self, formatter: &Formatter<'_>) -> anyhow::Result<SourceFiles> {
         let plan = formatter.plan;
-        let index = formatter.resolver.index;
-        let mut files = self.keep_unresolved_sources(formatter)?;
         let lost_names = self.list_lost_names(formatter)?;
+        let mut files = SourceFiles::default();
+        let mut retained_files = self.read_retained_sources(formatter)?;
+        for (source, file) in &retained_files {
+            if !is_publishable(&file.text, formatter, &lost_names) {
+                let suite = self.existing_files[&file.name].requested_suite.as_ref();
+                let comments = format_comment(SUITE_KEY, suite);
+                let format_text = |_| UNAVAILABLE_TEXT.to_owned();
+                let file = self.format_file(file.name.clone(), &comments, format_text)?;
+                files.retained.push(file);
+                files.unavailable_sources.insert((*source).to_owned());
+            }
+        }
+        retained_files.retain(|source, _| !files.unavailable_sources.contains(*source));
+        let mut usable_sources = HashSet::from_iter(retained_files.keys().copied());
+        for name in plan.list_new_failures() {
+            usable_sources.remove(get_source_name(name));
+        }
+        files.planned = self.format_planned_sources(formatter, &lost_names, &usable_sources)?;
+        let index = formatter.resolver.index;
+        let mut unchanged_sources = HashSet::from_iter(retained_files.keys().copied());
+        for (source, file) in plan.layers.keys().zip(&files.planned) {
+            if plan.policy.keeps_recipes() && !file.is_changed {
+                unchanged_sources.insert(index.sources[*source].name.as_str());
+            }
+        }
+        files.inputs = self.format_previous_builds(formatter, &unchanged_sources)?;
+        let mut freezer = Freezer::new(self, unchanged_sources);
+        for (source, file) in retained_files {
+            let suffix = plan.patches.get(source).map(|patch| &*patch.version_suffix);
+            let text = freezer
+                .freeze_changed_inputs(&replace_patch(&file.text, source, suffix))
+                .with_context(|| format!("cannot update {source}, nor keep its inputs"))
+                .with_hint(format!("delete debian/{} to drop the source", file.name))?;
+            files.retained.push(CurrentFile {
+                is_changed: text != file.text,
+                name: file.name,
+                text,
+            });
+        }
+        files.inputs.append(&mut freezer.files);
+        Ok(files)
+    }
+
+    /// Returns a file for each of `Plan::layers`. One that is kept may have inputs from `retained_sources`.
+    fn format_planned_sources(
+        &self,
+        formatter: &Formatter<'_>,
+        lost_names: &HashSet<String>,
+        retained_sources: &HashSet<&str>,
+    ) -> anyhow::Result<Vec<CurrentFile>> {
+        let plan = formatter.plan;
+        let index = formatter.resolver.index;
         // Returns the file of the previous import, unless the source needs a new one.
         let find_kept_file = |source: usize, key: &Option<String>| {
             let name = get_source_file_name(&index.sources[source].name);
-            let old_key = self.existing_files.get(&name).map(|file| &file.rebuild_key);
-            if key.is_none() || old_key != Some(key) || plan.refreshed_sources.contains(&source) {
+            let old_file = self.existing_files.get(&name);
+            let old_key = old_file.and_then(|file| file.rebuild_key.as_ref());
+            let has_same_key = old_key
+                .zip(key.as_ref())
+                .is_some_and(|(old_key, key)| is_same_key(old_key, key, retained_sources));
+            if !has_same_key || plan.refreshed_sources.contains(&source) {
                 return anyhow::Ok(None);
             }
             let file = self.keep_file(name)?;
@@ -89,14 +158,12 @@ impl RecipeDirectory {
             self.check_version(&file.name, parse_archive_version(&file.text).as_ref())?;
             Ok(file)
         };
-        let planned_files = plan.layers.par_iter().map(format_source);
-        files.extend(planned_files.collect::<anyhow::Result<Vec<_>>>()?);
-        Ok(SourceFiles(files))
+        plan.layers.par_iter().map(format_source).collect()
     }
 
     /// Returns the pinned binaries that neither the archive nor the channel has, and their templates.
     fn list_lost_names(&self, formatter: &Formatter<'_>) -> anyhow::Result<HashSet<String>> {
-        let Some(released_names) = &formatter.plan.released_names else {
+        let Some(released_versions) = &formatter.plan.released_versions else {
             return Ok(HashSet::new());
         };
         let list_stems = |directory: &'static str| {
@@ -106,7 +173,7 @@ impl RecipeDirectory {
         let current_names: HashSet<_> = formatter.pinned_names.iter().collect();
         let mut lost_names: HashSet<_> = list_stems("binaries/")
             .map(|stem| format!("{stem}{PINNED_SUFFIX}"))
-            .filter(|name| !current_names.contains(name) && !released_names.contains(name))
+            .filter(|name| !current_names.contains(name) && !released_versions.contains_key(name))
             .collect();
         for template in list_stems("templates/") {
             let file = self.keep_file(format!("templates/{template}.toml"))?;
@@ -117,50 +184,72 @@ impl RecipeDirectory {
         Ok(lost_names)
     }
 
-    /// Keeps the recipe of each source that cannot be updated, or fails if one would be wrong.
-    fn keep_unresolved_sources(
+    /// Returns the file of each source that cannot be updated, or fails if the import may keep none.
+    fn read_retained_sources<'a>(
         &self,
-        formatter: &Formatter<'_>,
-    ) -> anyhow::Result<Vec<CurrentFile>> {
+        formatter: &Formatter<'a>,
+    ) -> anyhow::Result<BTreeMap<&'a str, CurrentFile>> {
         let plan = formatter.plan;
-        let index = formatter.resolver.index;
-        let mut rebuilt_inputs = HashSet::new();
-        for (source, layers) in &plan.layers {
-            let source_name = &index.sources[*source].name;
-            if plan.patches.contains_key(source_name) {
-                let stage1 = layers.stage1.as_ref().map(|_| Origin::Stage1(*source));
-                for origin in stage1.into_iter().chain([Origin::Final(*source)]) {
-                    let binaries = index.sources[*source].binaries.iter();
-                    rebuilt_inputs
-                        .extend(binaries.map(|binary| formatter.format_input(*binary, origin)));
-                }
-            }
-        }
-        let mut files = Vec::new();
-        let mut failures = Vec::new();
-        for (source, reason) in plan
-            .unresolved
-            .iter()
-            .filter(|(source, _)| self.has_source(source))
-        {
-            let file = self.keep_file(get_source_file_name(source))?;
-            let has_rebuilt_inputs = list_references(&file.text)
-                .all(|name| !name.contains(':') || rebuilt_inputs.contains(name));
-            let is_patched =
-                plan.patches.contains_key(source) || file.text.contains("patch.path = ");
-            let has_key = self.existing_files[&file.name].rebuild_key.is_some();
-            if plan.policy.keeps_recipes() && has_key && has_rebuilt_inputs && !is_patched {
-                files.push(file);
-            } else {
-                failures.push(format!("cannot update {source}: {reason}"));
-            }
-        }
-        if !failures.is_empty() {
-            return Err(anyhow!(failures.join("\n"))).with_hint(
+        let reasons = plan.unresolved.iter();
+        let reasons = Vec::from_iter(reasons.filter(|(source, _)| self.has_source(source)));
+        if !reasons.is_empty() && !plan.policy.keeps_recipes() && plan.build_results.is_none() {
+            let failures = reasons
+                .iter()
+                .map(|(source, reason)| format!("cannot update {source}: {reason}"));
+            return Err(anyhow!(Vec::from_iter(failures).join("\n"))).with_hint(
                 "pass every --suite of the earlier import, wait for the archive, or delete \
                  debian/packages/SOURCE.toml to drop the source",
             );
         }
+        let mut files = BTreeMap::new();
+        for (source, _) in reasons {
+            files.insert(&**source, self.keep_file(get_source_file_name(source))?);
+        }
         Ok(files)
     }
+
+    /// Returns the new files of the builds with a previous patch that supply a root.
+    fn format_previous_builds(
+        &self,
+        formatter: &Formatter<'_>,
+        unchanged_sources: &HashSet<&str>,
+    ) -> anyhow::Result<Vec<CurrentFile>> {
+        let inputs = formatter.plan.layers.values();
+        let inputs = inputs.flat_map(SourceLayers::list_inputs);
+        let sources = BTreeSet::from_iter(inputs.filter_map(|(_, origin)| match origin {
+            Origin::PreviousPatch(source) => Some(source),
+            _ => None,
+        }));
+        let mut files = Vec::new();
+        for source in sources {
+            let source_name = formatter.resolver.index.sources[source].name.as_str();
+            let name = get_private_file_name(&format!("{source_name}{PREVIOUS_PATCH_SUFFIX}"));
+            if !unchanged_sources.contains(source_name) || !self.existing_files.contains_key(&name)
+            {
+                let format_text = |epoch| formatter.format_previous_build(source, epoch);
+                files.push(self.format_file(name, "", format_text)?);
+            }
+        }
+        Ok(files)
+    }
+}
+
+/// Whether the file `text` of a retained source has a recipe, and the channel has that recipe's files
+/// if its packages are known.
+fn is_publishable(text: &str, formatter: &Formatter<'_>, lost_names: &HashSet<String>) -> bool {
+    let Some((name, version)) = find_value(text, "name").zip(find_value(text, "version")) else {
+        return false;
+    };
+    let Some(released_versions) = &formatter.plan.released_versions else {
+        return true;
+    };
+    let is_released = |reference: &str| {
+        let is_package = reference.contains(':') || reference.ends_with(PINNED_SUFFIX);
+        !lost_names.contains(reference)
+            && (!is_package || released_versions.contains_key(get_package_name(reference)))
+    };
+    let released_version = released_versions.get(name);
+    released_version
+        .is_some_and(|released| strip_recipe_suffixes(released) == strip_recipe_suffixes(version))
+        && list_references(text).all(is_released)
 }

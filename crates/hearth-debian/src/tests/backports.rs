@@ -20,7 +20,7 @@ fn add_suite(
     }
     let replace_version = |text: &str| {
         text.replace("Version: 1\n", &format!("Version: {version}\n"))
-            .replace("-digest", &format!("-digest{version}"))
+            .replace("SHA256: ", &format!("SHA256: {version}"))
     };
     fixture.other_suites.push(SuiteIndex {
         name,

@@ -1,12 +1,12 @@
 //! Which recipes an update of the archive changes.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use super::*;
 use crate::RebuildPolicy;
 use crate::recipe::list_references;
 
-fn create_fixture(policy: RebuildPolicy) -> Fixture {
+pub(super) fn create_fixture(policy: RebuildPolicy) -> Fixture {
     let mut fixture = Fixture::new();
     fixture.add_source("library", "");
     fixture.add_source("xml", "");
@@ -32,15 +32,19 @@ fn create_fixture(policy: RebuildPolicy) -> Fixture {
 }
 
 /// Gives version 2 to each stanza that has one of `lines`.
-fn update_stanzas(text: &mut String, lines: &[String]) {
+pub(super) fn update_stanzas(text: &mut String, lines: &[String]) {
     let update_stanza = |stanza: &str| {
         if stanza
             .lines()
             .any(|line| lines.iter().any(|other| other == line))
         {
-            stanza
-                .replace("Version: 1\n", "Version: 2\n")
-                .replace("-digest", "-digest2")
+            let stanza = stanza.replace("Version: 1\n", "Version: 2\n");
+            match stanza.split_once("SHA256: ") {
+                Some((fields, _)) => {
+                    format!("{fields}SHA256: {}\n\n", compute_sha256(fields.as_bytes()))
+                }
+                None => stanza,
+            }
         } else {
             stanza.to_owned()
         }
@@ -48,7 +52,16 @@ fn update_stanzas(text: &mut String, lines: &[String]) {
     *text = text.split_inclusive("\n\n").map(update_stanza).collect();
 }
 
-fn upload_source(fixture: &mut Fixture, name: &str) {
+/// Returns the version of the first package in each of `files`, by its name.
+pub(super) fn list_versions(files: &BTreeMap<PathBuf, String>) -> HashMap<String, String> {
+    let find_version = |text: &String| {
+        let version = find_value(text, "version").unwrap_or_default();
+        Some((find_value(text, "name")?.to_owned(), version.to_owned()))
+    };
+    files.values().filter_map(find_version).collect()
+}
+
+pub(super) fn upload_source(fixture: &mut Fixture, name: &str) {
     let lines = [format!("Package: {name}"), format!("Source: {name}")];
     update_stanzas(&mut fixture.sources, &lines);
     update_stanzas(&mut fixture.binaries, &lines);
@@ -160,7 +173,7 @@ fn patch_and_override_change_a_kept_source() {
 }
 
 #[test]
-fn half_built_or_removed_source_keeps_its_recipe_unless_it_is_patched() {
+fn half_built_or_removed_source_keeps_its_recipe() {
     let mut fixture = create_fixture(RebuildPolicy::Changed);
     update_stanzas(&mut fixture.sources, &["Package: library".to_owned()]);
     fixture.sources = fixture.sources.replace("Package: app", "Package: renamed");
@@ -168,9 +181,6 @@ fn half_built_or_removed_source_keeps_its_recipe_unless_it_is_patched() {
     assert_eq!(list_changed_sources(&fixture, &Selection::default()), "xml");
     let report = fixture.import_sources(&["library"]).unwrap();
     assert_eq!(Vec::from_iter(report.outdated.keys()), ["app", "library"]);
-    fixture.write_patch("library");
-    let error = format!("{:#}", fixture.import_sources(&[]).unwrap_err());
-    assert!(error.contains("cannot update library"), "{error}");
 }
 
 #[test]
@@ -244,14 +254,13 @@ fn source_gets_a_current_root_if_neither_archive_nor_channel_has_a_pinned_binary
     ] {
         let mut fixture = create_fixture(RebuildPolicy::Changed);
         let files = fixture.read_generated_files();
-        let names = files.values().filter_map(|text| find_value(text, "name"));
-        let mut released_names = HashSet::from_iter(names.map(str::to_owned));
+        let mut released_versions = list_versions(&files);
         upload_source(&mut fixture, "library");
         fixture.import_all();
-        released_names.retain(|name| !name.starts_with(source));
+        released_versions.retain(|name, _| !name.starts_with(source));
         upload_source(&mut fixture, source);
         let selection = Selection {
-            released_names: Some(released_names),
+            released_versions: Some(released_versions),
             ..Selection::default()
         };
         assert_eq!(list_changed_sources(&fixture, &selection), expected);

@@ -115,10 +115,9 @@ fn source_with_many_files_lists_their_prefix_once() {
     let prefix = format!("app_{}", "1".repeat(200));
     let lines =
         String::from_iter((0..300).map(|index| format!(" 00 1 {prefix}.orig-{index}.tar\n")));
-    fixture.sources = fixture.sources.replace(
-        " 00 1 app_1~rc.dsc\n",
-        &format!(" 00 1 {prefix}-1.dsc\n{lines}"),
-    );
+    fixture.sources = fixture
+        .sources
+        .replace(" app_1~rc.dsc\n", &format!(" {prefix}-1.dsc\n{lines}"));
     fixture.import_sources(&["app"]).unwrap();
     let arguments = &fixture.read_package("app")["command"]["arguments"];
     assert_eq!(arguments["file_prefix"], prefix.into());

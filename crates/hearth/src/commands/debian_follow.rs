@@ -1,17 +1,20 @@
 //! `hearth debian follow`: imports and publishes each update of the archive.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
+use hearth_api::status::{ReleaseQuery, ReleaseStatus, StatusClient};
 use hearth_collection::{Collection, Difference};
 use hearth_core::ChannelName;
-use hearth_debian::{RebuildPolicy, Selection};
+use hearth_debian::{Archive, BuildResults, Fallbacks, RebuildPolicy, Selection};
 use hearth_io::Diagnostic;
 
 use super::import::{DebianArguments, format_report};
 use super::publish::{ReleaseArguments, publish_directory};
 use crate::context::Context;
-use crate::network::{convert_log_error, require_channel};
+use crate::format::{format_count, format_names};
+use crate::network::{Network, convert_log_error, require_channel};
+use crate::release_status::{WaitArguments, fetch_status};
 
 /// Import and publish each update of Debian's archive, until interrupted.
 ///
@@ -36,19 +39,24 @@ pub(super) async fn follow_archive(arguments: Arguments, context: &Context) -> a
     selection
         .rebuild_policy
         .get_or_insert(RebuildPolicy::Changed);
-    let mut imported_digest = None;
-    update_channel(&arguments, &selection, &mut imported_digest, context).await?;
-    selection.is_repeated = true;
+    selection.build_results = Some(BuildResults::default());
+    let mut follower = Follower {
+        arguments: &arguments,
+        context,
+        selection,
+        imported_digest: None,
+    };
+    let archive = arguments.import.archive.open_archive().await?;
+    follower.publish_update(&archive).await?;
+    follower.selection.is_repeated = true;
     // The directory now has these.
-    selection.sources.clear();
-    selection.refreshed_sources.clear();
+    follower.selection.sources.clear();
+    follower.selection.refreshed_sources.clear();
     loop {
         tokio::time::sleep(Duration::from_secs(arguments.interval)).await;
-        if let Err(error) =
-            update_channel(&arguments, &selection, &mut imported_digest, context).await
-        {
+        if let Err(error) = follower.poll_archive().await {
             // A patch or an override may have changed, which needs an import too.
-            imported_digest = None;
+            follower.imported_digest = None;
             context.print_warning(format_args!(
                 "{error:#}; retrying in {} s",
                 arguments.interval
@@ -57,70 +65,158 @@ pub(super) async fn follow_archive(arguments: Arguments, context: &Context) -> a
     }
 }
 
-/// Imports unless the archive has `imported_digest`, which it then sets. It publishes in either case,
-/// because that also renews a release before it expires.
-async fn update_channel(
-    arguments: &Arguments,
-    selection: &Selection,
-    imported_digest: &mut Option<String>,
-    context: &Context,
-) -> anyhow::Result<()> {
-    let archive = arguments.import.archive.open_archive().await?;
-    let digest = Some(archive.compute_digest());
-    if digest != *imported_digest {
-        let report = arguments
-            .import
-            .import_selection(&archive, selection, context)
-            .await?;
-        context.print_progress(format_report(&report).trim_end());
-        *imported_digest = digest;
-    }
-    let directory = &arguments.import.output_directory;
-    let publish = || {
-        publish_directory(
-            directory,
-            arguments.channel.clone(),
-            &arguments.release,
-            context,
-        )
-    };
-    let error = match publish().await {
-        Err(error) if error.is::<Diagnostic>() => error,
-        result => return result,
-    };
-    // The mirror may have dropped a pinned binary between its import and its first publication.
-    let selection = Selection {
-        released_names: Some(fetch_released_names(arguments, context).await?),
-        ..selection.clone()
-    };
-    let report = arguments
-        .import
-        .import_selection(&archive, &selection, context)
-        .await?;
-    if report.written_file_count == 0 {
-        return Err(error);
-    }
-    context.print_progress(format_report(&report).trim_end());
-    publish().await
+struct Follower<'a> {
+    arguments: &'a Arguments,
+    context: &'a Context,
+    selection: Selection,
+    /// The state of the archive that the directory has.
+    imported_digest: Option<String>,
 }
 
-/// Returns the package names of the channel's latest release. It downloads every recipe of that.
-async fn fetch_released_names(
-    arguments: &Arguments,
-    context: &Context,
-) -> anyhow::Result<HashSet<String>> {
-    let network = arguments.release.publisher.network.connect(context)?;
-    let (charter, state) = network.fetch_heads().await?;
-    let channel = require_channel(arguments.channel.clone(), &charter)?;
-    let Some((_, release)) = state.releases.get(&channel) else {
-        return Ok(HashSet::new());
-    };
-    let difference =
-        Difference::fetch(&network.log, &Collection::create_empty(), release.body.root)
-            .await
-            .map_err(convert_log_error)?;
-    let packages = difference.removed.iter();
-    Ok(packages
-        .map(|package| package.recipe.name.to_string())
-        .collect())
+impl Follower<'_> {
+    /// Publishes an update of the archive, and then the fallbacks that the channel's builds require.
+    async fn poll_archive(&mut self) -> anyhow::Result<()> {
+        let archive = self.arguments.import.archive.open_archive().await?;
+        let sequence = self.publish_update(&archive).await?;
+        let fallbacks = Fallbacks::read(&self.arguments.import.output_directory)?;
+        let results = self.fetch_build_results(sequence, &fallbacks).await?;
+        if fallbacks.is_outdated(&results) {
+            let selection = Selection {
+                build_results: Some(results),
+                ..self.selection.clone()
+            };
+            self.import_selection(&archive, &selection).await?;
+            self.publish_update(&archive).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether it has written a file.
+    async fn import_selection(
+        &self,
+        archive: &Archive,
+        selection: &Selection,
+    ) -> anyhow::Result<bool> {
+        let import = &self.arguments.import;
+        let report = import
+            .import_selection(archive, selection, self.context)
+            .await?;
+        self.context
+            .print_progress(format_report(&report).trim_end());
+        if !report.failed_names.is_empty() {
+            self.context
+                .print_warning(format_fallbacks(&report.failed_names));
+        }
+        Ok(report.written_file_count > 0)
+    }
+
+    /// Imports unless `archive` is unchanged. It publishes in either case, because that also renews a
+    /// release before it expires. Returns the sequence number of the release that has the directory.
+    async fn publish_update(&mut self, archive: &Archive) -> anyhow::Result<u64> {
+        let digest = Some(archive.compute_digest());
+        if digest != self.imported_digest {
+            self.import_selection(archive, &self.selection).await?;
+            self.imported_digest = digest;
+        }
+        let error = match self.publish_directory().await {
+            Err(error) if error.is::<Diagnostic>() => error,
+            result => return result,
+        };
+        // The mirror may have dropped a file between its import and its first publication.
+        let selection = Selection {
+            released_versions: Some(self.fetch_released_versions().await?),
+            ..self.selection.clone()
+        };
+        if !self.import_selection(archive, &selection).await? {
+            return Err(error);
+        }
+        self.publish_directory().await
+    }
+
+    async fn publish_directory(&self) -> anyhow::Result<u64> {
+        let directory = &self.arguments.import.output_directory;
+        let failed_names = Fallbacks::read(directory)?.failed_names;
+        let note = (!failed_names.is_empty()).then(|| format_fallbacks(&failed_names));
+        let channel = self.arguments.channel.clone();
+        publish_directory(
+            directory,
+            channel,
+            note,
+            &self.arguments.release,
+            self.context,
+        )
+        .await
+    }
+
+    fn connect_network(&self) -> anyhow::Result<Network> {
+        let publisher = &self.arguments.release.publisher;
+        publisher.network.connect(self.context)
+    }
+
+    /// Returns what the release `sequence` has failed to build, and what it has accepted of `fallbacks`.
+    async fn fetch_build_results(
+        &self,
+        sequence: u64,
+        fallbacks: &Fallbacks,
+    ) -> anyhow::Result<BuildResults> {
+        let network = self.connect_network()?;
+        let (charter, _) = network.fetch_heads().await?;
+        let channel = require_channel(self.arguments.channel.clone(), &charter)?;
+        let client = StatusClient::new(network.http, &network.genesis, &charter);
+        let mut query = ReleaseQuery {
+            sequence: Some(sequence),
+            ..ReleaseQuery::default()
+        };
+        let wait = WaitArguments::default();
+        let logged = fetch_status(&client, &channel, &query, &wait, self.context).await?;
+        let ReleaseStatus {
+            blockers, building, ..
+        } = logged.status;
+        let unbuildable = building.iter().filter(|package| package.is_unbuildable);
+        let mut results = BuildResults::default();
+        let mut watched_names = fallbacks.list_watched_names();
+        for package in blockers.iter().chain(unbuildable) {
+            let name = package.name.to_string();
+            watched_names.remove(&name);
+            if package.dependent_count > 0 {
+                results.failed_names.insert(name);
+            }
+        }
+        for name in watched_names {
+            query.package = name.parse().ok();
+            let result = client.fetch_logged_status(&channel, &query).await;
+            let logged = result.map_err(convert_log_error)?.ok();
+            let package = logged.and_then(|logged| logged.status.package);
+            if package.is_some_and(|package| package.status.is_accepted()) {
+                results.accepted_names.insert(name.clone());
+            }
+        }
+        Ok(results)
+    }
+
+    /// Returns the version of each package of the channel's latest release. It downloads every recipe of that.
+    async fn fetch_released_versions(&self) -> anyhow::Result<HashMap<String, String>> {
+        let network = self.connect_network()?;
+        let (charter, state) = network.fetch_heads().await?;
+        let channel = require_channel(self.arguments.channel.clone(), &charter)?;
+        let Some((_, release)) = state.releases.get(&channel) else {
+            return Ok(HashMap::new());
+        };
+        let difference =
+            Difference::fetch(&network.log, &Collection::create_empty(), release.body.root)
+                .await
+                .map_err(convert_log_error)?;
+        let recipes = difference.removed.iter().map(|package| &package.recipe);
+        Ok(recipes
+            .map(|recipe| (recipe.name.to_string(), recipe.version.clone()))
+            .collect())
+    }
+}
+
+fn format_fallbacks(failed_names: &BTreeSet<String>) -> String {
+    format!(
+        "Dependents of {} are built with a fallback: {}",
+        format_count(failed_names.len(), "failed package"),
+        format_names(&Vec::from_iter(failed_names))
+    )
 }

@@ -166,6 +166,8 @@ struct Target<'a> {
     packages: &'a [PackageName],
     channel: Option<ChannelName>,
     keep_previous: bool,
+    /// A line that follows the message of the arguments.
+    note: Option<String>,
 }
 
 /// Returns the report without a status, and a client for that.
@@ -191,12 +193,16 @@ async fn publish_target(
         .releases
         .get(&channel)
         .map_or(0, |(_, latest)| latest.body.sequence);
-    let options = PublishOptions {
+    let mut options = PublishOptions {
         supersedes_previous: !target.keep_previous,
         // The collection must not undo a release that was published while it was loaded.
         previous_sequence: Some(latest_sequence),
         ..release.to_options(channel)
     };
+    if let Some(note) = target.note {
+        let message = format!("{}\n{note}", options.message);
+        options.message = message.trim_start().to_owned();
+    }
     let mut bar = context.create_progress_bar();
     let report_upload = move |finished_count, total_count| {
         bar.update(
@@ -226,24 +232,27 @@ async fn publish_target(
     ))
 }
 
-/// Publishes all packages of `directory`, and prints the result if that is a new release.
+/// Publishes all packages of `directory`, and prints the result if that is a new release. Returns its
+/// sequence number.
 pub(super) async fn publish_directory(
     directory: &Path,
     channel: Option<ChannelName>,
+    note: Option<String>,
     release: &ReleaseArguments,
     context: &Context,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<u64> {
     let target = Target {
         directory,
         packages: &[],
         channel,
         keep_previous: false,
+        note,
     };
     let (report, _) = publish_target(target, release, context).await?;
     if report.publication.is_new {
         context.print_report(&report, format_report)?;
     }
-    Ok(())
+    Ok(report.publication.release.sequence)
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
@@ -253,6 +262,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             packages: &arguments.packages,
             channel: arguments.channel,
             keep_previous: arguments.keep_previous,
+            note: None,
         };
         let (mut report, client) = publish_target(target, &arguments.release, context).await?;
         if !arguments.wait.wait {

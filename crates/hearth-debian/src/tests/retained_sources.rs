@@ -1,0 +1,155 @@
+//! Sources that the archive has removed, or has only partly built.
+
+use super::rebuild_policies::{create_fixture, list_versions, update_stanzas, upload_source};
+use super::*;
+use crate::{Fallbacks, RebuildPolicy};
+
+fn remove_source(fixture: &mut Fixture, name: &str) {
+    let heading = format!("Package: {name}\n");
+    for text in [&mut fixture.sources, &mut fixture.binaries] {
+        let stanzas = text.split_inclusive("\n\n");
+        *text = stanzas.filter(|text| !text.starts_with(&heading)).collect();
+    }
+}
+
+fn get_template(fixture: &Fixture, name: &str) -> toml::Value {
+    fixture.find_package(name).unwrap()["command"]["template"].clone()
+}
+
+/// Returns the package that supplies the only input of `name`.
+fn get_input_package(fixture: &Fixture, name: &str) -> String {
+    let layers = fixture.list_layers(name);
+    layers[0].split_once(':').unwrap().0.to_owned()
+}
+
+#[test]
+fn removed_source_follows_its_patch() {
+    let mut fixture = create_fixture(RebuildPolicy::Changed);
+    let unpatched_package = fixture.read_package("app");
+    fixture.write_patch("app");
+    fixture.import_all();
+    let patched_package = fixture.read_package("app");
+    remove_source(&mut fixture, "app");
+    assert!(
+        fixture
+            .follow_archive(&[], &[])
+            .outdated
+            .contains_key("app")
+    );
+    assert_eq!(fixture.read_package("app"), patched_package);
+    fs_err::remove_file(fixture.directory.path().join("patches/app.patch")).unwrap();
+    fixture.follow_archive(&[], &[]);
+    assert_eq!(fixture.read_package("app"), unpatched_package);
+    fixture.write_patch("app");
+    fixture.follow_archive(&[], &[]);
+    assert_eq!(fixture.read_package("app"), patched_package);
+}
+
+#[test]
+fn removed_source_keeps_the_build_of_a_patched_input_with_its_root() {
+    for removes_patch in [false, true] {
+        let mut fixture = create_fixture(RebuildPolicy::Changed);
+        fixture.write_patch("library");
+        fixture.import_all();
+        let old_version = fixture.read_package("library")["version"].clone();
+        remove_source(&mut fixture, "app");
+        upload_source(&mut fixture, "dpkg");
+        fixture.follow_archive(&[], &[]);
+        assert_eq!(fixture.list_layers("app"), ["library:library"]);
+        if removes_patch {
+            fs_err::remove_file(fixture.directory.path().join("patches/library.patch")).unwrap();
+        } else {
+            upload_source(&mut fixture, "library");
+        }
+        fixture.follow_archive(&[], &[]);
+        let name = get_input_package(&fixture, "app");
+        let package = fixture.find_package(&name).unwrap();
+        assert_eq!(package["version"], old_version);
+        assert_eq!(package["command"]["root"], "debian_bootstrap_stage1".into());
+        assert_eq!(get_template(&fixture, &name), get_template(&fixture, "app"));
+        assert_ne!(
+            get_template(&fixture, &name),
+            get_template(&fixture, "library")
+        );
+        assert_eq!(fixture.follow_archive(&[], &[]).written_file_count, 0);
+        fixture.add_source("app", "library");
+        upload_source(&mut fixture, "app");
+        fixture.follow_archive(&[], &[]);
+        assert!(
+            fixture
+                .read_generated_files()
+                .values()
+                .all(|text| !text.contains(&name))
+        );
+    }
+}
+
+#[test]
+fn half_built_patched_source_supplies_the_recipes_that_are_kept() {
+    let mut fixture = create_fixture(RebuildPolicy::Changed);
+    fixture.write_patch("library");
+    fixture.import_all();
+    update_stanzas(&mut fixture.sources, &["Package: library".to_owned()]);
+    assert_eq!(fixture.follow_archive(&[], &[]).written_file_count, 0);
+    upload_source(&mut fixture, "app");
+    assert_eq!(fixture.follow_archive(&[], &[]).updated_source_count, 1);
+    assert_eq!(fixture.list_pinned_versions("app"), "library=1");
+    let description = fixture.read_package("app")["description"].to_string();
+    assert!(
+        description.contains("fallback for library"),
+        "{description}"
+    );
+    upload_source(&mut fixture, "library");
+    fixture.follow_archive(&[], &[]);
+    assert_eq!(fixture.list_layers("app"), ["library:library"]);
+}
+
+#[test]
+fn follow_keeps_a_removed_source_under_the_transitive_policy() {
+    let mut fixture = create_fixture(RebuildPolicy::Transitive);
+    remove_source(&mut fixture, "app");
+    for name in ["dpkg", "library"] {
+        upload_source(&mut fixture, name);
+    }
+    assert!(fixture.import_sources(&[]).is_err());
+    fixture.follow_archive(&[], &[]);
+    let name = get_input_package(&fixture, "app");
+    assert_eq!(fixture.find_package(&name).unwrap()["version"], "1".into());
+    let template = get_template(&fixture, &name);
+    assert_eq!(template, get_template(&fixture, "app"));
+    assert_ne!(template, get_template(&fixture, "library"));
+    assert_eq!(fixture.follow_archive(&[], &[]).written_file_count, 0);
+}
+
+#[test]
+fn removed_source_that_the_channel_lacks_has_no_recipe_until_it_returns() {
+    let mut fixture = create_fixture(RebuildPolicy::Changed);
+    fixture.write_patch("app");
+    fixture.import_all();
+    let selection = Selection {
+        released_versions: Some(list_versions(&fixture.read_generated_files())),
+        ..Selection::default()
+    };
+    upload_source(&mut fixture, "app");
+    fixture.import_all();
+    for name in ["app", "indirect"] {
+        remove_source(&mut fixture, name);
+    }
+    fixture.import_selection(&selection).unwrap();
+    assert_eq!(fixture.follow_archive(&[], &[]).written_file_count, 0);
+    let list_unavailable_sources = |fixture: &Fixture| {
+        Fallbacks::read(fixture.directory.path())
+            .unwrap()
+            .unavailable_sources
+    };
+    assert_eq!(Vec::from_iter(list_unavailable_sources(&fixture)), ["app"]);
+    assert!(
+        !fixture
+            .read_file("debian/packages/app.toml")
+            .contains("[[package]]")
+    );
+    fixture.add_source("app", "library");
+    fixture.follow_archive(&[], &[]);
+    assert!(list_unavailable_sources(&fixture).is_empty());
+    assert_eq!(fixture.list_pinned_versions("app"), "library=1");
+}
