@@ -21,6 +21,8 @@ const POLL_WAIT: Duration = Duration::from_secs(1);
 const MAX_LAG: Duration = Duration::from_millis(500);
 /// For this long it then ignores the preference for the leader, which every append renews.
 const REPLACEMENT_DURATION: Duration = Duration::from_secs(30);
+/// No page of an idle log shows that its leaves have changed, so the roots are compared this often.
+const ROOT_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -52,6 +54,7 @@ pub struct LogFollower {
     /// The leaves before `next_index`, which every page must extend, if the follower was resumed.
     tree: Option<Frontier>,
     is_tree_confirmed: bool,
+    root_check: Option<JoinHandle<()>>,
     /// Gives a replica's index and its size, [`MAX_LAG`] after it had that size.
     lag_check: Option<JoinHandle<Option<(usize, u64)>>>,
     check_count: usize,
@@ -70,6 +73,7 @@ impl LogFollower {
             requires_attestation: true,
             tree: None,
             is_tree_confirmed: false,
+            root_check: None,
             lag_check: None,
             check_count: 0,
             replacement: None,
@@ -116,6 +120,9 @@ impl LogFollower {
                 .await?
                 .0
         };
+        if page.leaves.is_empty() {
+            self.start_root_check();
+        }
         if let Some(check) = self.lag_check.take_if(|check| check.is_finished())
             && let Some(Ok(Some((index, size)))) = check.now_or_never()
             && (page.log_size < size || start < size && started_at.elapsed() > MAX_LAG)
@@ -133,6 +140,22 @@ impl LogFollower {
             }));
         }
         Ok(page)
+    }
+
+    /// Compares `tree` with the log in the background, so that the next entry does not wait for a
+    /// majority. [`LogClient::check_divergence`] has the verdict.
+    fn start_root_check(&mut self) {
+        if let Some(tree) = &self.tree
+            && self.root_check.as_ref().is_none_or(JoinHandle::is_finished)
+        {
+            let log = self.log.clone();
+            let size = tree.size();
+            let root = tree.compute_root();
+            self.root_check = Some(tokio::spawn(async move {
+                let _ = log.confirm_applied_tree(size, root).await;
+                tokio::time::sleep(ROOT_CHECK_INTERVAL).await;
+            }));
+        }
     }
 
     /// Returns the next entries, or an empty page after a second without any. Cancelling the call

@@ -596,3 +596,39 @@ async fn the_curators_and_retired_keys_cannot_stop_the_log() {
     }
     cluster.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_refuses_an_idle_epoch_of_its_own_size() {
+    let mut cluster = start_cluster().await;
+    cluster.stop().await;
+    let backup = tempfile::tempdir().unwrap();
+    copy_directory(&cluster.get_data_directory(0), backup.path());
+    cluster.restart_replicas(&[], &[0, 1, 2]).await;
+    let lost_entry = cluster.network.create_delegation(0, 100);
+    cluster.append_all(&[lost_entry]).await;
+    let size = cluster.fetch_checkpoint(0).await.checkpoint.size;
+    let log = cluster.log.clone();
+    let store = hearth_store::MemoryStore::default();
+    let state = hearth_state::State::open(&cluster.network.genesis, store).unwrap();
+    let mut follower = hearth_api::LogFollower::resume(log.clone(), &state);
+    while follower.fetch_page().await.start < size {}
+
+    cluster.stop().await;
+    hearth_io::remove_tree(&cluster.get_data_directory(0)).unwrap();
+    copy_directory(backup.path(), &cluster.get_data_directory(0));
+    cluster.restart_replicas(&[1, 2], &[0, 1, 2]).await;
+    cluster.accept_loss(&[], 0).await;
+    cluster.wait_for_epoch(0, 1).await;
+    let other_entry = cluster.network.create_delegation(0, 101);
+    cluster.append_all(&[other_entry]).await;
+    for index in 0..3 {
+        assert_eq!(cluster.wait_for_epoch(index, 1).await.size, size);
+    }
+    for _ in 0..20 {
+        if let Err(hearth_api::LogError::Diverged) = follower.try_fetch_page().await {
+            break;
+        }
+    }
+    assert!(log.check_divergence().is_err());
+    cluster.stop().await;
+}
