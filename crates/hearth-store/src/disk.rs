@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMapExt;
 
 use crate::file::{RowFile, RowMap, RowReader};
+use crate::maintenance::Maintenance;
 use crate::{RowKey, Store, StoreError};
 
 /// A snapshot starts after this time, or once the changed rows have [`SNAPSHOT_BYTES`]. Both bound
@@ -33,6 +34,7 @@ pub struct DiskStore {
     /// all pause and load their disks at the same moment.
     limit_factor: f64,
     reader: RowReader,
+    maintenance: Maintenance,
     file: Arc<RowFile>,
 }
 
@@ -41,9 +43,14 @@ fn count_bytes(value: &Option<Vec<u8>>) -> usize {
 }
 
 impl DiskStore {
-    /// Opens the last snapshot in the file at `path`, or an empty store.
+    /// Opens the last snapshot in the file at `path`, or an empty store. Older rows are in the
+    /// directory of the same name with the extension `runs`.
     pub fn open(path: &Path) -> Result<Self, StoreError> {
-        let file = Arc::new(RowFile::open(path)?);
+        Self::from_file(RowFile::open(path)?)
+    }
+
+    fn from_file(file: RowFile) -> Result<Self, StoreError> {
+        let file = Arc::new(file);
         Ok(Self {
             dirty_rows: RowMap::default(),
             dirty_bytes: 0,
@@ -52,6 +59,7 @@ impl DiskStore {
             last_snapshot_time: Instant::now(),
             limit_factor: rand::random_range(LIMIT_FACTORS),
             reader: file.begin_read()?,
+            maintenance: Maintenance::default(),
             file,
         })
     }
@@ -75,8 +83,12 @@ impl DiskStore {
         self.finish_snapshot()
     }
 
-    /// Waits for the running snapshot if too many rows have changed since it started.
+    /// Waits for the running snapshot if too many rows have changed since it started. It also fails
+    /// if a background check has found corruption.
     pub fn is_snapshot_due(&mut self) -> Result<bool, StoreError> {
+        if !self.reader.runs.is_empty() {
+            self.maintenance.poll_jobs(&self.file)?;
+        }
         let is_full = self.dirty_bytes > MAX_DIRTY_BYTES;
         if is_full
             || self
@@ -135,6 +147,9 @@ impl DiskStore {
         let panic_error = |_| Err(std::io::Error::other("the snapshot thread panicked").into());
         let result = thread.join().unwrap_or_else(panic_error);
         self.reader = result.inspect_err(|_| self.restore_dirty_rows())?;
+        if self.reader.runs.len() > 1 {
+            self.maintenance.start_merge(&self.file);
+        }
         Ok(())
     }
 
@@ -190,7 +205,157 @@ impl Store for DiskStore {
 
 #[cfg(test)]
 mod tests {
+    use std::path::PathBuf;
+    use std::sync::atomic::AtomicBool;
+
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
+    use crate::MemoryStore;
+    use crate::maintenance::merge_runs;
+
+    fn open_store(directory: &Path, max_recent_bytes: u64) -> Result<DiskStore, StoreError> {
+        let path = directory.join("rows.redb");
+        DiskStore::from_file(RowFile::open_with_limits(&path, 1 << 20, max_recent_bytes)?)
+    }
+
+    fn create_row_key(index: u32) -> RowKey {
+        let mut key = [0; 33];
+        key[0] = (index % 3) as u8;
+        key[1..5].copy_from_slice(&index.to_le_bytes());
+        key
+    }
+
+    fn read_value(store: &impl Store, index: u32) -> Result<Option<Vec<u8>>, StoreError> {
+        store.read_row(&create_row_key(index), <[u8]>::to_vec)
+    }
+
+    fn list_run_paths(directory: &Path) -> Vec<PathBuf> {
+        let entries = directory.join("rows.runs").read_dir().unwrap();
+        entries.map(|entry| entry.unwrap().path()).collect()
+    }
+
+    /// Writes one run of `row_count` rows, and returns its path.
+    fn write_one_run(directory: &Path, row_count: u32) -> PathBuf {
+        let mut store = open_store(directory, 0).unwrap();
+        for index in 1..=row_count {
+            store.write_row(create_row_key(index), Some(vec![index as u8; 500]));
+        }
+        store.sync().unwrap();
+        list_run_paths(directory).remove(0)
+    }
+
+    #[test]
+    fn runs_and_merges_change_no_read() {
+        const KEY_COUNT: u32 = 1_500;
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let mut random = rand::rngs::StdRng::seed_from_u64(1);
+        let mut store = open_store(directories[0].path(), 200_000).unwrap();
+        let mut unsplit_store = open_store(directories[1].path(), u64::MAX).unwrap();
+        let mut expected = MemoryStore::default();
+        for round in 0..60 {
+            for _ in 0..random.random_range(0..400) {
+                let key = create_row_key(random.random_range(0..KEY_COUNT));
+                let length = [0, 40, 3_000][random.random_range(0..3)];
+                let value = random.random_bool(0.7).then(|| vec![round; length]);
+                store.write_row(key, value.clone());
+                unsplit_store.write_row(key, value.clone());
+                expected.write_row(key, value);
+            }
+            store.sync().unwrap();
+            if round % 7 == 0 {
+                drop(store);
+                store = open_store(directories[0].path(), 200_000).unwrap();
+            }
+            store.flush().unwrap();
+            for index in 0..KEY_COUNT {
+                assert_eq!(
+                    read_value(&store, index).unwrap(),
+                    read_value(&expected, index).unwrap()
+                );
+            }
+            for table in 0..4 {
+                assert_eq!(
+                    store.list_keys(table).unwrap(),
+                    expected.list_keys(table).unwrap()
+                );
+            }
+        }
+        unsplit_store.sync().unwrap();
+        assert_eq!(
+            store.hash_rows().unwrap(),
+            unsplit_store.hash_rows().unwrap()
+        );
+        drop(store);
+        let store = open_store(directories[0].path(), 200_000).unwrap();
+        merge_runs(&store.file, &AtomicBool::new(false)).unwrap();
+        let run_count = list_run_paths(directories[0].path()).len();
+        assert!((1..10).contains(&run_count), "{run_count}");
+    }
+
+    #[test]
+    fn short_lived_rows_leave_no_tombstones() {
+        let directory = tempfile::tempdir().unwrap();
+        write_one_run(directory.path(), 10);
+        let mut store = open_store(directory.path(), 0).unwrap();
+        for index in 10..1_000 {
+            store.write_row(create_row_key(index), None);
+        }
+        store.sync().unwrap();
+        assert_eq!(store.reader.runs[0].iterate_rows([0; _]).count(), 1);
+    }
+
+    #[test]
+    fn every_bit_flip_and_every_truncation_of_a_run_is_corruption() {
+        const ROW_COUNT: u32 = 12;
+        let directory = tempfile::tempdir().unwrap();
+        let path = write_one_run(directory.path(), ROW_COUNT);
+        let original = std::fs::read(&path).unwrap();
+        let read_rows = || {
+            let store = open_store(directory.path(), 0)?;
+            for index in 1..=ROW_COUNT {
+                assert_eq!(read_value(&store, index)?, Some(vec![index as u8; 500]));
+            }
+            Ok(())
+        };
+        read_rows().unwrap();
+        for offset in 0..original.len() {
+            let mut flipped = original.clone();
+            flipped[offset] ^= 1 << (offset % 8);
+            for bytes in [&flipped, &original[..offset]] {
+                std::fs::write(&path, bytes).unwrap();
+                assert!(matches!(read_rows(), Err(StoreError::Corrupt(_))));
+                let reopened = open_store(directory.path(), 0);
+                assert!(matches!(reopened, Err(StoreError::Corrupt(_))));
+            }
+        }
+    }
+
+    #[test]
+    fn an_open_reads_no_block_and_the_scrub_reads_all() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = write_one_run(directory.path(), 3_000);
+        let mut bytes = std::fs::read(&path).unwrap();
+        let offset = bytes.len() / 2;
+        bytes[offset] ^= 1;
+        std::fs::write(&path, bytes).unwrap();
+        let mut store = open_store(directory.path(), 0).unwrap();
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while store.flush().is_ok() {
+            assert!(Instant::now() < deadline, "the scrub found nothing");
+            std::thread::yield_now();
+        }
+    }
+
+    #[test]
+    fn a_store_without_its_file_is_empty_and_frees_its_runs() {
+        let directory = tempfile::tempdir().unwrap();
+        write_one_run(directory.path(), 10);
+        std::fs::remove_file(directory.path().join("rows.redb")).unwrap();
+        let store = open_store(directory.path(), 0).unwrap();
+        assert_eq!(read_value(&store, 1).unwrap(), None);
+        assert!(list_run_paths(directory.path()).is_empty());
+    }
 
     #[test]
     fn a_reopened_store_holds_exactly_the_last_snapshot() {

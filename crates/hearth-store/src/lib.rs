@@ -3,7 +3,11 @@
 mod checked_file;
 mod disk;
 mod file;
+mod filter;
 mod key;
+mod maintenance;
+mod merge;
+mod run;
 mod writeback;
 
 use std::collections::HashMap;
