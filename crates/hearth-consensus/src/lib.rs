@@ -2,10 +2,13 @@
 //! peer transport and recovery from lost disks. `docs/recovery.md` explains the recovery rule.
 //!
 //! A replica goes through [`Consensus::open`], [`Consensus::recover`] and [`Consensus::run`], and
-//! serves [`Consensus::create_router`] throughout. The log is never purged, so there are no snapshots.
+//! serves [`Consensus::create_router`] throughout. The log is never purged: its older part is
+//! compressed to archives.
 
 mod absence;
 mod apply;
+mod archive;
+mod archiver;
 mod authentication;
 mod commit_file;
 mod comparison;

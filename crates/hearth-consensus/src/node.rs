@@ -124,7 +124,7 @@ fn create_raft_config() -> openraft::Config {
 }
 
 impl Consensus {
-    /// Locks the directory and verifies every segment. It blocks, and contacts no peer.
+    /// Locks the directory and verifies every segment that is no archive. It blocks, and contacts no peer.
     pub fn open(config: Config) -> anyhow::Result<Self> {
         let store = Store::open(
             &config.directory,
@@ -151,14 +151,17 @@ impl Consensus {
                 .1
                 .get_voter_ids(),
         };
+        let absences = Absences::read(&config.directory, last_term)?;
+        let transport = Arc::new(Transport::new(config, store.clone(), progress.subscribe())?);
+        store.transport.get_or_init(|| Arc::downgrade(&transport));
         Ok(Self(Arc::new(Shared {
-            absences: Arc::new(Absences::read(&config.directory, last_term)?.into()),
+            absences: Arc::new(absences.into()),
             comparison: Comparison::default(),
             stall_samples: 0.into(),
             activity: Mutex::default(),
             received_bytes: Mutex::default(),
             election_backoff: ElectionBackoff::new(0, Instant::now()).into(),
-            transport: Arc::new(Transport::new(config, store.clone(), progress.subscribe())?),
+            transport,
             store,
             incarnation: rand::random(),
             fence: FenceState::new().into(),
@@ -266,6 +269,8 @@ impl Consensus {
             never = self.monitor_stalls(&raft) => match never {},
             never = self.campaign_after_start(&raft) => match never {},
             never = self.save_committed_periodically() => match never {},
+            never = self.archive_segments() => match never {},
+            never = self.scrub_archives() => match never {},
         };
         self.0.raft.lock().take();
         raft.shutdown().await.context("openraft panicked")?;

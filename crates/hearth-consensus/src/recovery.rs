@@ -15,7 +15,7 @@ use crate::messages::{ProbeResponse, Request};
 use crate::recovery_rule::{
     Phase, Plan, Report, Wait, list_incarnations, plan_from_all, plan_from_leader,
 };
-use crate::segments::archive_tail;
+use crate::segments::save_abandoned_tail;
 use crate::types::{Ballot, Entry, Member, Positions};
 
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -408,7 +408,8 @@ impl Consensus {
             && own.last.ballot.get_clock_epoch() < source.last.ballot.get_clock_epoch()
         {
             let directory = self.0.transport.config.directory.clone();
-            tokio::task::spawn_blocking(move || archive_tail(&directory, last_index + 1)).await??;
+            tokio::task::spawn_blocking(move || save_abandoned_tail(&directory, last_index + 1))
+                .await??;
         }
         store.truncate_after(last_index).await?;
         while last_index < source.last.index {

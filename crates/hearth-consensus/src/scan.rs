@@ -1,4 +1,5 @@
-//! Verifies the segments of a directory, and finds the valid prefix of the log.
+//! Verifies the segments of a directory, and finds the valid prefix of the log. A start reads only the
+//! summary of each archive.
 
 use std::io::{self, Read, Seek};
 use std::path::{Path, PathBuf};
@@ -9,12 +10,13 @@ use hearth_io::fs::{DirectoryLock, sync_directory};
 use rustix::io::Errno;
 
 use crate::Command;
+use crate::archive::{ARCHIVE_EXTENSION, Summary};
 use crate::commit_file::read_committed;
 use crate::durable_count::read_durable_count;
 use crate::frame::{self, FrameReader, SEGMENT_HEADER_BYTES};
 use crate::recovery_rule::DiskState;
-use crate::segments::Segment;
-use crate::types::{Entry, Payload};
+use crate::segments::{SEGMENT_EXTENSION, Segment};
+use crate::types::{Entry, EntryDigest, Payload};
 use crate::vote_file::VoteFile;
 
 /// The valid prefix of a directory, and what follows it.
@@ -28,19 +30,50 @@ pub(crate) struct Scan {
     pub damaged_paths: Vec<PathBuf>,
 }
 
-pub(crate) fn list_segments(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
-    let mut segments = Vec::new();
+fn is_archive(path: &Path) -> bool {
+    path.extension() == Some(ARCHIVE_EXTENSION.as_ref())
+}
+
+/// Returns the segments and the archives by first index. A segment precedes its archive.
+fn list_files(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
+    let mut files = Vec::new();
     for entry in fs_err::read_dir(directory)? {
         let path = entry?.path();
-        let stem = path
-            .file_name()
-            .and_then(|name| name.to_str()?.strip_suffix(".segment"));
-        if let Some(first_index) = stem.and_then(|stem| stem.parse().ok()) {
-            segments.push((first_index, path));
+        let name = path.file_name().and_then(|name| name.to_str());
+        if let Some((stem, SEGMENT_EXTENSION | ARCHIVE_EXTENSION)) =
+            name.and_then(|name| name.split_once('.'))
+            && let Ok(first_index) = stem.parse()
+        {
+            files.push((first_index, path));
         }
     }
-    segments.sort();
-    Ok(segments)
+    files.sort_by_key(|(first_index, path)| (*first_index, is_archive(path)));
+    Ok(files)
+}
+
+/// Returns the files of the log in order, each with its first index.
+pub(crate) fn list_segments(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
+    let mut files = list_files(directory)?;
+    files.dedup_by_key(|(first_index, _)| *first_index);
+    Ok(files)
+}
+
+/// Removes each archive whose segment a crash has left. It would outlast a truncation of that segment.
+pub(crate) fn remove_redundant_archives(directory: &Path) -> io::Result<()> {
+    for pair in list_files(directory)?.windows(2) {
+        if pair[0].0 == pair[1].0 {
+            fs_err::remove_file(&pair[1].1)?;
+        }
+    }
+    sync_directory(directory)
+}
+
+/// A part of the valid prefix.
+pub(crate) enum ScanItem<'a> {
+    /// With the digest of its whole payload.
+    Entry(Entry, EntryDigest),
+    /// Stands for all entries of an archive, under [`CommandContent::Discard`].
+    Archive(&'a Summary),
 }
 
 /// Makes the next scan read the last segment from the disk. A killed process can leave its last
@@ -62,8 +95,8 @@ const READ_RETRY_DELAYS_MS: [u64; 3] = [100, 900, 2000];
 /// The valid entries of one segment, and the bytes after them.
 struct SegmentContent {
     segment: Segment,
-    /// Each entry with the checksum of its whole payload.
-    entries: Vec<(Entry, u32)>,
+    /// Each entry with the digest of its whole payload.
+    entries: Vec<(Entry, EntryDigest)>,
     tail: Vec<u8>,
     is_unreadable: bool,
 }
@@ -99,12 +132,44 @@ pub(crate) enum CommandContent {
     Discard,
 }
 
+/// Returns `None` if the archive is corrupt. [`CommandContent::Discard`] checks only its summary.
+fn read_archive(
+    first_index: u64,
+    path: &Path,
+    content: CommandContent,
+) -> io::Result<Option<SegmentContent>> {
+    let summary = Summary::read(path)?;
+    let Some(summary) = summary.filter(|summary| summary.get_first_index() == first_index) else {
+        return Ok(None);
+    };
+    let mut entries = Vec::new();
+    if let CommandContent::Keep = content {
+        if !summary.matches_file(path)? {
+            return Ok(None);
+        }
+        for entry in summary.iterate_entries(fs_err::File::open(path)?, first_index)? {
+            let entry = entry?;
+            let digest = entry.compute_digest();
+            entries.push((entry, digest));
+        }
+    }
+    Ok(Some(SegmentContent {
+        segment: Segment::from_archive(path.to_owned(), summary),
+        entries,
+        tail: Vec::new(),
+        is_unreadable: false,
+    }))
+}
+
 /// Returns `None` if the header is invalid.
 fn read_segment(
     first_index: u64,
     path: &Path,
     content: CommandContent,
 ) -> anyhow::Result<Option<SegmentContent>> {
+    if is_archive(path) {
+        return Ok(read_archive(first_index, path, content)?);
+    }
     let mut file = ReadablePrefix {
         file: std::fs::File::open(path)?,
         has_failed: false,
@@ -121,11 +186,11 @@ fn read_segment(
     let mut entries = Vec::new();
     let mut frames = FrameReader::new(&mut file, salt);
     while let Some((mut entry, frame_bytes)) = frames.read_frame(segment.end.index)? {
-        let checksum = entry.compute_checksum();
+        let digest = entry.compute_digest();
         if let (Payload::Command(bytes), CommandContent::Discard) = (&mut entry.payload, content) {
             *bytes = Default::default();
         }
-        entries.push((entry, checksum));
+        entries.push((entry, digest));
         segment.count_frame(frame_bytes);
     }
     let mut tail = Vec::new();
@@ -169,11 +234,11 @@ fn read_segments(
     })
 }
 
-/// Verifies every checksum and passes each entry of the valid prefix to `visit`. Changes nothing.
+/// Verifies the checksums and passes each part of the valid prefix to `visit`. Changes nothing.
 pub(crate) fn scan_directory(
     directory: &Path,
     command_content: CommandContent,
-    mut visit: impl FnMut((Entry, u32)) -> anyhow::Result<()>,
+    mut visit: impl FnMut(ScanItem<'_>) -> anyhow::Result<()>,
 ) -> anyhow::Result<Scan> {
     let files = list_segments(directory)?;
     let mut scan = Scan::default();
@@ -185,7 +250,7 @@ pub(crate) fn scan_directory(
     for (file_index, ((first_index, path), content)) in files.iter().zip(contents).enumerate() {
         let mut is_damaged = true;
         if let Some(content) = content?.filter(|_| *first_index == scan.entry_count) {
-            scan.entry_count += content.entries.len() as u64;
+            scan.entry_count = content.segment.end.index;
             // A failed writeback can leave the uncommitted tail unreadable. Elsewhere EIO may be an
             // outage of the storage, which must not truncate the log.
             let is_uncommitted_tail = file_index + 1 == files.len()
@@ -197,7 +262,14 @@ pub(crate) fn scan_directory(
                 path.display(),
                 Errno::IO
             );
-            content.entries.into_iter().try_for_each(&mut visit)?;
+            if let (Some(summary), CommandContent::Discard) =
+                (&content.segment.summary, command_content)
+            {
+                visit(ScanItem::Archive(summary))?;
+            }
+            for (entry, digest) in content.entries {
+                visit(ScanItem::Entry(entry, digest))?;
+            }
             let salt = content.segment.salt;
             let tail = content.tail;
             scan.segments.push(content.segment);
@@ -232,21 +304,29 @@ pub(crate) fn scan_directory(
             "entry {} is corrupt or missing, although {expected_count} entries were durable",
             scan.entry_count
         ));
-        scan.damaged_paths = Vec::from_iter(files.last().map(|(_, path)| path.clone()));
+        let last_path = files.last().map(|(_, path)| path.clone());
+        scan.damaged_paths = Vec::from_iter(last_path.filter(|path| !is_archive(path)));
     }
     Ok(scan)
 }
 
-/// Returns the id that the log in `directory` last gave to `key`. It reads the whole log.
+/// Returns the id that the log in `directory` last gave to `key`.
 pub fn find_stored_member_id(directory: &Path, key: PublicKey) -> anyhow::Result<Option<u64>> {
     let _lock = DirectoryLock::acquire(directory)?;
     let mut id = None;
-    scan_directory(directory, CommandContent::Discard, |(entry, _)| {
-        if let Payload::Membership(membership) = entry.payload
-            && let Some(member) = membership.members.values().find(|member| member.key == key)
-        {
-            id = Some(member.id);
-        }
+    scan_directory(directory, CommandContent::Discard, |item| {
+        let memberships = match &item {
+            ScanItem::Entry(entry, _) => match &entry.payload {
+                Payload::Membership(membership) => vec![membership],
+                _ => Vec::new(),
+            },
+            ScanItem::Archive(summary) => {
+                Vec::from_iter(summary.memberships.iter().map(|(_, membership)| membership))
+            }
+        };
+        let members = memberships.iter().flat_map(|each| each.members.values());
+        let member = members.rev().find(|member| member.key == key);
+        id = member.map(|member| member.id).or(id);
         Ok(())
     })?;
     Ok(id)
@@ -270,14 +350,14 @@ pub fn check_directory(
 ) -> anyhow::Result<DirectoryReport> {
     fs_err::read_dir(directory)?;
     let _lock = DirectoryLock::acquire(directory)?;
-    let scan = scan_directory(directory, CommandContent::Keep, |(entry, _)| {
-        match entry.payload {
-            Payload::Command(bytes) => visit(Command {
-                index: entry.position.index,
-                bytes,
-            }),
-            _ => Ok(()),
+    let scan = scan_directory(directory, CommandContent::Keep, |item| {
+        if let ScanItem::Entry(entry, _) = item
+            && let Payload::Command(bytes) = entry.payload
+        {
+            let index = entry.position.index;
+            visit(Command { index, bytes })?;
         }
+        Ok(())
     })?;
     let vote_problem = match VoteFile::read(directory)?.map(|file| file.disk_state) {
         Ok(DiskState::Intact) if scan.entry_count == 0 => Some("the log has no genesis entry"),

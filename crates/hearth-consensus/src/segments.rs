@@ -1,19 +1,23 @@
 //! The append-only segment files of the log, each named by the index of its first entry.
 //!
-//! A segment is synced before the next one is created, so only the last can have a torn tail.
+//! A segment is synced before the next one is created, so only the last can have a torn tail. Once its
+//! entries are committed, a full segment is replaced by an [archive](crate::archive).
 
 use std::io::{self, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_io::fs::{create_directory, ignore_not_found, sync_directory, write_durable};
 use parking_lot::Mutex;
 
+use crate::archive::{Summary, get_archive_path, write_archive};
 use crate::durable_count::DurableCountFile;
 use crate::frame::{self, FrameReader, SEGMENT_HEADER_BYTES};
 use crate::scan::{Scan, list_segments};
 use crate::types::Entry;
 
+pub(crate) const SEGMENT_EXTENSION: &str = "segment";
 /// The sparse index holds one frame for this many bytes: 4 KiB of memory for a full segment.
 const INDEX_INTERVAL_BYTES: u64 = 256 << 10;
 /// A segment that has reached this size gets no further batch.
@@ -21,24 +25,24 @@ const SEGMENT_BYTES: u64 = 64 << 20;
 /// Holds the segments from the first damaged one on, until a recovery has replaced them.
 const QUARANTINE_DIRECTORY: &str = "damaged";
 
-fn create_archive_path(directory: &Path) -> PathBuf {
+fn create_abandoned_path(directory: &Path) -> PathBuf {
     directory.join(format!("abandoned-{:016x}", rand::random::<u64>()))
 }
 
-/// Removes the damaged segments, or archives them if they may be the last copy of their entries.
-pub(crate) fn clear_quarantine(directory: &Path, should_archive: bool) -> io::Result<()> {
+/// Removes the damaged segments, or keeps them if they may be the last copy of their entries.
+pub(crate) fn clear_quarantine(directory: &Path, should_keep: bool) -> io::Result<()> {
     let quarantine = directory.join(QUARANTINE_DIRECTORY);
-    if should_archive {
-        ignore_not_found(fs_err::rename(quarantine, create_archive_path(directory)))?;
+    if should_keep {
+        ignore_not_found(fs_err::rename(quarantine, create_abandoned_path(directory)))?;
         return sync_directory(directory);
     }
     hearth_io::remove_tree(&quarantine)
 }
 
-/// Copies the segments that hold the entries from `start` on to an archive.
-pub(crate) fn archive_tail(directory: &Path, start: u64) -> io::Result<()> {
+/// Copies the segments that hold the entries from `start` on to a subdirectory.
+pub(crate) fn save_abandoned_tail(directory: &Path, start: u64) -> io::Result<()> {
     let segments = list_segments(directory)?;
-    let archive = create_archive_path(directory);
+    let archive = create_abandoned_path(directory);
     let preceding_count = segments.partition_point(|(first_index, _)| *first_index <= start);
     tracing::warn!(start, archive = %archive.display(), "archiving entries that the group has abandoned");
     segments[preceding_count.saturating_sub(1)..]
@@ -53,20 +57,23 @@ pub(crate) fn archive_tail(directory: &Path, start: u64) -> io::Result<()> {
 }
 
 /// Where the frame of entry `index` starts.
-#[derive(Clone, Copy)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct FrameStart {
     pub index: u64,
     pub offset: u64,
 }
 
+#[derive(Clone)]
 pub(crate) struct Segment {
     path: PathBuf,
     first_index: u64,
     pub salt: u32,
-    /// It begins with the first frame.
+    /// It begins with the first frame. That of an archive is empty.
     sparse_index: Vec<FrameStart>,
     /// The start of the next frame to be appended.
     pub end: FrameStart,
+    /// Present if the file is an archive.
+    pub summary: Option<Arc<Summary>>,
 }
 
 impl Segment {
@@ -81,7 +88,48 @@ impl Segment {
             salt,
             sparse_index: vec![end],
             end,
+            summary: None,
         }
+    }
+
+    pub(crate) fn from_archive(path: PathBuf, summary: Summary) -> Self {
+        Self {
+            path,
+            first_index: summary.get_first_index(),
+            salt: 0,
+            sparse_index: Vec::new(),
+            end: summary.end,
+            summary: Some(Arc::new(summary)),
+        }
+    }
+
+    fn get_directory(&self) -> &Path {
+        self.path.parent().expect("a segment is in a directory")
+    }
+
+    /// Replaces an archive by a segment with the same entries, so that it can be truncated.
+    fn extract_archive(&mut self, summary: &Summary) -> io::Result<()> {
+        let path = self.path.with_extension(SEGMENT_EXTENSION);
+        let mut segment = Self::new(path, self.first_index, rand::random());
+        let mut bytes = frame::encode_segment_header(segment.salt);
+        for entry in summary.iterate_entries(fs_err::File::open(&self.path)?, self.first_index)? {
+            frame::append_frame(&mut bytes, segment.salt, &entry?, self.first_index)?;
+            segment.count_frame(bytes.len() as u64 - segment.end.offset);
+        }
+        write_durable(&segment.path, &bytes)?;
+        fs_err::remove_file(std::mem::replace(self, segment).path)?;
+        sync_directory(self.get_directory())
+    }
+
+    fn require_frame(
+        &self,
+        frames: &mut FrameReader<impl Read>,
+        index: u64,
+    ) -> io::Result<(Entry, u64)> {
+        frames.read_frame(index)?.ok_or_else(|| {
+            let message = format!("entry {index} is corrupt, at {}", self.path.display());
+            io::Error::new(io::ErrorKind::InvalidData, message)
+        })
     }
 
     pub(crate) fn count_frame(&mut self, frame_bytes: u64) {
@@ -113,13 +161,7 @@ impl Segment {
         let mut entries = Vec::new();
         let mut byte_count = 0;
         while next.index < end.min(self.end.index) && byte_count < max_bytes {
-            let (entry, frame_bytes) = frames.read_frame(next.index)?.ok_or_else(|| {
-                io::Error::other(format!(
-                    "entry {} is corrupt, at {}",
-                    next.index,
-                    self.path.display()
-                ))
-            })?;
+            let (entry, frame_bytes) = self.require_frame(&mut frames, next.index)?;
             if next.index >= start {
                 entries.push(entry);
                 byte_count += frame_bytes;
@@ -130,9 +172,13 @@ impl Segment {
     }
 }
 
-/// Reads durable entries, concurrently with the writer.
+/// Reads durable entries and archives them, concurrently with the writer. Every method blocks.
 #[derive(Clone)]
 pub(crate) struct SegmentReader(Arc<Mutex<Vec<Segment>>>);
+
+fn find_segment(segments: &[Segment], index: u64) -> Option<&Segment> {
+    segments.get(segments.partition_point(|segment| segment.end.index <= index))
+}
 
 impl SegmentReader {
     /// Reads entries of one segment from `start`: at least one, and no more after `max_bytes`.
@@ -144,10 +190,112 @@ impl SegmentReader {
     ) -> io::Result<Vec<Entry>> {
         // The lock is held during the read, so a truncation cannot look like corruption.
         let segments = self.0.lock();
-        match segments.get(segments.partition_point(|segment| segment.end.index <= start)) {
-            Some(segment) => Ok(segment.read_entries(start, end, max_bytes as u64)?.0),
-            None => Ok(Vec::new()),
+        let Some(segment) = find_segment(&segments, start) else {
+            return Ok(Vec::new());
+        };
+        let Some(summary) = segment.summary.clone() else {
+            return Ok(segment.read_entries(start, end, max_bytes as u64)?.0);
+        };
+        let file = fs_err::File::open(&segment.path)?;
+        // An open archive never changes.
+        drop(segments);
+        let mut source = summary.iterate_entries(file, start)?;
+        let mut entries = Vec::new();
+        let mut byte_count = 0;
+        while start + (entries.len() as u64) < end
+            && byte_count < max_bytes
+            && let Some(entry) = source.next().transpose()?
+        {
+            byte_count += entry.get_size();
+            entries.push(entry);
         }
+        Ok(entries)
+    }
+
+    /// Returns the path and the summary of the archive that holds entry `index`, if any.
+    pub(crate) fn find_archive(&self, index: u64) -> Option<(PathBuf, Arc<Summary>)> {
+        let segment = find_segment(&self.0.lock(), index)?.clone();
+        Some((segment.path, segment.summary?))
+    }
+
+    pub(crate) fn list_archives(&self) -> Vec<Arc<Summary>> {
+        let segments = self.0.lock();
+        let summaries = segments
+            .iter()
+            .filter_map(|segment| segment.summary.clone());
+        summaries.collect()
+    }
+
+    /// Returns false if the archive that holds entry `index` is corrupt or missing.
+    pub(crate) fn verify_archive(&self, index: u64) -> io::Result<bool> {
+        self.find_archive(index)
+            .map_or(Ok(true), |(path, summary)| summary.matches_file(&path))
+    }
+
+    /// Archives the first segment that gets no further entry and ends at or before `committed_index`.
+    /// Returns whether there was one. The error for a corrupt segment is `InvalidData`.
+    pub(crate) fn archive_first_segment(&self, committed_index: u64) -> io::Result<bool> {
+        let segment = self.0.lock().split_last().and_then(|(_, sealed)| {
+            let segment = sealed.iter().find(|segment| segment.summary.is_none())?;
+            (segment.end.index <= committed_index + 1).then(|| segment.clone())
+        });
+        let Some(segment) = segment else {
+            return Ok(false);
+        };
+        let directory = segment.get_directory();
+        let status = rustix::fs::statvfs(directory)?;
+        // The copy must not take the space of the next append.
+        if status.f_bavail.saturating_mul(status.f_frsize) < 2 * segment.end.offset {
+            return Ok(false);
+        }
+        let mut file = fs_err::File::open(&segment.path)?;
+        file.seek(io::SeekFrom::Start(SEGMENT_HEADER_BYTES as u64))?;
+        let mut frames = FrameReader::new(file, segment.salt);
+        let entries = (segment.first_index..segment.end.index)
+            .map(|index| Ok(segment.require_frame(&mut frames, index)?.0));
+        let (file, summary) = write_archive(directory, entries)?;
+        let path = get_archive_path(directory, segment.first_index);
+        file.commit(&path)?;
+        if let Some(listed) = self
+            .0
+            .lock()
+            .iter_mut()
+            .find(|listed| listed.path == segment.path)
+        {
+            *listed = Segment::from_archive(path, summary);
+        }
+        // A start removes an archive whose segment exists, so a crash before this loses nothing.
+        fs_err::remove_file(&segment.path)?;
+        sync_directory(directory)?;
+        Ok(true)
+    }
+
+    /// Rewrites the archive that starts at `first_index`. It fails unless `entries` are its entries.
+    pub(crate) fn replace_archive(&self, first_index: u64, entries: Vec<Entry>) -> io::Result<()> {
+        let refuse = || io::Error::other("the entries are not those of the archive");
+        let (path, _) = self.find_archive(first_index).ok_or_else(refuse)?;
+        let directory = path.parent().ok_or_else(refuse)?;
+        let (file, summary) = write_archive(directory, entries.into_iter().map(Ok))?;
+        let mut segments = self.0.lock();
+        let segment = segments.iter_mut().find(|segment| {
+            let stored = segment.summary.as_ref();
+            stored.is_some_and(|stored| stored.has_same_entries(&summary))
+        });
+        let segment = segment.ok_or_else(refuse)?;
+        file.commit(&path)?;
+        *segment = Segment::from_archive(path, summary);
+        Ok(())
+    }
+
+    /// Gives the archive that holds entry `index` the name of a segment. The next start then reads
+    /// it, and finds it corrupt.
+    pub(crate) fn mark_archive_damaged(&self, index: u64) -> io::Result<()> {
+        if let Some((path, _)) = self.find_archive(index) {
+            let segment_path = path.with_extension(SEGMENT_EXTENSION);
+            ignore_not_found(fs_err::rename(&path, segment_path))?;
+            path.parent().map(sync_directory).transpose()?;
+        }
+        Ok(())
     }
 }
 
@@ -204,6 +352,12 @@ impl SegmentWriter {
         }
         self.last_file = None;
         if let Some(segment) = segments.last_mut() {
+            if let Some(summary) = segment.summary.clone() {
+                if entry_count == segment.end.index {
+                    return Ok(());
+                }
+                segment.extract_archive(&summary)?;
+            }
             if entry_count < segment.end.index {
                 segment.end = segment.read_entries(entry_count, entry_count, u64::MAX)?.1;
                 segment
@@ -258,7 +412,9 @@ impl SegmentWriter {
     }
 
     fn create_segment(&self, first_index: u64) -> io::Result<(fs_err::File, u32, u64)> {
-        let path = self.directory.join(format!("{first_index:020}.segment"));
+        let path = self
+            .directory
+            .join(format!("{first_index:020}.{SEGMENT_EXTENSION}"));
         let salt = rand::random();
         write_durable(&path, &frame::encode_segment_header(salt))?;
         let file = fs_err::OpenOptions::new().append(true).open(&path)?;
@@ -272,7 +428,7 @@ impl SegmentWriter {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::scan::{CommandContent, scan_directory};
+    use crate::scan::{CommandContent, ScanItem, scan_directory};
     use crate::types::{Payload, Position};
 
     fn create_entry(index: u64) -> Entry {
@@ -287,8 +443,10 @@ mod tests {
 
     fn read_back(directory: &Path) -> (Vec<Entry>, Scan) {
         let mut entries = Vec::new();
-        let scan = scan_directory(directory, CommandContent::Keep, |(entry, _)| {
-            entries.push(entry);
+        let scan = scan_directory(directory, CommandContent::Keep, |item| {
+            if let ScanItem::Entry(entry, _) = item {
+                entries.push(entry);
+            }
             Ok(())
         });
         (entries, scan.unwrap())

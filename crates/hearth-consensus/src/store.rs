@@ -6,19 +6,23 @@
 use std::collections::VecDeque;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::thread::JoinHandle;
 
 use anyhow::ensure;
 use hearth_core::NetworkId;
 use hearth_io::fs::{DirectoryLock, remove_temporary_files, sync_directory, write_durable};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::{Notify, SetOnce, oneshot};
 
+use crate::archive::{Summary, extend_checksum};
 use crate::recovery_rule::DiskState;
-use crate::scan::{CommandContent, evict_last_segment, scan_directory};
+use crate::scan::{
+    CommandContent, ScanItem, evict_last_segment, remove_redundant_archives, scan_directory,
+};
 use crate::segments::{SegmentReader, SegmentWriter};
-use crate::types::{Entry, Membership, Payload, Position, Positions, Vote};
+use crate::transport::Transport;
+use crate::types::{Entry, EntryDigest, Membership, Payload, Position, Positions, Vote};
 use crate::vote_file::VoteFile;
 
 /// The cache exceeds this only by entries that are not durable yet.
@@ -26,8 +30,8 @@ const CACHE_BYTES: usize = 8 << 20;
 /// A read, and a group commit, ends with the entry that reaches this size.
 pub(crate) const BATCH_BYTES: usize = 2 << 20;
 
-/// The number of entries between two prefix checksums in memory.
-const CHECKSUM_INTERVAL: u64 = 16;
+/// The bytes of entries between two prefix checksums in memory.
+const CHECKSUM_INTERVAL_BYTES: u64 = 1 << 20;
 
 const FOUNDING_MARKER_NAME: &str = "founding";
 
@@ -58,32 +62,42 @@ pub(crate) struct LogState {
     pub memberships: Vec<(Position, Membership)>,
     /// The checksum of the entries after the genesis entry.
     checksum: u32,
-    /// Its value after each multiple of [`CHECKSUM_INTERVAL`] entries.
-    prefix_checksums: Vec<u32>,
+    /// Its value up to some indexes, in order and from 0 on.
+    prefix_checksums: Vec<(u64, u32)>,
+    bytes_since_checksum: u64,
     /// The last entries of the log.
     cache: VecDeque<Entry>,
     cache_bytes: usize,
     durable_count: u64,
 }
 
-fn extend_checksum(prefix_checksum: u32, entry_checksum: u32) -> u32 {
-    let mut hasher = crc32fast::Hasher::new_with_initial(prefix_checksum);
-    hasher.update(&entry_checksum.to_le_bytes());
-    hasher.finalize()
-}
-
 impl LogState {
-    fn index_entry(&mut self, entry: &Entry, entry_checksum: u32) {
+    fn index_entry(&mut self, entry: &Entry, digest: EntryDigest) {
         self.positions.push(entry.position);
         if entry.position.index > 0 {
-            self.checksum = extend_checksum(self.checksum, entry_checksum);
-            if entry.position.index.is_multiple_of(CHECKSUM_INTERVAL) {
-                self.prefix_checksums.push(self.checksum);
+            self.checksum = extend_checksum(self.checksum, digest.checksum);
+            self.bytes_since_checksum += digest.byte_count;
+            if self.bytes_since_checksum >= CHECKSUM_INTERVAL_BYTES {
+                self.bytes_since_checksum = 0;
+                self.prefix_checksums
+                    .push((entry.position.index, self.checksum));
             }
         }
         if let (Payload::Membership(membership), 1..) = (&entry.payload, entry.position.index) {
             self.memberships.push((entry.position, membership.clone()));
         }
+    }
+
+    fn index_archive(&mut self, summary: &Summary) {
+        for position in &summary.leader_starts {
+            self.positions.push(*position);
+        }
+        self.positions.push(summary.get_last_position());
+        for (index, checksum) in summary.list_prefix_checksums(self.checksum) {
+            self.checksum = checksum;
+            self.prefix_checksums.push((index, checksum));
+        }
+        self.memberships.extend_from_slice(&summary.memberships);
     }
 
     /// Returns the last membership entry at or before `index`.
@@ -131,6 +145,11 @@ pub(crate) struct Store {
     reader: SegmentReader,
     appended: Notify,
     failure: Arc<SetOnce<String>>,
+    /// Supplies the entries of a damaged archive.
+    pub transport: OnceLock<Weak<Transport>>,
+    pub restoration_lock: tokio::sync::Mutex<()>,
+    /// Held for reading by [`Self::change_files`], and false once the store is closed.
+    is_open: Arc<RwLock<bool>>,
     /// `None` once the store is closed.
     writer: Mutex<Option<WriterHandle>>,
 }
@@ -143,6 +162,7 @@ impl Store {
     ) -> anyhow::Result<Self> {
         let lock = DirectoryLock::acquire(directory)?;
         remove_temporary_files(directory)?;
+        remove_redundant_archives(directory)?;
         evict_last_segment(directory)?;
         let vote_file = VoteFile::read(directory)?.unwrap_or_else(|disk_state| VoteFile {
             group_id,
@@ -160,13 +180,17 @@ impl Store {
             positions: Positions::default(),
             memberships: vec![(Position::default(), genesis.clone())],
             checksum: 0,
-            prefix_checksums: vec![0],
+            prefix_checksums: vec![(0, 0)],
+            bytes_since_checksum: 0,
             cache: VecDeque::new(),
             cache_bytes: 0,
             durable_count: 0,
         };
-        let scan = scan_directory(directory, CommandContent::Discard, |(entry, checksum)| {
-            state.index_entry(&entry, checksum);
+        let scan = scan_directory(directory, CommandContent::Discard, |item| {
+            match item {
+                ScanItem::Entry(entry, digest) => state.index_entry(&entry, digest),
+                ScanItem::Archive(summary) => state.index_archive(summary),
+            }
             Ok(())
         })?;
         let entry_count = scan.entry_count;
@@ -214,6 +238,9 @@ impl Store {
             reader,
             appended: Notify::new(),
             failure,
+            transport: OnceLock::new(),
+            restoration_lock: Default::default(),
+            is_open: Arc::new(RwLock::new(true)),
             writer: Mutex::new(Some(WriterHandle {
                 sender,
                 thread,
@@ -240,8 +267,35 @@ impl Store {
         )
     }
 
+    pub(crate) fn report_failure(&self, error: &io::Error) {
+        let _ = self.failure.set(error.to_string());
+    }
+
+    pub(crate) fn list_archives(&self) -> Vec<Arc<Summary>> {
+        self.reader.list_archives()
+    }
+
+    /// Runs `change` on a thread that may block. The directory stays locked until it returns, also
+    /// if the call is cancelled.
+    pub(crate) async fn change_files<T: Send + 'static>(
+        &self,
+        change: impl FnOnce(&SegmentReader) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let reader = self.reader.clone();
+        let is_open = self.is_open.clone();
+        let run = move || {
+            let is_open = is_open.read();
+            if !*is_open {
+                return Err(io::Error::other("the log is closed"));
+            }
+            change(&reader)
+        };
+        tokio::task::spawn_blocking(run).await?
+    }
+
     /// Finishes the queued writes, refuses later ones and unlocks the directory. It blocks.
     pub(crate) fn close(&self) {
+        *self.is_open.write() = false;
         let writer = self.writer.lock().take();
         if let Some(WriterHandle {
             sender,
@@ -267,7 +321,7 @@ impl Store {
 
     /// Queues `entries`, which must directly follow the last entry.
     pub(crate) fn append(&self, entries: Vec<Entry>, callback: Callback) -> io::Result<()> {
-        let checksums = Vec::from_iter(entries.iter().map(Entry::compute_checksum));
+        let digests = Vec::from_iter(entries.iter().map(Entry::compute_digest));
         let mut state = self.state.lock();
         let next_index = state.positions.last.index + 1;
         if entries
@@ -279,8 +333,8 @@ impl Store {
                 "appended entries do not continue at index {next_index}"
             )));
         }
-        for (entry, checksum) in entries.iter().zip(checksums) {
-            state.index_entry(entry, checksum);
+        for (entry, digest) in entries.iter().zip(digests) {
+            state.index_entry(entry, digest);
             state.cache_bytes += entry.get_size();
             state.cache.push_back(entry.clone());
         }
@@ -326,7 +380,7 @@ impl Store {
             state.checksum = checksum;
             state
                 .prefix_checksums
-                .truncate((index / CHECKSUM_INTERVAL) as usize + 1);
+                .retain(|(checksum_index, _)| *checksum_index <= index);
             state.positions.truncate_after(index);
             state
                 .memberships
@@ -347,26 +401,27 @@ impl Store {
 
     /// Returns the checksum of all entries up to `last`. It fails unless the log holds that entry.
     pub(crate) async fn compute_prefix_checksum(&self, last: Position) -> io::Result<u32> {
-        let mut index = last.index - last.index % CHECKSUM_INTERVAL;
-        let mut entry_checksums = Vec::new();
+        let find_checksum = || {
+            let state = self.state.lock();
+            if state.positions.get(last.index) != Some(last) {
+                return Err(io::Error::other(format!(
+                    "the log lacks the entry at {last:?}"
+                )));
+            }
+            let checksums = &state.prefix_checksums;
+            Ok(checksums[checksums.partition_point(|(index, _)| *index <= last.index) - 1])
+        };
+        let (mut index, mut checksum) = find_checksum()?;
         loop {
-            let prefix_checksum = {
-                let state = self.state.lock();
-                if state.positions.get(last.index) != Some(last) {
-                    return Err(io::Error::other(format!(
-                        "the log lacks the entry at {last:?}"
-                    )));
-                }
-                state.prefix_checksums[(last.index / CHECKSUM_INTERVAL) as usize]
-            };
             if index == last.index {
-                return Ok(entry_checksums
-                    .into_iter()
-                    .fold(prefix_checksum, extend_checksum));
+                return Ok(checksum);
             }
             let entries = self.read_entries(index + 1, last.index + 1).await?;
             index += entries.len() as u64;
-            entry_checksums.extend(entries.iter().map(Entry::compute_checksum));
+            let entry_checksums = entries.iter().map(Entry::compute_checksum);
+            checksum = entry_checksums.fold(checksum, extend_checksum);
+            // A truncation during the read removes `last`.
+            find_checksum()?;
         }
     }
 
@@ -391,12 +446,20 @@ impl Store {
             }
             end.min(state.durable_count).max(start)
         };
-        let reader = self.reader.clone();
-        let result = tokio::task::spawn_blocking(move || {
-            reader.read_entries(start, durable_end, BATCH_BYTES)
-        })
-        .await?;
-        result.inspect_err(|error| drop(self.failure.set(error.to_string())))
+        let read = || {
+            let reader = self.reader.clone();
+            tokio::task::spawn_blocking(move || {
+                reader.read_entries(start, durable_end, BATCH_BYTES)
+            })
+        };
+        let mut result = read().await?;
+        if result.is_err()
+            && let Some((_, summary)) = self.reader.find_archive(start)
+            && self.restore_archive(&summary).await.is_ok()
+        {
+            result = read().await?;
+        }
+        result.inspect_err(|error| self.report_failure(error))
     }
 }
 
@@ -483,6 +546,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_prefix_checksum_depends_only_on_the_entries_of_the_prefix() {
+        const CHECKSUM_INTERVAL: u64 = 16;
         const ENTRY_COUNT: u64 = 3 * CHECKSUM_INTERVAL;
         let directory = tempfile::tempdir().unwrap();
         let open_store =
@@ -500,6 +564,7 @@ mod tests {
                     } else {
                         "a"
                     }
+                    .repeat((CHECKSUM_INTERVAL_BYTES / CHECKSUM_INTERVAL) as usize)
                     .into(),
                 ),
             };
@@ -525,6 +590,134 @@ mod tests {
         }
         drop(store);
         assert_eq!(list_checksums(&open_store()).await, expected);
+    }
+
+    /// Returns a log of three full segments, each of several blocks, leaders and memberships.
+    async fn create_long_log(directory: &Path) -> Store {
+        open_store(directory)
+            .save_vote(Vote::default())
+            .await
+            .unwrap();
+        for indexes in [0..13, 13..25, 25..37, 37..38] {
+            let path = directory.join(format!("{:020}.segment", indexes.start));
+            let mut bytes = crate::frame::encode_segment_header(0);
+            for index in indexes {
+                crate::frame::append_frame(&mut bytes, 0, &create_entry(index), 0).unwrap();
+            }
+            fs_err::write(path, bytes).unwrap();
+        }
+        open_store(directory)
+    }
+
+    fn open_store(directory: &Path) -> Store {
+        Store::open(directory, NetworkId([0; 32]), Membership::default()).unwrap()
+    }
+
+    fn create_entry(index: u64) -> Entry {
+        let ballot = Ballot {
+            term: index / 5,
+            replica_id: 0,
+        };
+        let payload = match index % 7 {
+            0 => Payload::Membership(Membership::default()),
+            _ => Payload::Command(vec![index as u8; 1 << 20].into()),
+        };
+        let position = Position { ballot, index };
+        Entry { position, payload }
+    }
+
+    /// Returns all that the store says about its entries.
+    async fn describe_log(store: &Store) -> impl PartialEq + use<> {
+        let positions = store.lock_state().positions.clone();
+        let mut entries = Vec::new();
+        for index in 0..=positions.last.index {
+            let last = positions.get(index).unwrap();
+            let checksum = store.compute_prefix_checksum(last).await.unwrap();
+            entries.push((
+                checksum,
+                store.read_entries(index, index + 1).await.unwrap(),
+            ));
+        }
+        let state = store.lock_state();
+        let disk_state = state.vote_file.disk_state;
+        (positions, state.memberships.clone(), disk_state, entries)
+    }
+
+    #[tokio::test]
+    async fn archives_change_nothing_in_the_log_and_can_be_truncated() {
+        for last_index in [24, 17, 0] {
+            let directory = tempfile::tempdir().unwrap();
+            let mut store = create_long_log(directory.path()).await;
+            let expected = describe_log(&store).await;
+            assert!(!store.reader.archive_first_segment(11).unwrap());
+            while store.reader.archive_first_segment(37).unwrap() {}
+            assert_eq!(store.list_archives().len(), 3);
+            assert!(describe_log(&store).await == expected);
+            drop(store);
+            store = open_store(directory.path());
+            assert!(describe_log(&store).await == expected);
+            store.truncate_after(last_index).await.unwrap();
+            drop(store);
+            store = open_store(directory.path());
+            let tail = (last_index + 1..38).map(create_entry).collect();
+            store.append_durably(tail).await.unwrap();
+            drop(store);
+            assert!(describe_log(&open_store(directory.path())).await == expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_crash_before_the_removal_of_a_segment_leaves_no_stale_archive() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = create_long_log(directory.path()).await;
+        let path = directory.path().join(format!("{:020}.segment", 13));
+        let segment = fs_err::read(&path).unwrap();
+        while store.reader.archive_first_segment(36).unwrap() {}
+        drop(store);
+        fs_err::write(&path, segment).unwrap();
+        open_store(directory.path())
+            .truncate_after(12)
+            .await
+            .unwrap();
+        let store = open_store(directory.path());
+        assert_eq!(store.lock_state().positions.last.index, 12);
+        assert_eq!(store.lock_state().vote_file.disk_state, DiskState::Intact);
+    }
+
+    #[tokio::test]
+    async fn every_bit_flip_in_an_archive_is_found() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = create_long_log(directory.path()).await;
+        store.reader.archive_first_segment(36).unwrap();
+        let (path, _) = store.reader.find_archive(0).unwrap();
+        let original = fs_err::read(&path).unwrap();
+        assert!(store.reader.verify_archive(0).unwrap());
+        for offset in 0..original.len() {
+            let mut bytes = original.clone();
+            bytes[offset] ^= 1 << (offset % 8);
+            fs_err::write(&path, bytes).unwrap();
+            assert!(!store.reader.verify_archive(0).unwrap(), "offset {offset}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_corrupt_archive_that_no_peer_has_makes_the_disk_damaged() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = create_long_log(directory.path()).await;
+        while store.reader.archive_first_segment(36).unwrap() {}
+        let (path, _) = store.reader.find_archive(13).unwrap();
+        drop(store);
+        let mut bytes = fs_err::read(&path).unwrap();
+        bytes[20] ^= 1;
+        fs_err::write(&path, bytes).unwrap();
+        let store = open_store(directory.path());
+        assert_eq!(store.lock_state().positions.last.index, 37);
+        store.read_entries(13, 14).await.unwrap_err();
+        store.save_vote(Vote::default()).await.unwrap_err();
+        drop(store);
+        let store = open_store(directory.path());
+        assert_eq!(store.lock_state().positions.last.index, 12);
+        assert_eq!(store.lock_state().vote_file.disk_state, DiskState::Damaged);
     }
 
     #[tokio::test]

@@ -274,7 +274,21 @@ pub(crate) struct Entry {
     pub payload: Payload,
 }
 
+/// What the log keeps of an entry's payload.
+#[derive(Clone, Copy)]
+pub(crate) struct EntryDigest {
+    pub checksum: u32,
+    pub byte_count: u64,
+}
+
 impl Entry {
+    pub(crate) fn compute_digest(&self) -> EntryDigest {
+        EntryDigest {
+            checksum: self.compute_checksum(),
+            byte_count: self.get_size() as u64,
+        }
+    }
+
     /// Returns the CRC-32 of the payload.
     pub(crate) fn compute_checksum(&self) -> u32 {
         match &self.payload {

@@ -702,3 +702,32 @@ async fn a_removal_waits_for_a_live_majority_of_the_remaining_voters() {
     wait_for_voter_count(&group, leader_id, 3).await;
     group.commit("b").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archives_are_restored_from_peers_and_copied_to_an_empty_replica() {
+    let mut group = Group::start(3);
+    let commands = Vec::from_iter(('a'..='j').map(|letter| letter.to_string().repeat(8 << 20)));
+    let commands = Vec::from_iter(commands.iter().map(String::as_str));
+    for command in &commands {
+        group.commit(command.to_string()).await;
+    }
+    let paths = [0, 1, 2].map(|id| group.get_directory(id).join(format!("{:020}.archive", 0)));
+    wait_until("the first segments are archived", async || {
+        let is_archived = |path: &Path| path.exists() && !path.with_extension("segment").exists();
+        paths.iter().all(|path| is_archived(path))
+    })
+    .await;
+    let original = std::fs::read(&paths[0]).unwrap();
+    let mut damaged = original.clone();
+    damaged[original.len() / 4] ^= 1;
+    std::fs::write(&paths[0], damaged).unwrap();
+    group.restart_replicas(&[2], &[0, 1, 2]).await;
+    group.assert_commands(&commands).await;
+    wait_until("the archive is restored", async || {
+        std::fs::read(&paths[0]).unwrap() == original
+    })
+    .await;
+    group.stop_replica(0).await.unwrap();
+    let report = check_directory(&group.get_directory(0), |_| Ok(())).unwrap();
+    assert_eq!(report.problems, [""; 0]);
+}

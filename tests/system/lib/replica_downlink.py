@@ -51,13 +51,19 @@ class Downlink:
         self.loop.call_soon_threadsafe(lambda: [writer.transport.abort() for writer in list(self.writers)])
 
 
+def count_log_bytes(replica):
+    """Returns the uncompressed size of the Raft log. Each file but the last stands for a full segment of 64 MiB."""
+    names = sorted({path.stem for path in replica.data_directory.glob("raft/*") if path.suffix in (".segment", ".archive")})
+    return ((len(names) - 1) << 26) + (replica.data_directory / f"raft/{names[-1]}.segment").stat().st_size
+
+
 def grow_log(devnet, size_mib):
     """Publishes releases of 5,000 packages until the leader's segments hold `size_mib`."""
     collection, leader = devnet.work_directory / "large", devnet.find_leader()
     collection.mkdir()
     recipe = '[[package]]\nname = "p{}"\nversion = "{}"\ndescription = "{}"\nsynthetic = {{ cpu_ms = 0, output_bytes = 100 }}\n'
     version = 0
-    while sum(path.stat().st_size for path in leader.data_directory.glob("raft/*.segment")) < size_mib << 20:
+    while count_log_bytes(leader) < size_mib << 20:
         version += 1
         for file_index in range(10):
             recipes = (recipe.format(f"{file_index}-{index}", version, os.urandom(450).hex()) for index in range(500))
