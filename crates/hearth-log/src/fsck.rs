@@ -15,7 +15,7 @@ use crate::node::{
     apply_command, decode_command, discard_damaged_blob, find_damaged_blobs, list_required_blobs,
     verify_commands,
 };
-use crate::storage::ExpectedRoot;
+use crate::storage::{ExpectedRoot, Fingerprint};
 use crate::{DiskLogStore, Layout, LogMachine, LogStore, StoreError, layout};
 
 /// Commands are replayed in batches of this size, so that signatures are checked in parallel.
@@ -28,15 +28,6 @@ pub struct FsckReport {
     pub leaf_count: u64,
     pub blob_count: usize,
     pub problems: Vec<String>,
-}
-
-/// The Raft index of a snapshot, and a hash of its content.
-#[derive(Clone, Copy)]
-struct Fingerprint {
-    applied_index: u64,
-    /// False for an index of another version, whose rows the next start rebuilds.
-    includes_rows: bool,
-    hash: [u8; 32],
 }
 
 struct Replay {
@@ -92,21 +83,6 @@ impl Replay {
     }
 }
 
-fn read_fingerprint(index_directory: &Path) -> Result<Option<Fingerprint>, StoreError> {
-    if !index_directory.exists() {
-        return Ok(None);
-    }
-    let store = DiskLogStore::open_any_version(index_directory)?;
-    let applied_index = store.read_applied_index()?;
-    let includes_rows = !store.is_outdated()?;
-    let hash = (applied_index > 0).then(|| store.compute_fingerprint(includes_rows));
-    Ok(hash.transpose()?.map(|hash| Fingerprint {
-        applied_index,
-        includes_rows,
-        hash,
-    }))
-}
-
 /// Checks a stopped replica. With `should_repair` it removes a wrong index and damaged blobs. The
 /// next start rebuilds the index and restores the Raft log and the blobs from the other replicas.
 pub fn check_directory(
@@ -117,7 +93,7 @@ pub fn check_directory(
     let layout = Layout::new(data_directory);
     fs_err::metadata(&layout.raft_directory).context("not the data directory of a log replica")?;
     let _lock = DirectoryLock::acquire(data_directory).with_hint("stop the replica first")?;
-    let (stored, mut index_problem) = match read_fingerprint(&layout.index_directory) {
+    let (stored, mut index_problem) = match Fingerprint::read(&layout.index_directory) {
         Err(error @ StoreError::Corrupt(_)) => (None, Some(error.to_string())),
         result => (result?, None),
     };

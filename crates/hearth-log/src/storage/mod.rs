@@ -13,14 +13,14 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use expected_root::ExpectedRoot;
 use hearth_store::{DiskStore, Key, StoreError};
-use hearth_tlog::{TileId, TileKind};
+use hearth_tlog::TileKind;
 pub(crate) use leaves::LeafFiles;
 use leaves::LeafWriter;
 
 use crate::{LogMachine, LogStore, StoreWithLeaves};
 
 /// An index of another version is rebuilt.
-const INDEX_VERSION: u32 = 2;
+const INDEX_VERSION: u32 = 3;
 const ROWS_FILE_NAME: &str = "rows.redb";
 
 #[derive(BorshSerialize)]
@@ -31,6 +31,19 @@ impl Key for HeaderKey {
     type Row = Header;
 }
 
+/// The row holds the leaves that [`LeafWriter`] has not written to its files.
+#[derive(BorshSerialize)]
+struct OpenBlockKey(u8);
+
+/// It shares the table of [`HeaderKey`].
+const OPEN_BLOCK_KEY: OpenBlockKey = OpenBlockKey(1);
+
+impl Key for OpenBlockKey {
+    const TABLE: u8 = 0;
+    type Row = Vec<u8>;
+}
+
+/// Its encoding is the same in every version.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Header {
     version: u32,
@@ -41,37 +54,59 @@ struct Header {
 
 pub type DiskLogStore = StoreWithLeaves<DiskStore, LeafWriter>;
 
+/// What `fsck` compares with a replay of the commands up to `applied_index`.
+#[derive(Clone, Copy)]
+pub(crate) struct Fingerprint {
+    pub applied_index: u64,
+    /// False for an index of another version, which the next start rebuilds.
+    pub includes_rows: bool,
+    pub hash: [u8; 32],
+}
+
+impl Fingerprint {
+    /// Reads the whole index in `directory`. Returns `None` if it is absent or has applied nothing.
+    pub(crate) fn read(directory: &Path) -> Result<Option<Self>, StoreError> {
+        if !directory.exists() {
+            return Ok(None);
+        }
+        let rows = DiskStore::open(&directory.join(ROWS_FILE_NAME))?;
+        let Some(header) = HeaderKey.read_row(&rows)? else {
+            return Ok(None);
+        };
+        let includes_rows =
+            header.version == INDEX_VERSION && !hearth_state::State::has_outdated_tables(&rows)?;
+        let hash = if includes_rows {
+            DiskLogStore::from_rows(directory, rows)?.compute_fingerprint(true)?
+        } else {
+            header.root
+        };
+        Ok((header.applied_index > 0).then_some(Self {
+            applied_index: header.applied_index,
+            includes_rows,
+            hash,
+        }))
+    }
+}
+
 impl DiskLogStore {
     /// Opens the last snapshot in `directory`, or an empty store.
     pub fn open(directory: &Path) -> Result<Self, StoreError> {
-        let store = Self::open_any_version(directory)?;
-        match store.read_version()? {
-            INDEX_VERSION => Ok(store),
-            version => Err(StoreError::Corrupt(format!(
-                "its version is {version}, not {INDEX_VERSION}"
-            ))),
-        }
-    }
-
-    fn read_version(&self) -> Result<u32, StoreError> {
-        Ok(HeaderKey
-            .read_row(self)?
-            .map_or(INDEX_VERSION, |header| header.version))
-    }
-
-    /// Whether another version of the program wrote the rows. The leaves are the same in all.
-    pub(crate) fn is_outdated(&self) -> Result<bool, StoreError> {
-        Ok(
-            self.read_version()? != INDEX_VERSION
-                || hearth_state::State::has_outdated_tables(self)?,
-        )
-    }
-
-    pub(crate) fn open_any_version(directory: &Path) -> Result<Self, StoreError> {
         hearth_io::fs::create_directory(directory)?;
-        let rows = DiskStore::open(&directory.join(ROWS_FILE_NAME))?;
-        let header = HeaderKey.read_row(&rows)?.unwrap_or_default();
-        let leaves = LeafWriter::open(directory, header.size)?;
+        Self::from_rows(directory, DiskStore::open(&directory.join(ROWS_FILE_NAME))?)
+    }
+
+    fn from_rows(directory: &Path, rows: DiskStore) -> Result<Self, StoreError> {
+        let header = HeaderKey.read_row(&rows)?;
+        if let Some(Header { version, .. }) = header
+            && version != INDEX_VERSION
+        {
+            return Err(StoreError::Corrupt(format!(
+                "its version is {version}, not {INDEX_VERSION}"
+            )));
+        }
+        let header = header.unwrap_or_default();
+        let open_block = OPEN_BLOCK_KEY.read_row(&rows)?.unwrap_or_default();
+        let leaves = LeafWriter::open(directory, header.size, open_block)?;
         if header.size > 0 && leaves.get_frontier().compute_root() != header.root {
             return Err(StoreError::Corrupt(
                 "the hash files do not yield the saved root".into(),
@@ -97,25 +132,10 @@ impl DiskLogStore {
     /// of its rows. They include the root, against which every leaf and tile is checked.
     /// Without `includes_rows` it returns that root.
     pub(crate) fn compute_fingerprint(&self, includes_rows: bool) -> Result<[u8; 32], StoreError> {
-        let files = self.get_files();
         for tile in hearth_tlog::list_new_tiles(0, self.count_leaves()) {
-            let bytes = files.read_tile(tile)?;
-            if tile.kind == TileKind::Entries {
-                let leaves = hearth_tlog::split_bundle(&bytes).unwrap_or_default();
-                let hashes: Vec<u8> = leaves
-                    .into_iter()
-                    .flat_map(hearth_tlog::hash_leaf)
-                    .collect();
-                if hashes
-                    != files.read_tile(TileId {
-                        kind: TileKind::Hashes { level: 0 },
-                        ..tile
-                    })?
-                {
-                    return Err(StoreError::Corrupt(format!(
-                        "{tile} does not match its leaf hashes"
-                    )));
-                }
+            // The hashes of level 0 are computed from the leaves.
+            if tile.kind != TileKind::Entries {
+                self.get_files().read_tile(tile)?;
             }
         }
         if includes_rows {
@@ -139,6 +159,7 @@ impl DiskLogStore {
             root: self.compute_root(),
         };
         HeaderKey.write_row(self, &header);
+        OPEN_BLOCK_KEY.write_row(&mut self.rows, self.leaves.get_open_block());
         let files = self.get_files().clone();
         self.rows.start_snapshot(move || Ok(files.sync()?))
     }

@@ -51,8 +51,7 @@ async fn a_damaged_index_is_found_by_fsck_and_rebuilt_by_the_replica() {
     );
     for (name, stride) in [
         ("leaves", 9_001),
-        ("offsets", 1_001),
-        ("hashes-0", 8_001),
+        ("offsets", 25),
         ("hashes-1", 32),
         ("rows.redb", 2_001),
     ] {
