@@ -224,17 +224,24 @@ def check_seeds(_: History, log: FinalLog) -> Iterator[str]:
         yield "no leaf selects version 3 of the rules"
         return
     rules_index = log.leaves.index(rules_leaf)
-    majority_count = math.comb(len(log.replica_keys), len(log.replica_keys) // 2 + 1)
+    majority = len(log.replica_keys) // 2 + 1
+    majority_count = math.comb(len(log.replica_keys), majority)
     for index, leaf in enumerate(log.leaves[rules_index:], rules_index):
         if leaf[1] != formats.SEED:
             continue
         schedule_index = formats.Reader(leaf, 2).read_integer(8)
         root = log.tree.compute_root(0, max(schedule_index, rules_index) + 1)
         seed_input = compute_blake3(formats.prefix_domain("seed-root-input", 1, log.network_id + leaf[2:10] + root))
-        divisor = 1.25 * majority_count if schedule_index > rules_index else math.inf
-        expected = formats.hash_seed_shares(seed_input, leaf)[:16] + struct.pack("<d", divisor) + b"divisor1"
-        if leaf[-32:] != expected:
-            yield f"leaf {index} has the seed {leaf[-32:].hex()}; expected {expected.hex()}"
+        # The leaves do not show which draws are second ones without resolving the releases.
+        divisors_by_share_count = {majority: [2 * majority_count, 10 * majority_count]}
+        if schedule_index > rules_index:
+            divisors_by_share_count.setdefault(len(log.replica_keys), []).append(1)
+        else:
+            divisors_by_share_count[majority] = [math.inf]
+        divisors = divisors_by_share_count.get(formats.Reader(leaf, 10).read_integer(4), [])
+        prefix = formats.hash_seed_shares(seed_input, leaf)[:16]
+        if leaf[-32:] not in [prefix + struct.pack("<d", divisor) + b"divisor1" for divisor in divisors]:
+            yield f"leaf {index} has the seed {leaf[-32:].hex()}; expected {prefix.hex()} and a divisor of {divisors}"
 
 
 CHECKS = {

@@ -105,8 +105,9 @@ impl ReleaseReport {
             .last()
             .map_or_else(Platform::get_host, |root| root.recipe.platform.clone());
         let weights = graph.roster.get_weights(platform);
-        let risk = DrawRule::with_risk_divisor(weights, &policy, format, graph.risk_divisor)
-            .forgery_risk();
+        let risk =
+            DrawRule::with_risk_divisor(weights, &policy, format, graph.risk_divisors.majority)
+                .forgery_risk();
         (risk > policy.to_single_draw(format).max_forgery_risk).then_some(risk)
     }
 }

@@ -219,9 +219,11 @@ impl Charter {
         self.replicas.len() / 2 + 1
     }
 
-    /// Returns `policy` for one seed by the replicas of this *genesis* charter.
+    /// Returns `policy` for one seed by a majority of the replicas of this *genesis* charter.
     pub fn to_single_seed(&self, policy: DrawPolicy) -> DrawPolicy {
-        crate::RiskDivisor::from_amendments(self, &[]).divide_risk(policy)
+        crate::RiskDivisors::from_amendments(self, &[])
+            .majority
+            .divide_risk(policy)
     }
 
     /// Returns the key name in the cosignature lines of `replica`.

@@ -36,7 +36,7 @@ pub struct SeedShare {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct SeedEntry {
     pub schedule_index: u64,
-    /// Exactly a majority's shares, in order of replica id.
+    /// The shares of every replica or of exactly a majority, in order of replica id.
     pub shares: Vec<SeedShare>,
     pub seed: Seed,
 }

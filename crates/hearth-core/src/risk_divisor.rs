@@ -3,6 +3,8 @@
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::{Amendment, Charter, CharterChange, DrawPolicy, MultiSigned, Replica, Seed, VrfKey};
 
 /// The last bytes of a seed that states its [`RiskDivisor`]. An earlier seed is a hash, which ends
@@ -12,8 +14,10 @@ const DIVISOR_INDEX: usize = 2;
 const TAG_INDEX: usize = 3;
 
 /// The number, at least 1, by which a policy's `max_forgery_risk` is divided for one seed. It holds
-/// the bits of an `f64`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+/// the bits of an `f64`, whose order is that of the positive numbers.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct RiskDivisor(u64);
 
 impl RiskDivisor {
@@ -35,29 +39,6 @@ impl RiskDivisor {
         Self::new(count as f64)
     }
 
-    /// Returns the divisor under version 3 of the rules, for the replicas after `amendments`.
-    ///
-    /// A leader can keep each earlier set of replicas on a history of its own, so the sets share the
-    /// risk: the founders get 4/5, and the set after `k` changes `1 / (5 k (k + 1))`. The sum is 1.
-    pub fn from_amendments(genesis: &Charter, amendments: &[MultiSigned<Amendment>]) -> Self {
-        let mut replicas = &genesis.replicas;
-        let mut change_count = 0.0;
-        for amendment in amendments {
-            if let CharterChange::Replicas(next) = &amendment.body.change
-                && !have_same_seeds(replicas, next)
-            {
-                replicas = next;
-                change_count += 1.0;
-            }
-        }
-        let set_divisor = if change_count == 0.0 {
-            1.25
-        } else {
-            5.0 * change_count * (change_count + 1.0)
-        };
-        Self::new(Self::count_majorities(replicas.len()).to_f64() * set_divisor)
-    }
-
     pub const fn to_f64(self) -> f64 {
         f64::from_bits(self.0)
     }
@@ -68,6 +49,57 @@ impl RiskDivisor {
             max_forgery_risk: policy.max_forgery_risk / self.to_f64(),
             ..policy
         }
+    }
+}
+
+/// The divisors of one set of replicas under version 3 of the rules.
+///
+/// With `m` majorities, the founders' seeds carry these shares of a build's risk: 1/2 for the
+/// unanimous seed, `1 / (4 m)` for each majority's, and `1 / (20 m)` for each seed of a second draw.
+/// That is 4/5 in all. A leader can keep each earlier set on a history of its own, so the set after
+/// `k` changes gets `1 / (4 k (k + 1))` of those shares. The sum over all sets is 1.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct RiskDivisors {
+    /// For a first draw with every replica's share. A target policy with a fixed threshold has none.
+    pub unanimous: Option<RiskDivisor>,
+    /// For a first draw with a majority's shares. It is at least the number of seeds of a draw.
+    pub majority: RiskDivisor,
+    /// For a `Schedule` entry that holds a derivation's second draw.
+    pub second_draw: RiskDivisor,
+}
+
+impl RiskDivisors {
+    /// Returns the divisors for the charter after `amendments`.
+    pub fn from_amendments(genesis: &Charter, amendments: &[MultiSigned<Amendment>]) -> Self {
+        let mut replicas = &genesis.replicas;
+        let mut services = &genesis.services;
+        let mut change_count = 0.0;
+        for amendment in amendments {
+            match &amendment.body.change {
+                CharterChange::Replicas(next) if !have_same_seeds(replicas, next) => {
+                    replicas = next;
+                    change_count += 1.0;
+                }
+                CharterChange::Services(next) => services = next,
+                _ => {}
+            }
+        }
+        let set_divisor = f64::max(4.0 * change_count * (change_count + 1.0), 1.0);
+        let majority_count = RiskDivisor::count_majorities(replicas.len()).to_f64();
+        let has_odds_rule = services.target_policy.threshold.is_none();
+        Self {
+            unanimous: has_odds_rule.then_some(RiskDivisor::new(set_divisor)),
+            majority: RiskDivisor::new(2.0 * majority_count * set_divisor),
+            second_draw: RiskDivisor::new(10.0 * majority_count * set_divisor),
+        }
+    }
+
+    /// Returns the divisor of `policy` for a first draw while every replica responds. A fixed
+    /// threshold accepts every seed alike, so its risk always counts all of them.
+    pub fn select_typical(&self, policy: &DrawPolicy) -> RiskDivisor {
+        self.unanimous
+            .filter(|_| policy.threshold.is_none())
+            .unwrap_or(self.majority)
     }
 }
 

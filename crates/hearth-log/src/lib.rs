@@ -26,6 +26,6 @@ pub use layout::{Layout, mark_founder};
 pub use node::run;
 pub use operation::{Operation, verify_operations};
 pub use recovery_request::{EpochProposal, LossDeclaration, RecoveryClient};
-pub use seed::{SeedInput, SeedProposal, VerifiedShare};
+pub use seed::{PendingSeed, SeedInput, SeedProposal, VerifiedShare};
 pub use state::{LogMachine, LogStore, MAX_RECORDS_PER_OPERATOR, MemoryLogStore, StoreWithLeaves};
 pub use storage::DiskLogStore;

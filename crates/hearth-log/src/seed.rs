@@ -6,6 +6,14 @@ use hearth_core::{NetworkId, Seed, SeedEntry, SeedShare, VrfKey, VrfProof, hash_
 /// The message that replicas prove for one `Schedule` entry.
 pub type SeedInput = [u8; 32];
 
+/// A `Schedule` entry that has no seed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PendingSeed {
+    pub input: SeedInput,
+    /// [`hearth_state::State::admits_unanimous_seed`].
+    pub admits_all_shares: bool,
+}
+
 /// Returns the input of an entry before version 3 of the rules. Its shares are also valid in other
 /// histories, so a replica only replays them.
 pub(crate) fn compute_leaf_input(

@@ -33,7 +33,8 @@ pub(crate) type PollSender = oneshot::Sender<Result<PollResponse, HttpError>>;
 
 /// Carries the planner's effects to the node's tasks.
 pub(crate) struct EffectSenders {
-    pub schedules: mpsc::UnboundedSender<Schedule>,
+    /// Results of [`State::partition_schedule`].
+    pub schedules: mpsc::UnboundedSender<[Schedule; 2]>,
     /// The blobs that need [`Replication::Available`].
     pub inputs: mpsc::UnboundedSender<BlobRef>,
     /// The blobs that need [`Replication::Complete`].
@@ -333,7 +334,8 @@ impl Driver {
             has_more_work = effects.has_more_work;
             // The receivers end only with the node.
             if effects.schedule.count_items() > 0 {
-                let _ = self.effect_senders.schedules.send(effects.schedule);
+                let schedules = self.state.partition_schedule(effects.schedule);
+                let _ = self.effect_senders.schedules.send(schedules);
             }
             for (blob, replication) in effects.blob_queries {
                 let _ = match replication {

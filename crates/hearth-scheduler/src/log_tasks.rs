@@ -107,23 +107,32 @@ fn split_schedule(pending: &mut Schedule) -> Schedule {
 
 pub(crate) async fn append_schedules_forever(
     node: &Node,
-    mut schedules: mpsc::UnboundedReceiver<Schedule>,
+    mut schedules: mpsc::UnboundedReceiver<[Schedule; 2]>,
 ) -> Infallible {
-    let mut pending = Schedule::default();
+    // First and second draws never share an entry, and their queues alternate.
+    let mut queues = <[Schedule; 2]>::default();
+    let mut queue_indexes = (0..queues.len()).cycle();
     let mut appends = FuturesUnordered::new();
     let mut probe = Box::pin(probe_leader(node));
     loop {
         tokio::select! {
-            Some(schedule) = schedules.recv() => {
-                merge_schedules(&mut pending, schedule);
+            Some(parts) = schedules.recv() => {
+                for (pending, schedule) in queues.iter_mut().zip(parts) {
+                    merge_schedules(pending, schedule);
+                }
             }
             Some(((), ())) = appends.next() => {}
             // An empty append says nothing about one that is failing.
             () = &mut probe, if appends.is_empty() => probe.set(probe_leader(node)),
             else => return std::future::pending().await,
         }
-        while appends.len() < MAX_CONCURRENT_SCHEDULES && pending.count_items() > 0 {
-            let append = append_schedule(node, split_schedule(&mut pending));
+        while appends.len() < MAX_CONCURRENT_SCHEDULES
+            && let Some(index) = queue_indexes
+                .by_ref()
+                .take(queues.len())
+                .find(|index| queues[*index].count_items() > 0)
+        {
+            let append = append_schedule(node, split_schedule(&mut queues[index]));
             appends.push(futures::future::join(
                 append,
                 tokio::time::sleep(MIN_SCHEDULE_INTERVAL),

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{
     ActionId, ActionSpec, BlobId, BlobRef, ClosureId, ClosureNode, Content, DerivationId, Format,
     KeyIndex, Level, LoggedRecord, ObjectId, OperatorId, Outcome, OutputName, Outputs, Platform,
-    Record, Seed, VoteStatus,
+    Record, RiskDivisor, Seed, VoteStatus,
 };
 use hearth_store::{Key, Store, StoreError};
 use hearth_verify::{DrawRule, Judge, Vote};
@@ -59,6 +59,8 @@ pub struct Action {
     pub roster_sequence: u32,
     /// The leaf index and the value of the `Seed` entry.
     pub seed: Option<(u64, Seed)>,
+    /// That of `seed`, under the target policy at the `Schedule` entry.
+    pub risk_divisor: RiskDivisor,
     pub status: ActionStatus,
     pub bound_outputs: BTreeMap<OutputName, Content>,
     pub unbound_outputs: Vec<OutputName>,
@@ -86,6 +88,7 @@ impl Action {
             schedule_index,
             roster_sequence,
             seed: None,
+            risk_divisor: RiskDivisor::ONE,
             status: ActionStatus::Building(Level::Base),
             bound_outputs: Default::default(),
             unbound_outputs: vec![OutputName::get_default().clone()],
@@ -274,9 +277,9 @@ impl<S: Store> State<S> {
         let charter = self.registry.get_charter_at(log_size);
         let (_, version) = self.registry.get_rules_version_at(log_size);
         let format = action.get_format();
-        let divisor =
-            self.registry
-                .select_risk_divisor(format, action.schedule_index, seed_index, charter);
+        let divisor = self
+            .registry
+            .select_risk_divisor(action, seed_index, charter);
         let get_rule = |sequence| {
             self.registry.get_rule(
                 charter,

@@ -7,7 +7,8 @@ use hearth_core::{
     Amendment, ChannelName, Charter, CharterChange, Delegation, DrawPolicy, Entry, Format,
     KeyIndex, LoggedRecord, MultiSigned, Object, ObjectBatch, Operator, OperatorId, Package,
     Platform, PublicKey, Quorum, Record, Release, Replica, RosterHash, RosterUpdate, Schedule,
-    SecretKey, Seed, SeedEntry, Services, Signature, Signed, build_trie, hash_in_domain,
+    SecretKey, Seed, SeedEntry, SeedShare, Services, Signature, Signed, VrfProof, build_trie,
+    hash_in_domain,
 };
 use hearth_store::{MemoryStore, StoreError};
 
@@ -44,6 +45,25 @@ pub fn create_replicas(count: usize) -> Vec<Replica> {
         }
     };
     (1..).zip(&vrf_keys[..count]).map(create_replica).collect()
+}
+
+/// Returns shares without proofs, of all replicas or of a majority.
+pub fn create_shares(charter: &Charter, has_all_shares: bool) -> Vec<SeedShare> {
+    let count = if has_all_shares {
+        charter.replicas.len()
+    } else {
+        charter.get_majority()
+    };
+    let create_share = |replica: &Replica| SeedShare {
+        replica_id: replica.id,
+        proof: VrfProof([0; 80]),
+    };
+    charter
+        .replicas
+        .iter()
+        .take(count)
+        .map(create_share)
+        .collect()
 }
 
 /// Derives bindings as the replicas do, and checks no admission rule. Each method that appends
@@ -226,14 +246,24 @@ impl UnsignedLog {
         })
     }
 
+    /// Appends the seed that a leader obtains while every replica responds.
     pub fn append_seed(
         &mut self,
         schedule_index: u64,
         seed: Seed,
     ) -> Result<Vec<Event>, StoreError> {
+        self.append_seed_with(schedule_index, seed, true)
+    }
+
+    pub fn append_seed_with(
+        &mut self,
+        schedule_index: u64,
+        seed: Seed,
+        has_all_shares: bool,
+    ) -> Result<Vec<Event>, StoreError> {
         self.append(Entry::Seed(SeedEntry {
             schedule_index,
-            shares: Vec::new(),
+            shares: create_shares(self.state.get_registry().get_charter(), has_all_shares),
             seed,
         }))
     }

@@ -22,6 +22,7 @@ mod release;
 mod release_difference;
 mod release_view;
 mod schedule;
+mod seeds;
 mod state;
 mod tables;
 mod tracker;

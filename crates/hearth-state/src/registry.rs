@@ -7,14 +7,14 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashMapExt};
 use hearth_core::{
     Amendment, Charter, Entry, Format, KeyIndex, LATEST_RULES_VERSION, MultiSigned, OperatorId,
-    Platform, PublicKey, ROOTED_SEED_RULES_VERSION, RiskDivisor, Roster, RosterUpdate, Seed,
-    Signed, Subscription, TrustDomains, have_same_seeds,
+    Platform, PublicKey, ROOTED_SEED_RULES_VERSION, RiskDivisor, RiskDivisors, Roster,
+    RosterUpdate, Signed, Subscription, TrustDomains,
 };
 use hearth_store::StoreError;
 use hearth_verify::DrawRule;
 use quick_cache::sync::Cache;
 
-use crate::Event;
+use crate::{Action, Event};
 
 const MAX_CACHED_RULE_COUNT: usize = 256;
 
@@ -40,8 +40,8 @@ type RuleKey = (u32, u32, Platform, Format, u32, RiskDivisor);
 pub struct Registry {
     /// Each charter, with the index of the leaf that made it current.
     charters: Vec<(u64, Arc<Charter>)>,
-    /// [`RiskDivisor::from_amendments`] for each of `charters`.
-    risk_divisors: Vec<RiskDivisor>,
+    /// [`RiskDivisors::from_amendments`] for each of `charters`.
+    risk_divisors: Vec<RiskDivisors>,
     domains: TrustDomains,
     roster: Roster,
     amendments: Vec<MultiSigned<Amendment>>,
@@ -59,7 +59,7 @@ impl Registry {
     pub(crate) fn new(genesis: Charter) -> Self {
         Self {
             domains: TrustDomains::new(&genesis),
-            risk_divisors: vec![RiskDivisor::from_amendments(&genesis, &[])],
+            risk_divisors: vec![RiskDivisors::from_amendments(&genesis, &[])],
             charters: vec![(0, Arc::new(genesis))],
             roster: Roster::default(),
             amendments: Vec::new(),
@@ -150,65 +150,53 @@ impl Registry {
         &self.subscriptions
     }
 
-    /// Returns the rule that an action of `platform` gets if it is scheduled now.
+    /// Returns the rule that a first draw for `platform` gets now, if every replica responds.
     pub fn get_latest_rule(&self, platform: &Platform) -> Arc<DrawRule> {
+        let charter = self.get_charter();
+        let (_, version) = self.get_rules_version_at(u64::MAX);
+        let divisor = match self.get_risk_divisors_at(u64::MAX) {
+            Some(divisors) => divisors.select_typical(&charter.services.target_policy),
+            None if version == 2 => RiskDivisor::count_majorities(charter.replicas.len()),
+            None => RiskDivisor::ONE,
+        };
         self.get_rule(
-            self.get_charter(),
+            charter,
             self.roster.sequence,
             platform,
             Format::LATEST,
-            self.get_rules_version_at(u64::MAX).1,
-            self.select_risk_divisor(Format::LATEST, u64::MAX, u64::MAX, self.get_charter()),
+            version,
+            divisor,
         )
     }
 
-    /// Returns `seed` as the leaf `seed_index` holds it: from version 3 of the rules on, with its divisor.
-    pub fn tag_seed(&self, seed: Seed, schedule_index: u64, seed_index: u64) -> Seed {
-        if self.get_rules_version_at(seed_index).1 < ROOTED_SEED_RULES_VERSION {
-            return seed;
-        }
-        seed.with_risk_divisor(self.compute_seed_divisor(schedule_index, seed_index))
+    /// Returns the divisors for a `Schedule` entry at index `log_size`, or `None` before version 3
+    /// of the rules.
+    pub fn get_risk_divisors_at(&self, log_size: u64) -> Option<RiskDivisors> {
+        (self.get_rules_version_at(log_size).1 >= ROOTED_SEED_RULES_VERSION)
+            .then(|| self.risk_divisors[self.find_charter_index(log_size)])
     }
 
-    /// Other replicas than those at the `Schedule` entry offer further seeds, and so does version 3
-    /// of the rules for an earlier entry. Those seeds would add to the risk, so they carry none.
-    fn compute_seed_divisor(&self, schedule_index: u64, seed_index: u64) -> RiskDivisor {
-        let indexes = [schedule_index, seed_index];
-        let [schedule_version, seed_version] =
-            indexes.map(|size| self.get_rules_version_at(size).1);
-        let [scheduled, seeded] = indexes.map(|size| self.get_charter_at(size));
-        if scheduled.sequence != seeded.sequence
-            && !have_same_seeds(&scheduled.replicas, &seeded.replicas)
-        {
-            RiskDivisor::INFINITE
-        } else if schedule_version >= ROOTED_SEED_RULES_VERSION {
-            self.risk_divisors[self.find_charter_index(schedule_index)]
-        } else if seed_version >= ROOTED_SEED_RULES_VERSION {
-            RiskDivisor::INFINITE
-        } else {
-            RiskDivisor::count_majorities(scheduled.replicas.len())
-        }
-    }
-
-    /// Returns the divisor, under `charter`, of an action with these leaves. A policy that weighs
-    /// votes otherwise is a further test of the same order, which would add to the risk. Policies
-    /// that differ only in their bounds add none.
+    /// Returns the divisor of `action` under `charter`. A policy that weighs votes otherwise is a
+    /// further test of the same order, which would add to the risk. Policies that differ only in
+    /// their bounds add none.
     pub(crate) fn select_risk_divisor(
         &self,
-        format: Format,
-        schedule_index: u64,
+        action: &Action,
         seed_index: u64,
         charter: &Charter,
     ) -> RiskDivisor {
-        if format < Format::V3 || self.get_rules_version_at(seed_index).1 < 2 {
+        if action.get_format() < Format::V3 || self.get_rules_version_at(seed_index).1 < 2 {
             return RiskDivisor::ONE;
         }
-        let first = self.get_charter_at(schedule_index).services.target_policy;
+        let first = self
+            .get_charter_at(action.schedule_index)
+            .services
+            .target_policy;
         let current = charter.services.target_policy;
         if first.max_colluding_fraction == current.max_colluding_fraction
             && first.threshold == current.threshold
         {
-            self.compute_seed_divisor(schedule_index, seed_index)
+            action.risk_divisor
         } else {
             RiskDivisor::INFINITE
         }
@@ -260,8 +248,8 @@ impl Registry {
                     .push((index, Arc::new(charter.map_err(|_| refuse())?)));
                 self.domains.apply_change(&amendment.body.change);
                 self.amendments.push(amendment.clone());
-                let divisor = RiskDivisor::from_amendments(&self.charters[0].1, &self.amendments);
-                self.risk_divisors.push(divisor);
+                let divisors = RiskDivisors::from_amendments(&self.charters[0].1, &self.amendments);
+                self.risk_divisors.push(divisors);
                 Event::Charter
             }
             Entry::Roster(update) => {

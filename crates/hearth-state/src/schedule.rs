@@ -7,7 +7,7 @@ use hearth_core::{
 };
 use hearth_store::{Key, Store, StoreError};
 
-use crate::tables::{SpecKey, UnseededKey};
+use crate::tables::{SecondDrawKey, SpecKey, UnseededKey};
 use crate::{Action, ActionOrigin, ActionStatus, Derivation, Event, Speculation, State};
 
 /// An action that a `Schedule` entry may list for a derivation. It may be scheduled already.
@@ -110,6 +110,9 @@ impl<S: Store> State<S> {
                 continue;
             };
             if self.get_action(action)?.is_none() {
+                if self.is_second_draw(derivation) {
+                    SecondDrawKey(self.get_size()).write_row(&mut self.store, &());
+                }
                 self.schedule_candidate(*derivation, &candidate)?;
                 new_actions.push(*action);
             }

@@ -13,7 +13,7 @@ use crate::advisories::AdvisoryNode;
 use crate::{Action, BuildCounts, Channel, Derivation, DerivationUse, LoggedRelease, Propagation};
 
 /// Raise it when a row's encoding or meaning changes. Every role then rebuilds its state from the log.
-pub(crate) const TABLES_VERSION: u32 = 5;
+pub(crate) const TABLES_VERSION: u32 = 6;
 
 macro_rules! define_tables {
     ($($(#[$attribute:meta])* $table:literal: $name:ident($($field:ty),*) => $row:ty;)*) => {$(
@@ -54,6 +54,8 @@ define_tables! {
     6: OpenActionKey(ActionId) => ();
     /// The new actions of each `Schedule` entry without a seed, by leaf index.
     7: UnseededKey(u64) => Vec<ActionId>;
+    /// The `Schedule` entries without a seed that hold a second draw, by leaf index.
+    48: SecondDrawKey(u64) => ();
     /// The closure of each bound or speculative output, with an action that produces it.
     8: ClosureKey(ClosureId) => (ClosureNode, ActionId);
     /// The run that rebuilds a bound or speculative output.

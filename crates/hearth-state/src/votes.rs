@@ -11,7 +11,7 @@ use hearth_verify::{ActionVotes, Decision, Passage, Verdict};
 
 use crate::tables::{
     ClosureKey, InconclusiveActionKey, OpenActionKey, OtherProducersKey, Producer, ProducerKey,
-    UnseededKey,
+    SecondDrawKey, UnseededKey,
 };
 use crate::{Action, ActionOrigin, ActionStatus, Draw, Event, RecordSummary, State};
 
@@ -100,13 +100,20 @@ impl<S: Store> State<S> {
 
     pub(crate) fn apply_seed(&mut self, entry: &SeedEntry) -> Result<(), StoreError> {
         let key = UnseededKey(entry.schedule_index);
+        let risk_divisor = self.compute_seed_divisor(entry.schedule_index, entry.shares.len())?;
         for id in key.require_row(&self.store)? {
             let seed = Some((self.get_size(), entry.seed));
-            self.change_action(id, |action| action.seed = seed)?;
+            self.change_action(id, |action| {
+                action.seed = seed;
+                action.risk_divisor = risk_divisor;
+            })?;
             self.events.push(Event::Drawn(id));
             self.propagate_status(id)?;
         }
         key.delete_row(&mut self.store);
+        if self.has_second_draw(entry.schedule_index)? {
+            SecondDrawKey(entry.schedule_index).delete_row(&mut self.store);
+        }
         Ok(())
     }
 

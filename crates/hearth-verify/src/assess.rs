@@ -125,7 +125,14 @@ impl<'a> Assessor<'a> {
         target_policy: DrawPolicy,
     ) -> Result<Arc<DrawRule>, EvidenceError> {
         let policy = self.policy.draw.unwrap_or(target_policy);
-        let divisor = seed.get_risk_divisor().unwrap_or(RiskDivisor::ONE);
+        let divisor = match seed.get_risk_divisor() {
+            None => RiskDivisor::ONE,
+            // A fixed threshold accepts every seed alike, so its reported risk counts all of them.
+            Some(divisor) if policy.threshold.is_some() => {
+                divisor.max(self.view.risk_divisors.majority)
+            }
+            Some(divisor) => divisor,
+        };
         let key = (
             roster_sequence,
             recipe.platform.clone(),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use hearth_core::{
     ActionId, Advisory, Amendment, BlobId, BlobRef, Charter, ClosureId, MultiSigned, OperatorId,
-    OperatorName, OutputName, OutputRef, PackageName, Release, RiskDivisor, Roster, Subscription,
+    OperatorName, OutputName, OutputRef, PackageName, Release, RiskDivisors, Roster, Subscription,
 };
 use hearth_tlog::SignedCheckpoint;
 use serde::Serialize;
@@ -44,8 +44,8 @@ pub struct VerifiedGraph {
     pub charter: Charter,
     /// The chain from the genesis to `charter`.
     pub amendments: Vec<MultiSigned<Amendment>>,
-    /// That of a seed by the replicas of `charter`.
-    pub risk_divisor: RiskDivisor,
+    /// Those of the seeds under `charter`.
+    pub risk_divisors: RiskDivisors,
     pub roster: Roster,
     pub release: Release,
     pub release_signer: hearth_core::PublicKey,

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use hearth_core::{
     ActionId, Amendment, Binding, BlobRef, ChannelName, Charter, CharterHash, Content, DrawPolicy,
     Entry, KeyIndex, LoggedRecord, MultiSigned, NetworkId, OperatorId, Platform, PublicKey,
-    Release, Roster, RosterUpdate, Seed, Signable, Signed, Subscription, TrustDomains, decode,
+    Release, RiskDivisors, Roster, RosterUpdate, Seed, Signable, Signed, Subscription,
+    TrustDomains, decode,
 };
 
 use crate::signatures::SignatureQueue;
@@ -49,6 +50,7 @@ pub(crate) struct LogView {
     pub(crate) network: NetworkId,
     pub(crate) charter: Charter,
     pub(crate) amendments: Vec<MultiSigned<Amendment>>,
+    pub(crate) risk_divisors: RiskDivisors,
     pub(crate) roster: Roster,
     pub(crate) release: Option<Signed<Release>>,
     pub(crate) subscriptions: BTreeMap<OperatorId, Subscription>,
@@ -93,6 +95,7 @@ impl LogView {
             network: genesis.compute_network_id(),
             charter: genesis.clone(),
             amendments: Vec::new(),
+            risk_divisors: RiskDivisors::from_amendments(genesis, &[]),
             roster: Roster::default(),
             release: None,
             subscriptions: BTreeMap::new(),
@@ -108,6 +111,7 @@ impl LogView {
         for leaf in leaves {
             view.apply_entry(leaf.index, decode(&leaf.bytes)?, signatures)?;
         }
+        view.risk_divisors = RiskDivisors::from_amendments(genesis, &view.amendments);
         Ok(view)
     }
 

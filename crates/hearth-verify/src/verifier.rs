@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use hearth_core::{
     ActionId, BlobId, ChannelName, Charter, CharterHash, Content, KeyIndex, NetworkId, OutputName,
-    OutputRef, PackageName, Platform, Release, RiskDivisor, TriePath,
+    OutputRef, PackageName, Platform, Release, TriePath,
 };
 use hearth_tlog::hash_leaf;
 
@@ -227,7 +227,7 @@ impl Verifier {
             newer_sequence: None,
             known_advisories: view.advisories,
             charter: view.charter,
-            risk_divisor: RiskDivisor::from_amendments(&self.genesis, &view.amendments),
+            risk_divisors: view.risk_divisors,
             amendments: view.amendments,
             roster: view.roster,
             release,

@@ -2,7 +2,9 @@
 
 use hearth_api::log::{Receipt, Rejection};
 use hearth_api::{LogClient, LogError};
-use hearth_core::{Charter, NetworkId, RiskDivisor, Roster, Submission, TrustDomains};
+use hearth_core::{
+    Charter, NetworkId, RiskDivisor, RiskDivisors, Roster, Submission, TrustDomains,
+};
 
 use crate::context::Context;
 use crate::exit::ExitStatus;
@@ -27,7 +29,8 @@ impl NetworkState {
         let (charter, roster, state) = log.fetch_heads().await.map_err(convert_log_error)?;
         Ok(Self {
             id: genesis.compute_network_id(),
-            risk_divisor: RiskDivisor::from_amendments(&genesis, &state.amendments),
+            risk_divisor: RiskDivisors::from_amendments(&genesis, &state.amendments)
+                .select_typical(&charter.services.target_policy),
             domains: state.derive_domains(&genesis),
             genesis,
             charter,

@@ -1,10 +1,11 @@
 //! The model of the log: the real state machine, with no signatures or replicas.
 
 use anyhow::Result;
-use hearth_core::{KeyIndex, Record, Schedule};
+use hearth_core::{KeyIndex, Record, Schedule, Seed};
 use hearth_planner::Millis;
 use hearth_planner::protocol::NodeIndex;
 use hearth_state::Event as LogEvent;
+use rand::RngExt;
 
 use super::network::Endpoint;
 use super::world::{Event, World};
@@ -20,11 +21,31 @@ impl World<'_> {
         self.push_event(wait_ms + self.options.log_latency_ms + jitter_ms, event);
     }
 
-    pub(super) fn fail_log_leader(&mut self) {
+    /// The former leader gives no share for `outage_ms`.
+    pub(super) fn fail_log_leader(&mut self, outage_ms: Millis) {
+        self.replica_returns_at = self.replica_returns_at.max(self.now + outage_ms);
         self.log_available_at = self.now + LOG_ELECTION_MS;
     }
 
+    pub(super) fn append_seed(&mut self, schedule_index: u64) -> Result<()> {
+        let seed = Seed(self.rng.random());
+        let has_all_shares = self.now >= self.replica_returns_at;
+        let events = self
+            .log
+            .append_seed_with(schedule_index, seed, has_all_shares)?;
+        self.deliver_log_events(&events)
+    }
+
+    /// Appends first and second draws in separate entries, as the scheduler does.
     pub(super) fn append_schedule(&mut self, schedule: Schedule) -> Result<()> {
+        let parts = self.log.state.partition_schedule(schedule);
+        parts
+            .into_iter()
+            .filter(|part| part.count_items() > 0)
+            .try_for_each(|part| self.append_schedule_entry(part))
+    }
+
+    fn append_schedule_entry(&mut self, schedule: Schedule) -> Result<()> {
         let schedule_index = self.log.state.get_size();
         let events = self.log.append_schedule(schedule)?;
         if events

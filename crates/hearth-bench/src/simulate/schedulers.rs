@@ -338,7 +338,7 @@ impl World<'_> {
         let Some(site) = self.find_planner_node() else {
             return;
         };
-        self.fail_log_leader();
+        self.fail_log_leader(SITE_OUTAGE_MS);
         self.fail_node(site, FaultKind::Partition, SITE_OUTAGE_MS);
         for index in (usize::from(site)..self.builders.len()).step_by(self.nodes.len()) {
             let key = KeyIndex(index as u32);

@@ -211,8 +211,9 @@ impl<'w, 'a> Script<'w, 'a> {
             EventKind::CollusionStart => world.has_collusion_started = true,
             EventKind::NodeFault {
                 role: FaultRole::Storage,
+                duration_ms,
                 ..
-            } => world.fail_log_leader(),
+            } => world.fail_log_leader(*duration_ms as Millis),
             EventKind::NodeFault {
                 role: FaultRole::Scheduler,
                 kind,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::Result;
 use hearth_api::heartbeat::Heartbeat;
 use hearth_api::scheduler::{LeaseId, Poll, PollResponse};
-use hearth_core::{BlobRef, KeyIndex, OperatorId, Outcome, Recipe, Record, Schedule, Seed};
+use hearth_core::{BlobRef, KeyIndex, OperatorId, Outcome, Recipe, Record, Schedule};
 use hearth_planner::protocol::{JobId, NodeIndex, Order, Report};
 use hearth_planner::{Estimates, Millis, Replication, TICK_INTERVAL_MS};
 use hearth_state::fixture::UnsignedLog;
@@ -103,6 +103,8 @@ pub(super) struct World<'a> {
     pub encoded_entries: Vec<Box<[u8]>>,
     /// The log has no leader before this time.
     pub log_available_at: Millis,
+    /// Until then a replica is absent, and no seed is unanimous.
+    pub replica_returns_at: Millis,
     pub mirrors: Mirrors,
     /// Indexed by direction.
     pub mirror_links: [Link; 2],
@@ -169,6 +171,7 @@ impl<'a> World<'a> {
             )?,
             encoded_entries: Vec::new(),
             log_available_at: 0,
+            replica_returns_at: 0,
             mirrors: Mirrors::default(),
             mirror_links: [Link::new(None); 2],
             volunteers: Volunteers::default(),
@@ -298,12 +301,7 @@ impl<'a> World<'a> {
             Event::StartMachine(key) => self.set_online(key, true),
             Event::Recover(node) => self.recover_node(node),
             Event::AppendSchedule(schedule) => self.append_schedule(*schedule)?,
-            Event::AppendSeed { schedule_index } => {
-                let events = self
-                    .log
-                    .append_seed(schedule_index, Seed(self.rng.random()))?;
-                self.deliver_log_events(&events)?;
-            }
+            Event::AppendSeed { schedule_index } => self.append_seed(schedule_index)?,
             Event::AppendRecord(key, record, _publication) => self.append_record(key, *record)?,
             Event::ConfirmBlob(node, blob, replication) => {
                 self.call_planner(node, |planner, _| {

@@ -622,6 +622,13 @@ fn the_outage_of_a_site_costs_little_more_than_its_capacity() {
     for package in &mut workload.packages {
         package.cpu_ms = 10_000.0;
     }
+    // The site's replica is absent from both runs, so that their draws need equally many votes.
+    let replica_fault = EventKind::NodeFault {
+        role: FaultRole::Storage,
+        kind: FaultKind::Partition,
+        duration_ms: 45_000.0,
+    };
+    add_events(&mut workload, [(45_000.0, replica_fault)]);
     for (seed, exact_durations) in (1..=4).flat_map(|seed| [(seed, true), (seed, false)]) {
         let [undisturbed_ms, disturbed_ms] = [None, Some(45_000)].map(|site_outage_at_ms| {
             let options = SimulateOptions {

@@ -33,9 +33,7 @@ fn a_hopeless_action_takes_at_most_22_runs_with_five_replicas() {
     }
 }
 
-/// An expected failure: dividing the risk among ten seeds takes one more vote at each level.
 #[test]
-#[should_panic(expected = "max_action_run_count exceeds 20")]
 fn a_hopeless_action_takes_at_most_20_runs_with_five_replicas() {
     let run_count = latest_rules::cases::count_hopeless_runs(400, true);
     assert!(

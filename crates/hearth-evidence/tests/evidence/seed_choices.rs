@@ -8,13 +8,14 @@ use crate::stages::publish_recipes;
 use crate::*;
 
 fn schedule_library() -> (TestLog, Recipe, hearth_core::ActionId) {
-    schedule_under_rules(LATEST_RULES_VERSION)
+    schedule_with(LATEST_RULES_VERSION, false)
 }
 
-fn schedule_under_rules(version: u32) -> (TestLog, Recipe, hearth_core::ActionId) {
+fn schedule_with(version: u32, has_all_shares: bool) -> (TestLog, Recipe, hearth_core::ActionId) {
     let recipe = create_recipe("library", &[]);
     let mut log = publish_recipes(400, std::slice::from_ref(&recipe));
     log.append_entry(&Entry::Rules(version));
+    log.has_all_shares = has_all_shares;
     let action = log.schedule_recipe(&recipe);
     (log, recipe, action)
 }
@@ -62,7 +63,7 @@ fn a_stricter_policy_accepts_a_binding_once_later_votes_reach_its_own_odds() {
 
 #[test]
 fn a_stricter_policy_keeps_its_acceptance_of_an_earlier_draw() {
-    let (mut log, recipe, _) = schedule_under_rules(2);
+    let (mut log, recipe, _) = schedule_with(2, false);
     log.build_recipe(&recipe);
     log.append_entry(&Entry::Rules(LATEST_RULES_VERSION));
     let policy = parse_policy("[draw]\nmax_forgery_risk = 1e-8");
@@ -71,13 +72,29 @@ fn a_stricter_policy_keeps_its_acceptance_of_an_earlier_draw() {
 
 #[test]
 fn the_risk_of_a_fixed_threshold_covers_every_seed() {
-    let (mut log, recipe, _) = schedule_library();
-    log.build_recipe(&recipe);
-    let graph = verify_package(&log, &DrawPolicy::THREE.into(), "library");
-    assert!(graph.packages[0].outputs[0].status.is_usable());
-    let rule = &graph.packages[0].draw.as_ref().unwrap().rule;
-    let seed_risk = hearth_verify::compute_forgery_risk(&[1; 400], 40, 3);
-    assert_eq!(rule.forgery_risk(), 12.5 * seed_risk);
+    for has_all_shares in [false, true] {
+        let (mut log, recipe, _) = schedule_with(LATEST_RULES_VERSION, has_all_shares);
+        log.build_recipe(&recipe);
+        let graph = verify_package(&log, &DrawPolicy::THREE.into(), "library");
+        assert!(graph.packages[0].outputs[0].status.is_usable());
+        let rule = &graph.packages[0].draw.as_ref().unwrap().rule;
+        let seed_risk = hearth_verify::compute_forgery_risk(&[1; 400], 40, 3);
+        assert_eq!(rule.forgery_risk(), 20.0 * seed_risk);
+    }
+}
+
+#[test]
+fn a_unanimous_seed_needs_eight_votes_and_nine_under_a_stricter_policy() {
+    let (mut log, _, action) = schedule_with(LATEST_RULES_VERSION, true);
+    let stricter = parse_policy("[draw]\nmax_forgery_risk = 1e-8");
+    for (vote_count, key) in (1..).zip(log.list_drawn_keys(&action, 9)) {
+        log.add_record(key, action, Some(0));
+        assert_eq!(
+            is_accepted(&log, &Policy::default(), "library"),
+            vote_count >= 8
+        );
+        assert_eq!(is_accepted(&log, &stricter, "library"), vote_count == 9);
+    }
 }
 
 #[test]

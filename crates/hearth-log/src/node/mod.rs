@@ -32,6 +32,7 @@ mod release_status;
 mod round;
 mod routes;
 mod seeds;
+mod shares;
 mod state_thread;
 
 use std::collections::{BTreeMap, HashSet};
@@ -56,7 +57,7 @@ use tokio::time::timeout;
 
 use crate::epoch::{CertifiedEpoch, EpochStore};
 use crate::storage::{ExpectedRoot, LeafFiles};
-use crate::{DiskLogStore, LogMachine, Options, ReplicaKeys, SeedInput, StoreError};
+use crate::{DiskLogStore, LogMachine, Options, PendingSeed, ReplicaKeys, StoreError};
 
 /// How long a peer's request waits for this replica to apply the entries that it refers to.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -95,7 +96,7 @@ struct Node {
     size: watch::Sender<u64>,
     charter: watch::Sender<Arc<Charter>>,
     rules_version: AtomicU32,
-    pending_seeds: watch::Sender<BTreeMap<u64, SeedInput>>,
+    pending_seeds: watch::Sender<BTreeMap<u64, PendingSeed>>,
     /// The newest checkpoint that a majority has signed. It never exceeds `size`.
     checkpoint: watch::Sender<Option<Arc<SignedCheckpoint>>>,
     /// The size at the first barrier. It covers every checkpoint that was served before the start.

@@ -12,8 +12,9 @@ use hearth_core::{LATEST_RULES_VERSION, Replica, VrfProof};
 use rayon::prelude::*;
 
 use super::peer::PeerRequest;
+use super::shares::ShareCollector;
 use super::{Node, NodeError};
-use crate::{Operation, SeedInput, SeedProposal, VerifiedShare};
+use crate::{Operation, PendingSeed, SeedInput, SeedProposal, VerifiedShare};
 
 /// The maximum number of schedules in one request for shares.
 const MAX_SHARE_COUNT: usize = 256;
@@ -25,21 +26,22 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 pub(super) async fn run_seeder(node: &Arc<Node>) {
     let mut pending_seeds = node.pending_seeds.subscribe();
     let mut started_indexes = BTreeSet::new();
+    let collector = &ShareCollector::default();
     let mut batches = FuturesUnordered::new();
     loop {
-        let batch: Vec<(u64, SeedInput)> = pending_seeds
+        let batch: Vec<(u64, PendingSeed)> = pending_seeds
             .borrow_and_update()
             .iter()
             .filter(|(index, _)| {
                 batches.len() < MAX_CONCURRENT_BATCH_COUNT && !started_indexes.contains(*index)
             })
             .take(MAX_SHARE_COUNT)
-            .map(|(index, input)| (*index, *input))
+            .map(|(index, pending)| (*index, *pending))
             .collect();
         if !batch.is_empty() {
             started_indexes.extend(batch.iter().map(|(index, _)| *index));
             batches.push(async move {
-                if let Err(error) = append_seeds(node, &batch).await {
+                if let Err(error) = append_seeds(node, collector, &batch).await {
                     tracing::debug!(%error, "cannot append seeds yet");
                     tokio::time::sleep(RETRY_DELAY).await;
                 }
@@ -54,51 +56,47 @@ pub(super) async fn run_seeder(node: &Arc<Node>) {
     }
 }
 
-async fn append_seeds(node: &Arc<Node>, batch: &[(u64, SeedInput)]) -> Result<(), NodeError> {
+async fn append_seeds(
+    node: &Arc<Node>,
+    collector: &ShareCollector,
+    batch: &[(u64, PendingSeed)],
+) -> Result<(), NodeError> {
     if !node.has_latest_rules() {
         node.queue_seeds([Operation::Rules(LATEST_RULES_VERSION)])
             .await?;
     }
     let charter = node.get_charter();
-    let indexes: Vec<u64> = batch.iter().map(|(index, _)| *index).collect();
     // Spawned, so that the slower replicas' requests finish and their connections are reused.
     let request_shares = |replica: &Replica| {
-        let task_node = node.clone();
-        let replica = replica.clone();
-        let indexes = indexes.clone();
-        node.spawn(async move {
-            let proofs = if replica.id == task_node.id {
-                task_node.prove_shares(indexes).await
-            } else {
-                task_node
-                    .call_peer(replica.id, &PeerRequest::ProveShares(indexes))
-                    .await
-            };
-            (replica, proofs)
-        })
+        let task = node.spawn(fetch_shares(node.clone(), replica.clone(), batch.to_vec()));
+        (replica.id, async { task.await.ok().flatten().flatten() })
     };
-    let mut responses: FuturesUnordered<_> = charter.replicas.iter().map(request_shares).collect();
-    let mut checks = FuturesUnordered::new();
-    let mut shares_by_replica = Vec::new();
-    while shares_by_replica.len() < charter.get_majority() {
-        let needs_response = shares_by_replica.len() + checks.len() < charter.get_majority();
-        tokio::select! {
-            Some(response) = responses.next(), if needs_response => {
-                if let Ok(Some((replica, Ok(proofs)))) = response {
-                    let batch = batch.to_vec();
-                    checks.push(node.run_blocking(move |_| Ok(verify_shares(&replica, &batch, &proofs))));
-                }
-            }
-            Some(shares) = checks.next() => shares_by_replica.extend(shares?),
-            else => return Err(NodeError::unavailable("fewer than a majority of replicas gave valid shares")),
-        }
-    }
-    let combine = |(batch_index, (schedule_index, input)): (usize, &(u64, SeedInput))| {
-        let shares = shares_by_replica
+    let shares_by_replica = collector
+        .collect_shares(
+            charter.replicas.iter().map(request_shares).collect(),
+            charter.get_majority(),
+            batch.iter().any(|(_, pending)| pending.admits_all_shares),
+        )
+        .await
+        .ok_or_else(|| {
+            NodeError::unavailable("fewer than a majority of replicas gave valid shares")
+        })?;
+    let has_all_shares = shares_by_replica.len() == charter.replicas.len();
+    let combine = |(batch_index, (schedule_index, pending)): (usize, &(u64, PendingSeed))| {
+        let share_count = if has_all_shares && pending.admits_all_shares {
+            charter.replicas.len()
+        } else {
+            charter.get_majority()
+        };
+        let shares = shares_by_replica[..share_count]
             .iter()
             .map(|shares| shares[batch_index].clone())
             .collect();
-        Operation::Seed(SeedProposal::combine(*schedule_index, *input, shares))
+        Operation::Seed(SeedProposal::combine(
+            *schedule_index,
+            pending.input,
+            shares,
+        ))
     };
     let operations = Vec::from_iter(batch.iter().enumerate().map(combine));
     let results = node.queue_seeds(operations).await?;
@@ -107,14 +105,38 @@ async fn append_seeds(node: &Arc<Node>, batch: &[(u64, SeedInput)]) -> Result<()
         .try_for_each(|result| result.map(drop).map_err(NodeError::unavailable))
 }
 
+/// Returns what [`verify_shares`] does for the response of `replica`.
+async fn fetch_shares(
+    node: Arc<Node>,
+    replica: Replica,
+    batch: Vec<(u64, PendingSeed)>,
+) -> Option<Vec<VerifiedShare>> {
+    let indexes = batch.iter().map(|(index, _)| *index).collect();
+    let proofs = if replica.id == node.id {
+        node.prove_shares(indexes).await
+    } else {
+        node.call_peer(replica.id, &PeerRequest::ProveShares(indexes))
+            .await
+    };
+    let proofs = proofs.ok()?;
+    node.run_blocking(move |_| Ok(verify_shares(&replica, &batch, &proofs)))
+        .await
+        .ok()?
+}
+
 /// Returns one share for each schedule, or `None` if any is missing or invalid.
 fn verify_shares(
     replica: &Replica,
-    batch: &[(u64, SeedInput)],
+    batch: &[(u64, PendingSeed)],
     proofs: &[VrfProof],
 ) -> Option<Vec<VerifiedShare>> {
-    let verify = |(index, (_, input)): (usize, &(u64, SeedInput))| {
-        VerifiedShare::verify(input, replica.id, replica.vrf_key, *proofs.get(index)?)
+    let verify = |(index, (_, pending)): (usize, &(u64, PendingSeed))| {
+        VerifiedShare::verify(
+            &pending.input,
+            replica.id,
+            replica.vrf_key,
+            *proofs.get(index)?,
+        )
     };
     batch
         .par_iter()
@@ -154,7 +176,7 @@ impl Node {
             let pending_seeds = self.pending_seeds.borrow();
             indexes
                 .iter()
-                .map(|index| pending_seeds.get(index).copied())
+                .map(|index| Some(pending_seeds.get(index)?.input))
                 .collect()
         };
         let inputs =

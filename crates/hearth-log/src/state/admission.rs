@@ -397,12 +397,16 @@ impl<S: LogStore> LogMachine<S> {
                 "the seed is not over an unseeded schedule by current replicas".into(),
             )
         })?;
-        let is_majority = entry.shares.len() == charter.get_majority()
-            && entry
-                .shares
-                .is_sorted_by(|left, right| left.replica_id < right.replica_id);
-        require(is_majority, || {
-            Rejection::Invalid("expected exactly a majority's shares, by replica id".into())
+        let has_all_shares = entry.shares.len() == charter.replicas.len();
+        let is_admitted = entry.shares.len() == charter.get_majority()
+            || has_all_shares && self.state.admits_unanimous_seed(entry.schedule_index)?;
+        let is_sorted = entry
+            .shares
+            .is_sorted_by(|left, right| left.replica_id < right.replica_id);
+        require(is_admitted && is_sorted, || {
+            Rejection::Invalid(
+                "expected the shares of exactly a majority, or of all replicas if the schedule admits a unanimous seed, by replica id".into(),
+            )
         })?;
         let registry = self.get_registry();
         require(
@@ -413,10 +417,7 @@ impl<S: LogStore> LogMachine<S> {
                 )
             },
         )?;
-        Ok(Entry::Seed(SeedEntry {
-            seed: registry.tag_seed(entry.seed, entry.schedule_index, self.state.get_size()),
-            ..entry.clone()
-        }))
+        Ok(Entry::Seed(self.state.tag_seed(entry.clone())?))
     }
 
     /// Adds the VRF input and keys that `entry` must be valid for, if it names an unseeded
@@ -425,7 +426,7 @@ impl<S: LogStore> LogMachine<S> {
         let replicas = &self.get_registry().get_charter().replicas;
         let find_key = |id| Some(replicas.iter().find(|replica| replica.id == id)?.vrf_key);
         Some(SeedProposal {
-            input: *self.pending_seeds.get(&entry.schedule_index)?,
+            input: self.pending_seeds.get(&entry.schedule_index)?.input,
             keys: entry
                 .shares
                 .iter()

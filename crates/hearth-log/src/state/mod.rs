@@ -26,7 +26,7 @@ use rows::SeedKey;
 pub use store::{LogStore, MemoryLogStore, StoreWithLeaves};
 
 use crate::seed::{compute_leaf_input, compute_root_input};
-use crate::{Operation, SeedInput};
+use crate::{Operation, PendingSeed};
 
 /// 8.5 MB. An older signature is read from its leaf.
 const MAX_RECENT_SIGNATURE_COUNT: usize = 1 << 17;
@@ -57,7 +57,7 @@ impl NoAppend {
 
 pub struct LogMachine<S> {
     state: State<S>,
-    pending_seeds: BTreeMap<u64, SeedInput>,
+    pending_seeds: BTreeMap<u64, PendingSeed>,
     /// One item for each of the last leaves: the signature of a record, which its binding repeats.
     recent_signatures: VecDeque<Option<Signature>>,
 }
@@ -120,8 +120,8 @@ impl<S: LogStore> LogMachine<S> {
         }
     }
 
-    /// Maps the index of each `Schedule` entry that has no seed to its VRF input.
-    pub fn get_pending_seeds(&self) -> &BTreeMap<u64, SeedInput> {
+    /// Returns the `Schedule` entries that have no seed, by leaf index.
+    pub fn get_pending_seeds(&self) -> &BTreeMap<u64, PendingSeed> {
         &self.pending_seeds
     }
 
@@ -228,7 +228,11 @@ impl<S: LogStore> LogMachine<S> {
             }
             None => compute_leaf_input(network, schedule_index, &store.read_leaf(schedule_index)?),
         };
-        self.pending_seeds.insert(schedule_index, input);
+        let pending = PendingSeed {
+            input,
+            admits_all_shares: self.state.admits_unanimous_seed(schedule_index)?,
+        };
+        self.pending_seeds.insert(schedule_index, pending);
         Ok(())
     }
 }

@@ -1,5 +1,6 @@
 //! Replicas over real sockets and disks.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use hearth_api::LogError;
@@ -91,6 +92,37 @@ async fn every_replica_serves_the_cosigned_tree() {
             .eq((0..5_000).map(|action| if action < 100 { 3 } else { 0 }))
     );
     assert_eq!(cluster.fetch_verdict(1, 100).await.unwrap(), "unscheduled");
+    cluster.stop().await;
+}
+
+/// Schedules further `actions` until one gets a seed of `share_count` shares, and returns its divisor.
+async fn draw_until(cluster: &Cluster, actions: &mut Range<u32>, share_count: usize) -> f64 {
+    for action in actions {
+        let schedule = cluster.network.create_schedule([action]);
+        let index = cluster.log.append(schedule).await.unwrap().index;
+        let page = cluster
+            .log
+            .fetch_entries(index + 1, Duration::from_secs(20));
+        if let [Entry::Seed(entry)] = &page.await.unwrap().0[..]
+            && entry.shares.len() == share_count
+        {
+            return entry.seed.get_risk_divisor().unwrap().to_f64();
+        }
+    }
+    panic!("no seed has {share_count} shares");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn seeds_are_unanimous_while_every_replica_runs() {
+    let mut cluster = start_cluster(5).await;
+    let actions = &mut (0..100);
+    assert_eq!(draw_until(&cluster, actions, 5).await, 1.0);
+    let follower = (cluster.find_leader().await + 1) % 5;
+    cluster.stop_replica(follower).await;
+    assert_eq!(draw_until(&cluster, actions, 3).await, 20.0);
+    cluster.start_replica(follower);
+    cluster.fetch_checkpoint(follower).await;
+    assert_eq!(draw_until(&cluster, actions, 5).await, 1.0);
     cluster.stop().await;
 }
 

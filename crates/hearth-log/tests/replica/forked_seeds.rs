@@ -7,6 +7,7 @@ use hearth_log::*;
 
 use crate::support::*;
 
+const ALL_REPLICAS: &[u32] = &[0, 1, 2, 3, 4];
 /// The number of `Schedule` entries that list action 0.
 const ATTEMPT_COUNT: u32 = 40;
 
@@ -31,7 +32,20 @@ fn create_common_prefix<S: LogStore>(network: &Network, version: u32, store: S) 
 }
 
 fn create_seed(network: &Network, machine: &LogMachine<impl LogStore>, index: u64) -> Operation {
-    network.create_seed(index, machine.get_pending_seeds()[&index], &[0, 1, 2])
+    create_seed_by(network, machine, index, &[0, 1, 2])
+}
+
+fn create_seed_by(
+    network: &Network,
+    machine: &LogMachine<impl LogStore>,
+    index: u64,
+    replica_ids: &[u32],
+) -> Operation {
+    network.create_seed(
+        index,
+        machine.get_pending_seeds()[&index].input,
+        replica_ids,
+    )
 }
 
 fn get_seed(machine: &LogMachine<impl LogStore>) -> Option<Seed> {
@@ -87,7 +101,7 @@ fn a_share_for_an_earlier_schedule_is_invalid_in_a_history_without_the_rules_lea
 
 #[test]
 fn the_rules_version_at_the_schedule_decides_the_risk_across_a_restart() {
-    for (schedule_version, expected_divisor) in [(2, f64::INFINITY), (3, 12.5)] {
+    for (schedule_version, expected_divisor) in [(2, f64::INFINITY), (3, 20.0)] {
         let network = create_network();
         let directory = tempfile::tempdir().unwrap();
         let open_store = || DiskLogStore::open(directory.path()).unwrap();
@@ -104,6 +118,10 @@ fn the_rules_version_at_the_schedule_decides_the_risk_across_a_restart() {
 
         let mut machine = LogMachine::open(&network.genesis, open_store()).unwrap();
         assert_eq!(*machine.get_pending_seeds(), pending_seeds);
+        if schedule_version == 2 {
+            let unanimous_seed = create_seed_by(&network, &machine, index, ALL_REPLICAS);
+            assert_eq!(apply_operation(&mut machine, unanimous_seed), None);
+        }
         let seed = create_seed(&network, &machine, index);
         let is_first_seed_admitted = apply_operation(&mut machine, first_seed).is_some();
         assert_eq!(is_first_seed_admitted, schedule_version == 3);
@@ -114,8 +132,74 @@ fn the_rules_version_at_the_schedule_decides_the_risk_across_a_restart() {
 }
 
 #[test]
+fn a_seed_has_the_shares_of_all_replicas_or_of_exactly_a_majority() {
+    let cases = [
+        (3, None, ALL_REPLICAS, Some(1.0)),
+        (3, None, &[1, 3, 4], Some(20.0)),
+        (3, None, &[0, 1, 2, 3], None),
+        (3, None, &[0, 1, 2, 3, 3], None),
+        (3, None, &[0, 1], None),
+        (2, None, ALL_REPLICAS, None),
+        (3, Some(3), ALL_REPLICAS, None),
+        (3, Some(3), &[0, 1, 2], Some(20.0)),
+    ];
+    for (version, threshold, replica_ids, expected_divisor) in cases {
+        let network = create_network();
+        let mut machine = create_common_prefix(&network, version, MemoryLogStore::default());
+        let mut services = network.genesis.services.clone();
+        services.target_policy.threshold = threshold;
+        let amendment = Amendment {
+            previous: network.genesis.compute_hash(),
+            change: CharterChange::Services(services),
+        };
+        let signed = MultiSigned::new(&network.id, [&create_key("curator", 0)], amendment);
+        apply_operation(
+            &mut machine,
+            Operation::Submit(Submission::Amendment(signed)),
+        )
+        .unwrap();
+        let schedule = Operation::Submit(network.create_schedule([0]));
+        let index = apply_operation(&mut machine, schedule).unwrap();
+        let seed = create_seed_by(&network, &machine, index, replica_ids);
+        apply_operation(&mut machine, seed);
+        let divisor = get_seed(&machine).map(|seed| seed.get_risk_divisor().unwrap().to_f64());
+        assert_eq!(
+            divisor, expected_divisor,
+            "{version} {threshold:?} {replica_ids:?}"
+        );
+    }
+}
+
+#[test]
+fn a_share_for_one_set_of_replicas_is_invalid_in_a_history_with_an_amendment() {
+    let network = create_network();
+    let create_history = |submission| {
+        let mut machine = create_common_prefix(&network, 3, MemoryLogStore::default());
+        apply_operation(&mut machine, Operation::Submit(submission)).unwrap();
+        let schedule = Operation::Submit(network.create_schedule([0]));
+        let index = apply_operation(&mut machine, schedule).unwrap();
+        (machine, index)
+    };
+    let amendment = Amendment {
+        previous: network.genesis.compute_hash(),
+        change: CharterChange::Replicas(network.genesis.replicas[..3].to_vec()),
+    };
+    let keys = [0, 1, 2].map(|id| create_key("replica", id));
+    let signed = MultiSigned::new(&network.id, &keys, amendment);
+    let (mut amended, amended_index) = create_history(Submission::Amendment(signed));
+    let (founders, index) = create_history(network.create_delegation(0, 1_000));
+    assert_eq!(index, amended_index);
+    let foreign_seed = create_seed(&network, &founders, index);
+    assert_eq!(apply_operation(&mut amended, foreign_seed), None);
+    let seed = create_seed(&network, &amended, index);
+    apply_operation(&mut amended, seed).unwrap();
+    let divisor = get_seed(&amended).unwrap().get_risk_divisor().unwrap();
+    assert_eq!(divisor.to_f64(), 8.0);
+}
+
+#[test]
 fn a_leader_cannot_choose_the_divisor_of_a_seed() {
-    for (version, expected_divisor) in [(2, None), (3, Some(12.5))] {
+    for (version, expected_divisor) in [(2, None), (3, Some(20.0))] {
         let network = create_network();
         let mut machine = create_common_prefix(&network, version, MemoryLogStore::default());
         let schedule = Operation::Submit(network.create_schedule([0]));

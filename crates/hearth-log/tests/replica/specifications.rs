@@ -227,7 +227,8 @@ fn create_example_log(rules_version: Option<u32>) -> Vec<Vec<u8>> {
     for operation in rules.chain(submissions.into_iter().map(Operation::Submit)) {
         machine.apply_operation(&operation).unwrap().unwrap();
     }
-    let (&schedule_index, &input) = machine.get_pending_seeds().first_key_value().unwrap();
+    let (&schedule_index, &hearth_log::PendingSeed { input, .. }) =
+        machine.get_pending_seeds().first_key_value().unwrap();
     let operation = network.create_seed(schedule_index, input, &[2, 0]);
     let seed_index = machine.apply_operation(&operation).unwrap().unwrap().index;
     (0..=seed_index)
@@ -322,7 +323,7 @@ fn the_documented_seed_example_of_version_3_is_what_the_log_derives() {
     let root = compute_tree_root(prefix);
     let input = hash_parts("seed-root-input", &[&network_id, &seed_leaf[2..10], &root]);
     let (hash, mut values) = combine_shares(&input, seed_leaf);
-    let divisor: f64 = 3.0 * 1.25;
+    let divisor: f64 = 2.0 * 3.0;
     let seed = [&hash[..16], &divisor.to_le_bytes(), b"divisor1"].concat();
     assert!(seed_leaf.ends_with(&seed));
     values.extend([root, input.to_vec(), seed]);

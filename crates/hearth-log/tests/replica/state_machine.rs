@@ -64,8 +64,8 @@ impl<S: LogStore> Log<S> {
     }
 
     fn create_seed(&self, replica_ids: &[u32]) -> Operation {
-        let (index, input) = self.machine.get_pending_seeds().first_key_value().unwrap();
-        self.network.create_seed(*index, *input, replica_ids)
+        let (index, pending) = self.machine.get_pending_seeds().first_key_value().unwrap();
+        self.network.create_seed(*index, pending.input, replica_ids)
     }
 
     fn append_seed(&mut self) -> Seed {

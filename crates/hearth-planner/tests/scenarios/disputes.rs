@@ -315,7 +315,7 @@ fn dependents_that_reproduce_spend_no_propagation_budget() {
 #[test]
 fn the_serial_level_ends_after_one_quorum_only_if_no_two_of_its_runs_agree() {
     let operators = Vec::from_iter(0..400);
-    let quorum_size = if crate::HAS_LATEST_RULES { 9 } else { 8 };
+    let quorum_size = 8;
     // The serial runs after the first `differing_count` agree.
     for (differing_count, expected) in [
         (quorum_size - 2, Installable),

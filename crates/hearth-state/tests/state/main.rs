@@ -8,4 +8,5 @@ mod releases;
 mod replica_sets;
 mod rules;
 mod seed_choices;
+mod seed_kinds;
 mod stages;

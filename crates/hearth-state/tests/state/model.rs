@@ -10,7 +10,7 @@ use rand::prelude::*;
 
 use crate::network::{Network, create_outputs, create_package};
 
-const PACKAGE_COUNT: usize = 7;
+pub(crate) const PACKAGE_COUNT: usize = 7;
 
 fn recompute_statuses(state: &State<MemoryStore>, release: &Release) -> Vec<PackageStatus> {
     let graph = state.load_graph(release).unwrap().unwrap();
@@ -75,7 +75,7 @@ fn recompute_statuses(state: &State<MemoryStore>, release: &Release) -> Vec<Pack
     statuses
 }
 
-fn publish_change(
+pub(crate) fn publish_change(
     network: &mut Network,
     versions: &mut [u32],
     channel: &ChannelName,
@@ -103,7 +103,7 @@ fn publish_change(
         .unwrap();
 }
 
-fn append_random_votes(
+pub(crate) fn append_random_votes(
     network: &mut Network,
     actions: &[hearth_core::ActionId],
     random: &mut StdRng,

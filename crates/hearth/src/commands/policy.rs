@@ -142,9 +142,12 @@ fn explain_policy(
 ) -> Explanation {
     let operator_count = weights.iter().filter(|weight| **weight > 0).count();
     let mut warnings = Vec::new();
-    let divisor = graph.map_or(RiskDivisor::ONE, |graph| graph.risk_divisor);
-    let create_rule =
-        |policy| DrawRule::with_risk_divisor(weights.clone(), &policy, Format::LATEST, divisor);
+    let create_rule = |policy| {
+        let divisor = graph.map_or(RiskDivisor::ONE, |graph| {
+            graph.risk_divisors.select_typical(&policy)
+        });
+        DrawRule::with_risk_divisor(weights.clone(), &policy, Format::LATEST, divisor)
+    };
     let draw = policy.draw.map(|parameters| {
         let rule = create_rule(parameters);
         if rule.forgery_risk() > parameters.to_single_draw(Format::LATEST).max_forgery_risk {

@@ -6,7 +6,7 @@ use anyhow::anyhow;
 use hearth_api::build_times::fetch_build_seconds;
 use hearth_api::status::StatusClient;
 use hearth_collection::{Collection, Difference};
-use hearth_core::{ChannelName, Format, PackageName, Platform, RiskDivisor, TrieLink};
+use hearth_core::{ChannelName, Format, PackageName, Platform, RiskDivisors, TrieLink};
 use hearth_transfer::{Fetcher, Source};
 use hearth_verify::{DrawRule, Query, Status};
 use serde::Serialize;
@@ -157,7 +157,8 @@ async fn review_collection(arguments: &Arguments, context: &Context) -> anyhow::
         )?;
         separate_old_failures(&arguments.build, &mut report, context).await?;
     }
-    let divisor = RiskDivisor::from_amendments(&network.genesis, &state.amendments);
+    let divisor = RiskDivisors::from_amendments(&network.genesis, &state.amendments)
+        .select_typical(&charter.services.target_policy);
     let policy = &divisor.divide_risk(charter.services.target_policy);
     let witness_count = DrawRule::new(
         roster.get_weights(&Platform::get_host()),

@@ -147,7 +147,7 @@ impl Trial<'_> {
             }
             10 => {
                 self.trace_step("the log loses its leader");
-                self.world.fail_log_leader();
+                self.world.fail_log_leader(duration_ms);
             }
             11 => {
                 self.trace_step(format_args!("lose orders and reports until {until}"));
