@@ -17,6 +17,7 @@ mod graph;
 mod judge;
 mod log_view;
 mod policy;
+mod replacement;
 mod report;
 mod resolve;
 mod risk;
@@ -45,6 +46,10 @@ pub use freshness::{CosignedTime, Freshness};
 pub use graph::{ClosurePackage, VerifiedGraph};
 pub use judge::{Judge, Verdict, Vote};
 pub use policy::{CheckpointRule, NamedRule, Policy, Waiver};
+pub use replacement::{
+    CHECK_NAME, CheckScope, ComposedClosure, ComposedGraph, Embedder, LibraryUse, MAX_BASE_COUNT,
+    ReplacedPackage, Replacement, ReplacementError, ReplacementTrailer, get_check_name,
+};
 pub use report::{ActionDraw, OutputReport, PackageReport, RecordReport};
 pub use risk::{compute_forgery_risk, count_colluders};
 pub use rule::{DrawRule, Passage, format_odds};

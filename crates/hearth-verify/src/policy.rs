@@ -20,6 +20,8 @@ pub struct Policy {
     pub waivers: Vec<Waiver>,
     /// Consent in advance to build local outputs on this machine.
     pub builds_locally: bool,
+    /// Whether an earlier build may be installed with a library that a witnessed check replaces.
+    pub allows_replacements: bool,
     pub checkpoint: CheckpointRule,
 }
 
@@ -95,6 +97,7 @@ impl From<DrawPolicy> for Policy {
             rules: Vec::new(),
             waivers: Vec::new(),
             builds_locally: false,
+            allows_replacements: true,
             checkpoint: CheckpointRule::default(),
         }
     }
@@ -121,6 +124,7 @@ struct PolicyFile {
     waivers: Vec<Waiver>,
     #[serde(default)]
     build_locally: bool,
+    replacements: Option<bool>,
     #[serde(default)]
     checkpoint: CheckpointRule,
 }
@@ -164,6 +168,7 @@ impl TryFrom<PolicyFile> for Policy {
             rules: file.rules,
             waivers: file.waivers,
             builds_locally: file.build_locally,
+            allows_replacements: file.replacements.unwrap_or(true),
             checkpoint: file.checkpoint,
         })
     }

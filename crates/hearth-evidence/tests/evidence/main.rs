@@ -6,6 +6,7 @@ mod files;
 mod follower;
 mod history;
 mod policies;
+mod replacements;
 mod seed_choices;
 mod sources;
 mod stages;
