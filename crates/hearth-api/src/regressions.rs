@@ -38,6 +38,8 @@ pub fn list_regressions<S: Store, G: Deref<Target = State<S>>>(
     if let Some(baseline) = &baseline {
         statuses.extend(reader.compare_outputs(&logged, baseline)?);
     }
+    // Nobody installs the check of a replacement.
+    statuses.retain(|(name, _), _| name.as_str() != hearth_verify::CHECK_NAME);
     let mut packages = Vec::from_iter(
         statuses
             .into_iter()

@@ -24,6 +24,15 @@ pub enum ClientError {
     /// The evidence is valid and does not satisfy the policy.
     #[error(transparent)]
     Refused(#[from] Box<Refusal>),
+    /// The release has a replacement, which does not lift `refusal`.
+    #[error("{refusal}; no earlier build stands in for it, because {reason}")]
+    NotReplaced {
+        refusal: Box<Refusal>,
+        reason: String,
+    },
+    /// A pin, a lock or the installed closure has a replacement that cannot be kept.
+    #[error("the replacement cannot be used, because {0}")]
+    UnusableReplacement(String),
     #[error(transparent)]
     Yanked(Box<Yank>),
     #[error("it is not known whether this advisory still holds: {0}")]
@@ -109,8 +118,13 @@ impl ClientError {
 
     /// Returns whether an upgrade can continue with the packages that the error does not concern.
     pub(crate) fn is_skippable(&self) -> bool {
-        (matches!(self, Self::Refused(_) | Self::Evidence(_))
-            || !self.list_failed_packages().is_empty())
+        (matches!(
+            self,
+            Self::Refused(_)
+                | Self::NotReplaced { .. }
+                | Self::UnusableReplacement(_)
+                | Self::Evidence(_)
+        ) || !self.list_failed_packages().is_empty())
             && self.get_io_error().is_none()
     }
 

@@ -24,6 +24,7 @@ mod profile;
 mod programs;
 mod project;
 mod removal;
+mod replacement;
 mod report;
 mod restore;
 mod settings;
@@ -52,6 +53,10 @@ pub use maintenance::{GcReport, collect_garbage, remove_packages, roll_back_prof
 pub use manifest::{InstalledPackage, InstalledRoot, LocalRun, Manifest};
 pub use profile::{Generation, Profile, ProfileName};
 pub use project::Project;
+pub use replacement::{
+    AcceptedCheck, AffectedPackage, BaseConstraint, InstalledReplacement, ReplacedRoots,
+    ReplacementPlan,
+};
 pub use report::{
     InstallReport, PackageChange, ReleaseReport, SkippedPackages, format_old_format_warning,
     format_recency_warning, get_unix_seconds,

@@ -9,8 +9,9 @@ use hearth_core::{
 use hearth_verify::{ClosurePackage, Status, VerifiedGraph};
 use serde::{Deserialize, Serialize};
 
-use crate::TreeId;
 use crate::local_build::get_content;
+use crate::replacement::ClosureSource;
+use crate::{InstalledReplacement, TreeId};
 
 /// An output that the user asked for. Each keeps the closure of the release that it came from.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +28,8 @@ pub struct InstalledRoot {
     /// Whether an upgrade leaves it at its release.
     #[serde(default)]
     pub is_pinned: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replacement: Option<InstalledReplacement>,
 }
 
 impl InstalledRoot {
@@ -227,15 +230,19 @@ impl Manifest {
         closure
     }
 
-    /// Adds or replaces `roots`, whose runtime closure in `graph` is `closure`.
+    /// Adds or replaces `roots`, whose runtime closure in `source` is `closure`.
     pub(crate) fn add_roots(
         &mut self,
-        graph: &VerifiedGraph,
+        source: ClosureSource<'_>,
         roots: &BTreeSet<OutputRef>,
         closure: &[ClosurePackage],
         local_runs: &BTreeMap<ActionId, LocalRun>,
         policy_id: &str,
     ) {
+        let graph = source.get_graph();
+        let release = source
+            .get_replacement()
+            .map_or(&graph.release, |replacement| &replacement.release);
         let closure_ids: HashMap<_, ClosureId> = closure
             .iter()
             .map(|each| ((&each.name, &each.output_name), each.closure_id))
@@ -276,9 +283,15 @@ impl Manifest {
         for name in roots {
             let closure_id = closure_ids[&(&name.package, &name.output)];
             let root = InstalledRoot {
-                channel: graph.release.channel.clone(),
-                release_sequence: graph.release.sequence,
-                expires_at: graph.release.expires_at,
+                channel: release.channel.clone(),
+                release_sequence: release.sequence,
+                expires_at: release.expires_at,
+                replacement: match source {
+                    ClosureSource::Release(_) => None,
+                    ClosureSource::Replacement(replaced) => {
+                        Some(replaced.describe_replacement(name))
+                    }
+                },
                 closure_id,
                 policy_id: policy_id.to_owned(),
                 is_pinned: self

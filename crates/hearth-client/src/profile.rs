@@ -21,7 +21,9 @@ use crate::store::StoreWriter;
 use crate::{ClientError, Directories, Manifest, Store};
 
 /// Version 1 has only the output `out` of each package, and no local builds.
-const MANIFEST_VERSION: u32 = 2;
+const MANIFEST_VERSION: u32 = 3;
+/// The version of a manifest without a replacement, which earlier programs can read too.
+const PLAIN_MANIFEST_VERSION: u32 = 2;
 const MANIFEST_FILE_NAME: &str = "manifest.json";
 const CURRENT_LINK_NAME: &str = "current";
 /// An empty file that marks a profile as exported.
@@ -257,8 +259,16 @@ impl Profile {
             .list_generation_numbers()?
             .last()
             .map_or(1, |last| last + 1);
+        let has_replacement = manifest
+            .roots
+            .values()
+            .any(|root| root.replacement.is_some());
         let generation = Generation {
-            version: MANIFEST_VERSION,
+            version: if has_replacement {
+                MANIFEST_VERSION
+            } else {
+                PLAIN_MANIFEST_VERSION
+            },
             number,
             parent_number: current.number,
             manifest,

@@ -5,16 +5,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use hearth_core::{ChannelName, ClosureId, NetworkId, OutputRef, Platform};
+use hearth_core::{ChannelName, ClosureId, NetworkId, OutputRef, PackageName, Platform};
 use hearth_io::fs::{PendingFile, stage_user_file};
 use hearth_io::{Diagnostic, load_toml};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientError, ProfileName};
+use crate::{BaseConstraint, ClientError, ProfileName};
 
 const PROJECT_FILE_NAME: &str = "hearth.toml";
 const LOCK_FILE_NAME: &str = "hearth.lock";
-pub(crate) const LOCK_FILE_VERSION: u32 = 1;
+/// The version of a lock file without a replacement, which earlier programs can read too.
+const PLAIN_LOCK_FILE_VERSION: u32 = 1;
+const LOCK_FILE_VERSION: u32 = 2;
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,7 +29,7 @@ pub(crate) struct ProjectFile {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct LockFile {
-    pub(crate) version: u32,
+    version: u32,
     pub(crate) network: NetworkId,
     pub(crate) channel: ChannelName,
     pub(crate) release: u64,
@@ -39,6 +41,62 @@ pub(crate) struct LockFile {
 pub(crate) struct LockedPackage {
     pub(crate) version: String,
     pub(crate) closure: ClosureId,
+    /// The release that built the package, if its closure has a replaced library.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) base_release: Option<u64>,
+}
+
+impl LockFile {
+    pub(crate) fn new(
+        network: NetworkId,
+        channel: ChannelName,
+        release: u64,
+        platforms: BTreeMap<Platform, BTreeMap<OutputRef, LockedPackage>>,
+    ) -> Self {
+        let mut lock = Self {
+            version: PLAIN_LOCK_FILE_VERSION,
+            network,
+            channel,
+            release,
+            platforms,
+        };
+        if lock.has_replacement() {
+            lock.version = LOCK_FILE_VERSION;
+        }
+        lock
+    }
+
+    fn has_replacement(&self) -> bool {
+        let mut packages = self.platforms.values().flat_map(BTreeMap::values);
+        packages.any(|package| package.base_release.is_some())
+    }
+
+    /// Returns the bases from which `package` may come. Unless `is_update`, it gains or loses no
+    /// replacement, and a package that the file lacks gets one only if another has one.
+    pub(crate) fn get_base_constraint(
+        &self,
+        package: &PackageName,
+        is_update: bool,
+    ) -> BaseConstraint {
+        let mut outputs = self
+            .platforms
+            .get(&Platform::get_host())
+            .into_iter()
+            .flatten();
+        let locked = outputs.find(|(name, _)| name.package == *package);
+        match locked.map(|(_, locked)| locked.base_release) {
+            Some(base_release) if is_update => BaseConstraint::Newest {
+                min_sequence: base_release.unwrap_or(self.release),
+                is_replaced: base_release.is_some(),
+            },
+            Some(Some(sequence)) => BaseConstraint::Exact {
+                sequence,
+                installed_check: None,
+            },
+            None if is_update || self.has_replacement() => BaseConstraint::ANY,
+            _ => BaseConstraint::Plain,
+        }
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -108,10 +166,12 @@ impl Project {
                 }
             })?;
         match lock.as_ref().map(|lock| lock.version) {
-            None | Some(LOCK_FILE_VERSION) => Ok(lock),
+            None | Some(PLAIN_LOCK_FILE_VERSION..=LOCK_FILE_VERSION) => Ok(lock),
             Some(version) => Err(Diagnostic::new(
                 &path,
-                format!("version {version} is not {LOCK_FILE_VERSION}"),
+                format!(
+                    "version {version} is not {PLAIN_LOCK_FILE_VERSION} or {LOCK_FILE_VERSION}"
+                ),
             )),
         }
     }

@@ -8,7 +8,10 @@ use hearth_transfer::SourceReport;
 use hearth_verify::{ClosurePackage, CosignedTime, DrawRule, Freshness, Policy, VerifiedGraph};
 use serde::Serialize;
 
-use crate::{ClientError, Conflict, Manifest, ProfileName, Yank};
+use crate::{
+    AffectedPackage, ClientError, Conflict, InstalledReplacement, InstalledRoot, Manifest,
+    ProfileName, Yank,
+};
 
 /// A requested package, and what the install did to it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -21,6 +24,11 @@ pub struct PackageChange {
     pub is_changed: bool,
     pub is_pinned: bool,
     pub is_built_locally: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replacement: Option<InstalledReplacement>,
+    /// Whether it lost its replacement without being rebuilt.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_reverted: bool,
     /// `None` if the output has no files.
     pub output: Option<BlobRef>,
 }
@@ -74,6 +82,12 @@ pub struct InstallReport {
     pub waived_packages: Vec<(PackageName, OperatorName)>,
     /// The yanked versions that the profile has after the change.
     pub yanks: Vec<Yank>,
+    /// The builds in `closure` that may hold code of a library which the release replaces.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub affected_packages: BTreeSet<AffectedPackage>,
+    /// See [`crate::ReplacementPlan::warnings`].
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub replacement_warnings: BTreeSet<String>,
     pub fetched_blob_count: usize,
     /// The uncompressed size of the fetched blobs.
     pub fetched_bytes: u64,
@@ -153,13 +167,24 @@ pub(crate) fn describe_change(
     let has_other_variant =
         |id| old.packages.get(id).map(|each| each.output) != Some(new.packages[id].output);
     let closure = new.list_closure([closure_id]);
+    // A rebuild may give the closure id of the replacement.
+    let get_identity = |root: &InstalledRoot| (root.closure_id, root.replacement.is_some());
     Some(PackageChange {
+        replacement: new.roots[name].replacement.clone(),
+        is_reverted: old
+            .roots
+            .get(name)
+            .is_some_and(|root| root.replacement.is_some() && root.closure_id != closure_id)
+            && new.roots[name].replacement.is_none()
+            && old
+                .find_root_package(name)
+                .is_some_and(|previous| previous.action == package.action),
         name: name.clone(),
         version: package.version.clone(),
         previous_version: old
             .find_root_package(name)
             .map(|previous| previous.version.clone()),
-        is_changed: old.roots.get(name).map(|root| root.closure_id) != Some(closure_id)
+        is_changed: old.roots.get(name).map(get_identity) != Some(get_identity(&new.roots[name]))
             || closure.iter().any(has_other_variant),
         is_pinned: new.roots[name].is_pinned,
         is_built_locally: package.local_run.is_some(),

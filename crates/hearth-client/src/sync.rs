@@ -7,10 +7,11 @@ use hearth_core::{OutputRef, Platform};
 use hearth_io::Diagnostic;
 use hearth_verify::Query;
 
-use crate::project::{LOCK_FILE_VERSION, LockFile, LockedPackage};
+use crate::project::{LockFile, LockedPackage};
 use crate::transaction::{LockedProfile, Operation, Transaction};
 use crate::{
-    Client, ClientError, InstallOptions, InstallReport, Manifest, Profile, Project, Reporter, Store,
+    Client, ClientError, InstallOptions, InstallReport, InstalledRoot, Manifest, Profile, Project,
+    Reporter, Store,
 };
 
 /// What a sync may do to the lock file.
@@ -87,11 +88,16 @@ impl Client {
 
         let mut transaction =
             Transaction::new(self, &profile, Operation::Sync, options, &*reporter);
-        let locked_sequence = old_lock
+        if let Some(lock) = old_lock
             .as_ref()
             .filter(|lock| lock.network == network && lock.channel == *channel)
-            .map_or(0, |lock| lock.release);
-        transaction.locked_sequence = locked_sequence;
+        {
+            transaction.locked_sequence = lock.release;
+            for OutputRef { package, .. } in &file.packages {
+                let constraint = lock.get_base_constraint(package, mode == LockMode::Update);
+                transaction.locked_bases.insert(package.clone(), constraint);
+            }
+        }
         let release_sequence = kept_lock.map(|lock| lock.release);
         let is_complete = locked.len() == file.packages.len();
         let installed = match kept_lock.filter(|_| is_complete) {
@@ -124,6 +130,7 @@ impl Client {
             let package = LockedPackage {
                 version: installed.version.clone(),
                 closure: root.closure_id,
+                base_release: root.get_base_sequence(),
             };
             if locked
                 .insert(name.clone(), package.clone())
@@ -132,13 +139,12 @@ impl Client {
                 return Err(ClientError::LockMismatch(name.clone()));
             }
         }
-        let lock = LockFile {
-            version: LOCK_FILE_VERSION,
+        let lock = LockFile::new(
             network,
-            channel: channel.clone(),
-            release: release_sequence.unwrap_or(installed_sequence),
+            channel.clone(),
+            release_sequence.unwrap_or(installed_sequence),
             platforms,
-        };
+        );
         // Each write that needs space precedes the switch of the profile.
         let staged_lock = (old_lock.as_ref() != Some(&lock))
             .then(|| project.stage_lock(&lock))
@@ -172,6 +178,18 @@ impl Client {
         let store = Store::new(&self.directories.data);
         let policy_id = self.compute_policy_id();
         let mut yanks = self.read_yanks()?;
+        let all_yanks = yanks.clone();
+        // A query decides about a yanked replacement that the project does not have.
+        let is_usable = |name: &OutputRef, root: &InstalledRoot| {
+            let is_installed = own_profile.current.manifest.roots.get(name) == Some(root);
+            let is_yanked = || {
+                all_yanks
+                    .iter()
+                    .any(|yank| root.is_replacement_yanked(yank))
+            };
+            root.replacement.is_none()
+                || self.get_policy().allows_replacements && (is_installed || !is_yanked())
+        };
         yanks.retain(|yank| yank.channel == lock.channel && !options.allows_yanked);
         let adds_yank = |manifest: &Manifest, root: &OutputRef| {
             let current = &own_profile.current.manifest;
@@ -199,10 +217,12 @@ impl Client {
                 let mut manifest = generation.manifest;
                 manifest.roots.retain(|name, root| {
                     root.is_valid_under(&policy_id)
+                        && is_usable(name, root)
                         && (&root.channel, root.release_sequence) == (&lock.channel, lock.release)
-                        && locked
-                            .get(name)
-                            .is_some_and(|each| each.closure == root.closure_id)
+                        && locked.get(name).is_some_and(|each| {
+                            (each.closure, each.base_release)
+                                == (root.closure_id, root.get_base_sequence())
+                        })
                 });
                 manifest.remove_unreachable();
                 // A diverging sibling has the closure id of the accepted output, but other bytes.

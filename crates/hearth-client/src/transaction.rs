@@ -3,24 +3,25 @@
 mod prefetch;
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
 use hearth_core::{BlobRef, OutputRef, PackageName};
 use hearth_evidence::Recency;
 use hearth_transfer::run_blocking;
-use hearth_verify::{ClosurePackage, OutputReport, Query, Status, VerifiedGraph};
+use hearth_verify::{ClosurePackage, Embedder, OutputReport, Query, Status, VerifiedGraph};
 
 use self::prefetch::Prefetch;
 use crate::download::Downloader;
 use crate::local_build::{LocalBuilder, ProfileChange, is_variant};
+use crate::replacement::ClosureSource;
 use crate::report::describe_change;
 use crate::store::StoreWriter;
 use crate::yanks::list_yanks;
 use crate::{
-    Client, ClientError, Generation, InstallOptions, InstallReport, Manifest, Profile, ProfileName,
-    ReleaseReport, Reporter, SkippedPackages, View, Yank,
+    BaseConstraint, Client, ClientError, Generation, InstallOptions, InstallReport, Manifest,
+    Profile, ProfileName, ReleaseReport, Reporter, SkippedPackages, View, Yank,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,6 +41,8 @@ pub(crate) struct Transaction<'a> {
     allows_yanked: bool,
     /// The release of the project's lock file, or 0. No older one is installed.
     pub(crate) locked_sequence: u64,
+    /// What the project's lock file says about the replacement of each package.
+    pub(crate) locked_bases: BTreeMap<PackageName, BaseConstraint>,
     /// The roots of all queries.
     pub(crate) requested_roots: BTreeSet<OutputRef>,
     /// The skipped roots whose variants an earlier pass of [`Self::add_queries`] replaced.
@@ -54,6 +57,7 @@ pub(crate) struct Transaction<'a> {
     staged_blobs: BTreeSet<BlobRef>,
     /// The requested roots that were not skipped.
     roots: BTreeSet<OutputRef>,
+    embedders: BTreeSet<Embedder>,
     report: InstallReport,
 }
 
@@ -122,12 +126,14 @@ impl<'a> Transaction<'a> {
             downloader: Downloader::new(client, profile.writer.clone(), &profile.current.manifest),
             allows_yanked: options.allows_yanked,
             locked_sequence: 0,
+            locked_bases: BTreeMap::new(),
             requested_roots: BTreeSet::new(),
             skipped_roots: BTreeSet::new(),
             keeps_pins: false,
             local_builder: LocalBuilder::new(client, profile.writer.clone(), reporter, has_consent),
             staged_blobs: BTreeSet::new(),
             roots: BTreeSet::new(),
+            embedders: BTreeSet::new(),
             report: InstallReport {
                 profile: profile.profile.get_name().clone(),
                 ..InstallReport::default()
@@ -230,30 +236,96 @@ impl<'a> Transaction<'a> {
         if self.operation != Operation::Sync
             && let Some((head, closure)) = unchanged.await?
         {
-            self.record_release(&head, query.roots.clone(), closure);
+            self.record_release(&head);
+            self.record_roots(query.roots.clone(), closure);
             return Ok(());
         }
         let (graph, mut prefetch) = self.fetch_graph(query.clone()).await?;
         self.check_release(&graph)?;
+        let get_constraint = |package: &PackageName| self.get_base_constraint(query, package);
+        let plan = client
+            .plan_replacements(query, &graph, get_constraint)
+            .await;
         let mut roots = graph.roots.clone();
-        for root in &graph.roots {
-            if roots.contains(root)
+        for (packages, error) in plan.failures {
+            self.skip_roots(&mut roots, packages, error)?;
+        }
+        roots.retain(|root| plan.groups.iter().all(|group| !group.roots.contains(root)));
+        let mut sources = vec![(ClosureSource::Release(&graph), roots)];
+        sources.extend(
+            plan.groups
+                .iter()
+                .map(|group| (ClosureSource::Replacement(group), group.roots.clone())),
+        );
+        for (source, roots) in &mut sources {
+            self.check_roots(*source, roots)?;
+        }
+        for (source, roots) in sources {
+            self.stage_roots(query, source, roots, prefetch.take())
+                .await?;
+        }
+        self.embedders.extend(plan.embedders);
+        self.report.replacement_warnings.extend(plan.warnings);
+        Ok(())
+    }
+
+    fn get_base_constraint(&self, query: &Query, package: &PackageName) -> BaseConstraint {
+        let installed = self.profile.current.manifest.list_roots_of(package).next();
+        let installed = installed
+            .map(|(_, root)| root)
+            .filter(|root| root.channel == query.channel);
+        let replacement = installed.and_then(|root| root.replacement.as_ref());
+        match (self.locked_bases.get(package), installed) {
+            (Some(&BaseConstraint::Exact { sequence, .. }), _) => BaseConstraint::Exact {
+                sequence,
+                installed_check: replacement.map(|replacement| replacement.check_action),
+            },
+            (Some(constraint), _) => *constraint,
+            (None, Some(root)) if root.is_pinned && self.keeps_pins => {
+                replacement.map_or(BaseConstraint::Plain, BaseConstraint::from)
+            }
+            (None, Some(root)) if query.release_sequence.is_none() => BaseConstraint::Newest {
+                min_sequence: root.get_build_sequence(),
+                is_replaced: replacement.is_some(),
+            },
+            (None, _) => BaseConstraint::ANY,
+        }
+    }
+
+    /// Skips each of `roots` that a pin, the policy or a yank refuses.
+    fn check_roots(
+        &mut self,
+        source: ClosureSource<'_>,
+        roots: &mut BTreeSet<OutputRef>,
+    ) -> Result<(), ClientError> {
+        for root in roots.clone() {
+            if roots.contains(&root)
                 && let Err(error) = self
-                    .check_pin(&graph, root)
-                    .and_then(|()| self.check_root(&graph, root))
+                    .check_pin(source, &root)
+                    .and_then(|()| self.check_root(source, &root))
             {
-                self.skip_roots(&mut roots, [root.package.clone()].into(), error)?;
+                self.skip_roots(roots, [root.package].into(), error)?;
             }
         }
+        Ok(())
+    }
+
+    async fn stage_roots(
+        &mut self,
+        query: &Query,
+        source: ClosureSource<'_>,
+        mut roots: BTreeSet<OutputRef>,
+        mut prefetch: Option<Prefetch>,
+    ) -> Result<(), ClientError> {
         loop {
-            let mut closure = graph.to_closure_of(&roots)?;
+            let mut closure = source.to_closure_of(&roots)?;
             match self
-                .stage_closure(query, &graph, &roots, &mut closure, prefetch.take())
+                .stage_closure(query, source, &roots, &mut closure, prefetch.take())
                 .await
             {
                 Ok(blobs) => {
                     self.staged_blobs.extend(blobs);
-                    self.add_roots(&graph, roots, closure);
+                    self.add_roots(source, roots, closure);
                     return Ok(());
                 }
                 Err(error) => {
@@ -261,7 +333,10 @@ impl<'a> Transaction<'a> {
                         roots: roots.clone(),
                         ..query.clone()
                     };
-                    if let Some(query) = self.exclude_variant(remaining, &closure, &error).await {
+                    if let Some(query) = self
+                        .exclude_variant(remaining, source, &closure, &error)
+                        .await
+                    {
                         return Box::pin(self.add_query(query)).await;
                     }
                     let packages = list_failed_roots(&roots, &closure, &error);
@@ -276,6 +351,7 @@ impl<'a> Transaction<'a> {
     async fn exclude_variant(
         &self,
         mut query: Query,
+        source: ClosureSource<'_>,
         closure: &[ClosurePackage],
         error: &ClientError,
     ) -> Option<Query> {
@@ -287,9 +363,13 @@ impl<'a> Transaction<'a> {
         query
             .unavailable_variants
             .insert(variants.find_map(|each| each.output)?.id);
+        let mut source_query = query.clone();
+        if source.get_replacement().is_some() {
+            source_query.release_sequence = Some(source.get_graph().release.sequence);
+        }
         let graph = self
             .client
-            .fetch_graph_with_preview(query.clone(), |_| Recency::Current, |_, _| {})
+            .fetch_graph_with_preview(source_query, |_| Recency::Current, |_, _| {})
             .await;
         graph
             .ok()?
@@ -300,19 +380,19 @@ impl<'a> Transaction<'a> {
             .then_some(query)
     }
 
-    /// Fails if `name` is pinned and `graph` has another build of it, as the release with the same
+    /// Fails if `name` is pinned and `source` has another build of it, as the release with the same
     /// sequence in another network does.
-    fn check_pin(&self, graph: &VerifiedGraph, name: &OutputRef) -> Result<(), ClientError> {
+    fn check_pin(&self, source: ClosureSource<'_>, name: &OutputRef) -> Result<(), ClientError> {
         let manifest = &self.profile.current.manifest;
         let is_changed = || {
             let root = manifest
                 .roots
                 .get(name)
                 .filter(|root| root.is_pinned && self.keeps_pins)?;
-            let version = &graph.get_package(&name.package)?.recipe.version;
+            let package = source.get_package(&name.package)?;
             Some(
-                graph.get_output(name)?.closure_id? != root.closure_id
-                    || *version != manifest.find_root_package(name)?.version,
+                package.get_output(&name.output)?.closure_id? != root.closure_id
+                    || package.recipe.version != manifest.find_root_package(name)?.version,
             )
         };
         match is_changed() {
@@ -322,36 +402,52 @@ impl<'a> Transaction<'a> {
     }
 
     /// Fails if `root` is refused, or if its closure would gain a build of a yanked version.
-    fn check_root(&self, graph: &VerifiedGraph, root: &OutputRef) -> Result<(), ClientError> {
-        if let Some(refusal) = graph.find_root_refusal(root) {
+    fn check_root(&self, source: ClosureSource<'_>, root: &OutputRef) -> Result<(), ClientError> {
+        if let Some(refusal) = source.get_graph().find_root_refusal(root) {
             return Err(Box::new(refusal).into());
         }
-        if self.allows_yanked || graph.advisories.is_empty() && graph.unseen_yanks.is_empty() {
+        let has_no_yanks = matches!(source, ClosureSource::Release(graph) if graph.advisories.is_empty() && graph.unseen_yanks.is_empty());
+        if self.allows_yanked || has_no_yanks {
             return Ok(());
         }
+        for package in source.to_closure_of([root])? {
+            for graph in source.list_advisory_graphs(&package.name) {
+                self.check_yanks(graph, root, &package)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if `graph` has a yank of `package`, and the installed closure of `root` lacks that build.
+    fn check_yanks(
+        &self,
+        graph: &VerifiedGraph,
+        root: &OutputRef,
+        package: &ClosurePackage,
+    ) -> Result<(), ClientError> {
         let manifest = &self.profile.current.manifest;
-        let yanks = Vec::from_iter(graph.advisories.values().map(Yank::from));
-        for package in graph.to_closure_of([root])? {
-            // Only the graph has the other outputs of a build, on which a yank may depend.
-            let find_combination_yank = || {
-                let yank =
-                    graph.find_output_yank(&package.name, &package.version, package.output)?;
-                (!manifest.has_build(&root.package, &package)).then(|| Yank::from(yank))
-            };
-            let added_yank = manifest.find_added_yank(&yanks, &root.package, &package);
-            if let Some(yank) = added_yank.cloned().or_else(find_combination_yank) {
-                let yank = Box::new(yank);
-                return Err(if graph.freshness.is_conclusive() {
-                    ClientError::Yanked(yank)
-                } else {
-                    ClientError::UnconfirmedYank(yank)
-                });
-            }
-            if graph.unseen_yanks.contains(&package.name)
-                && !manifest.has_build(&root.package, &package)
-            {
-                return Err(ClientError::UnseenYank(package.name));
-            }
+        let advisories = graph
+            .advisories
+            .values()
+            .filter(|yank| yank.package == package.name);
+        let yanks = Vec::from_iter(advisories.map(Yank::from));
+        // Only the graph has the other outputs of a build, on which a yank may depend.
+        let find_combination_yank = || {
+            let yank = graph.find_output_yank(&package.name, &package.version, package.output)?;
+            (!manifest.has_build(&root.package, package)).then(|| Yank::from(yank))
+        };
+        let added_yank = manifest.find_added_yank(&yanks, &root.package, package);
+        if let Some(yank) = added_yank.cloned().or_else(find_combination_yank) {
+            let yank = Box::new(yank);
+            return Err(if graph.freshness.is_conclusive() {
+                ClientError::Yanked(yank)
+            } else {
+                ClientError::UnconfirmedYank(yank)
+            });
+        }
+        if graph.unseen_yanks.contains(&package.name) && !manifest.has_build(&root.package, package)
+        {
+            return Err(ClientError::UnseenYank(package.name.clone()));
         }
         Ok(())
     }
@@ -379,11 +475,12 @@ impl<'a> Transaction<'a> {
     async fn stage_closure(
         &mut self,
         query: &Query,
-        graph: &VerifiedGraph,
+        source: ClosureSource<'_>,
         roots: &BTreeSet<OutputRef>,
         closure: &mut Vec<ClosurePackage>,
         prefetch: Option<Prefetch>,
     ) -> Result<Vec<BlobRef>, ClientError> {
+        let graph = source.get_graph();
         let other_roots = self
             .manifest
             .roots
@@ -396,7 +493,7 @@ impl<'a> Transaction<'a> {
             .manifest
             .list_waived_siblings(graph, &retained_ids, closure);
         if !siblings.is_empty() {
-            *closure = graph.to_closure_of(roots.iter().chain(&siblings))?;
+            *closure = source.to_closure_of(roots.iter().chain(&siblings))?;
         }
         // A pinned root keeps its accepted outputs, even if it is one of `roots`.
         let pinned_ids = self.manifest.list_pinned_closure();
@@ -410,6 +507,7 @@ impl<'a> Transaction<'a> {
         }));
         let change = ProfileChange {
             graph,
+            build_graph: source.get_build_graph(),
             roots,
             installed: select_installed(self.operation, self.profile, &self.manifest),
             retained_ids: &retained_ids,
@@ -460,13 +558,14 @@ impl<'a> Transaction<'a> {
 
     fn add_roots(
         &mut self,
-        graph: &VerifiedGraph,
+        source: ClosureSource<'_>,
         roots: BTreeSet<OutputRef>,
         closure: Vec<ClosurePackage>,
     ) {
+        let graph = source.get_graph();
         let manifest = self.manifest.to_mut();
         manifest.add_roots(
-            graph,
+            source,
             &roots,
             &closure,
             &self.local_builder.local_runs,
@@ -490,18 +589,20 @@ impl<'a> Transaction<'a> {
                     .push((package.recipe.name.clone(), operator));
             }
         }
-        self.record_release(graph, roots, closure);
+        // The report names the requested release, and no base.
+        if let ClosureSource::Release(graph) = source {
+            self.record_release(graph);
+        }
+        self.record_roots(roots, closure);
     }
 
-    fn record_release(
-        &mut self,
-        graph: &VerifiedGraph,
-        roots: BTreeSet<OutputRef>,
-        closure: Vec<ClosurePackage>,
-    ) {
+    fn record_release(&mut self, graph: &VerifiedGraph) {
         self.report
             .releases
             .push(ReleaseReport::new(graph, self.client.get_policy()));
+    }
+
+    fn record_roots(&mut self, roots: BTreeSet<OutputRef>, closure: Vec<ClosurePackage>) {
         self.report.closure.extend(closure);
         self.roots.extend(roots);
     }
@@ -572,6 +673,8 @@ impl<'a> Transaction<'a> {
             if has_unused_trees && !ids.is_empty() && report.skipped.is_empty() {
                 writer.clear_staging()?;
             }
+            report.affected_packages =
+                manifest.list_affected_packages(&profile.get_store(), &self.embedders);
             report.generation = profile.commit_manifest(&writer, &current, manifest)?;
             Ok(report)
         })

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hearth_core::hash_in_domain;
+use hearth_core::{Release, hash_in_domain};
 use hearth_evidence::Recency;
 use hearth_transfer::run_blocking;
-use hearth_verify::{ClosurePackage, Query, VerifiedGraph};
+use hearth_verify::{ClosurePackage, Query, ReplacementTrailer, VerifiedGraph};
 
 use crate::{Client, ClientError, Generation, InstalledRoot, Manifest, Store};
 
@@ -23,7 +23,7 @@ pub(crate) fn select_recency(
         manifest
             .roots
             .get(name)
-            .is_some_and(|root| Some(root.closure_id) == closure_id)
+            .is_some_and(|root| Some(root.closure_id) == closure_id || root.replacement.is_some())
     });
     if is_any_unchanged {
         unchanged_recency
@@ -53,6 +53,8 @@ impl Client {
             root.channel == query.channel
                 && Some(root.release_sequence) == sequence
                 && root.is_valid_under(&policy_id)
+                // Its rebuild may have been accepted since, or its check yanked.
+                && root.replacement.is_none()
         };
         let is_installed = |name| current.manifest.roots.get(name).is_some_and(is_current);
         if !query.roots.iter().all(is_installed) || current.manifest.has_orphaned_sibling() {
@@ -81,8 +83,18 @@ impl Client {
         };
         let fetch_head = self.fetch_graph_with_preview(head_query, get_recency, |_, _| {});
         let (head, closure) = tokio::join!(fetch_head, list_stored_closure);
-        let head = Some(head?).filter(|head| Some(head.release.sequence) == sequence);
+        let head = Some(head?).filter(|head| {
+            Some(head.release.sequence) == sequence
+                && !self.replaces_accepted_packages(&head.release)
+        });
         Ok(head.zip(closure))
+    }
+
+    /// Whether a package that `release` accepts may be installed with other libraries.
+    pub(crate) fn replaces_accepted_packages(&self, release: &Release) -> bool {
+        let trailer = ReplacementTrailer::from_release(release);
+        self.get_policy().allows_replacements
+            && matches!(trailer, Some(ReplacementTrailer::Check { .. }))
     }
 
     /// Identifies the network and the policy under which this client accepts a package.

@@ -143,7 +143,8 @@ fn add_profile_yanks(
 }
 
 impl Manifest {
-    /// Returns those of `yanks` that cover a package in the closure of a root of their channel.
+    /// Returns those of `yanks` that cover a package in the closure of a root of their channel, or
+    /// the replacement of a root.
     pub fn select_yanks(&self, yanks: &[Yank]) -> Vec<Yank> {
         let mut selected = Vec::new();
         for yanks in yanks.chunk_by(|left, right| left.channel == right.channel) {
@@ -152,12 +153,14 @@ impl Manifest {
                 .iter()
                 .filter(|(_, root)| root.channel == yanks[0].channel);
             let packages = self.list_closure_packages(roots);
-            selected.extend(
-                yanks
-                    .iter()
-                    .filter(|yank| packages.iter().any(|each| yank.covers_package(each)))
-                    .cloned(),
-            );
+            let is_installed = |yank: &&Yank| {
+                packages.iter().any(|package| yank.covers_package(package))
+                    || self
+                        .roots
+                        .values()
+                        .any(|root| root.is_replacement_yanked(yank))
+            };
+            selected.extend(yanks.iter().filter(is_installed).cloned());
         }
         selected
     }

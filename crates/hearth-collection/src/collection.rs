@@ -12,6 +12,7 @@ use hearth_state::{GraphError, PackageGraph};
 use rayon::prelude::*;
 
 use crate::Source;
+use crate::replacement::Declarations;
 
 #[derive(Debug, thiserror::Error)]
 pub enum CollectionError {
@@ -30,6 +31,7 @@ pub struct Collection {
     objects: HashMap<ObjectId, Object>,
     root: TrieLink,
     sources: HashMap<BlobId, Source>,
+    pub(crate) declarations: Declarations,
 }
 
 impl Collection {
@@ -69,6 +71,7 @@ impl Collection {
             objects,
             root,
             sources: HashMap::new(),
+            declarations: Declarations::default(),
         })
     }
 
@@ -87,6 +90,26 @@ impl Collection {
             sources: self.sources.clone(),
             ..Self::from_packages(packages)?
         }))
+    }
+
+    /// Adds `packages`, whose names the collection lacks.
+    pub(crate) fn with_packages(
+        self,
+        packages: Vec<Arc<Package>>,
+    ) -> Result<Self, CollectionError> {
+        if packages.is_empty() {
+            return Ok(self);
+        }
+        let members = self
+            .graph
+            .get_packages()
+            .iter()
+            .map(|member| member.package.clone());
+        Ok(Self {
+            sources: self.sources,
+            declarations: self.declarations,
+            ..Self::from_packages(members.chain(packages))?
+        })
     }
 
     pub fn create_empty() -> Self {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use hearth_core::{BlobRef, Package, PackageName, Platform};
+use hearth_core::{BlobRef, Package, PackageName, Platform, Recipe};
 use hearth_io::toml_file::find_closest_name;
 use hearth_io::{Diagnostic, TomlFile, redact_credentials};
 use hearth_state::GraphError;
@@ -16,6 +16,7 @@ use crate::path_source::scan_file;
 use crate::recipe_file::{
     Defect, PackageTable, RecipeFile, SourceTable, Template, check_template_sizes,
 };
+use crate::replacement::{Declarations, TEMPLATE_NAME};
 use crate::source::{SourceError, SourceOrigin};
 
 /// Directories with this name hold source files, which may include TOML that is not a recipe.
@@ -239,6 +240,35 @@ impl Definitions {
             .expand_table(definition)
             .expect("parsing has applied the template once");
         table.to_package(|source| get_blob(&source.to_origin(&definition.file)))
+    }
+
+    pub(crate) fn list_declarations(&self) -> Result<Declarations, Diagnostic> {
+        let mut declarations = Declarations::default();
+        for Definition { file, table } in &self.packages {
+            if let Some(replaces) = &table.replaces {
+                let mut declaration = replaces.as_ref().clone();
+                declaration.location = Some(file.create_diagnostic(table.name.span(), ""));
+                declarations.libraries.insert(
+                    (table.name.get_ref().clone(), table.get_platform()),
+                    declaration,
+                );
+            }
+        }
+        if self.templates.contains_key(TEMPLATE_NAME) {
+            let template = PackageTable::from_template(TEMPLATE_NAME, &self.templates);
+            match template {
+                Ok(table) => {
+                    declarations.template = Some(Recipe::clone(
+                        &table.to_package(|_| BlobRef::from_nar(&[])).recipe,
+                    ))
+                }
+                Err((_, message, hint)) if !declarations.libraries.is_empty() => {
+                    return Err(Diagnostic::new(&self.directory, message).with_hint(hint));
+                }
+                Err(_) => {}
+            }
+        }
+        Ok(declarations)
     }
 
     fn find_dependency_span(&self, definition: &Definition, name: &PackageName) -> Range<usize> {

@@ -14,6 +14,7 @@ mod path_source;
 mod publish;
 mod recipe_file;
 mod removals;
+mod replacement;
 mod source;
 mod trie_difference;
 
@@ -23,4 +24,5 @@ pub use difference::Difference;
 pub use load::{CollectionDraft, DownloadProgress, load_collection};
 pub use publish::{DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher};
 pub use removals::{RemovalPolicy, RemovedPackage, SAMPLE_RELEASE_MESSAGE};
+pub use replacement::{PlannedRelease, ReplacementPlanner};
 pub use source::Source;

@@ -18,6 +18,7 @@ use crate::definitions::{Definition, Definitions};
 use crate::logged_sources::SourceSearch;
 use crate::path_source::PathResolver;
 use crate::recipe_file::SourceTable;
+use crate::replacement::{Declarations, is_check};
 use crate::source::{DownloadCache, SourceError, SourceOrigin};
 use crate::{Collection, Difference, Selection, Source};
 
@@ -44,6 +45,7 @@ pub struct CollectionDraft {
     /// The selected packages, with a placeholder for each source that `sources` lacked at first.
     collection: Collection,
     has_placeholders: bool,
+    declarations: Declarations,
 }
 
 /// Loads every `*.toml` file below `directory`, checks the graph and hashes the sources. Sources
@@ -109,6 +111,7 @@ impl CollectionDraft {
         }
         let mut draft = Self {
             has_placeholders: sources.len() < source_count,
+            declarations: definitions.list_declarations()?,
             definitions,
             cache,
             domain,
@@ -169,6 +172,8 @@ impl CollectionDraft {
         self.released_blobs = self.list_released_blobs(&difference.replaced);
         if keeps_others {
             self.kept_packages = difference.removed;
+            self.declarations.add_published(&self.kept_packages);
+            self.kept_packages.retain(|package| !is_check(package));
         }
         Ok(difference.replaced)
     }
@@ -258,8 +263,10 @@ impl CollectionDraft {
             mut collection,
             sources,
             definitions,
+            declarations,
             ..
         } = self;
+        collection.declarations = declarations;
         sources
             .into_values()
             .for_each(|source| collection.add_source(source));

@@ -17,6 +17,7 @@ use hearth_core::{
 };
 use hearth_io::HttpClient;
 use hearth_transfer::{UploadAuthorization, UploadError, Uploader};
+use hearth_verify::{MAX_BASE_COUNT, ReplacementTrailer};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -60,6 +61,8 @@ pub enum PublishError {
     },
     #[error("the message has {0} bytes, above the limit of {MAX_MESSAGE_BYTES}")]
     MessageTooLong(usize),
+    #[error("a line of the message starts with `Hearth-Replacement:`, which is reserved")]
+    ReservedMessage,
     #[error("channel {0} has no release")]
     NoRelease(ChannelName),
     #[error(
@@ -99,6 +102,8 @@ pub enum PublishError {
 pub struct PublishOptions {
     pub channel: ChannelName,
     pub message: String,
+    /// It is appended to `message`. A promotion chooses its own.
+    pub trailer: Option<ReplacementTrailer>,
     /// `None` stands for [`DEFAULT_LIFETIME`], and keeps an equal release that has over half of that left.
     pub lifetime: Option<Duration>,
     pub supersedes_previous: bool,
@@ -116,6 +121,7 @@ impl PublishOptions {
         Self {
             channel,
             message: String::new(),
+            trailer: None,
             lifetime: None,
             supersedes_previous: true,
             reference_operator: None,
@@ -357,6 +363,22 @@ impl Publisher {
                 });
             }
         }
+        let previous = head
+            .state
+            .releases
+            .get(&options.channel)
+            .map(|(_, release)| release);
+        // Clients must not be sent to the packages of a key that may have been stolen.
+        let previous =
+            previous.filter(|release| head.charter.is_publisher(&options.channel, &release.signer));
+        let options = &PublishOptions {
+            trailer: select_promoted_trailer(
+                source,
+                previous.map(|release| &release.body),
+                allows_regressions,
+            ),
+            ..options.clone()
+        };
         head.reference_operator = head.reference_operator.or(source.reference_operator);
         Ok(Publication {
             removed_packages,
@@ -364,6 +386,21 @@ impl Publisher {
                 .append_release(Vec::new(), source.root, &head, options)
                 .await?
         })
+    }
+
+    /// Publishes the packages of `previous`, the latest release of `options.channel`, with `options.trailer`.
+    pub async fn republish_release(
+        &self,
+        previous: &Release,
+        options: &PublishOptions,
+    ) -> Result<Publication, PublishError> {
+        let options = PublishOptions {
+            previous_sequence: Some(previous.sequence),
+            ..options.clone()
+        };
+        let head = self.fetch_head(&options).await?;
+        self.append_release(Vec::new(), previous.root, &head, &options)
+            .await
     }
 
     /// The log admits the next release only as the successor of the one in `head`.
@@ -416,6 +453,9 @@ impl Publisher {
     async fn fetch_head(&self, options: &PublishOptions) -> Result<ChannelHead, PublishError> {
         if options.message.len() > MAX_MESSAGE_BYTES {
             return Err(PublishError::MessageTooLong(options.message.len()));
+        }
+        if ReplacementTrailer::is_in_message(&options.message) {
+            return Err(PublishError::ReservedMessage);
         }
         let (charter, roster, state) = self.log.fetch_heads().await?;
         let channel = options.channel.clone();
@@ -552,6 +592,7 @@ impl Publisher {
         let is_equivalent = |release: &Release| {
             (release.domain, release.root) == (Some(head.domain), root)
                 && release.reference_operator == head.reference_operator
+                && ReplacementTrailer::from_release(release) == options.trailer
                 && release.expires_at > now.saturating_add(lifetime_seconds / 2)
                 && (options.lifetime.is_none()
                     || release.expires_at.abs_diff(expires_at) < EXPIRY_TOLERANCE.as_secs())
@@ -582,7 +623,10 @@ impl Publisher {
             root,
             supersedes_previous: options.supersedes_previous,
             reference_operator: head.reference_operator,
-            message: options.message.clone(),
+            message: match &options.trailer {
+                Some(trailer) => trailer.append_to_message(&options.message),
+                None => options.message.clone(),
+            },
         };
         match self.append_entries(objects, &release).await {
             Ok(receipt) => Ok(create_publication(release, receipt.index, true)),
@@ -607,5 +651,27 @@ impl Publisher {
             }
             Err(error) => Err(error.into()),
         }
+    }
+}
+
+/// Returns the trailer with which the packages of `source` follow `previous` on another channel.
+fn select_promoted_trailer(
+    source: &Release,
+    previous: Option<&Release>,
+    allows_regressions: bool,
+) -> Option<ReplacementTrailer> {
+    let previous = previous.filter(|release| release.domain == source.domain);
+    let previous_trailer = previous.and_then(ReplacementTrailer::from_release);
+    match ReplacementTrailer::from_release(source) {
+        trailer @ Some(ReplacementTrailer::Check { .. }) => trailer,
+        _ if previous?.root == source.root => previous_trailer,
+        Some(ReplacementTrailer::Bases(_)) if allows_regressions => {
+            let mut sequences = vec![previous?.sequence];
+            if let Some(ReplacementTrailer::Bases(earlier_sequences)) = previous_trailer {
+                sequences.extend(earlier_sequences.into_iter().take(MAX_BASE_COUNT - 1));
+            }
+            Some(ReplacementTrailer::Bases(sequences))
+        }
+        _ => None,
     }
 }

@@ -4,6 +4,7 @@ use hearth_api::LogClient;
 use hearth_core::{Package, PackageName, Platform, Release, TrieLink};
 use serde::Serialize;
 
+use crate::replacement::is_check;
 use crate::trie_difference::TrieDifference;
 use crate::{Collection, PublishError};
 
@@ -31,7 +32,8 @@ pub struct RemovedPackage {
 
 impl RemovalPolicy {
     /// Returns the packages of `previous` that the trie `root` lacks. The log holds every object of that
-    /// trie that `local_objects` lacks. A package with `is_generated_input` does not count.
+    /// trie that `local_objects` lacks. A package with `is_generated_input` does not count, nor
+    /// does the check of a replacement.
     pub(crate) async fn check_release(
         self,
         log: &LogClient,
@@ -47,7 +49,7 @@ impl RemovalPolicy {
         let packages: Vec<_> = difference
             .list_removed_packages()
             .iter()
-            .filter(|package| !is_generated_input(package))
+            .filter(|package| !is_generated_input(package) && !is_check(package))
             .map(|package| RemovedPackage {
                 name: package.recipe.name.clone(),
                 version: package.recipe.version.clone(),

@@ -89,6 +89,15 @@ impl Source {
         }
     }
 
+    /// Wraps a tree that was verified as `blob`.
+    pub(crate) fn from_verified_path(blob: BlobRef, path: PathBuf) -> Self {
+        Self {
+            blob,
+            content: Content::Path(path),
+            directory: None,
+        }
+    }
+
     /// Hashes the file or directory at `path`, following a symlink at `path` itself.
     pub(crate) fn from_path(path: &Path) -> Result<Self, BlobError> {
         let path = fs_err::canonicalize(path)?;

@@ -14,7 +14,7 @@ pub use explain::{
 };
 pub use failure_causes::{FailureCauses, FailureGroup};
 pub use finding::{Finding, LogCheck, list_findings};
-pub use provenance::export_provenance;
+pub use provenance::{add_replacement, export_provenance};
 
 use hearth_core::{OperatorId, OperatorName};
 use hearth_verify::VerifiedGraph;

@@ -1,9 +1,11 @@
 //! An in-toto Statement v1 with a SLSA Provenance v1 predicate. `docs/auditing.md` defines the
 //! build type.
 
+use std::collections::BTreeSet;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hearth_core::{BlobRef, Job, NetworkId, OutputRef, Record, Signable};
-use hearth_verify::{RecordReport, Status, VerifiedGraph};
+use hearth_verify::{ComposedGraph, RecordReport, ReplacedPackage, Status, VerifiedGraph};
 use serde_json::{Value, json};
 
 use crate::get_operator_name;
@@ -141,4 +143,33 @@ pub fn export_provenance(
             },
         },
     }))
+}
+
+/// Adds to the `statement` of `name` that it is installed with `packages` replaced. The rest of the
+/// statement describes its build, which saw no replacement.
+pub fn add_replacement(
+    statement: &mut Value,
+    graph: &ComposedGraph,
+    name: &OutputRef,
+    packages: &BTreeSet<ReplacedPackage>,
+) {
+    let replacement = &graph.replacement;
+    let check = replacement.get_check();
+    let embedders = graph.list_embedders([name]);
+    statement["subject"][0]["annotations"]["replacement"] = json!({
+        "status": "replaced",
+        "channel": replacement.release.channel,
+        "release": replacement.release.sequence,
+        "baseRelease": graph.base.release.sequence,
+        "check": {
+            "channel": replacement.graph.release.channel,
+            "release": replacement.graph.release.sequence,
+            "version": check.recipe.version,
+            "action": check.action,
+        },
+        "packages": Vec::from_iter(packages.iter().map(|package| {
+            json!({"name": package.name, "oldVersion": package.old_version, "newVersion": package.new_version})
+        })),
+        "mayEmbedOldCode": BTreeSet::from_iter(embedders.iter().map(|embedder| &embedder.package)),
+    });
 }

@@ -136,7 +136,11 @@ pub(crate) fn convert_install_error(error: ClientError, options: &InstallOptions
             Unavailable,
             "retry with a current source, or delete hearth.lock to accept an older release",
         ),
-        ClientError::Refused(refusal) => {
+        ClientError::UnusableReplacement(_) => (
+            Refused,
+            "`hearth sync --update`, `hearth pin --remove` or `hearth install --release` selects another closure",
+        ),
+        ClientError::Refused(refusal) | ClientError::NotReplaced { refusal, .. } => {
             let release_options =
                 format_release_options(options.channel.as_ref(), options.release_sequence);
             let package = format!("{}{release_options}", refusal.package);

@@ -34,6 +34,7 @@ pub(crate) struct PackageArguments {
 /// A package's verified build graph, with every record of the package itself.
 pub(crate) struct Inspection {
     pub(crate) client: Client,
+    pub(crate) query: Query,
     pub(crate) graph: VerifiedGraph,
     pub(crate) name: OutputRef,
     /// The options that select this release and policy, each after a space.
@@ -117,7 +118,7 @@ impl Inspection {
             ..Query::new(channel, [])
         };
         let graph = client
-            .fetch_graph_with_recency(query, Recency::RequireConfirmed)
+            .fetch_graph_with_recency(query.clone(), Recency::RequireConfirmed)
             .await
             .map_err(convert_client_error)?;
         if let Some(refusal) = graph.find_refusal().filter(|each| !each.status.is_known()) {
@@ -129,6 +130,7 @@ impl Inspection {
         }
         Ok(Self {
             client,
+            query,
             graph,
             name,
             options,

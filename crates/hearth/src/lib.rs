@@ -20,6 +20,7 @@ mod logging;
 mod network;
 mod progress;
 mod release_status;
+mod replacement;
 mod reporter;
 mod reserved_threads;
 mod sample;

@@ -60,6 +60,25 @@ impl NetworkArguments {
         override_policy(client.map_err(convert_client_error)?, policy)
     }
 
+    /// Opens a client that uses the mirrors and the target policy of `charter`, whatever the user's
+    /// settings are, so that what a publisher signs depends only on the network.
+    pub(crate) fn open_publisher_client(
+        &self,
+        context: &Context,
+        channel: &ChannelName,
+        charter: &Charter,
+    ) -> anyhow::Result<Client> {
+        let genesis = self.connect(context)?.genesis;
+        let client = Client::new(
+            &context.get_directories()?,
+            genesis,
+            Settings::new(channel.clone()),
+        );
+        Ok(client
+            .map_err(convert_client_error)?
+            .with_policy(charter.services.target_policy.into()))
+    }
+
     pub(crate) fn is_configured(&self, context: &Context) -> bool {
         self.trust_file.is_some()
             || context

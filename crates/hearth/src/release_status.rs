@@ -4,11 +4,12 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use anyhow::anyhow;
+use hearth_api::log::LogState;
 use hearth_api::status::{
     LoggedStatus, PackageReport, PackageStatus, Progress, ReleaseQuery, ReleaseStatus,
     StatusClient, format_yank,
 };
-use hearth_core::{ChannelName, OutputName};
+use hearth_core::{ChannelName, Charter, OutputName};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::context::Context;
@@ -48,7 +49,16 @@ impl StatusArguments {
         context: &Context,
     ) -> anyhow::Result<(StatusClient, ChannelName, ReleaseQuery)> {
         let (charter, state) = network.fetch_heads().await?;
-        let channel = network.select_channel(self.channel, &charter, context)?;
+        self.select_from_heads(&network, (&charter, &state), context)
+    }
+
+    pub(crate) fn select_from_heads(
+        self,
+        network: &Network,
+        (charter, state): (&Charter, &LogState),
+        context: &Context,
+    ) -> anyhow::Result<(StatusClient, ChannelName, ReleaseQuery)> {
+        let channel = network.select_channel(self.channel, charter, context)?;
         let latest_sequence = state
             .releases
             .get(&channel)
@@ -67,7 +77,7 @@ impl StatusArguments {
             ..ReleaseQuery::default()
         };
         Ok((
-            StatusClient::new(network.http, &network.genesis, &charter),
+            StatusClient::new(network.http.clone(), &network.genesis, charter),
             channel,
             query,
         ))

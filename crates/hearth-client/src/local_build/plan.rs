@@ -21,6 +21,8 @@ const COMMAND_CPU_COUNT: u32 = 2;
 /// The part of a transaction that one query makes.
 pub(crate) struct ProfileChange<'a> {
     pub(crate) graph: &'a VerifiedGraph,
+    /// `graph` with the closure ids that builds mount, which no replacement changes.
+    pub(crate) build_graph: &'a VerifiedGraph,
     pub(crate) roots: &'a BTreeSet<OutputRef>,
     /// The variants that the profile has before the change.
     pub(crate) installed: &'a Manifest,
@@ -137,7 +139,7 @@ pub(super) fn plan_builds(
     if !closure.iter().any(is_variant) {
         return Vec::new();
     }
-    let tasks = GraphTasks::new(change.graph);
+    let tasks = GraphTasks::new(change.build_graph);
     let mut actions = list_mixed_waivers(change, &tasks, closure);
     for package in closure.iter().filter(|each| is_variant(each)) {
         if package.is_built_locally || installed_actions.contains(&package.action) {

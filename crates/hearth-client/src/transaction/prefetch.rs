@@ -40,6 +40,7 @@ impl Transaction<'_> {
                 && (graph.to_closure().as_ref() != Ok(closure)
                     || graph.charter != *charter
                     || graph.release.sequence < self.locked_sequence
+                    || self.client.replaces_accepted_packages(&graph.release)
                     || may_be_refused(graph))
             {
                 cancellation.cancel();

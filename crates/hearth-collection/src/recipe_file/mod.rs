@@ -14,6 +14,7 @@ use hearth_core::{
     SealParameters, SourceName, SyntheticJob,
 };
 use hearth_io::{HttpUrl, TomlFile};
+use hearth_verify::CHECK_NAME;
 use serde::Deserialize;
 use toml::Spanned;
 
@@ -21,6 +22,7 @@ use self::template::ParameterName;
 pub(crate) use self::template::{Template, check_template_sizes};
 use self::values::{OutputPath, Size};
 use crate::path_source::{AllowTable, PathOrigin, Pattern};
+use crate::replacement::Declaration;
 use crate::source::{Sha256Digest, SourceOrigin};
 
 const DOC_PATHS: &[&str] = &["share/doc", "share/gtk-doc", "share/info", "share/man"];
@@ -59,6 +61,7 @@ pub(crate) struct PackageTable {
     build_dependencies: Vec<Spanned<OutputRef>>,
     #[serde(default)]
     runtime_dependencies: Vec<Spanned<OutputRef>>,
+    pub(crate) replaces: Option<Box<Declaration>>,
     command: Option<CommandTable>,
     import: Option<SourceTable>,
     synthetic: Option<SyntheticTable>,
@@ -172,6 +175,8 @@ impl PackageTable {
             }
         }
         self.validate_dependencies()?;
+        self.validate_replacement()
+            .map_err(|(message, hint)| (self.name.span(), message, hint))?;
         if let Some(outputs) = &self.outputs {
             let hint = "write, for example, outputs = { dev = [\"include\"] }";
             self.to_package(|_| BlobRef::from_nar(&[]))
@@ -212,6 +217,37 @@ impl PackageTable {
             }
         }
         Ok(())
+    }
+
+    /// An error has a message and a hint.
+    fn validate_replacement(&self) -> Result<(), (String, &'static str)> {
+        let name = self.name.get_ref();
+        match &self.replaces {
+            _ if name.as_str() == CHECK_NAME => Err((
+                format!("the name {name} is reserved for the check of `replaces`"),
+                "rename the package",
+            )),
+            Some(replaces) if replaces.versions.is_empty() => Err((
+                format!("`replaces.versions` of {name} is empty"),
+                "list the versions that it fixes",
+            )),
+            Some(replaces) if replaces.versions.contains(&self.version) => Err((
+                format!("{name} replaces its own version {:?}", self.version),
+                "give the fix a new `version`, so that users and yanks can tell them apart",
+            )),
+            Some(replaces)
+                if replaces
+                    .tests
+                    .values()
+                    .any(|command| command.contains('\0')) =>
+            {
+                Err((
+                    format!("`replaces.tests` of {name} contains a NUL character"),
+                    "remove the \\u0000 escape",
+                ))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn get_platform(&self) -> Platform {

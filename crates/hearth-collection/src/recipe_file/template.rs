@@ -135,6 +135,18 @@ pub(crate) fn check_template_sizes<'a>(
 }
 
 impl PackageTable {
+    /// Returns a validated command that is named like the template `name`, and has nothing else.
+    pub(crate) fn from_template(
+        name: &str,
+        templates: &HashMap<String, Template>,
+    ) -> Result<Self, Defect> {
+        let text = format!("name = 'template.{name}'\ncommand.template = '{name}'");
+        let mut table: Self = toml::from_str(&text).expect("`name` is a valid package name");
+        table.apply_template(templates)?;
+        table.validate()?;
+        Ok(table)
+    }
+
     /// Fills in what the package's template supplies. That gets the span of the template's mention.
     pub(crate) fn apply_template(
         &mut self,

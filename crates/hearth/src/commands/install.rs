@@ -10,6 +10,7 @@ use crate::exit::{get_exit_status, replace_message};
 use crate::format::format_count;
 use crate::freshness::print_freshness;
 use crate::launch::warn_of_conflicts;
+use crate::replacement::{format_affected_packages, format_replacement};
 use crate::reporter::ProgressReporter;
 use crate::selection::{QueryArguments, SourceArguments};
 
@@ -207,6 +208,13 @@ fn print_install_report(report: &InstallReport, context: &Context) -> anyhow::Re
         .yanks
         .iter()
         .for_each(|yank| context.print_warning(yank));
+    for warning in report
+        .replacement_warnings
+        .iter()
+        .chain(&format_affected_packages(&report.affected_packages))
+    {
+        context.print_warning(warning);
+    }
     warn_of_conflicts(&report.conflicts, context);
     context.print_report(report, |report| {
         report
@@ -222,6 +230,12 @@ fn format_change(change: &PackageChange, is_latest: bool) -> String {
     let text = match &change.previous_version {
         None => format!("Installed {name} {version}"),
         Some(previous) if previous != version => format!("Changed {name} {previous} -> {version}"),
+        Some(_) if change.is_changed && change.replacement.is_some() => {
+            format!("Updated {name} {version}")
+        }
+        Some(_) if change.is_reverted => {
+            format!("Reverted {name} {version} to the libraries that it was built with")
+        }
         Some(_) if change.is_changed => format!("Rebuilt {name} {version}"),
         Some(_) if change.is_pinned => format!("Pinned {name} {version}"),
         Some(_) if is_latest => format!("Unchanged {name} {version}"),
@@ -232,5 +246,15 @@ fn format_change(change: &PackageChange, is_latest: bool) -> String {
     } else {
         ""
     };
-    text.trim_end().replace('\n', "\\n") + suffix + "\n"
+    let replacement = change
+        .replacement
+        .iter()
+        .map(|replacement| format!(" ({})", format_replacement(replacement)));
+    format!(
+        "{}{suffix}{}",
+        text.trim_end(),
+        String::from_iter(replacement)
+    )
+    .replace('\n', "\\n")
+        + "\n"
 }

@@ -1,7 +1,8 @@
 use std::path::PathBuf;
 
 use hearth_client::{
-    ClientError, InstalledPackage, InstalledRoot, Manifest, Profile, Store, Yank, get_unix_seconds,
+    ClientError, InstalledPackage, InstalledReplacement, InstalledRoot, Manifest, Profile, Store,
+    Yank, get_unix_seconds,
 };
 use hearth_core::{ActionId, BlobRef, OutputName, OutputRef, PackageName};
 use serde::Serialize;
@@ -9,6 +10,7 @@ use serde::Serialize;
 use crate::client::{ProfileArguments, convert_client_error, warn_of_yanks};
 use crate::context::Context;
 use crate::format::format_table;
+use crate::replacement::format_replacement;
 
 /// List the packages of a profile. It uses no network connection.
 #[derive(clap::Args)]
@@ -28,7 +30,8 @@ struct PackageRow<'a> {
     name: &'a PackageName,
     output_name: &'a OutputName,
     version: &'a str,
-    /// `built_locally`, else `waived` if it depends on a waiver, or else `accepted`.
+    /// `built_locally`, else `waived` if it depends on a waiver, else `replaced` if it runs on another
+    /// library than it was built against, or else `accepted`.
     status: &'static str,
     action: ActionId,
     /// Both are `None` if the output has no files.
@@ -61,6 +64,19 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         .map_err(convert_client_error)?
         .manifest;
     let yanks = warn_of_yanks(&manifest, context)?;
+    for (name, root) in &manifest.roots {
+        let is_earlier_build = |replacement: &InstalledReplacement| {
+            replacement
+                .packages
+                .iter()
+                .all(|package| package.name != name.package)
+        };
+        if root.replacement.as_ref().is_some_and(is_earlier_build) {
+            context.print_warning(format_args!(
+                "{name} may embed replaced code until it is rebuilt"
+            ));
+        }
+    }
     let mut rows = list_packages(
         &manifest,
         &yanks,
@@ -78,6 +94,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
 
 fn list_packages<'a>(manifest: &'a Manifest, yanks: &[Yank], store: &Store) -> Vec<PackageRow<'a>> {
     let now = get_unix_seconds();
+    let replaced_actions = manifest.list_replaced_actions();
     let create_row = |(package, root): (&'a InstalledPackage, Option<&'a InstalledRoot>)| {
         let is_waived = package.waived_by.is_some()
             || root.is_some_and(|root| !root.waived_packages.is_empty());
@@ -88,6 +105,12 @@ fn list_packages<'a>(manifest: &'a Manifest, yanks: &[Yank], store: &Store) -> V
             status: match (package.local_run.is_some(), is_waived) {
                 (true, _) => "built_locally",
                 (_, true) => "waived",
+                _ if root.map_or(replaced_actions.contains(&package.action), |root| {
+                    root.replacement.is_some()
+                }) =>
+                {
+                    "replaced"
+                }
                 _ => "accepted",
             },
             action: package.action,
@@ -130,11 +153,14 @@ fn format_package(row: &PackageRow) -> [String; 4] {
         package: row.name.clone(),
         output: row.output_name.clone(),
     };
+    let replacement = row.root.and_then(|root| root.replacement.as_ref());
+    let replacement =
+        replacement.map(|replacement| format!(" ({})", format_replacement(replacement)));
     [
         name.to_string(),
         row.version.to_owned(),
         row.status.to_owned(),
-        origin + if row.is_yanked { " (yanked)" } else { "" },
+        origin + if row.is_yanked { " (yanked)" } else { "" } + &replacement.unwrap_or_default(),
     ]
 }
 

@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -6,8 +7,9 @@ use hearth_api::status::{PackageStatus, ReleaseQuery, ReleaseStatus, StatusClien
 use hearth_collection::{
     Publication, PublishError, PublishOptions, Publisher, RemovalPolicy, RemovedPackage,
 };
-use hearth_core::{ChannelName, Charter, Job, OperatorName, PackageName};
+use hearth_core::{ChannelName, Charter, Job, OperatorName, PackageName, Platform};
 use hearth_transfer::UploadError;
+use hearth_verify::CHECK_NAME;
 use serde::Serialize;
 
 use crate::collection::load_next_release;
@@ -16,6 +18,7 @@ use crate::exit::ExitStatus;
 use crate::format::{format_count, format_table};
 use crate::network::{Network, NetworkArguments, convert_log_error, require_channel};
 use crate::release_status::{WaitArguments, fetch_status, format_status, require_finished};
+use crate::replacement::{check_reverted_libraries, plan_release};
 
 const SECONDS_PER_DAY: u64 = 24 * 3600;
 const MAX_LISTED_REMOVAL_COUNT: usize = 1000;
@@ -156,6 +159,9 @@ struct Report {
     package_count: usize,
     #[serde(skip)]
     import_count: u32,
+    /// The version of each check of a replacement.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    check_versions: BTreeMap<Platform, String>,
     /// Present with `--wait`.
     status: Option<ReleaseStatus>,
 }
@@ -188,6 +194,14 @@ async fn publish_target(
         context,
     )
     .await?;
+    let networks = (&release.publisher.network, &network);
+    let planned = plan_release(collection, networks, (&charter, &state), &channel, context).await?;
+    check_reverted_libraries(&planned, &channel, release.allow_removals, context)?;
+    let check_versions = planned
+        .list_checks()
+        .map(|check| (check.recipe.platform.clone(), check.recipe.version.clone()))
+        .collect();
+    let collection = planned.collection;
     release.warn_if_reference_operator_is_dropped((&charter, &state), &channel, context);
     let latest_sequence = state
         .releases
@@ -195,6 +209,7 @@ async fn publish_target(
         .map_or(0, |(_, latest)| latest.body.sequence);
     let mut options = PublishOptions {
         supersedes_previous: !target.keep_previous,
+        trailer: planned.trailer,
         // The collection must not undo a release that was published while it was loaded.
         previous_sequence: Some(latest_sequence),
         ..release.to_options(channel)
@@ -224,6 +239,7 @@ async fn publish_target(
         publication,
         package_count: packages.len(),
         import_count: imports.count() as u32,
+        check_versions,
         status: None,
     };
     Ok((
@@ -316,6 +332,7 @@ fn format_report(
     Report {
         publication,
         package_count,
+        check_versions,
         status,
         ..
     }: &Report,
@@ -323,11 +340,17 @@ fn format_report(
     let channel = &publication.release.channel;
     let sequence = publication.release.sequence;
     let packages = format_count(*package_count, "package");
+    let format_check = |(platform, version)| {
+        format!(
+            "\nEarlier builds for {platform} get the fix once {CHECK_NAME} {version} is accepted"
+        )
+    };
     match status {
         Some(status) => format_status(status),
         None if publication.is_new => format!(
-            "Published {channel} release {sequence}: {packages}; uploaded {}",
+            "Published {channel} release {sequence}: {packages}; uploaded {}{}",
             format_count(publication.uploaded_recipe_count, "recipe"),
+            String::from_iter(check_versions.iter().map(format_check)),
         ),
         None => format!("Unchanged: {channel} release {sequence} already has these {packages}"),
     }
@@ -424,6 +447,7 @@ pub(crate) fn convert_publish_error(error: PublishError) -> anyhow::Error {
             "`hearth publish` the collection on the target channel, which builds it again; or join \
              the channels with `hearth network propose-domain`, and publish on the source channel",
         ),
+        PublishError::ReservedMessage => (ExitStatus::InvalidInput, "reword --message"),
         PublishError::MessageTooLong(_) => (ExitStatus::InvalidInput, "shorten --message"),
         PublishError::Conflict { .. } => (
             ExitStatus::Refused,

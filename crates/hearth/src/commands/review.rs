@@ -1,6 +1,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
+use std::sync::OnceLock;
 
 use anyhow::anyhow;
 use hearth_api::build_times::fetch_build_seconds;
@@ -8,7 +9,7 @@ use hearth_api::status::StatusClient;
 use hearth_collection::{Collection, Difference};
 use hearth_core::{ChannelName, Format, PackageName, Platform, RiskDivisors, TrieLink};
 use hearth_transfer::{Fetcher, Source};
-use hearth_verify::{DrawRule, Query, Status};
+use hearth_verify::{DrawRule, Query, Status, get_check_name};
 use serde::Serialize;
 
 use crate::client::convert_client_error;
@@ -18,6 +19,7 @@ use crate::exit::ExitStatus;
 use crate::format::{format_count, format_names};
 use crate::local_build::{BuildError, GraphArguments, GraphBuild};
 use crate::network::convert_log_error;
+use crate::replacement::{check_reverted_libraries, plan_release};
 
 /// Show what publishing a directory of recipes would rebuild, and what would newly fail.
 ///
@@ -54,6 +56,9 @@ struct Report {
     /// `None` if no planner reports a builder.
     expected_seconds: Option<u64>,
     results: BTreeMap<BuildResult, Vec<PackageName>>,
+    /// The changed headers and static archives of the replaced libraries, if their check was built.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    embeddable_files: Vec<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -73,11 +78,10 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     let report = context.block_on(review_collection(&arguments, context))?;
     context.print_report(&report, format_report)?;
     if let Some(names) = report.results.get(&BuildResult::NewlyFailing) {
-        let hint = format!(
-            "debug with `hearth build {} {} --shell`",
-            arguments.directory.display(),
-            names[0]
-        );
+        let hint = match names.iter().find(|name| *name != get_check_name()) {
+            Some(name) => format!("debug with `hearth build {} {name} --shell`", arguments.directory.display()),
+            None => "keep what the check's log lists as missing and make its tests pass, or remove `replaces`".to_owned(),
+        };
         return Err(ExitStatus::Refused.wrap_with_hint(
             anyhow!("{} would newly fail", format_count(names.len(), "package")),
             hint,
@@ -102,6 +106,10 @@ async fn review_collection(arguments: &Arguments, context: &Context) -> anyhow::
         context,
     )
     .await?;
+    let networks = (&arguments.build.network, &network);
+    let planned = plan_release(collection, networks, (&charter, &state), &channel, context).await?;
+    check_reverted_libraries(&planned, &channel, true, context)?;
+    let collection = planned.collection;
     let release = state
         .releases
         .get(&channel)
@@ -129,6 +137,7 @@ async fn review_collection(arguments: &Arguments, context: &Context) -> anyhow::
             .removed
             .iter()
             .map(|package| package.recipe.name.clone())
+            .filter(|name| name != get_check_name())
             .collect(),
         invalidated: invalidated
             .iter()
@@ -136,6 +145,7 @@ async fn review_collection(arguments: &Arguments, context: &Context) -> anyhow::
             .collect(),
         expected_seconds: Some(0),
         results: BTreeMap::new(),
+        embeddable_files: Vec::new(),
     };
     if invalidated.is_empty() {
         return Ok(report);
@@ -220,15 +230,30 @@ fn build_targets(
 ) -> anyhow::Result<BTreeMap<u32, Option<f64>>> {
     let mut graph = GraphBuild::new(arguments, collection, targets, context)?;
     graph.source_fetcher = Some(source_fetcher);
+    let check_report = OnceLock::new();
     let results = graph.run_graph(true, |build| {
-        match graph
+        let (outputs, seconds) = match graph
             .store
             .find_outputs(build.compute_action_id(), build.level)?
         {
-            Some(_) => Ok(None),
-            None => Ok(Some(graph.run_build(&build, true)?.1)),
+            Some(outputs) => (outputs, None),
+            None => graph
+                .run_build(&build, true)
+                .map(|(outputs, seconds)| (outputs, Some(seconds)))?,
+        };
+        if let Some(blob) = outputs
+            .get_default()
+            .filter(|_| build.recipe.name == *get_check_name())
+        {
+            let bytes = fs_err::read(graph.store.get_tree_path(blob).join("report"))?;
+            check_report.get_or_init(|| String::from_utf8_lossy(&bytes).into_owned());
         }
+        Ok(seconds)
     });
+    let lines = check_report.get().into_iter().flat_map(|text| text.lines());
+    report.embeddable_files = lines
+        .filter_map(|line| Some(line.strip_prefix("embeddable: ")?.to_owned()))
+        .collect();
     let get_name = |index: &u32| &collection.get_graph().get_package(*index).recipe.name;
     let errors = results.errors.iter().map(|(index, error)| match error {
         BuildError::Failed => (index, BuildResult::NewlyFailing),
@@ -375,6 +400,14 @@ fn format_report(report: &Report) -> String {
         .filter(|(_, names)| !names.is_empty())
     {
         text += &format!("{label} ({}): {}\n", names.len(), format_names(names));
+    }
+    if !report.embeddable_files.is_empty() {
+        let files = &report.embeddable_files;
+        text += &format!(
+            "Changed, and fixed in dependents only by their rebuild ({}): {}\n",
+            files.len(),
+            format_names(files)
+        );
     }
     text + &match report.expected_seconds {
         _ if report.invalidated.is_empty() => "Nothing to rebuild".into(),

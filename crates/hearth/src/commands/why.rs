@@ -8,6 +8,7 @@ use serde::Serialize;
 use crate::context::Context;
 use crate::format::{format_count, format_names, format_operators, format_risk, format_table};
 use crate::inspection::{Inspection, PackageArguments, format_group};
+use crate::replacement::ReplacementReport;
 
 /// The number of outputs, and of failure logs, that the text lists.
 const MAX_SHOWN_GROUP_COUNT: usize = 8;
@@ -38,10 +39,23 @@ struct Report {
     /// The packages from this one down to `blocker`.
     blocking_path: Vec<PackageName>,
     blocker: Option<Explanation>,
+    #[serde(flatten)]
+    replacement: ReplacementReport,
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let inspection = context.block_on(arguments.package.inspect_package(context))?;
+    let (inspection, replacement) = context.block_on(async {
+        let inspection = arguments.package.inspect_package(context).await?;
+        let Inspection {
+            client,
+            query,
+            graph,
+            name,
+            ..
+        } = &inspection;
+        let replacement = ReplacementReport::fetch(client, query, graph, name).await;
+        Ok((inspection, replacement))
+    })?;
     let graph = &inspection.graph;
     let package = inspection.get_package();
     if !graph.has_all_votes && package.action.is_some() {
@@ -59,6 +73,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             .zip(graph.get_output(&refusal.to_output_ref()))
     });
     let report = Report {
+        replacement,
         channel: graph.release.channel.clone(),
         release_sequence: graph.release.sequence,
         checkpoint_size: graph.checkpoint.checkpoint.size,
@@ -93,7 +108,9 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             .flat_map(|refusal| refusal.required_by.into_iter().chain([refusal.package]))
             .collect(),
     };
-    context.print_report(&report, |report| format_report(report, &inspection))
+    context.print_report(&report, |report| {
+        format_report(report, &inspection) + &report.replacement.format_lines(&inspection.name)
+    })
 }
 
 fn join_names(names: &[impl ToString], separator: &str) -> String {

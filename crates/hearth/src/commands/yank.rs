@@ -4,7 +4,7 @@ use anyhow::anyhow;
 use hearth_client::{Client, ClientError, Recency, Yank};
 use hearth_core::{Advisory, ChannelName, PackageName, YankScope};
 use hearth_debian::{AmbiguousVersion, UnacceptedBinaries, YankTarget};
-use hearth_verify::Query;
+use hearth_verify::{Query, ReplacementTrailer, get_check_name};
 use serde::Serialize;
 
 use super::publish::{PublisherArguments, convert_publish_error};
@@ -242,6 +242,24 @@ async fn check_version(
     let mut query = Query::new(channel.clone(), [arguments.package.clone()]);
     query.release_sequence = arguments.release;
     query.platform = arguments.platform.clone().unwrap_or(query.platform);
+    if arguments.package == *get_check_name() {
+        let head_query = Query {
+            roots: BTreeSet::new(),
+            ..query.clone()
+        };
+        let release = client
+            .fetch_graph(head_query)
+            .await
+            .map_err(convert_client_error)?
+            .release;
+        // A promoted replacement has its check in the other channel.
+        if let Some(ReplacementTrailer::Check { channel, sequence }) =
+            ReplacementTrailer::from_release(&release)
+        {
+            query.channel = channel;
+            query.release_sequence = Some(sequence);
+        }
+    }
     let graph = client
         .fetch_graph(query)
         .await

@@ -15,6 +15,7 @@ mod offline;
 mod project;
 mod publish;
 mod removals;
+mod replacements;
 mod status;
 mod store;
 mod upgrade;

@@ -1,24 +1,27 @@
 mod builds;
 mod log;
+mod replacements;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use hearth_client::{Client, Manifest};
+use hearth_client::{AffectedPackage, Client, InstalledReplacement, Manifest};
 use hearth_core::{ActionId, ClosureId, OutputRef, PackageName};
 use hearth_evidence::confirm_yanks;
 use hearth_inspect::{Finding, LogCheck, list_findings};
 use hearth_verify::{Detail, Freshness, Query, Status, VerifiedGraph};
 use serde::Serialize;
 
+use self::replacements::ReplacementAudit;
 use crate::client::{ProfileArguments, convert_client_error, open_client, warn_of_old_format};
 use crate::context::Context;
 use crate::exit::ExitStatus;
 use crate::format::{format_count, format_operators, format_table};
 use crate::freshness::create_not_known_error;
 use crate::network::NetworkArguments;
+use crate::replacement::{format_affected_packages, format_replacement};
 
 /// After this long without an answer from the log, the audit depends on the mirrors alone.
 const LOG_TIMEOUT: Duration = Duration::from_secs(5);
@@ -58,6 +61,12 @@ struct Report {
     changed_packages: BTreeMap<OutputRef, String>,
     /// The yanked versions in the build graphs, with the message.
     yanked_packages: BTreeMap<PackageName, String>,
+    /// The installed packages that run on another library than they were built against.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    replaced_packages: BTreeMap<OutputRef, InstalledReplacement>,
+    /// The installed builds that may hold code of a replaced library.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    affected_packages: BTreeSet<AffectedPackage>,
     /// The contested ones first, then those that depend on revoked keys.
     #[serde(rename = "advisories")]
     findings: Vec<Finding>,
@@ -99,14 +108,18 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     }
 }
 
-/// Fetches one graph for each release that an installed package came from.
+/// Fetches one graph for each release that a plain closure came from.
 async fn fetch_graphs(
     client: &Client,
     manifest: &Manifest,
     detail: Detail,
 ) -> anyhow::Result<Vec<VerifiedGraph>> {
     let mut releases: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
-    for (name, root) in &manifest.roots {
+    for (name, root) in manifest
+        .roots
+        .iter()
+        .filter(|(_, root)| root.replacement.is_none())
+    {
         releases
             .entry((root.channel.clone(), root.release_sequence))
             .or_default()
@@ -223,7 +236,10 @@ async fn audit_manifest(
     manifest: &Manifest,
     context: &Context,
 ) -> anyhow::Result<Report> {
-    let graphs = fetch_graphs(client, manifest, Detail::Minimal).await?;
+    let mut graphs = fetch_graphs(client, manifest, Detail::Minimal).await?;
+    let plain_graph_count = graphs.len();
+    let mut replacements = ReplacementAudit::fetch(client, manifest, Detail::Minimal).await?;
+    graphs.extend(replacements.list_graphs(manifest));
     for graph in graphs.iter().filter(|graph| graph.release.domain.is_none()) {
         warn_of_old_format(&graph.release.channel, graph.release.sequence, context);
     }
@@ -258,7 +274,13 @@ async fn audit_manifest(
             findings.extend(collect_findings(client, manifest, graph, log_check).await?);
         }
     } else {
-        for graph in fetch_graphs(client, manifest, Detail::Graph).await? {
+        let mut graphs = fetch_graphs(client, manifest, Detail::Graph).await?;
+        graphs.extend(
+            ReplacementAudit::fetch(client, manifest, Detail::Graph)
+                .await?
+                .list_graphs(manifest),
+        );
+        for graph in graphs {
             findings.extend(list_findings(&graph, &LogCheck::default()));
         }
     }
@@ -272,8 +294,16 @@ async fn audit_manifest(
     });
     findings.dedup_by_key(|finding| (finding.action, finding.output_name.clone()));
 
-    let mut changed_packages = BTreeMap::new();
-    let mut yanked_packages = BTreeMap::new();
+    for graph in graphs[..plain_graph_count]
+        .iter()
+        .filter(|_| is_checked_against_log)
+    {
+        if let Err(error) = replacements.add_plain_graph(client, graph).await {
+            tracing::info!(%error, "cannot verify the replacement of the latest release");
+        }
+    }
+    let mut changed_packages = std::mem::take(&mut replacements.changed_packages);
+    let mut yanked_packages = replacements.list_channel_yanks();
     for graph in &graphs {
         // A build dependency counts too, because it may be linked statically.
         for recipe in graph.packages.iter().map(|package| &package.recipe) {
@@ -312,6 +342,12 @@ async fn audit_manifest(
         is_checked_against_log,
         changed_packages,
         yanked_packages,
+        replaced_packages: manifest
+            .roots
+            .iter()
+            .filter_map(|(name, root)| Some((name.clone(), root.replacement.clone()?)))
+            .collect(),
+        affected_packages: replacements.list_affected_packages(client, manifest),
         findings,
         builds: builds.unwrap_or_default(),
     })
@@ -366,6 +402,14 @@ fn format_report(report: &Report) -> String {
         text += "  (--json lists more)\n";
     }
     text += &builds::format_builds(&report.builds);
+    for (name, replacement) in &report.replaced_packages {
+        text += &format_table([[format!("{name} is {}", format_replacement(replacement))]]);
+    }
+    text += &format_table(
+        format_affected_packages(&report.affected_packages)
+            .into_iter()
+            .map(|line| [line]),
+    );
     for (name, message) in &report.yanked_packages {
         text += &format_table([[format!("{name} is yanked:"), message.clone()]]);
     }

@@ -1,0 +1,85 @@
+//! Run-time replacements: what `replaces` declares, and the check and the trailer that a release gets for it.
+
+mod check;
+mod plan;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hearth_core::{Job, Package, PackageName, Recipe};
+use hearth_io::Diagnostic;
+use hearth_verify::CHECK_NAME;
+use serde::{Deserialize, Serialize};
+
+pub use self::plan::{PlannedRelease, ReplacementPlanner};
+use crate::trie_difference::PackageKey;
+
+/// The variable of a check that has the [`Declaration`] of each library, as a JSON object.
+const DECLARATIONS_VARIABLE: &str = "HEARTH_DECLARATIONS";
+/// The template that supplies the root of a check, and further commands.
+pub(crate) const TEMPLATE_NAME: &str = "replacement";
+
+/// The table `replaces` of a package.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Declaration {
+    pub(crate) versions: BTreeSet<String>,
+    /// A shell command for each package whose earlier build is to run on the new library.
+    #[serde(default)]
+    pub(crate) tests: BTreeMap<PackageName, String>,
+    /// Points at the table, unless it comes from a published check.
+    #[serde(skip)]
+    pub(crate) location: Option<Diagnostic>,
+}
+
+/// The replacements that a collection declares.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Declarations {
+    pub(crate) libraries: BTreeMap<PackageKey, Declaration>,
+    /// A command with the template [`TEMPLATE_NAME`] applied, if the collection has that.
+    pub(crate) template: Option<Recipe>,
+}
+
+pub(crate) fn is_check(package: &Package) -> bool {
+    package.recipe.name.as_str() == CHECK_NAME
+}
+
+impl Declaration {
+    fn create_error(&self, message: String, hint: &str) -> anyhow::Error {
+        let location = self
+            .location
+            .clone()
+            .unwrap_or_else(|| Diagnostic::new(CHECK_NAME.as_ref(), ""));
+        Diagnostic {
+            message,
+            ..location
+        }
+        .with_hint(hint)
+        .into()
+    }
+}
+
+impl Declarations {
+    /// Adds what the checks among `kept_packages` declare for the libraries among them.
+    pub(crate) fn add_published(&mut self, kept_packages: &[std::sync::Arc<Package>]) {
+        for check in kept_packages.iter().filter(|package| is_check(package)) {
+            let platform = &check.recipe.platform;
+            let is_kept = |name: &PackageName| {
+                kept_packages.iter().any(|package| {
+                    (&package.recipe.name, &package.recipe.platform) == (name, platform)
+                })
+            };
+            for (name, declaration) in parse_declarations(&check.recipe).unwrap_or_default() {
+                if is_kept(&name) {
+                    self.libraries.insert((name, platform.clone()), declaration);
+                }
+            }
+        }
+    }
+}
+
+fn parse_declarations(check: &Recipe) -> Option<BTreeMap<PackageName, Declaration>> {
+    let Job::Command(job) = &check.job else {
+        return None;
+    };
+    serde_json::from_str(job.environment.get(DECLARATIONS_VARIABLE)?).ok()
+}

@@ -1,0 +1,178 @@
+mod replacement;
+
+use std::collections::BTreeSet;
+
+use hearth_api::status::{ReleaseQuery, StatusClient};
+use hearth_client::ClientError;
+use hearth_collection::{Publication, PublishError, PublishOptions};
+use hearth_core::{ChannelName, Release};
+use hearth_verify::{ReplacedPackage, ReplacementTrailer};
+use serde::Serialize;
+
+use self::replacement::list_replaced_packages;
+use super::publish::{ReleaseArguments, convert_publish_error, warn_of_removals};
+use crate::collection::require_current_signer;
+use crate::context::Context;
+use crate::format::{format_count, format_names};
+use crate::network::convert_log_error;
+
+/// Publish the packages of one channel's latest release on another channel. It builds nothing.
+///
+/// It refuses, with exit status 3, if FROM has a package with an output that is installable only on TO,
+/// has a package that is yanked only on FROM, or lacks a package of TO. While FROM rebuilds after a fix
+/// with `replaces`, the first call promotes only that replacement, and TO keeps its packages.
+#[derive(clap::Args)]
+pub(crate) struct Arguments {
+    /// The channel that has the packages, such as `staging`.
+    from: ChannelName,
+    /// The channel to publish on, such as `stable`.
+    to: ChannelName,
+    /// Fail unless this is the sequence number of the latest release of FROM.
+    #[arg(long = "release", value_name = "SEQUENCE")]
+    expected_sequence: Option<u64>,
+    /// Promote even if some packages would no longer be installable.
+    #[arg(long)]
+    allow_regressions: bool,
+    #[command(flatten)]
+    release: ReleaseArguments,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    publication: Publication,
+    /// If there are any, only their replacement was promoted.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    replaced_packages: BTreeSet<ReplacedPackage>,
+}
+
+pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    let report = context.block_on(promote_channel(&arguments, context))?;
+    warn_of_removals(&report.publication, context);
+    context.print_report(&report, |report| format_report(report, &arguments))
+}
+
+async fn promote_channel(arguments: &Arguments, context: &Context) -> anyhow::Result<Report> {
+    let Arguments {
+        from, to, release, ..
+    } = arguments;
+    let (network, publisher) = release.publisher.connect(context)?;
+    let (charter, roster, state) = network.log.fetch_heads().await.map_err(convert_log_error)?;
+    require_current_signer(&charter, &state, from)?;
+    release.warn_if_reference_operator_is_dropped((&charter, &state), to, context);
+    let options = release.to_options(to.clone());
+    let promotion = publisher.promote_release(
+        from,
+        arguments.expected_sequence,
+        arguments.allow_regressions,
+        &options,
+    );
+    let error = match promotion.await {
+        Ok(publication) => {
+            return Ok(Report {
+                publication,
+                replaced_packages: BTreeSet::new(),
+            });
+        }
+        Err(error) => error,
+    };
+    let [source, target] = [from, to].map(|channel| {
+        state
+            .releases
+            .get(channel)
+            .map(|(_, release)| &release.body)
+    });
+    let (PublishError::Regressed { regressions, .. }, Some(trailer), Some(target)) =
+        (&error, source.and_then(create_trailer), target)
+    else {
+        return Err(convert_publish_error(error));
+    };
+    let is_expected = arguments
+        .expected_sequence
+        .is_none_or(|expected| source.is_some_and(|source| source.sequence == expected));
+    let target_trailer = ReplacementTrailer::from_release(target);
+    if !is_expected
+        || target_trailer.as_ref() == Some(&trailer)
+        || require_current_signer(&charter, &state, to).is_err()
+    {
+        return Err(convert_publish_error(error));
+    }
+
+    let status = StatusClient::new(network.http.clone(), &network.genesis, &charter);
+    let client = release
+        .publisher
+        .network
+        .open_publisher_client(context, to, &charter)?;
+    let platforms = roster
+        .operators
+        .iter()
+        .flat_map(|operator| operator.weights.keys().cloned())
+        .collect();
+    let result = if matches!(target_trailer, Some(ReplacementTrailer::Bases(_)))
+        && !is_settled(&status, to).await?
+    {
+        Err(ClientError::UnusableReplacement(format!(
+            "{to} has an unfinished replacement of its own"
+        )))
+    } else {
+        list_replaced_packages(&client, target, &trailer, &platforms).await
+    };
+    let replaced_packages = match result {
+        Ok(packages) => packages,
+        Err(cause) => {
+            context.print_warning(format_args!(
+                "nothing is promoted ahead of the rebuild: {cause}"
+            ));
+            return Err(convert_publish_error(error));
+        }
+    };
+    let options = PublishOptions {
+        trailer: Some(trailer),
+        ..options
+    };
+    let publication = publisher
+        .republish_release(target, &options)
+        .await
+        .map_err(convert_publish_error)?;
+    context.print_warning(format_args!(
+        "{to} keeps its packages, because {} of {from} would not be installable; promote again after the rebuild",
+        format_count(regressions.count, "package")
+    ));
+    Ok(Report {
+        publication,
+        replaced_packages,
+    })
+}
+
+/// Returns the trailer that names the check of `source`, if it has one.
+fn create_trailer(source: &Release) -> Option<ReplacementTrailer> {
+    let trailer = ReplacementTrailer::from_release(source)?;
+    let (channel, sequence) = trailer.get_check_release(source);
+    Some(ReplacementTrailer::Check {
+        channel: channel.clone(),
+        sequence,
+    })
+}
+
+async fn is_settled(status: &StatusClient, channel: &ChannelName) -> anyhow::Result<bool> {
+    let logged = status
+        .fetch_logged_status(channel, &ReleaseQuery::default())
+        .await
+        .map_err(convert_log_error)?;
+    Ok(logged.is_ok_and(|logged| logged.status.progress.is_settled()))
+}
+
+fn format_report(report: &Report, Arguments { from, to, .. }: &Arguments) -> String {
+    let sequence = report.publication.release.sequence;
+    let names = Vec::from_iter(report.replaced_packages.iter().map(|package| &package.name));
+    if !names.is_empty() {
+        format!(
+            "Promoted only the replacement of {} from {from} to {to} release {sequence}",
+            format_names(&names)
+        )
+    } else if report.publication.is_new {
+        format!("Promoted {from} to {to} release {sequence}")
+    } else {
+        format!("Unchanged: {to} release {sequence} already has the packages of {from}")
+    }
+}

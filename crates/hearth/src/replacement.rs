@@ -1,0 +1,220 @@
+//! What the commands share about run-time replacements: planning one, and describing one.
+
+use std::collections::BTreeSet;
+
+use anyhow::anyhow;
+use hearth_api::LogError;
+use hearth_api::log::LogState;
+use hearth_api::status::StatusClient;
+use hearth_client::{AffectedPackage, BaseConstraint, Client, ClientError, InstalledReplacement};
+use hearth_collection::{Collection, PlannedRelease, ReplacementPlanner};
+use hearth_core::{ChannelName, Charter, OutputRef};
+use hearth_transfer::{FetchError, Fetcher, Source};
+use hearth_verify::{CHECK_NAME, Embedder, Query, Refusal, VerifiedGraph};
+use serde::Serialize;
+
+use crate::client::convert_client_error;
+use crate::context::Context;
+use crate::exit::ExitStatus;
+use crate::format::format_names;
+use crate::network::{Network, NetworkArguments, convert_log_error};
+
+/// Adds the checks that `replaces` calls for to `collection`, the next release of `channel`.
+pub(crate) async fn plan_release(
+    collection: Collection,
+    (arguments, network): (&NetworkArguments, &Network),
+    (charter, state): (&Charter, &LogState),
+    channel: &ChannelName,
+    context: &Context,
+) -> anyhow::Result<PlannedRelease> {
+    let planned = PlannedRelease::from(collection);
+    let previous = state.releases.get(channel).map(|(_, release)| release);
+    let Some(previous) = previous.filter(|release| planned.may_have_trailer(&release.body)) else {
+        return Ok(planned);
+    };
+    let domain = state.derive_domains(&network.genesis).get_domain(channel);
+    if !charter.is_publisher(channel, &previous.signer) || previous.body.domain != domain {
+        context.print_warning(format_args!(
+            "this release replaces nothing at run time, because {channel} release {} is from a replaced key or another trust domain",
+            previous.body.sequence
+        ));
+        return Ok(planned);
+    }
+    let client = arguments.open_publisher_client(context, channel, charter)?;
+    let planner = ReplacementPlanner {
+        log: &network.log,
+        status: &StatusClient::new(network.http.clone(), &network.genesis, charter),
+        fetcher: &Fetcher::new(
+            network.http.clone(),
+            Source::list_nodes(charter, str::to_owned),
+        ),
+        cache_directory: &context.get_directories()?.cache,
+        fetch_graph: async |query| {
+            client
+                .fetch_graph(query)
+                .await
+                .map_err(convert_client_error)
+        },
+        previous: &previous.body,
+    };
+    planner
+        .plan_release(planned.collection)
+        .await
+        .map_err(|error| match error.downcast::<LogError>() {
+            Ok(error) => convert_log_error(error),
+            Err(error) if error.is::<FetchError>() || error.is::<Refusal>() => {
+                ExitStatus::Unavailable.wrap_with_hint(
+                    error,
+                    "the check of `replaces` needs the earlier builds; retry, or remove `replaces`",
+                )
+            }
+            Err(error) => error,
+        })
+}
+
+/// Fails if `planned` takes a fix away from the users of `channel`, unless `allows_removals`.
+pub(crate) fn check_reverted_libraries(
+    planned: &PlannedRelease,
+    channel: &ChannelName,
+    allows_removals: bool,
+    context: &Context,
+) -> anyhow::Result<()> {
+    if planned.reverted_libraries.is_empty() {
+        return Ok(());
+    }
+    let names = format_names(&Vec::from_iter(&planned.reverted_libraries));
+    let error = anyhow!(
+        "the release ends the promoted replacement of {names} on {channel}, and keeps the unfixed version"
+    );
+    if allows_removals {
+        context.print_warning(error);
+        return Ok(());
+    }
+    Err(ExitStatus::Refused.wrap_with_hint(
+        error,
+        "include the fix in this release, promote it first, or pass --allow-removals",
+    ))
+}
+
+/// What an install of one output from one release would replace.
+#[derive(Default, Serialize)]
+pub(crate) struct ReplacementReport {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) replacement: Option<InstalledReplacement>,
+    /// The earlier builds of the closure that may hold replaced code.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    embedders: BTreeSet<Embedder>,
+    /// Why the release's replacement does not apply, or stays.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    replacement_warnings: BTreeSet<String>,
+}
+
+impl ReplacementReport {
+    /// `graph` is the result of `query`, whose only root is `name`.
+    pub(crate) async fn fetch(
+        client: &Client,
+        query: &Query,
+        graph: &VerifiedGraph,
+        name: &OutputRef,
+    ) -> Self {
+        let plan = client
+            .plan_replacements(query, graph, |_| BaseConstraint::ANY)
+            .await;
+        let reasons = plan.failures.into_iter().map(|(_, error)| match error {
+            ClientError::NotReplaced { reason, .. } => {
+                format!("no earlier build stands in for it, because {reason}")
+            }
+            error => format!("it is not known whether a replacement applies: {error}"),
+        });
+        Self {
+            replacement: plan
+                .groups
+                .first()
+                .map(|group| group.describe_replacement(name)),
+            embedders: plan.embedders,
+            replacement_warnings: reasons.chain(plan.warnings).collect(),
+        }
+    }
+
+    /// Returns whole lines, or nothing.
+    pub(crate) fn format_lines(&self, name: &OutputRef) -> String {
+        let replacement = self.replacement.iter().map(|replacement| {
+            format!(
+                "An install of {name} is {}",
+                format_replacement(replacement)
+            )
+        });
+        let convert_embedder = |embedder: &Embedder| AffectedPackage {
+            library: embedder.library.name.clone(),
+            version: embedder.library.old_version.clone(),
+            is_probable: embedder.library_use == hearth_verify::LibraryUse::BuildOnly,
+            package: embedder.package.clone(),
+        };
+        let affected_packages =
+            format_affected_packages(&self.embedders.iter().map(convert_embedder).collect());
+        let warnings = self
+            .replacement_warnings
+            .iter()
+            .map(|warning| format!("Note: {warning}"));
+        replacement
+            .chain(affected_packages)
+            .chain(warnings)
+            .map(|line| line.replace('\n', "\\n") + "\n")
+            .collect()
+    }
+}
+
+/// Formats `replaced: the build of release 1, with zlib 1 -> 2 from staging release 2 (...)`.
+pub(crate) fn format_replacement(replacement: &InstalledReplacement) -> String {
+    let changes = Vec::from_iter(replacement.packages.iter().map(|package| {
+        if package.old_version == package.new_version {
+            format!("the rebuilt {}", package.name)
+        } else {
+            format!(
+                "{} {} -> {}",
+                package.name, package.old_version, package.new_version
+            )
+        }
+    }));
+    format!(
+        "replaced: the build of release {}, with {} from {} release {}, checked by {CHECK_NAME} {}",
+        replacement.base_sequence,
+        format_names(&changes),
+        replacement.check_channel,
+        replacement.check_sequence,
+        replacement.check_version
+    )
+}
+
+/// Returns one line for each library and likelihood.
+pub(crate) fn format_affected_packages(packages: &BTreeSet<AffectedPackage>) -> Vec<String> {
+    let packages = Vec::from_iter(packages);
+    let format_group = |group: &[&AffectedPackage]| {
+        let AffectedPackage {
+            library,
+            version,
+            is_probable,
+            ..
+        } = group[0];
+        let names = format_names(&Vec::from_iter(
+            group.iter().map(|affected| &affected.package),
+        ));
+        match (is_probable, group.len()) {
+            (true, 1) => format!(
+                "{names} probably embeds {library} {version}, and is still affected until it is rebuilt"
+            ),
+            (true, _) => format!(
+                "{names} probably embed {library} {version}, and are still affected until they are rebuilt"
+            ),
+            (false, 1) => format!("{names} may embed {library} {version} until it is rebuilt"),
+            (false, _) => format!("{names} may embed {library} {version} until they are rebuilt"),
+        }
+    };
+    packages
+        .chunk_by(|left, right| {
+            (&left.library, &left.version, left.is_probable)
+                == (&right.library, &right.version, right.is_probable)
+        })
+        .map(format_group)
+        .collect()
+}

@@ -1,0 +1,617 @@
+//! Run-time replacements, from `replaces` in a recipe to the installed closure.
+
+use std::fmt::Write;
+use std::process::Command;
+
+use crate::build::{ROOT_RECIPE, write_root_with};
+use crate::harness::{TestNetwork, assert_transcript};
+
+const ROOT_PROGRAMS: [&str; 16] = [
+    "/bin/sh",
+    "/usr/bin/awk",
+    "/usr/bin/cat",
+    "/usr/bin/chmod",
+    "/usr/bin/cmp",
+    "/usr/bin/comm",
+    "/usr/bin/cp",
+    "/usr/bin/cut",
+    "/usr/bin/find",
+    "/usr/bin/head",
+    "/usr/bin/mkdir",
+    "/usr/bin/od",
+    "/usr/bin/readelf",
+    "/usr/bin/readlink",
+    "/usr/bin/sha256sum",
+    "/usr/bin/sort",
+];
+/// No machine has this, so a package stays pending until a release drops the line.
+const UNBUILDABLE: &str = "resources = { cpu_count = 100000 }";
+const REPLACES: &str = "replaces.versions = ['1']";
+
+/// `dynamic` reads the file of `lib` at run time, and `static` has a copy of it.
+struct Fixture {
+    network: TestNetwork,
+}
+
+impl std::ops::Deref for Fixture {
+    type Target = TestNetwork;
+
+    fn deref(&self) -> &TestNetwork {
+        &self.network
+    }
+}
+
+fn format_package(name: &str, version: &str, fields: &str, script: &str) -> String {
+    format!(
+        "[[package]]\nname = '{name}'\nversion = '{version}'\n{fields}\n\
+         [package.command]\nroot = 'root'\nscript = '''\n{script}\n'''\n"
+    )
+}
+
+fn format_library(name: &str, version: &str, fields: &str) -> String {
+    let script = format!(
+        "mkdir $out/include; echo {version} >$out/include/version.h; echo {name} {version} >$out/answer"
+    );
+    format_package(name, version, fields, &script)
+}
+
+fn format_program(name: &str, fields: &str, command: &str) -> String {
+    let script = format!(
+        "mkdir $out/bin; printf '#!/bin/sh\\n%s\\n' \"{command}\" >$out/bin/{name}; chmod +x $out/bin/{name}"
+    );
+    format_package(name, "1", fields, &script)
+}
+
+impl Fixture {
+    /// Both channels have release 1, with `lib` 1.
+    fn start() -> Self {
+        let fixture = Self {
+            network: TestNetwork::start(),
+        };
+        write_root_with(&fixture, &ROOT_PROGRAMS);
+        fixture.write_library("1", "");
+        fixture.write_dependents("");
+        fixture.run("init --trust-file network/trust.toml --channel staging");
+        fixture.publish_and_wait();
+        fixture.run("promote staging stable");
+        fixture
+    }
+
+    fn write_library(&self, version: &str, fields: &str) {
+        self.write_file(
+            "recipes/lib.toml",
+            ROOT_RECIPE.to_owned() + &format_library("lib", version, fields),
+        );
+    }
+
+    fn write_dependents(&self, fields: &str) {
+        let recipes = [
+            format_program(
+                "dynamic",
+                &format!("runtime_dependencies = ['lib']\n{fields}"),
+                "cat /pkg/lib/answer",
+            ),
+            format_program(
+                "static",
+                &format!("build_dependencies = ['lib']\n{fields}"),
+                "echo $(cat /pkg/lib/answer)",
+            ),
+        ];
+        self.write_file("recipes/dependents.toml", recipes.concat());
+    }
+
+    fn publish_and_wait(&self) {
+        self.run("publish recipes --channel staging --wait --timeout 120");
+        self.wait_for_mirror();
+    }
+
+    /// Publishes the collection, and returns the version of its check once that has a result.
+    fn publish_check(&self) -> String {
+        let report = self.run_json("publish recipes --channel staging");
+        self.run("status hearth-replacement --channel staging --wait --timeout 120");
+        self.wait_for_mirror();
+        let mut versions = report["check_versions"].as_object().unwrap().values();
+        versions.next().unwrap().as_str().unwrap().to_owned()
+    }
+
+    /// Publishes `lib` 2 as a replacement, with a rebuild that does not end.
+    fn publish_fix(&self) -> String {
+        self.write_library("2", REPLACES);
+        self.write_dependents(UNBUILDABLE);
+        self.publish_check()
+    }
+
+    fn finish_rebuild(&self) {
+        self.write_dependents("");
+        self.publish_and_wait();
+    }
+
+    #[track_caller]
+    fn assert_answer(&self, line: &str, expected: &str) {
+        assert_eq!(self.run(&format!("run {line}")).trim_end(), expected);
+    }
+
+    fn read_lock(&self) -> String {
+        std::fs::read_to_string(self.get_path("hearth.lock")).unwrap()
+    }
+}
+
+#[test]
+fn a_fix_reaches_a_dependent_before_its_rebuild() {
+    let fixture = Fixture::start();
+    fixture.run("install dynamic static");
+    let version = fixture.publish_fix();
+    let mut text = fixture.record(&[
+        "upgrade",
+        "run dynamic",
+        "run static",
+        "list --all",
+        "audit",
+    ]);
+    let explanation = fixture.run("why dynamic") + &fixture.run("status dynamic");
+    for line in explanation
+        .lines()
+        .filter(|line| line.contains("eplace") || line.contains("embed"))
+    {
+        writeln!(text, "{line}").unwrap();
+    }
+    let statement = fixture.run_json("export dynamic");
+    let replacement = &statement["subject"][0]["annotations"]["replacement"];
+    assert_eq!(
+        [&replacement["release"], &replacement["baseRelease"]],
+        [2, 1]
+    );
+    assert_eq!(replacement["mayEmbedOldCode"][0], "dynamic");
+
+    fixture.run("yank lib 1 --release 1 --channel staging --message vulnerable");
+    fixture.wait_for_mirror();
+    text += &fixture.record(&[
+        "install dynamic --release 1 --profile new",
+        "install dynamic --profile new",
+        "audit --profile new",
+    ]);
+    fixture.finish_rebuild();
+    text += &fixture.record(&["upgrade", "run static", "list", "audit"]);
+    fixture.assert_valid_store();
+    assert_transcript!(text.replace(&version, "[VERSION]"));
+}
+
+#[test]
+fn promotion_ahead_of_the_rebuild_keeps_every_package_installable() {
+    let fixture = Fixture::start();
+    fixture.write_file("plain.toml", "replacements = false\n");
+    fixture.run("install dynamic static --channel stable");
+    let version = fixture.publish_fix();
+    fixture.assert_failure(
+        "install dynamic --policy plain.toml --profile plain",
+        3,
+        "pending",
+    );
+    let mut text = fixture.record(&["promote staging stable"]);
+    fixture.assert_failure(
+        "promote staging stable",
+        3,
+        "would no longer be installable",
+    );
+    fixture.wait_for_mirror();
+    text += &fixture.record(&[
+        "upgrade",
+        "run dynamic",
+        "install dynamic static --channel stable --policy plain.toml --profile plain",
+        "run --profile plain dynamic",
+    ]);
+
+    // A release on the target channel keeps the fix, and cannot drop it by accident.
+    fixture.write_library("1", "");
+    fixture.write_dependents("description = 'changed'");
+    fixture.run("publish recipes --channel stable --wait");
+    fixture.write_library("1", "retry = 1");
+    fixture.assert_failure(
+        "publish recipes --channel stable",
+        3,
+        "ends the promoted replacement of lib",
+    );
+    fixture.wait_for_mirror();
+    fixture.run("upgrade");
+    fixture.assert_answer("dynamic", "lib 2");
+
+    fixture.run(&format!(
+        "yank hearth-replacement {version} --channel stable --message broken"
+    ));
+    fixture.wait_for_mirror();
+    text += &fixture.record(&["upgrade dynamic", "run dynamic"]);
+    fixture.write_library("2", REPLACES);
+    fixture.finish_rebuild();
+    text += &fixture.record(&["promote staging stable"]);
+    fixture.wait_for_mirror();
+    text += &fixture.record(&["upgrade", "run static"]);
+    assert_transcript!(text.replace(&version, "[VERSION]"));
+}
+
+#[test]
+fn promotion_with_regressions_names_the_bases_of_the_target() {
+    let fixture = Fixture::start();
+    fixture.publish_fix();
+    fixture.run("promote staging stable --allow-regressions");
+    assert!(
+        fixture
+            .run("promote staging stable --allow-regressions")
+            .starts_with("Unchanged")
+    );
+    fixture.wait_for_mirror();
+    fixture.run("install dynamic --channel stable");
+    fixture.assert_answer("dynamic", "lib 2");
+}
+
+#[test]
+fn locks_and_pins_neither_gain_nor_lose_a_replacement() {
+    let fixture = Fixture::start();
+    fixture.write_file("hearth.toml", "packages = ['dynamic']\n");
+    fixture.write_file("plain.toml", "replacements = false\n");
+    fixture.run("sync");
+    let plain_lock = fixture.read_lock();
+    assert!(plain_lock.contains("version = 1\n"));
+    fixture.publish_fix();
+    fixture.run("sync");
+    assert_eq!(fixture.read_lock(), plain_lock);
+    fixture.run("sync --update");
+    let replaced_lock = fixture.read_lock();
+    assert!(
+        replaced_lock.contains("version = 2\n") && replaced_lock.contains("base_release = 1\n")
+    );
+    fixture.run("install dynamic");
+    fixture.run("pin dynamic");
+
+    fixture.run("promote staging stable");
+    fixture.wait_for_mirror();
+    fixture.run("install dynamic --channel stable --policy plain.toml --profile plain");
+    fixture.run("pin dynamic --profile plain");
+    fixture.run("upgrade --profile plain");
+    fixture.assert_answer("--profile plain dynamic", "lib 1");
+
+    // The locked release accepts the rebuilt package from now on.
+    fixture.finish_rebuild();
+    fixture.run("upgrade");
+    assert_eq!(fixture.run_json("list")[0]["status"], "replaced");
+    fixture.run("--home other init --trust-file network/trust.toml --channel staging");
+    fixture.assert_failure(
+        "--home other sync --locked --policy plain.toml",
+        3,
+        "replacements = false",
+    );
+    fixture.run("--home other sync --locked");
+    assert_eq!(
+        fixture.run_json("--home other list --project")[0]["status"],
+        "replaced"
+    );
+    assert_eq!(fixture.read_lock(), replaced_lock);
+    fixture.run("sync --update");
+    assert!(fixture.read_lock().contains("version = 1\n"));
+}
+
+#[test]
+fn a_check_that_is_pending_failed_or_yanked_replaces_nothing() {
+    let fixture = Fixture::start();
+    fixture.run("install dynamic");
+    fixture.write_dependents(UNBUILDABLE);
+    fixture.write_library("2", &format!("{REPLACES}\n{UNBUILDABLE}"));
+    fixture.run("publish recipes --channel staging");
+    fixture.assert_failure("upgrade", 3, "required by hearth-replacement) is pending");
+
+    fixture.write_library(
+        "2",
+        &format!("{REPLACES}\nreplaces.tests.dynamic = '[ \"$(dynamic)\" = \"lib 1\" ]'"),
+    );
+    fixture.assert_failure(
+        "review recipes --channel staging --dependents 0",
+        3,
+        "Newly failing (1): hearth-replacement",
+    );
+    fixture.publish_check();
+    fixture.assert_failure("upgrade", 3, "operators agree that the build fails");
+    fixture.assert_failure(
+        "promote staging stable",
+        3,
+        "nothing is promoted ahead of the rebuild",
+    );
+    fixture.assert_answer("dynamic", "lib 1");
+
+    fixture.write_library(
+        "2",
+        &format!("{REPLACES}\nreplaces.tests.dynamic = '[ \"$(dynamic)\" = \"lib 2\" ]'"),
+    );
+    assert!(
+        fixture
+            .run("review recipes --channel staging --dependents 0")
+            .contains("lib/include/version.h")
+    );
+    let version = fixture.publish_check();
+    fixture.run("upgrade");
+    fixture.assert_answer("dynamic", "lib 2");
+
+    fixture.run(&format!(
+        "yank hearth-replacement {version} --channel staging --message broken"
+    ));
+    fixture.wait_for_mirror();
+    fixture.assert_failure(
+        "install dynamic --profile new",
+        3,
+        "is yanked from staging: broken",
+    );
+    fixture.assert_failure("audit", 3, "hearth-replacement is yanked");
+    assert!(
+        fixture
+            .record(&["list"])
+            .contains("is yanked from staging: broken")
+    );
+}
+
+#[test]
+fn later_releases_keep_the_check_until_the_rebuild_ends() {
+    let fixture = Fixture::start();
+    let get_message = |line| fixture.run_json(line)["release"]["message"].clone();
+    let version = fixture.publish_fix();
+    assert!(
+        fixture
+            .run("publish recipes --channel staging")
+            .starts_with("Unchanged")
+    );
+    fixture.write_file("recipes/other.toml", format_library("other", "1", ""));
+    assert_eq!(
+        get_message("publish recipes other --channel staging"),
+        "Hearth-Replacement: bases=1"
+    );
+    assert_eq!(fixture.publish_check(), version);
+
+    // Each base is compared directly with the newest library.
+    fixture.write_library("3", "replaces.versions = ['1', '2']");
+    assert_ne!(fixture.publish_check(), version);
+    assert_eq!(
+        get_message("publish recipes --channel staging"),
+        "Hearth-Replacement: bases=3,1"
+    );
+    fixture.run("install dynamic");
+    fixture.assert_answer("dynamic", "lib 3");
+
+    fixture.finish_rebuild();
+    assert!(
+        fixture
+            .run("publish recipes --channel staging")
+            .starts_with("Unchanged")
+    );
+    fixture.write_file("recipes/other.toml", format_library("other", "2", ""));
+    assert_eq!(get_message("publish recipes --channel staging"), "");
+    fixture.assert_failure("status hearth-replacement", 2, "hearth-replacement");
+}
+
+#[test]
+fn a_root_never_moves_to_an_older_base() {
+    let fixture = Fixture::start();
+    let write_application = |version, fields| {
+        let fields = format!("runtime_dependencies = ['lib']\n{fields}");
+        fixture.write_file(
+            "recipes/application.toml",
+            format_library("application", version, &fields),
+        );
+    };
+    write_application("1", "");
+    fixture.publish_and_wait();
+    write_application("2", "");
+    fixture.publish_fix();
+    fixture.run("status application --wait --timeout 120");
+    fixture.wait_for_mirror();
+    fixture.run("install application");
+    write_application("3", UNBUILDABLE);
+    fixture.publish_check();
+    fixture.assert_failure("upgrade", 3, "pending");
+    assert_eq!(fixture.run_json("list")[0]["version"], "2");
+}
+
+#[test]
+fn a_source_that_withholds_the_check_or_the_rebuild_gives_no_answer() {
+    let mut fixture = Fixture::start();
+    fixture.write_dependents(UNBUILDABLE);
+    fixture.write_library("2", &format!("{REPLACES}\n{UNBUILDABLE}"));
+    fixture.run("publish recipes --channel staging");
+    fixture.wait_for_mirror();
+    fixture.network.copy_mirror("without-check");
+    fixture.publish_fix();
+    fixture.network.copy_mirror("without-rebuild");
+    fixture.finish_rebuild();
+    let mirror_index = fixture.devnet.list_indexes(hearth_devnet::Role::Mirror)[0];
+    fixture.network.devnet.nodes[mirror_index].kill();
+    for (source, release) in [("without-check", 2), ("without-rebuild", 3)] {
+        fixture.run(&format!(
+            "--home home-{release} init --trust-file network/trust.toml --channel staging"
+        ));
+        fixture.assert_failure(
+            &format!("--home home-{release} install dynamic --release {release} --source {source}"),
+            4,
+            "not known",
+        );
+    }
+}
+
+#[test]
+fn a_local_dependent_keeps_its_build() {
+    let fixture = Fixture::start();
+    let write_local = |fields: &str| {
+        let fields = format!("skip_serial = true\nruntime_dependencies = ['lib']\n{fields}");
+        let recipe = format_package(
+            "local",
+            "1",
+            &fields,
+            "head -c 32 /dev/urandom >$out/random; cp /pkg/lib/answer $out",
+        );
+        fixture.write_file("recipes/local.toml", recipe + "profile = 'isolated'\n");
+    };
+    write_local("");
+    fixture.publish_and_wait();
+    fixture.run("install local --build-locally");
+    let output = fixture.run_json("list")[0]["output"].clone();
+    write_local(UNBUILDABLE);
+    fixture.publish_fix();
+    fixture.run("upgrade");
+    let row = &fixture.run_json("list")[0];
+    assert_eq!(
+        (&row["output"], &row["replacement"]["base_sequence"]),
+        (&output, &2.into())
+    );
+    fixture.run("audit");
+    fixture.run("export local");
+
+    // No build sees a replacement.
+    fixture.run("--home other init --trust-file network/trust.toml --channel staging");
+    fixture.run("--home other install local --build-locally");
+    let path = fixture.get_path("other/data/profiles/default/current/pkg/local/answer");
+    assert_eq!(std::fs::read_to_string(path).unwrap(), "lib 1\n");
+}
+
+#[test]
+fn a_declaration_that_no_client_could_use_is_refused() {
+    let fixture = Fixture::start();
+    for (version, fields, expected) in [
+        ("1", REPLACES, "replaces its own version"),
+        ("2", "replaces.versions = []", "is empty"),
+        ("2", "replaces.version = ['1']", "unknown field"),
+        (
+            "2",
+            "replaces.versions = ['1']\noutputs = { dev = ['include'] }",
+            "other `outputs`",
+        ),
+        (
+            "2",
+            "replaces.versions = ['1']\nreplaces.tests.static = 'true'",
+            "needs lib at run time",
+        ),
+        (
+            "2",
+            "replaces.versions = ['1']\nreplaces.tests.absent = 'true'",
+            "build of absent",
+        ),
+    ] {
+        fixture.write_library(version, fields);
+        fixture.assert_failure("publish recipes --channel staging", 2, expected);
+    }
+    fixture.write_library("1", "");
+    let output = fixture
+        .create_command("publish recipes --channel staging --message")
+        .arg("Hearth-Replacement: bases=1")
+        .output();
+    assert_eq!(output.unwrap().status.code(), Some(2));
+    fixture.write_file(
+        "recipes/other.toml",
+        format_library("hearth-replacement", "1", ""),
+    );
+    fixture.assert_failure("publish recipes --channel staging", 2, "is reserved");
+}
+
+#[test]
+fn the_check_fails_for_each_lost_part_of_an_interface() {
+    const CODE: &str = "int table[4]; int first(void) { return 1; } int second(void) { return 2; }";
+    const VERSIONS: &str = "V1 { global: table; first; second; local: *; };";
+    let fixture = Fixture::start();
+    let write_shared_library = |version: &str,
+                                code: &str,
+                                versions: &str,
+                                soname: &str,
+                                file_name: &str| {
+        let directory = fixture.get_path("recipes/sources/shared/lib");
+        let _ = std::fs::remove_dir_all(&directory);
+        std::fs::create_dir_all(&directory).unwrap();
+        fixture.write_file("code.c", code);
+        fixture.write_file("versions", versions);
+        let mut compiler = Command::new("cc");
+        compiler.args([
+            "-shared",
+            "-fPIC",
+            "-nostdlib",
+            "code.c",
+            "-Wl,--version-script=versions",
+            &format!("-Wl,-soname,{soname}"),
+            "-o",
+        ]);
+        assert!(
+            compiler
+                .arg(directory.join(file_name))
+                .current_dir(fixture.get_path(""))
+                .status()
+                .unwrap()
+                .success()
+        );
+        std::os::unix::fs::symlink(
+            format!("/pkg/shared/lib/{file_name}"),
+            directory.join("libshared.so.1"),
+        )
+        .unwrap();
+        let replaces = if version == "1" { "" } else { REPLACES };
+        fixture.write_file("recipes/shared.toml", format!(
+            "[[package]]\nname = 'shared'\nversion = '{version}'\n{replaces}\nimport.path = 'sources/shared'\n\
+             [template.replacement]\nroot = 'root'\nscript = 'echo the template ran'\n"
+        ));
+    };
+    write_shared_library("1", CODE, VERSIONS, "libshared.so.1", "libshared.so.1.0");
+    fixture.publish_and_wait();
+    let review = "review recipes --channel staging --verbose";
+    let versions_with_second = "V1 { global: table; first; local: *; }; V2 { global: second; };";
+    for (code, versions, soname, file_name, expected) in [
+        (
+            CODE,
+            &*VERSIONS.replace("second;", ""),
+            "libshared.so.1",
+            "libshared.so.1.0",
+            "libshared.so.1: symbol second@V1 FUNC",
+        ),
+        (
+            CODE,
+            versions_with_second,
+            "libshared.so.1",
+            "libshared.so.1.0",
+            "symbol second@V1 FUNC",
+        ),
+        (
+            &CODE.replace("[4]", "[5]"),
+            VERSIONS,
+            "libshared.so.1",
+            "libshared.so.1.0",
+            "symbol table@V1 OBJECT of size 16",
+        ),
+        (
+            &CODE.replace("first(void) { return 1; }", "first;"),
+            VERSIONS,
+            "libshared.so.1",
+            "libshared.so.1.0",
+            "symbol first@V1 FUNC",
+        ),
+        (
+            CODE,
+            VERSIONS,
+            "libshared.so.2",
+            "libshared.so.1.0",
+            "soname [libshared.so.1]",
+        ),
+        (
+            CODE,
+            VERSIONS,
+            "libshared.so.1",
+            "libshared.so.1.1",
+            "missing: shared/lib/libshared.so.1.0",
+        ),
+    ] {
+        write_shared_library("2", code, versions, soname, file_name);
+        fixture.assert_failure(review, 3, expected);
+    }
+    let code = CODE.replace("return 2", "return 3") + " int third(void) { return 3; }";
+    write_shared_library(
+        "2",
+        &code,
+        &format!("{VERSIONS} V2 {{ global: third; }};"),
+        "libshared.so.1",
+        "libshared.so.1.0",
+    );
+    let transcript = fixture.record(&[review]);
+    assert!(
+        transcript.contains("the template ran") && !transcript.contains("exit status"),
+        "{transcript}"
+    );
+}
