@@ -43,6 +43,28 @@ impl LogPage {
     pub fn is_last(&self) -> bool {
         self.start + self.entries.len() as u64 >= self.log_size
     }
+
+    /// Splits the page after each entry that [`Entry::is_costly`]. Returns at least one page.
+    pub fn split_costly_entries(self) -> Vec<Self> {
+        let create_page = |start| Self {
+            start,
+            entries: Vec::new(),
+            leaves: Vec::new(),
+            log_size: self.log_size,
+        };
+        let mut pages = Vec::new();
+        let mut page = create_page(self.start);
+        for (index, (entry, leaf)) in (self.start..).zip(self.entries.into_iter().zip(self.leaves))
+        {
+            if page.entries.last().is_some_and(Entry::is_costly) {
+                pages.push(std::mem::replace(&mut page, create_page(index)));
+            }
+            page.entries.push(entry);
+            page.leaves.push(leaf);
+        }
+        pages.push(page);
+        pages
+    }
 }
 
 #[derive(Debug)]

@@ -33,6 +33,17 @@ pub fn list_regressions<S: Store, G: Deref<Target = State<S>>>(
         return Ok(Regressions::default());
     };
     let baseline = lock_state().get_release(target, None)?.filter(is_valid);
+    if !logged.is_applied
+        || baseline
+            .as_ref()
+            .is_some_and(|baseline| !baseline.is_applied)
+    {
+        return Ok(Regressions {
+            is_pending: true,
+            count: logged.package_count as usize,
+            packages: Vec::new(),
+        });
+    }
     let reader = StateReader(lock_state);
     let mut statuses = reader.compare_yanks(&logged.release, target, baseline.as_ref())?;
     if let Some(baseline) = &baseline {
@@ -50,7 +61,11 @@ pub fn list_regressions<S: Store, G: Deref<Target = State<S>>>(
         matches!(status, PackageStatus::Blocked | PackageStatus::Waiting)
     });
     packages.truncate(MAX_LISTED_REGRESSION_COUNT);
-    Ok(Regressions { count, packages })
+    Ok(Regressions {
+        is_pending: false,
+        count,
+        packages,
+    })
 }
 
 /// Holds the function that locks the state.

@@ -42,11 +42,22 @@ pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
     let mut package = None;
     let mut finder = YankFinder::new(&*lock_state(), channel)?;
     let mut yanks = finder.list_yanks(&*lock_state(), &logged.release, platform)?;
+    let mut graph = None;
     if let Some(name) = query.package.as_ref().filter(|_| logged.error.is_none()) {
-        let Ok(graph) = lock_state().load_build_graph(&logged.release, name, platform)? else {
+        let state = lock_state();
+        if state
+            .find_package_platform(&logged.release, name, platform)?
+            .is_none()
+        {
             return Ok(Err(UnknownName::Package(name.clone(), platform.clone())));
-        };
-        let derivations = lock_state().list_derivations(&graph)?;
+        }
+        // Only a pending release can have an invalid graph. It gets its error later.
+        graph = state
+            .load_build_graph(&logged.release, name, platform)?
+            .ok();
+    }
+    if let Some(graph) = graph {
+        let derivations = lock_state().list_derivations(&logged, &graph)?;
         if let Some((id, root)) = derivations.last() {
             let ranking = view.rank_by_dependents(|derivation| derivation.recipe == root.recipe);
             let dependent_count = ranking.first().map_or(0, |(.., count)| *count);
@@ -76,6 +87,7 @@ pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
         channel: channel.clone(),
         sequence: logged.release.sequence,
         is_superseded,
+        is_pending: !logged.is_applied,
         error: logged.error,
         progress: view.progress,
         package,
@@ -100,7 +112,7 @@ pub fn report_lost(
     reasons: &BTreeMap<BlobId, String>,
 ) -> Result<Vec<PackageReport>, StoreError> {
     let ids = match ids {
-        _ if reasons.is_empty() || logged.error.is_some() => return Ok(Vec::new()),
+        _ if reasons.is_empty() || !logged.has_derivations() => return Ok(Vec::new()),
         Some(ids) => ids,
         None => &list_producers(state, logged, reasons.keys())?,
     };
@@ -139,7 +151,7 @@ fn list_producers<'a>(
         }
     }
     // Only the latest release has an index of its members.
-    if state.get_release(&release.channel, None)?.as_ref() != Some(logged) {
+    if state.get_applied_release(&release.channel)?.as_ref() != Some(logged) {
         let graph = state.load_build_graphs(release, Vec::from_iter(roots))?;
         return Ok(graph
             .map_err(std::io::Error::other)?

@@ -230,3 +230,32 @@ fn yank_of_a_dependency_on_the_target_masks_no_yank_of_the_source() {
         assert_eq!(network.list_regressions(), "application yanked");
     }
 }
+
+#[test]
+fn pending_release_is_not_settled_and_allows_no_promotion() {
+    let mut network = Network::new();
+    network
+        .0
+        .append(Entry::Rules(SLICED_RELEASE_RULES_VERSION))
+        .unwrap();
+    let create_package = |index| {
+        let name = format!("package-{index}").parse().unwrap();
+        Arc::new(Recipe::new(name, "1", Job::Synthetic(SyntheticJob::default())).into())
+    };
+    let packages = Vec::from_iter((0..3_000).map(create_package));
+    let [source, target] = ["staging", "stable"].map(|name| name.parse().unwrap());
+    network
+        .0
+        .append_release(&target, &packages[..1], true)
+        .unwrap();
+    network.yank_package("staging", "package-9", "1");
+    network.0.start_release(&source, &packages, true).unwrap();
+    let status = network.get_status(None);
+    assert!(status.is_pending && status.progress.waiting_count == 3_000);
+    let package = network.get_status(Some("package-9")).package.unwrap();
+    assert_eq!(package.status, PackageStatus::Waiting);
+    for (channel, baseline) in [(&source, &target), (&target, &source)] {
+        let regressions = list_regressions(|| &network.0.state, (channel, 1), baseline).unwrap();
+        assert!(regressions.is_pending && regressions.count > 0);
+    }
+}

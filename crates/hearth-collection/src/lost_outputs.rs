@@ -40,7 +40,11 @@ pub(crate) async fn list_lost_regressions(
             || client.fetch_slot_count().await.is_none()
         {
             let count = packages.len();
-            return Ok(Regressions { count, packages });
+            return Ok(Regressions {
+                is_pending: false,
+                count,
+                packages,
+            });
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

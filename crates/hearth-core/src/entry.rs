@@ -7,9 +7,9 @@ use serde::Serialize;
 
 use crate::id::define_bytes;
 use crate::{
-    Advisory, Amendment, Binding, Charter, Delegation, KeyIndex, LoggedRecord, MultiSigned,
-    ObjectBatch, Record, Release, Revocation, RosterUpdate, Schedule, Seed, Signed, Subscription,
-    v1,
+    Advisory, Amendment, Binding, ChannelName, Charter, Delegation, KeyIndex, LoggedRecord,
+    MultiSigned, ObjectBatch, Record, Release, Revocation, RosterUpdate, Schedule, Seed, Signed,
+    Subscription, v1,
 };
 
 /// The maximum size of a leaf, set by the tlog-tiles entry bundle format.
@@ -19,6 +19,8 @@ pub const LATEST_RULES_VERSION: u32 = 3;
 /// The first version of the rules in which a seed's input covers the tree's root, and a seed states
 /// its [`crate::RiskDivisor`].
 pub const ROOTED_SEED_RULES_VERSION: u32 = 3;
+/// The first version of the rules in which a release is applied in slices.
+pub const SLICED_RELEASE_RULES_VERSION: u32 = 3;
 
 define_bytes!(
     /// An ECVRF-RISTRETTO255-SHA512 proof.
@@ -109,9 +111,19 @@ pub enum Entry {
     Advisory(Signed<Advisory>),
     /// This version of the rules judges the actions of format 3 from here on. A log starts with version 0.
     Rules(u32),
+    /// Continues the channel's first release that earlier leaves have not applied completely.
+    ReleaseSlice(ChannelName),
 }
 
 impl Entry {
+    /// Whether applying the entry can take milliseconds. A follower serves other work after one.
+    pub fn is_costly(&self) -> bool {
+        matches!(
+            self,
+            Self::Objects(_) | Self::Release(_) | Self::ReleaseSlice(_)
+        )
+    }
+
     /// Returns the binding that this entry states, in either format.
     pub fn to_binding(&self) -> Option<Cow<'_, Binding>> {
         match self {

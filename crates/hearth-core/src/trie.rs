@@ -184,19 +184,51 @@ pub fn list_packages(
     list_added_packages(objects, TrieLink::Empty, root)
 }
 
-/// Returns the packages under `root` that the valid trie `parent` lacks, in path order. It skips
-/// the subtrees that both share.
-///
-/// A package is valid at one position only and every node has a child, so a trie that repeats
-/// subtrees fails early instead of taking exponential time.
+/// Returns every package that [`TrieDifference`] visits.
 pub fn list_added_packages(
     objects: &impl ObjectSource,
     parent: TrieLink,
     root: TrieLink,
 ) -> Result<Vec<(ObjectId, Arc<Package>)>, TrieError> {
     let mut packages = Vec::new();
-    let mut stack = vec![(parent, root, 0u128, 0u32)];
-    while let Some((parent, link, prefix, depth)) = stack.pop() {
+    let mut difference = TrieDifference::new(parent, root);
+    while !difference.is_finished() {
+        let visited = difference.visit_link(objects)?;
+        packages.extend(visited.map(|((_, id), package)| (id, package)));
+    }
+    Ok(packages)
+}
+
+/// Visits the packages under `root` that the valid trie `parent` lacks, in path order. It skips the
+/// subtrees that both share.
+///
+/// A package is valid at one position only and every node has a child, so a trie that repeats
+/// subtrees fails early instead of taking exponential time.
+#[derive(Debug, Default)]
+pub struct TrieDifference {
+    /// The parent's link, the link, the path prefix and the depth of each subtree to visit.
+    stack: Vec<(TrieLink, TrieLink, u128, u32)>,
+}
+
+impl TrieDifference {
+    pub fn new(parent: TrieLink, root: TrieLink) -> Self {
+        Self {
+            stack: vec![(parent, root, 0, 0)],
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.stack.is_empty()
+    }
+
+    /// Visits the next link, and returns its package if that is an added one.
+    pub fn visit_link(
+        &mut self,
+        objects: &impl ObjectSource,
+    ) -> Result<Option<(TrieLeaf, Arc<Package>)>, TrieError> {
+        let Some((mut parent, link, prefix, mut depth)) = self.stack.pop() else {
+            return Ok(None);
+        };
         match link {
             _ if link == parent => {}
             TrieLink::Empty => {}
@@ -206,15 +238,11 @@ pub fn list_added_packages(
                 if path.0.unbounded_shr(MAX_DEPTH - depth) != prefix {
                     return Err(TrieError::Malformed);
                 }
-                let mut parent = parent;
-                let mut depth = depth;
                 while let TrieLink::Node(id) = parent {
                     parent = objects.get_node(&id)?.children[path.get_bit(depth)?];
                     depth += 1;
                 }
-                if parent != link {
-                    packages.push((id, package));
-                }
+                return Ok((parent != link).then_some(((path, id), package)));
             }
             TrieLink::Node(id) => {
                 let children = objects.get_node(&id)?.children;
@@ -231,7 +259,7 @@ pub fn list_added_packages(
                     }
                 }
                 for bit in [1, 0] {
-                    stack.push((
+                    self.stack.push((
                         parents[bit],
                         children[bit],
                         prefix << 1 | bit as u128,
@@ -240,8 +268,8 @@ pub fn list_added_packages(
                 }
             }
         }
+        Ok(None)
     }
-    Ok(packages)
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

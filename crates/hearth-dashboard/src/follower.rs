@@ -29,12 +29,14 @@ pub(crate) async fn follow_log(dashboard: &Dashboard) -> Result<(), StoreError> 
         };
         caught_up_at = page.is_last().then(Instant::now).or(caught_up_at);
         block_in_place(|| {
-            page.entries
-                .chunks(ENTRIES_PER_LOCK)
-                .zip(page.leaves.chunks(ENTRIES_PER_LOCK))
-                .try_for_each(|(entries, leaves)| {
-                    apply_entries(dashboard, entries, leaves, read_time)
-                })?;
+            for page in page.split_costly_entries() {
+                page.entries
+                    .chunks(ENTRIES_PER_LOCK)
+                    .zip(page.leaves.chunks(ENTRIES_PER_LOCK))
+                    .try_for_each(|(entries, leaves)| {
+                        apply_entries(dashboard, entries, leaves, read_time)
+                    })?;
+            }
             dashboard.state.write().save().flush()
         })?;
     }

@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{
-    NetworkId, PublicKey, Record, Signable, Signature, SignatureBatch, Signed, Submission,
+    ChannelName, NetworkId, PublicKey, Record, Signable, Signature, SignatureBatch, Signed,
+    Submission,
 };
 use rayon::prelude::*;
 
@@ -19,6 +20,8 @@ pub enum Operation {
     Seed(SeedProposal),
     /// Appends [`hearth_core::Entry::Rules`], unless the log has that version or a later one.
     Rules(u32),
+    /// Appends [`hearth_core::Entry::ReleaseSlice`] if the channel has a pending release.
+    ReleaseSlice(ChannelName),
 }
 
 impl Operation {

@@ -117,10 +117,17 @@ impl Mirror {
         if let (Some(name), Some(platform)) = (&query.package, &query.platform) {
             return self.state.read(|state| {
                 match state.load_build_graph(release, name, platform)? {
-                    Ok(graph) => Ok(state.list_derivations(&graph)?.into_iter().collect()),
+                    Ok(graph) => Ok(state
+                        .list_derivations(logged, &graph)?
+                        .into_iter()
+                        .collect()),
                     Err(_) => Ok(Derivations::new()),
                 }
             });
+        }
+        if !logged.is_applied {
+            let message = format!("the mirror is still applying release {}", release.sequence);
+            return Err(io::Error::other(message));
         }
         let (ids, view) = self.state.read(|state| {
             Ok((

@@ -58,10 +58,10 @@ impl Mirror {
         if logged.error.is_some() {
             return Ok(ReleaseDisputes::default());
         }
+        let rows = self.load_derivations(logged, &AvailabilityQuery::default())?;
         let packages =
             list_packages(&Objects(self), logged.release.root).map_err(io::Error::other)?;
         let graph = PackageGraph::new(packages).map_err(io::Error::other)?;
-        let rows = self.load_derivations(logged, &AvailabilityQuery::default())?;
         let derivations: Vec<_> = graph
             .compute_derivation_ids()
             .iter()

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hearth_api::log::Rejection;
 use hearth_api::{Backoff, LogError, LogFollower};
-use hearth_core::{Charter, MAX_SCHEDULE_BYTES, Schedule, Signed, Submission};
+use hearth_core::{Charter, Entry, MAX_SCHEDULE_BYTES, Schedule, Signed, Submission};
 use hearth_planner::election::Duty;
 use tokio::sync::mpsc;
 
@@ -18,6 +18,8 @@ use crate::election::PROBE_INTERVAL;
 use crate::node::Node;
 
 const STANDBY_DELAY: Duration = Duration::from_millis(50);
+/// While the state waits for the disk, the next entries wait here and not on the driver thread.
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Further items join one entry while this many are in flight.
@@ -41,24 +43,33 @@ pub(crate) async fn follow_log_forever(node: &Node) -> Infallible {
             }
             follower.fetch_page().await
         };
-        let apply_page = async {
-            let has_entries = !page.entries.is_empty();
-            let result = node.try_call(move |driver| {
-                driver.apply_page(&page)?;
-                Ok((driver.state.get_size(), driver.get_current_charter()))
-            });
-            let (size, charter) = result.await;
-            let get_sequence =
-                |charter: &Option<Arc<Charter>>| charter.as_ref().map(|each| each.sequence);
-            if get_sequence(&charter) != get_sequence(&node.charter.borrow()) {
-                node.charter.send_replace(charter);
-            }
-            node.applied_size.send_replace(size);
-            if has_entries {
-                node.election.record_progress(Duty::ReadLog);
+        let apply_pages = async {
+            for page in page.split_costly_entries() {
+                let has_entries = !page.entries.is_empty();
+                while page.entries.last().is_some_and(Entry::is_costly)
+                    && node
+                        .call(|driver| driver.state.get_store().is_backlogged())
+                        .await
+                {
+                    tokio::time::sleep(BACKLOG_POLL_INTERVAL).await;
+                }
+                let result = node.try_call(move |driver| {
+                    driver.apply_page(&page)?;
+                    Ok((driver.state.get_size(), driver.get_current_charter()))
+                });
+                let (size, charter) = result.await;
+                let get_sequence =
+                    |charter: &Option<Arc<Charter>>| charter.as_ref().map(|each| each.sequence);
+                if get_sequence(&charter) != get_sequence(&node.charter.borrow()) {
+                    node.charter.send_replace(charter);
+                }
+                node.applied_size.send_replace(size);
+                if has_entries {
+                    node.election.record_progress(Duty::ReadLog);
+                }
             }
         };
-        ((), page) = tokio::join!(apply_page, fetch_next_page);
+        ((), page) = tokio::join!(apply_pages, fetch_next_page);
     }
 }
 

@@ -25,6 +25,9 @@ impl Driver {
         ) else {
             return Ok(result);
         };
+        if !logged.is_applied {
+            return Ok(result);
+        }
         let view = state.view_release(&logged)?;
         let ids = match &query.package {
             Some(name) => state

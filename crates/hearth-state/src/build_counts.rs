@@ -7,7 +7,7 @@ use hearth_store::{Key, Store, StoreError};
 use serde::Serialize;
 
 use crate::State;
-use crate::release_difference::Member;
+use crate::release_plan::Member;
 use crate::tables::{BuildCountsKey, ReleasedKey};
 
 /// A package is inflated beyond this many builds for each version and rebuild, plus
@@ -61,21 +61,29 @@ impl<S: Store> State<S> {
         domain: TrustDomain,
         member: &Member,
     ) -> Result<(), StoreError> {
-        let recipe = &self.get_package(&member.derivation.package)?.recipe;
         let key = BuildCountsKey(domain, member.path);
-        let mut counts = key.read_row(&self.store)?.unwrap_or_else(|| BuildCounts {
-            domain,
-            package: recipe.name.clone(),
-            platform: recipe.platform.clone(),
-            build_count: 0,
-            version_count: 0,
-            rebuild_count: 0,
-        });
+        let mut counts = match key.read_row(&self.store)? {
+            Some(counts) => counts,
+            None => {
+                let recipe = &self.get_package(&member.derivation.package)?.recipe;
+                BuildCounts {
+                    domain,
+                    package: recipe.name.clone(),
+                    platform: recipe.platform.clone(),
+                    build_count: 0,
+                    version_count: 0,
+                    rebuild_count: 0,
+                }
+            }
+        };
         counts.build_count += 1;
-        if !self.mark_released(member.derivation.recipe.0)? {
+        if self.mark_released(member.derivation.recipe.0)? {
+            let recipe = &self.get_package(&member.derivation.package)?.recipe;
+            let is_new_version =
+                self.mark_released(hash_in_domain("version", &(&key, &recipe.version)))?;
+            counts.version_count += u64::from(is_new_version);
+        } else {
             counts.rebuild_count += 1;
-        } else if self.mark_released(hash_in_domain("version", &(&key, &recipe.version)))? {
-            counts.version_count += 1;
         }
         key.write_row(&mut self.store, &counts);
         Ok(())

@@ -129,6 +129,14 @@ impl<S: Store> State<S> {
         self.evaluate_graph(id, &mut Evaluations::new())
     }
 
+    pub(crate) fn has_derivation(&self, id: &DerivationId) -> Result<bool, StoreError> {
+        Ok(self.tracker.get_derivation(id).is_some()
+            || self
+                .store
+                .read_row(&DerivationKey(*id).to_row_key(), |_| ())?
+                .is_some())
+    }
+
     /// Returns the stored row, which is current if the derivation is tracked or final.
     pub(crate) fn read_derivation(&self, id: &DerivationId) -> Result<Arc<Derivation>, StoreError> {
         let tracked_row = self.tracker.get_derivation(id).cloned();

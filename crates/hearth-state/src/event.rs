@@ -12,7 +12,8 @@ pub enum Event {
     /// The key was delegated or revoked.
     Key(KeyIndex),
     Subscription(OperatorId),
-    /// `added` and `removed` are the difference from the channel's previous valid release.
+    /// The release is applied completely, perhaps many leaves after it was logged. `added` and
+    /// `removed` are the difference from the channel's previous valid release.
     Release {
         channel: ChannelName,
         sequence: u64,
@@ -20,6 +21,8 @@ pub enum Event {
         added: Vec<DerivationId>,
         removed: Vec<DerivationId>,
     },
+    /// A release adds the derivation, which already has a bound output.
+    OutputsReused(DerivationId),
     /// The derivation is open, and either was not or has other uses now. The derivations of a
     /// release are opened dependencies first.
     DerivationOpened(DerivationId),

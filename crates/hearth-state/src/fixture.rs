@@ -197,8 +197,22 @@ impl UnsignedLog {
     }
 
     /// Appends the objects of `packages` that the log lacks, and the channel's next release, which
-    /// has the format and the trust domain of the first package.
+    /// has the format and the trust domain of the first package, and all its slices.
     pub fn append_release(
+        &mut self,
+        channel: &ChannelName,
+        packages: &[Arc<Package>],
+        supersedes_previous: bool,
+    ) -> Result<Vec<Event>, StoreError> {
+        let mut events = self.start_release(channel, packages, supersedes_previous)?;
+        while self.state.get_channels()[channel].has_pending_release() {
+            events.extend(self.append(Entry::ReleaseSlice(channel.clone()))?);
+        }
+        Ok(events)
+    }
+
+    /// [`Self::append_release`] without the `ReleaseSlice` entries.
+    pub fn start_release(
         &mut self,
         channel: &ChannelName,
         packages: &[Arc<Package>],

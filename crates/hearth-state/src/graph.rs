@@ -36,6 +36,8 @@ pub enum GraphError {
     /// Each package depends on the next, and the last on the first.
     #[error("dependency cycle: {}", format_cycle(.0))]
     Cycle(Vec<PackageName>),
+    #[error("dependency cycle: package {package} depends on itself through {length} packages")]
+    LongCycle { package: PackageName, length: usize },
     #[error("package {0} has another format version or trust domain than the release")]
     MixedFormats(PackageName),
     #[error("the release lists package {0} twice")]

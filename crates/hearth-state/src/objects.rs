@@ -3,14 +3,14 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use hearth_core::{Object, ObjectId, ObjectSource, Package};
+use hearth_core::{Object, ObjectId, ObjectSource, Package, TrieLink};
 use hearth_store::{Key, Store, StoreError};
 use quick_cache::sync::Cache;
 
 use crate::State;
 use crate::tables::ObjectKey;
 
-const PACKAGE_CACHE_BYTES: u64 = 16 << 20;
+const PACKAGE_CACHE_BYTES: u64 = 64 << 20;
 /// The memory of a decoded package beyond its encoding: once, and for each dependency.
 const PACKAGE_OVERHEAD_BYTES: usize = 1024;
 const DEPENDENCY_OVERHEAD_BYTES: usize = 96;
@@ -49,16 +49,47 @@ impl<S: Store> ObjectSource for ObjectReader<'_, S> {
 impl<S: Store> State<S> {
     /// Returns a package or a trie node, with the index of the last leaf that holds it.
     pub fn get_object(&self, id: &ObjectId) -> Result<Option<(u64, Object)>, StoreError> {
-        ObjectKey(*id).read_row(&self.store)
+        let row = ObjectKey(*id).read_row(&self.store)?;
+        Ok(row.map(|(leaf_index, _, object)| (leaf_index, object)))
+    }
+
+    pub(crate) fn store_object(&mut self, object: &Object) -> Result<(), StoreError> {
+        let package_count = match object {
+            Object::Package(_) => 1,
+            Object::Node(node) => {
+                let [left, right] = node.children;
+                self.count_packages(left)?
+                    .saturating_add(self.count_packages(right)?)
+            }
+        };
+        let row = (self.get_size(), package_count, object.clone());
+        ObjectKey(object.compute_id()).write_row(&mut self.store, &row);
+        Ok(())
+    }
+
+    /// Returns the number of packages under `link`, without visiting them.
+    pub(crate) fn count_packages(&self, link: TrieLink) -> Result<u32, StoreError> {
+        Ok(match link {
+            TrieLink::Empty => 0,
+            TrieLink::Package(_) => 1,
+            TrieLink::Node(id) => ObjectKey(id)
+                .read_row(&self.store)?
+                .map_or(0, |(_, count, _)| count),
+        })
     }
 
     /// Returns a package that a row of the state names.
     pub fn get_package(&self, id: &ObjectId) -> Result<Arc<Package>, StoreError> {
         self.packages
-            .get_or_insert_with(id, || match self.get_object(id)? {
-                Some((_, Object::Package(package))) => Ok(package),
-                _ => Err(StoreError::Corrupt(format!("package {id} is missing"))),
-            })
+            .get_or_insert_with(id, || self.read_package(id))
+    }
+
+    /// [`Self::get_package`] for a scan, which would only evict the cache's other packages.
+    pub(crate) fn read_package(&self, id: &ObjectId) -> Result<Arc<Package>, StoreError> {
+        match self.get_object(id)? {
+            Some((_, Object::Package(package))) => Ok(package),
+            _ => Err(StoreError::Corrupt(format!("package {id} is missing"))),
+        }
     }
 
     pub(crate) fn read_trie<T>(

@@ -1,34 +1,35 @@
-//! Applies releases and advisories to their channels.
-
-use std::sync::Arc;
+//! Channels and their logged releases.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hearth_core::{ChannelName, DerivationId, Format, Release, Signed, TrieLink, TrustDomain};
+use hearth_core::{ChannelName, Format, Release, Signed, TrieLink, TrustDomain};
 use hearth_store::{Key, Store, StoreError};
 
-use crate::derivation::Evaluations;
-use crate::release_difference::{Difference, DifferenceError, Member};
-use crate::tables::{
-    ChannelIndex, ChannelKey, DependentsKey, DerivationKey, LocalBuildsKey, MemberKey, ReleaseKey,
-    RemovedKey,
-};
-use crate::{DerivationUse, Event, Phase, State};
+use crate::tables::{ChannelIndex, ChannelKey, LocalBuildsKey, ReleaseKey};
+use crate::{ReleaseStage, State};
 
 /// A channel that has a release.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Channel {
-    /// The latest release.
+    /// The latest logged release.
     pub release: Signed<Release>,
     pub leaf_index: u64,
     /// Releases before this one are superseded, and the others are live.
     pub first_live_sequence: u64,
+    /// The sequence of the latest release with [`LoggedRelease::is_applied`], or 0.
+    pub applied_sequence: u64,
+    pub(crate) stage: ReleaseStage,
     pub(crate) index: ChannelIndex,
-    /// The trie of the latest valid release, its trust domain and its number of packages.
+    /// The trie and the trust domain of the latest applied valid release.
     pub(crate) valid_trie: (Format, TrieLink),
     pub(crate) valid_domain: Option<TrustDomain>,
-    package_count: u32,
     /// The final derivations in that trie with an output that needs a local build.
     pub(crate) local_build_count: i64,
+}
+
+impl Channel {
+    pub fn has_pending_release(&self) -> bool {
+        self.applied_sequence < self.release.body.sequence
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,6 +41,16 @@ pub struct LoggedRelease {
     pub added_count: u32,
     /// Why the release is not built, such as a dependency cycle.
     pub error: Option<String>,
+    /// Until then the release is pending: it may still get an `error`, `added_count` may be 0, and
+    /// its derivations may have no rows.
+    pub is_applied: bool,
+}
+
+impl LoggedRelease {
+    /// Whether the release is valid, and each of its derivations has a row.
+    pub fn has_derivations(&self) -> bool {
+        self.is_applied && self.error.is_none()
+    }
 }
 
 impl<S: Store> State<S> {
@@ -47,7 +58,7 @@ impl<S: Store> State<S> {
         &self.channels
     }
 
-    /// Returns the release of `channel` with `sequence`, or its latest.
+    /// Returns the release of `channel` with `sequence`, or its latest. It may be pending.
     pub fn get_release(
         &self,
         channel: &ChannelName,
@@ -61,6 +72,18 @@ impl<S: Store> State<S> {
             sequence.unwrap_or(channel.release.body.sequence),
         )
         .read_row(&self.store)
+    }
+
+    /// Returns the latest release of `channel` that is not pending.
+    pub fn get_applied_release(
+        &self,
+        channel: &ChannelName,
+    ) -> Result<Option<LoggedRelease>, StoreError> {
+        let sequence = self
+            .channels
+            .get(channel)
+            .map_or(0, |channel| channel.applied_sequence);
+        self.get_release(channel, Some(sequence))
     }
 
     /// Whether the log has a version 3 release. From then on it has no new release or draw of an
@@ -77,9 +100,18 @@ impl<S: Store> State<S> {
             .is_some_and(|channel| release.sequence < channel.first_live_sequence)
     }
 
+    /// Logs the release, and applies its first slice unless an earlier one is pending.
     pub(crate) fn apply_release(&mut self, signed: &Signed<Release>) -> Result<(), StoreError> {
         let release = &signed.body;
         let leaf_index = self.get_size();
+        let row = LoggedRelease {
+            release: release.clone(),
+            leaf_index,
+            package_count: self.count_packages(release.root)?,
+            added_count: 0,
+            error: None,
+            is_applied: false,
+        };
         let index = self.channels.len() as ChannelIndex;
         let channel = self
             .channels
@@ -88,10 +120,11 @@ impl<S: Store> State<S> {
                 release: signed.clone(),
                 leaf_index,
                 first_live_sequence: release.sequence,
+                applied_sequence: release.sequence.saturating_sub(1),
+                stage: ReleaseStage::INITIAL,
                 index,
                 valid_trie: (release.format, TrieLink::Empty),
                 valid_domain: release.domain,
-                package_count: 0,
                 local_build_count: 0,
             });
         channel.release = signed.clone();
@@ -99,43 +132,15 @@ impl<S: Store> State<S> {
         if release.supersedes_previous {
             channel.first_live_sequence = release.sequence;
         }
-        let channel = &self.channels[&release.channel];
-        let index = channel.index;
-        let mut package_count = channel.package_count;
-        let ((added, removed), error) = match self.compute_difference(channel, release) {
-            Ok(difference) => (self.apply_difference(index, release, difference)?, None),
-            Err(DifferenceError::Invalid(error)) => (Default::default(), Some(error.to_string())),
-            Err(DifferenceError::Store(error)) => return Err(error),
-        };
-        package_count = package_count + added.len() as u32 - removed.len() as u32;
-        self.update_channel(&release.channel, |channel| {
-            if error.is_none() {
-                channel.valid_trie = release.get_trie();
-                channel.package_count = package_count;
-                channel.valid_domain = release.domain;
-            }
-        });
-        let row = LoggedRelease {
-            release: release.clone(),
-            leaf_index,
-            package_count: if error.is_none() { package_count } else { 0 },
-            added_count: added.len() as u32,
-            error,
-        };
-        ReleaseKey(index, release.sequence).write_row(&mut self.store, &row);
-        self.end_replaced_uses(release)?;
-        let channel = release.channel.clone();
-        let sequence = release.sequence;
-        self.events.push(Event::Release {
-            channel,
-            sequence,
-            added,
-            removed,
-        });
+        ChannelKey(channel.index).write_row(&mut self.store, channel);
+        ReleaseKey(channel.index, release.sequence).write_row(&mut self.store, &row);
+        if channel.applied_sequence.checked_add(1) == Some(release.sequence) {
+            self.apply_release_slice(&release.channel)?;
+        }
         Ok(())
     }
 
-    fn update_channel(&mut self, name: &ChannelName, update: impl FnOnce(&mut Channel)) {
+    pub(crate) fn update_channel(&mut self, name: &ChannelName, update: impl FnOnce(&mut Channel)) {
         if let Some(channel) = self.channels.get_mut(name) {
             update(channel);
             ChannelKey(channel.index).write_row(&mut self.store, channel);
@@ -154,129 +159,6 @@ impl<S: Store> State<S> {
         let difference = key.read_row(&self.store)?.unwrap_or(0) + count;
         key.write_row(&mut self.store, &difference);
         self.update_channel(channel, |channel| channel.local_build_count += count);
-        Ok(())
-    }
-
-    /// Returns the added and the removed derivations.
-    fn apply_difference(
-        &mut self,
-        index: ChannelIndex,
-        release: &Release,
-        difference: Difference,
-    ) -> Result<(Vec<DerivationId>, Vec<DerivationId>), StoreError> {
-        for (path, mut dependents) in difference.dependents {
-            let known = DependentsKey(path)
-                .read_row(&self.store)?
-                .unwrap_or_default();
-            if dependents
-                .iter()
-                .any(|dependent| known.binary_search(dependent).is_err())
-            {
-                dependents.extend(known);
-                dependents.sort();
-                dependents.dedup();
-                DependentsKey(path).write_row(&mut self.store, &dependents);
-            }
-        }
-        let mut added = Vec::new();
-        let mut removed = Vec::new();
-        for key in difference
-            .removed_paths
-            .into_iter()
-            .map(|path| MemberKey(index, path))
-        {
-            removed.push(key.require_row(&self.store)?.1);
-            key.delete_row(&mut self.store);
-        }
-        for member in difference.members {
-            let key = MemberKey(index, member.path);
-            let previous = key.read_row(&self.store)?.map(|(_, id)| id);
-            key.write_row(&mut self.store, &(member.derivation.package, member.id));
-            if previous == Some(member.id) {
-                self.update_current_use(release, &member.id, |each| {
-                    each.package = member.derivation.package
-                })?;
-            } else {
-                removed.extend(previous);
-                added.push(member.id);
-                self.add_use(release, member)?;
-            }
-        }
-        let mut unfinished = Vec::new();
-        for id in &removed {
-            let is_tracked = self.update_current_use(release, id, |each| {
-                each.last_sequence = Some(release.sequence - 1);
-                unfinished.push((*id, each.first_sequence));
-            })?;
-            if !is_tracked && self.read_derivation(id)?.is_counted_as_local_build() {
-                self.count_local_builds(&release.channel, release.sequence, -1)?;
-            }
-        }
-        if !unfinished.is_empty() {
-            RemovedKey(index, release.sequence).write_row(&mut self.store, &unfinished);
-        }
-        Ok((added, removed))
-    }
-
-    fn add_use(&mut self, release: &Release, member: Member) -> Result<(), StoreError> {
-        let mut uses = self.get_uses(&member.id).to_vec();
-        uses.push(DerivationUse {
-            channel: release.channel.clone(),
-            package: member.derivation.package,
-            first_sequence: release.sequence,
-            last_sequence: None,
-        });
-        let stored = DerivationKey(member.id).read_row(&self.store)?;
-        if let (None, Some(domain)) = (&stored, release.domain) {
-            self.count_build(domain, &member)?;
-        }
-        let mut derivation = stored.unwrap_or_else(|| Arc::new(member.derivation));
-        if derivation.phase != Phase::Final {
-            derivation = Arc::new(self.evaluate_derivation(&derivation, &Evaluations::new())?);
-        } else if !derivation.is_counted_as_local_build() {
-            return Ok(());
-        }
-        self.write_derivation(member.id, derivation, uses)
-    }
-
-    /// Updates the use of `id` by the channel of `release`. Returns whether `id` is tracked.
-    fn update_current_use(
-        &mut self,
-        release: &Release,
-        id: &DerivationId,
-        update: impl FnOnce(&mut DerivationUse),
-    ) -> Result<bool, StoreError> {
-        let mut uses = self.get_uses(id).to_vec();
-        let is_current = |each: &&mut DerivationUse| {
-            each.channel == release.channel && each.last_sequence.is_none()
-        };
-        let Some(current) = uses.iter_mut().find(is_current) else {
-            return Ok(false);
-        };
-        update(current);
-        self.write_derivation(*id, self.read_derivation(id)?, uses)?;
-        Ok(true)
-    }
-
-    /// Stops tracking what only earlier releases hold, if `release` supersedes them or if none of
-    /// it is still being built.
-    fn end_replaced_uses(&mut self, release: &Release) -> Result<(), StoreError> {
-        let is_replaced =
-            |each: &DerivationUse| each.channel == release.channel && each.last_sequence.is_some();
-        let mut ids = self.tracker.list_replaced();
-        ids.retain(|id| self.get_uses(id).iter().any(is_replaced));
-        if !release.supersedes_previous
-            && ids
-                .iter()
-                .any(|id| self.get_unfinished_derivation(id).is_some())
-        {
-            return Ok(());
-        }
-        for id in ids {
-            let mut uses = self.get_uses(&id).to_vec();
-            uses.retain(|each| !is_replaced(each));
-            self.write_derivation(id, self.read_derivation(&id)?, uses)?;
-        }
         Ok(())
     }
 }

@@ -5,19 +5,21 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use hearth_core::{
-    ChannelName, DerivationId, Format, ObjectId, OutputName, PackageName, Platform, Release,
-    TrieError, TrieLink, TriePath, find_package, list_added_packages, list_packages,
+    DerivationId, Format, ObjectId, OutputName, Package, PackageName, Platform, Release, TrieError,
+    TrieLink, TriePath, find_package, list_added_packages, list_packages,
 };
 use hearth_store::{Key, Store, StoreError};
 
 use crate::derivation::Evaluations;
 use crate::edges::Edges;
-use crate::release_difference::Packages;
-use crate::tables::{LocalBuildsKey, MemberKey, RemovedKey};
+use crate::tables::{ChannelIndex, LocalBuildsKey, RemovedKey};
+use crate::tracker::is_open;
 use crate::{
     ActionStatus, Conditions, Derivation, GraphError, LoggedRelease, PackageGraph, PackageStatus,
     Phase, Progress, State,
 };
+
+type Packages = Vec<(ObjectId, Arc<Package>)>;
 
 /// The status of a release, or of one package's build graph.
 #[derive(Debug, Clone, Default)]
@@ -111,7 +113,7 @@ impl Derivation {
 
 impl<S: Store> State<S> {
     /// Returns the status of `logged`, in time that depends on the unfinished work and on the number
-    /// of later releases, and not on the number of packages.
+    /// of later releases, and not on the number of packages. All packages of a pending release wait.
     pub fn view_release(&self, logged: &LoggedRelease) -> Result<ReleaseView, StoreError> {
         let Release {
             channel: name,
@@ -121,6 +123,12 @@ impl<S: Store> State<S> {
         let Some(channel) = self.channels.get(name).filter(|_| logged.error.is_none()) else {
             return Ok(ReleaseView::default());
         };
+        if !logged.is_applied {
+            let mut view = ReleaseView::default();
+            view.progress.package_count = logged.package_count;
+            view.progress.waiting_count = logged.package_count;
+            return Ok(view);
+        }
         let mut derivations = Vec::new();
         for (id, derivation, uses) in self.list_tracked() {
             if uses.iter().any(|each| {
@@ -128,7 +136,11 @@ impl<S: Store> State<S> {
                     && each.first_sequence <= *sequence
                     && each.channel == *name
             }) {
-                derivations.push(self.view_derivation(*id, derivation.clone())?);
+                derivations.push(self.view_derivation(
+                    *id,
+                    derivation.clone(),
+                    is_open(derivation),
+                )?);
             }
         }
         let mut local_build_count = channel.local_build_count;
@@ -137,16 +149,17 @@ impl<S: Store> State<S> {
             local_build_count -= LocalBuildsKey(channel.index, later)
                 .read_row(&self.store)?
                 .unwrap_or(0);
-            for (id, first_sequence) in RemovedKey(channel.index, later)
-                .read_row(&self.store)?
-                .unwrap_or_default()
-            {
+            for (id, first_sequence) in self.list_removed(channel.index, later)? {
                 if first_sequence <= *sequence {
                     let derivation = self.evaluate_graph(&id, &mut evaluations)?;
                     if derivation.is_counted_as_local_build() {
                         local_build_count += 1
                     } else {
-                        derivations.push(self.view_derivation(id, derivation)?)
+                        derivations.push(self.view_derivation(
+                            id,
+                            derivation,
+                            self.get_open_derivation(&id).is_some(),
+                        )?)
                     }
                 }
             }
@@ -158,6 +171,22 @@ impl<S: Store> State<S> {
             logged.package_count - progress.package_count - local_build_count as u32;
         progress.package_count = logged.package_count;
         Ok(view)
+    }
+
+    /// Returns the chunks of [`RemovedKey`] of release `sequence`, joined.
+    fn list_removed(
+        &self,
+        channel_index: ChannelIndex,
+        sequence: u64,
+    ) -> Result<Vec<(DerivationId, u64)>, StoreError> {
+        let mut removed = Vec::new();
+        for chunk_index in 0.. {
+            match RemovedKey(channel_index, sequence, chunk_index).read_row(&self.store)? {
+                Some(chunk) => removed.extend(chunk),
+                None => break,
+            }
+        }
+        Ok(removed)
     }
 
     /// Whether a release of the channel `name` in `domain` has a package that a later draw could decide.
@@ -179,12 +208,18 @@ impl<S: Store> State<S> {
             let Some(logged) = logged.filter(|logged| logged.error.is_none()) else {
                 continue;
             };
+            if !logged.is_applied && (previous.is_some() || logged.release.domain == Some(domain)) {
+                return Ok(true);
+            }
             if previous.is_some() {
-                let removed = RemovedKey(channel.index, sequence).read_row(&self.store)?;
                 let mut derivations = Vec::new();
-                for (id, _) in removed.unwrap_or_default() {
+                for (id, _) in self.list_removed(channel.index, sequence)? {
                     let derivation = self.evaluate_graph(&id, &mut evaluations)?;
-                    derivations.push(self.view_derivation(id, derivation)?);
+                    derivations.push(self.view_derivation(
+                        id,
+                        derivation,
+                        self.get_open_derivation(&id).is_some(),
+                    )?);
                 }
                 if is_undecided(ReleaseView::new(derivations)) {
                     return Ok(true);
@@ -195,11 +230,13 @@ impl<S: Store> State<S> {
         previous.map_or(Ok(false), |last| self.view_release(&last).map(is_undecided))
     }
 
-    /// Gives the current row `derivation` the status of its unbound outputs, if it has any.
+    /// Gives the current row `derivation` the status of its unbound outputs, if it has any. Unless
+    /// it `is_built`, those are abandoned.
     fn view_derivation(
         &self,
         id: DerivationId,
         mut derivation: Arc<Derivation>,
+        is_built: bool,
     ) -> Result<(DerivationId, Arc<Derivation>), StoreError> {
         let status = match derivation.action {
             Some(action) if derivation.status.is_accepted() && derivation.phase != Phase::Final => {
@@ -212,30 +249,13 @@ impl<S: Store> State<S> {
             _ => derivation.status,
         };
         let status = status.refine(Conditions {
-            is_abandoned: self.get_open_derivation(&id).is_none(),
+            is_abandoned: !is_built,
             ..Conditions::default()
         });
         if status != derivation.status {
             Arc::make_mut(&mut derivation).status = status;
         }
         Ok((id, derivation))
-    }
-
-    /// Returns the package id and the derivation of `name` in the latest valid release of `channel`.
-    pub fn find_member(
-        &self,
-        channel: &ChannelName,
-        name: &PackageName,
-        platform: &Platform,
-    ) -> Result<Option<(ObjectId, DerivationId)>, StoreError> {
-        let Some(channel) = self.channels.get(channel) else {
-            return Ok(None);
-        };
-        MemberKey(
-            channel.index,
-            TriePath::new(channel.valid_trie.0, name, platform),
-        )
-        .read_row(&self.store)
     }
 
     /// Reads the packages under `root` that the trie `parent` lacks.
@@ -314,16 +334,32 @@ impl<S: Store> State<S> {
         })
     }
 
-    /// Returns the derivation of each package of `graph`, the build graph of a package in a release
-    /// without an error. Once that package's `out` is accepted it waits for no other output, so the
+    /// Returns the derivation of each package of `graph`, the build graph of a package in `logged`,
+    /// which has no error. Once that package's `out` is accepted it waits for no other output, so the
     /// statuses are then those of `out` alone.
     pub fn list_derivations(
         &self,
+        logged: &LoggedRelease,
         graph: &PackageGraph,
     ) -> Result<Vec<(DerivationId, Arc<Derivation>)>, StoreError> {
         let mut evaluations = Evaluations::new();
         let mut rows = Vec::new();
-        for id in graph.compute_derivation_ids() {
+        let ids = graph.compute_derivation_ids();
+        for (index, &id) in graph.list_indexes().zip(&ids) {
+            if !logged.is_applied && !self.has_derivation(&id)? {
+                let package = graph.get_package(index);
+                let dependencies = graph.get_dependencies(index).iter();
+                let dependencies = dependencies
+                    .map(|&dependency| ids[dependency as usize])
+                    .collect();
+                let row = Derivation::new(
+                    logged.release.format,
+                    package.id,
+                    package.recipe_id,
+                    dependencies,
+                );
+                evaluations.insert(id, Arc::new(row));
+            }
             rows.push((id, self.evaluate_graph(&id, &mut evaluations)?));
         }
         if rows
@@ -333,7 +369,10 @@ impl<S: Store> State<S> {
             return Ok(rows);
         }
         rows.into_iter()
-            .map(|(id, row)| self.view_derivation(id, row))
+            .map(|(id, row)| {
+                let is_built = !logged.is_applied || self.get_open_derivation(&id).is_some();
+                self.view_derivation(id, row, is_built)
+            })
             .collect()
     }
 }

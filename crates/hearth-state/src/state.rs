@@ -8,9 +8,8 @@ use hearth_store::{Key, Store, StoreError};
 use crate::action_cache::ActionCache;
 use crate::derivation::{FinalRowCache, create_final_row_cache};
 use crate::objects::{PackageCache, create_package_cache};
-use crate::tables::{
-    ChannelKey, HeaderKey, ObjectKey, OpenActionKey, RegistryEntryKey, TABLES_VERSION,
-};
+use crate::release_plan::ReleasePlan;
+use crate::tables::{ChannelKey, HeaderKey, OpenActionKey, RegistryEntryKey, TABLES_VERSION};
 use crate::tracker::Tracker;
 use crate::{Channel, Event, Registry};
 
@@ -21,6 +20,8 @@ pub struct State<S> {
     saved_size: u64,
     pub(crate) registry: Registry,
     pub(crate) channels: BTreeMap<ChannelName, Channel>,
+    /// The plan of each release that is partly applied.
+    pub(crate) plans: BTreeMap<ChannelName, ReleasePlan>,
     pub(crate) tracker: Tracker,
     pub(crate) open_actions: BTreeSet<ActionId>,
     pub(crate) actions: ActionCache,
@@ -60,12 +61,13 @@ impl<S: Store> State<S> {
             channels.insert(channel.release.body.channel.clone(), channel);
         }
         let open_actions = OpenActionKey::list_keys(&store)?;
-        Ok(Self {
+        let mut state = Self {
             network,
             size,
             saved_size: size,
             registry,
             channels,
+            plans: BTreeMap::new(),
             tracker: Tracker::load(&store)?,
             open_actions: open_actions.into_iter().map(|key| key.0).collect(),
             actions: ActionCache::default(),
@@ -73,12 +75,16 @@ impl<S: Store> State<S> {
             final_rows: create_final_row_cache(),
             events: Vec::new(),
             store,
-        })
+        };
+        state.plans = state
+            .list_pending_channels()
+            .map(|(name, _)| Ok((name.clone(), state.restore_plan(name)?)))
+            .collect::<Result<_, StoreError>>()?;
+        Ok(state)
     }
 
     /// Applies the entry at index [`Self::get_size`], which the replicas admitted or derived.
     pub fn apply_entry(&mut self, entry: &Entry) -> Result<Vec<Event>, StoreError> {
-        let index = self.size;
         match entry {
             Entry::Genesis(charter) if charter.compute_network_id() == self.network => {}
             Entry::Genesis(_) => {
@@ -94,11 +100,11 @@ impl<S: Store> State<S> {
             }
             Entry::Objects(batch) => {
                 for object in &batch.body.objects {
-                    ObjectKey(object.compute_id())
-                        .write_row(&mut self.store, &(index, object.clone()));
+                    self.store_object(object)?;
                 }
             }
             Entry::Release(release) => self.apply_release(release)?,
+            Entry::ReleaseSlice(channel) => self.apply_release_slice(channel)?,
             Entry::Advisory(advisory) => self.apply_advisory(advisory)?,
             Entry::Schedule { schedule, .. } => self.apply_schedule(&schedule.body)?,
             Entry::ScheduleV1 { schedule, .. } => self.apply_v1_schedule(&schedule.body)?,

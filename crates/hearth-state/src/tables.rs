@@ -10,6 +10,7 @@ use hearth_core::{
 use hearth_store::Key;
 
 use crate::advisories::AdvisoryNode;
+use crate::members::MemberRow;
 use crate::{Action, BuildCounts, Channel, Derivation, DerivationUse, LoggedRelease, Propagation};
 
 /// Raise it when a row's encoding or meaning changes. Every role then rebuilds its state from the log.
@@ -46,8 +47,8 @@ define_tables! {
     1: HeaderKey() => (u32, NetworkId, u64);
     /// Each entry that changed the registry, by leaf index.
     2: RegistryEntryKey(u64) => Entry;
-    /// The object and the index of the last leaf that holds it.
-    3: ObjectKey(ObjectId) => (u64, Object);
+    /// The index of the last leaf that holds the object, the number of packages in its subtree, and the object.
+    3: ObjectKey(ObjectId) => (u64, u32, Object);
     4: ActionKey(ActionId) => Action;
     5: SpecKey(ActionId) => ActionSpec;
     /// The actions after version 1 that need votes.
@@ -68,12 +69,11 @@ define_tables! {
     12: ChannelKey(ChannelIndex) => Channel;
     13: ReleaseKey(ChannelIndex, u64) => LoggedRelease;
     /// The derivations that a release removed before they were final, each with the sequence of the
-    /// release that added it.
-    14: RemovedKey(ChannelIndex, u64) => Vec<(DerivationId, u64)>;
-    /// The package id and the derivation at each path of a channel's latest valid release.
-    15: MemberKey(ChannelIndex, TriePath) => (ObjectId, DerivationId);
-    /// The sorted paths that have ever depended on a path, in any release.
-    16: DependentsKey(TriePath) => Vec<TriePath>;
+    /// release that added it. Each slice of the release writes the next chunk.
+    14: RemovedKey(ChannelIndex, u64, u32) => Vec<(DerivationId, u64)>;
+    15: MemberKey(ChannelIndex, TriePath) => MemberRow;
+    /// The sorted paths that have ever depended on a path, in any release of a channel.
+    16: DependentsKey(ChannelIndex, TriePath) => Vec<TriePath>;
     /// The nodes of each channel's list of current advisories.
     17: AdvisoryKey([u8; 32]) => AdvisoryNode;
     /// By how much a release's number of final derivations that need a local build exceeds its

@@ -22,6 +22,8 @@ pub struct DerivationUse {
     pub first_sequence: u64,
     /// `None` if the channel's latest valid release holds the derivation.
     pub last_sequence: Option<u64>,
+    /// The order in which release `first_sequence` added the derivation, after its dependencies.
+    pub(crate) ordinal: u32,
 }
 
 struct Tracked {
@@ -36,8 +38,8 @@ pub(crate) struct Tracker {
     dependents: BTreeSet<(DerivationId, DerivationId)>,
     /// Each derivation's current action, paired with the derivation.
     actions: BTreeSet<(ActionId, DerivationId)>,
-    /// The derivations that have a use with a `last_sequence`.
-    replaced: BTreeSet<DerivationId>,
+    /// The `first_sequence`, the `ordinal` and the derivation of each use with a `last_sequence`.
+    replaced: HashMap<ChannelName, BTreeSet<(u64, u32, DerivationId)>>,
 }
 
 fn list_paired<K: Ord + Copy>(pairs: &BTreeSet<(K, DerivationId)>, key: K) -> Vec<DerivationId> {
@@ -46,7 +48,7 @@ fn list_paired<K: Ord + Copy>(pairs: &BTreeSet<(K, DerivationId)>, key: K) -> Ve
 }
 
 /// Derivations of older formats are tracked for their status, and a scheduler asks no draw for them.
-fn is_open(derivation: &Derivation) -> bool {
+pub(crate) fn is_open(derivation: &Derivation) -> bool {
     (derivation.format, derivation.phase) == (Format::LATEST, Phase::Open)
 }
 
@@ -71,8 +73,15 @@ impl Tracker {
         self.actions.iter().map(|(action, _)| *action)
     }
 
-    pub(crate) fn list_replaced(&self) -> Vec<DerivationId> {
-        self.replaced.iter().copied().collect()
+    /// Returns the `first_sequence` and the derivation of each use by `channel` that has ended,
+    /// dependents first.
+    pub(crate) fn list_replaced(
+        &self,
+        channel: &ChannelName,
+    ) -> impl Iterator<Item = (u64, DerivationId)> {
+        let uses = self.replaced.get(channel).into_iter().flatten();
+        uses.rev()
+            .map(|(first_sequence, _, id)| (*first_sequence, *id))
     }
 
     fn insert(&mut self, id: DerivationId, tracked: Tracked) {
@@ -82,8 +91,13 @@ impl Tracker {
                 .get_current_action()
                 .map(|action| (action, id)),
         );
-        if tracked.uses.iter().any(|each| each.last_sequence.is_some()) {
-            self.replaced.insert(id);
+        for usage in tracked
+            .uses
+            .iter()
+            .filter(|usage| usage.last_sequence.is_some())
+        {
+            let uses = self.replaced.entry(usage.channel.clone()).or_default();
+            uses.insert((usage.first_sequence, usage.ordinal, id));
         }
         self.derivations.insert(id, tracked);
     }
@@ -93,7 +107,15 @@ impl Tracker {
         if let Some(action) = tracked.derivation.get_current_action() {
             self.actions.remove(&(action, id));
         }
-        self.replaced.remove(&id);
+        for usage in tracked
+            .uses
+            .iter()
+            .filter(|usage| usage.last_sequence.is_some())
+        {
+            if let Some(uses) = self.replaced.get_mut(&usage.channel) {
+                uses.remove(&(usage.first_sequence, usage.ordinal, id));
+            }
+        }
         Some(tracked)
     }
 

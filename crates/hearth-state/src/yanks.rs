@@ -136,10 +136,9 @@ impl YankFinder {
             let mut blobs = vec![None];
             if self.has_file_yank(name)
                 && let Ok(graph) = state.load_build_graph(release, name, platform)?
-                && state
-                    .get_release(&release.channel, Some(release.sequence))?
-                    .is_some_and(|logged| logged.error.is_none())
-                && let Some((_, root)) = state.list_derivations(&graph)?.last()
+                && let Some(logged) = state.get_release(&release.channel, Some(release.sequence))?
+                && logged.error.is_none()
+                && let Some((_, root)) = state.list_derivations(&logged, &graph)?.last()
             {
                 blobs.extend(root.outputs.values().map(|each| each.content.get_blob()));
             }
@@ -161,7 +160,8 @@ impl YankFinder {
         state: &State<impl Store>,
         root: DerivationId,
     ) -> Result<Option<Arc<Advisory>>, StoreError> {
-        if self.is_empty() {
+        // A pending release may not have written the row yet.
+        if self.is_empty() || !(self.results.contains_key(&root) || state.has_derivation(&root)?) {
             return Ok(None);
         }
         self.remove_stale_results(state)?;

@@ -83,6 +83,15 @@ impl DiskStore {
         self.finish_snapshot()
     }
 
+    /// Whether further writes would soon wait for the running snapshot. A bulk writer pauses meanwhile.
+    pub fn is_backlogged(&self) -> bool {
+        self.dirty_bytes > MAX_DIRTY_BYTES / 2
+            && self
+                .snapshot_thread
+                .as_ref()
+                .is_some_and(|thread| !thread.is_finished())
+    }
+
     /// Waits for the running snapshot if too many rows have changed since it started. It also fails
     /// if a background check has found corruption.
     pub fn is_snapshot_due(&mut self) -> Result<bool, StoreError> {

@@ -202,7 +202,7 @@ impl LogView {
                     .provisional
                     .get_or_insert(body.output);
             }
-            Entry::Genesis(_) | Entry::Objects(_) | Entry::Rules(_) => {
+            Entry::Genesis(_) | Entry::Objects(_) | Entry::Rules(_) | Entry::ReleaseSlice(_) => {
                 return Err(EvidenceError::Malformed(format!(
                     "entry {index} is a genesis, objects or rules entry"
                 )));

@@ -369,6 +369,9 @@ fn format_progress(status: &ReleaseStatus, leading_status: PackageStatus) -> Str
         };
         let _ = write!(text, ", {count} {label}");
     }
+    if status.is_pending {
+        text += "; the log is still applying the release";
+    }
     if let Some(remaining_ms) = status
         .estimated_remaining_ms
         .filter(|remaining_ms| *remaining_ms >= 1000 && !progress.is_settled())

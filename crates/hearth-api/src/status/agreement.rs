@@ -24,7 +24,11 @@ fn has_same_verdict(left: &LoggedStatus, right: &LoggedStatus) -> bool {
                 .progress
                 .is_settled()
                 .then_some((status.progress, regressions)),
-            status.progress.package_count,
+            (
+                status.progress.package_count,
+                status.is_pending,
+                regressions.is_pending,
+            ),
             // A replica leaves these empty.
             (
                 &status.lost,

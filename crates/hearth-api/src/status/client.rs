@@ -27,6 +27,8 @@ const SCHEDULER_TIMEOUT: Duration = Duration::from_secs(2);
 const MIRROR_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a mirror may stay silent before the next is asked too.
 const MIRROR_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// How often a comparison is repeated while the log applies one of its releases.
+const PENDING_RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A longer delay between polls needs two replicas that ask for it in turn.
 const MAX_UNCONFIRMED_POLL_DELAY: Duration = Duration::from_secs(1);
 
@@ -98,10 +100,16 @@ impl StatusClient {
             sequence: Some(release.sequence),
             ..ReleaseQuery::default()
         };
-        let result = self
-            .query_log(&release.channel, &query, Some(baseline.clone()))
-            .await?;
-        result.map_err(|_| LogError::InvalidResponse)
+        loop {
+            let result = self
+                .query_log(&release.channel, &query, Some(baseline.clone()))
+                .await?;
+            let logged = result.map_err(|_| LogError::InvalidResponse)?;
+            if !logged.regressions.is_pending {
+                return Ok(logged);
+            }
+            tokio::time::sleep(PENDING_RELEASE_POLL_INTERVAL).await;
+        }
     }
 
     async fn query_log(

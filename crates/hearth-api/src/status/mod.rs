@@ -109,6 +109,9 @@ impl LoggedStatus {
 /// release, and those with a yank that the baseline's channel lacks.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Regressions {
+    /// The log is still applying one of the two releases. `count` is then an upper bound.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_pending: bool,
     pub count: usize,
     /// Up to [`MAX_LISTED_REGRESSION_COUNT`], first those that wait for no other.
     pub packages: Vec<(PackageName, Platform, PackageStatus)>,
@@ -119,6 +122,9 @@ pub struct ReleaseStatus {
     pub channel: ChannelName,
     pub sequence: u64,
     pub is_superseded: bool,
+    /// The log has the release and is still applying it. Until then all its packages count as waiting.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_pending: bool,
     /// Why the release cannot be built, such as a dependency cycle.
     pub error: Option<String>,
     pub progress: Progress,

@@ -49,7 +49,7 @@ fn list_uses(
         for channel in state.get_channels().keys() {
             if let Some((_, derivation)) = state.find_member(channel, name, platform)?
                 && state.get_derivation(&derivation)?.action == Some(*id)
-                && let Some(logged) = state.get_release(channel, None)?
+                && let Some(logged) = state.get_applied_release(channel)?
             {
                 let mut snapshot = Snapshot::new(dashboard, state, logged)?;
                 snapshot.select_package(name, platform);

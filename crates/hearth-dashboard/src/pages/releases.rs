@@ -25,7 +25,7 @@ pub(super) async fn show_history(
             Ok([
                 html! { a href={ "/channels/" (channel) "/releases/" (sequence) } { "release " (sequence) } },
                 html! { (logged.package_count) },
-                html! { (logged.added_count) },
+                html! { @if logged.is_applied { (logged.added_count) } @else { "pending" } },
                 render_text_cell(&(logged.release.message + &error.unwrap_or_default())),
             ])
         })?;

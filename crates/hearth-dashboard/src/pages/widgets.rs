@@ -12,21 +12,29 @@ use crate::LogState;
 use crate::server::Dashboard;
 use crate::snapshot::Snapshot;
 
-/// Returns a release that can be built.
+/// Returns an applied release that can be built.
 pub(super) fn find_release(
     state: &LogState,
     channel: &ChannelName,
     sequence: Option<u64>,
 ) -> PageResult<LoggedRelease> {
-    let logged = state
-        .get_release(channel, sequence)?
+    let applied = state
+        .get_applied_release(channel)?
+        .filter(|_| sequence.is_none());
+    let logged = applied
+        .or(state.get_release(channel, sequence)?)
         .ok_or_else(|| PageError::not_found(format!("channel {channel} has no such release")))?;
     match &logged.error {
         Some(error) => Err(PageError::not_found(format!(
             "release {} of {channel} cannot be built: {error}",
             logged.release.sequence
         ))),
-        None => Ok(logged),
+        None if logged.is_applied => Ok(logged),
+        None => Err(anyhow::anyhow!(
+            "release {} of {channel} is still being applied",
+            logged.release.sequence
+        )
+        .into()),
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::{Arc, mpsc};
+use std::time::Instant;
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -139,6 +140,7 @@ impl Node {
         validity: &mut impl Iterator<Item = bool>,
     ) -> Result<Vec<AppendResult>, NodeError> {
         let mut machine = self.machine.write();
+        let start_time = Instant::now();
         // A failure is reported under the lock, so no reader answers from a half-applied command.
         let results = apply_command(&mut machine, operations, validity)
             .map_err(|error| self.report_failure(error))?;
@@ -174,6 +176,9 @@ impl Node {
                 current.clone_from(machine.get_pending_seeds());
             }
             is_changed
+        });
+        self.pending_releases.send_if_modified(|pending| {
+            pending.update_channels(machine.get_state(), start_time.elapsed())
         });
         // After the inputs, so that `prove_shares` never pairs this version with those of an earlier one.
         let (_, rules_version) = machine.get_registry().get_rules_version_at(u64::MAX);

@@ -72,9 +72,16 @@ pub(super) fn find_charge(
             count_bytes(),
         ),
         // A small entry can invalidate every package, so a release also pays for its parent's work.
+        // That of a pending parent is not known yet, and counts as its upper bound.
         Submission::Release(signed) => {
             let parent = state.get_release(&signed.body.channel, None).ok().flatten();
-            let added_count = parent.map_or(0, |parent| u64::from(parent.added_count));
+            let added_count = parent.map_or(0, |parent| {
+                u64::from(if parent.is_applied {
+                    parent.added_count
+                } else {
+                    parent.package_count
+                })
+            });
             let cost = (count_bytes() + added_count * DERIVATION_BYTES)
                 .min(options.channel_byte_quota.burst);
             (

@@ -26,6 +26,7 @@ pub(super) fn compute_submission_key(operation: &Operation) -> Option<Submission
     match operation {
         Operation::Submit(Submission::Record(_) | Submission::Delegation(_))
         | Operation::Seed(_)
+        | Operation::ReleaseSlice(_)
         | Operation::Rules(_) => None,
         Operation::Submit(submission) => Some(SubmissionKey(hash_submission(submission))),
     }
@@ -85,6 +86,7 @@ impl<S: LogStore> LogMachine<S> {
                     _ => Ok(Entry::Rules(*version)),
                 };
             }
+            Operation::ReleaseSlice(channel) => return self.admit_release_slice(channel),
             Operation::Submit(submission) => submission,
         };
         // The first check bounds the work of admission; the second is exact. A leaf also holds
@@ -373,6 +375,15 @@ impl<S: LogStore> LogMachine<S> {
         })?;
         self.check_link(*root, &HashMap::new())?;
         Ok(Entry::Release(signed.clone()))
+    }
+
+    fn admit_release_slice(&self, name: &ChannelName) -> Result<Entry, NoAppend> {
+        let channel = self.state.get_channels().get(name);
+        require(
+            channel.is_some_and(|channel| channel.has_pending_release()),
+            || Rejection::Invalid(format!("channel {name} has no pending release")),
+        )?;
+        Ok(Entry::ReleaseSlice(name.clone()))
     }
 
     fn admit_schedule(&self, signed: &Signed<Schedule>) -> Result<Entry, NoAppend> {

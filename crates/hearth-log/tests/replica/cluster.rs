@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hearth_api::LogError;
 use hearth_api::log::Rejection;
+use hearth_api::status::StatusClient;
 use hearth_core::*;
 use hearth_log::{Options, Quota};
 use hearth_tlog::{MemoryTree, hash_leaf, list_new_tiles, split_bundle};
@@ -349,5 +350,38 @@ async fn sources_need_a_majority_and_return_to_a_wiped_replica() {
         wait_until("the repair", async || cluster.get(1, &path).await.ok()).await,
         stored
     );
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_leader_and_a_restarted_replica_finish_a_pending_release() {
+    const PACKAGE_COUNT: u32 = 20_000;
+    let mut cluster = Cluster::start(5, Options::default()).await;
+    let mut submissions = cluster.network.create_setup_with_packages(4, PACKAGE_COUNT);
+    let release = submissions.pop().unwrap();
+    for submissions in submissions.chunks(16) {
+        cluster.append_all(submissions).await;
+    }
+    let leader = cluster.find_leader().await;
+    cluster.append_all(&[release]).await;
+    cluster.stop_replica(leader).await;
+    cluster.start_replica(leader);
+    let genesis = cluster.network.genesis.clone();
+    let client = StatusClient::new(cluster.http.clone(), &genesis, &genesis);
+    let status = wait_until("the end of the release", async || {
+        let result = client
+            .fetch_logged_status(&get_channel(), &Default::default())
+            .await;
+        let status = result.ok()?.unwrap().status;
+        assert_eq!(status.progress.count_open(), PACKAGE_COUNT);
+        (!status.is_pending).then_some(status)
+    })
+    .await;
+    assert_eq!(status.progress.building_count, PACKAGE_COUNT);
+    cluster.accept_actions(0..100).await;
+    cluster.wait_for_verdict(leader, 99, "accepted").await;
+    let directory = tempfile::tempdir().unwrap();
+    let audit = hearth_log::audit_log(&cluster.log, &genesis, None, directory.path(), |_, _| {});
+    assert_eq!(audit.await.unwrap().0.evidence_count, 100);
     cluster.stop().await;
 }

@@ -186,9 +186,7 @@ impl Mirror {
                 index: start.index + page.leaves.len() as u64,
                 offset: page.next_offset,
             };
-            let changes = mirror
-                .state
-                .write(|state| mirror.apply_page(state, &page, end, table_position))?;
+            let changes = mirror.apply_page(&page, end, table_position)?;
             let is_applied = mirror.apply_changes(changes, table_position, end)?;
             if is_applied && page.is_current && !mirror.has_caught_up.load(Relaxed) {
                 mirror.load_positions()?;
@@ -278,36 +276,44 @@ impl Mirror {
         }
     }
 
-    /// Applies the leaves that `state` lacks, and returns the changes of those that the table lacks.
+    /// Applies the leaves that the state lacks, and returns the changes of those that the table lacks.
+    /// Readers get the state after each costly entry.
     fn apply_page(
         &self,
-        state: &mut LogState,
         page: &LeafPage,
         end: Position,
         table_position: Position,
-    ) -> Result<Vec<Change>, StoreError> {
+    ) -> io::Result<Vec<Change>> {
         let mut changes = Vec::new();
-        for (index, leaf) in (end.index - page.leaves.len() as u64..).zip(&page.leaves) {
-            let entry = decode(leaf).map_err(io::Error::other)?;
-            let events = if index == state.get_size() {
-                state.apply_entry(&entry)?
-            } else {
-                Vec::new()
-            };
-            if index >= table_position.index {
-                retention::derive_changes(state, (index, &entry), &mut changes)?;
-            }
-            for event in events {
-                if self.has_caught_up.load(Relaxed) {
-                    retention::retain_reused_outputs(state, &event, &mut changes)?;
+        let mut leaves = (end.index - page.leaves.len() as u64..).zip(&page.leaves);
+        let mut apply_leaves = |state: &mut LogState| {
+            for (index, leaf) in &mut leaves {
+                let entry = decode(leaf).map_err(io::Error::other)?;
+                let events = if index == state.get_size() {
+                    state.apply_entry(&entry)?
+                } else {
+                    Vec::new()
+                };
+                if index >= table_position.index {
+                    retention::derive_changes(state, (index, &entry), &mut changes)?;
                 }
-                releases::apply_event(state, event)?;
+                for event in events {
+                    if self.has_caught_up.load(Relaxed) {
+                        retention::retain_reused_outputs(state, &event, &mut changes)?;
+                    }
+                    releases::apply_event(state, event)?;
+                }
+                if entry.is_costly() {
+                    return Ok(false);
+                }
             }
-        }
-        if !page.leaves.is_empty() && state.get_size() == end.index {
-            StatePositionKey.write_row(state.get_store_mut(), &end);
-        }
-        state.save().flush()?;
+            if !page.leaves.is_empty() && state.get_size() == end.index {
+                StatePositionKey.write_row(state.get_store_mut(), &end);
+            }
+            Ok(true)
+        };
+        while !self.state.write(&mut apply_leaves)? {}
+        self.state.write(|state| state.save().flush())?;
         Ok(changes)
     }
 

@@ -64,7 +64,7 @@ pub(super) fn apply_event(state: &mut LogState, event: Event) -> Result<(), Stor
     Ok(())
 }
 
-/// Returns the derivations of the latest valid release of `channel` up to `sequence`.
+/// Returns the derivations of the latest applied valid release of `channel` up to `sequence`.
 pub(crate) fn list_members(
     state: &LogState,
     channel: &ChannelName,
@@ -82,7 +82,7 @@ pub(crate) fn list_members(
     let latest_sequence = state
         .get_channels()
         .get(channel)
-        .map_or(0, |channel| channel.release.body.sequence);
+        .map_or(0, |channel| channel.applied_sequence);
     for parent_sequence in (sequence..latest_sequence).rev() {
         let (added, removed) =
             DifferenceKey(hash_key(channel, parent_sequence + 1)).require_row(store)?;

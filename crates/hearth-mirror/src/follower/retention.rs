@@ -286,12 +286,7 @@ pub(super) fn retain_reused_outputs(
     event: &Event,
     changes: &mut Vec<Change>,
 ) -> Result<(), StoreError> {
-    let ids = match event {
-        Event::Release { added, .. } => added,
-        Event::DerivationChanged(id) => std::slice::from_ref(id),
-        _ => &[],
-    };
-    for id in ids {
+    if let Event::OutputsReused(id) | Event::DerivationChanged(id) = event {
         let derivation = state.get_derivation(id)?;
         if let (Format::V2 | Format::V3, Some(action)) = (derivation.format, derivation.action) {
             let blobs = derivation

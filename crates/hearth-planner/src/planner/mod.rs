@@ -237,7 +237,7 @@ impl Planner {
                     job.has_new_vote = true;
                 }
             }
-            Event::Key(_) | Event::Bindable(_) => {}
+            Event::Key(_) | Event::OutputsReused(_) | Event::Bindable(_) => {}
         }
         Ok(())
     }

@@ -179,7 +179,7 @@ impl Subscription {
         sequence: u64,
     ) -> Result<u32> {
         if let Some(logged) = state.get_release(channel, Some(sequence))?
-            && logged.error.is_none()
+            && logged.has_derivations()
             && self.last_read_root != Some(logged.release.root)
             && let Ok(graph) = state.load_graph(&logged.release)?
         {

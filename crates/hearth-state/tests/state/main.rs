@@ -9,4 +9,5 @@ mod replica_sets;
 mod rules;
 mod seed_choices;
 mod seed_kinds;
+mod slices;
 mod stages;

@@ -12,7 +12,10 @@ use crate::network::{Network, create_outputs, create_package};
 
 pub(crate) const PACKAGE_COUNT: usize = 7;
 
-fn recompute_statuses(state: &State<MemoryStore>, release: &Release) -> Vec<PackageStatus> {
+pub(crate) fn recompute_statuses(
+    state: &State<MemoryStore>,
+    release: &Release,
+) -> Vec<PackageStatus> {
     let graph = state.load_graph(release).unwrap().unwrap();
     let mut closures = HashMap::<OutputRef, (_, bool)>::new();
     let mut stalled_names = Vec::new();

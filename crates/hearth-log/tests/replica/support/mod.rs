@@ -131,10 +131,10 @@ impl Network {
             .map(create_object)
             .chain(nodes.into_iter().map(|(_, node)| Object::Node(node)));
         let mut submissions = self.create_registry(operator_count);
-        submissions.extend([
-            self.create_objects(objects.collect()),
-            self.create_release(1, root),
-        ]);
+        let objects = Vec::from_iter(objects);
+        let batches = objects.chunks(2 * PACKAGE_COUNT as usize + 100);
+        submissions.extend(batches.map(|batch| self.create_objects(batch.to_vec())));
+        submissions.push(self.create_release(1, root));
         submissions
     }
 

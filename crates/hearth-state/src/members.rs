@@ -1,0 +1,76 @@
+//! The package and the derivation at each path of a channel's latest applied valid release.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::{ChannelName, DerivationId, ObjectId, PackageName, Platform, Release, TriePath};
+use hearth_store::{Key, Store, StoreError};
+
+use crate::tables::MemberKey;
+use crate::{Channel, State};
+
+type MemberIds = (ObjectId, DerivationId);
+
+/// It keeps the previous member too, so that all paths change at once when a release is applied.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct MemberRow {
+    /// The release that last changed the path.
+    sequence: u64,
+    current: Option<MemberIds>,
+    previous: Option<MemberIds>,
+}
+
+impl<S: Store> State<S> {
+    /// Returns the package id and the derivation of `name` in the latest applied valid release of `channel`.
+    pub fn find_member(
+        &self,
+        channel: &ChannelName,
+        name: &PackageName,
+        platform: &Platform,
+    ) -> Result<Option<MemberIds>, StoreError> {
+        let Some(channel) = self.channels.get(channel) else {
+            return Ok(None);
+        };
+        self.read_applied_member(channel, TriePath::new(channel.valid_trie.0, name, platform))
+    }
+
+    pub(crate) fn read_applied_member(
+        &self,
+        channel: &Channel,
+        path: TriePath,
+    ) -> Result<Option<MemberIds>, StoreError> {
+        let row = MemberKey(channel.index, path).read_row(&self.store)?;
+        Ok(row.and_then(|row| {
+            if row.sequence <= channel.applied_sequence {
+                row.current
+            } else {
+                row.previous
+            }
+        }))
+    }
+
+    pub(crate) fn require_applied_member(
+        &self,
+        channel: &Channel,
+        path: TriePath,
+    ) -> Result<MemberIds, StoreError> {
+        self.read_applied_member(channel, path)?
+            .ok_or_else(|| StoreError::Corrupt(format!("the member at {path:?} is missing")))
+    }
+
+    /// Sets the member at `path` from `release` on. Returns the derivation of the previous one.
+    pub(crate) fn replace_member(
+        &mut self,
+        release: &Release,
+        path: TriePath,
+        current: Option<MemberIds>,
+    ) -> Result<Option<DerivationId>, StoreError> {
+        let channel = &self.channels[&release.channel];
+        let previous = self.read_applied_member(channel, path)?;
+        let row = MemberRow {
+            sequence: release.sequence,
+            current,
+            previous,
+        };
+        MemberKey(channel.index, path).write_row(&mut self.store, &row);
+        Ok(previous.map(|(_, id)| id))
+    }
+}

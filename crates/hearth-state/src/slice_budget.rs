@@ -1,0 +1,55 @@
+//! How much of a release one leaf applies.
+//!
+//! The costs decide at which leaf each derivation opens, and so which `Schedule` items apply. They
+//! are part of the rules: a change needs a new version. A unit is about a microsecond.
+
+use hearth_core::{Package, SLICED_RELEASE_RULES_VERSION};
+
+const SLICE_COST: u64 = 10_000;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Step<'a> {
+    VisitEdge,
+    ReadRow,
+    DecodePackage(&'a Package),
+    /// Opens a derivation, or ends one of its uses.
+    WriteDerivation {
+        dependency_count: usize,
+    },
+    WriteDependents {
+        dependent_count: usize,
+    },
+}
+
+pub(crate) struct SliceBudget(u64);
+
+impl SliceBudget {
+    pub(crate) const LIMITED: Self = Self(SLICE_COST);
+    pub(crate) const UNLIMITED: Self = Self(u64::MAX);
+
+    pub(crate) fn new(rules_version: u32) -> Self {
+        if rules_version < SLICED_RELEASE_RULES_VERSION {
+            Self::UNLIMITED
+        } else {
+            Self::LIMITED
+        }
+    }
+
+    pub(crate) fn is_exhausted(&self) -> bool {
+        self.0 == 0
+    }
+
+    pub(crate) fn charge_step(&mut self, step: Step<'_>) {
+        let cost = match step {
+            Step::VisitEdge => 0,
+            Step::ReadRow => 1,
+            Step::DecodePackage(package) => {
+                let byte_count = borsh::object_length(package).unwrap_or(0);
+                2 + package.recipe.dependencies.len() / 2 + byte_count / 256
+            }
+            Step::WriteDerivation { dependency_count } => 15 + 2 * dependency_count,
+            Step::WriteDependents { dependent_count } => 3 + dependent_count / 16,
+        };
+        self.0 = self.0.saturating_sub(1 + cost as u64);
+    }
+}
