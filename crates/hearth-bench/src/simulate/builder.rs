@@ -1,20 +1,22 @@
 //! The model of a builder: the poll protocol of the real one, and its operator's script.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use hearth_api::scheduler::{
-    ActiveRun, Assignment, Build, FinishedRun, LeaseId, MAX_FINISHED_RUN_COUNT, POLL_WAIT_MS, Poll,
+    ActiveRun, Assignment, Build, FinishedRun, LeaseId, LocalBuild, MAX_FINISHED_RUN_COUNT, POLL_WAIT_MS, Poll,
     PollResponse, RunPhase, RunResult, Task,
 };
 use hearth_core::{
-    ActionId, BlobId, BlobRef, KeyIndex, NondeterminismCause, OperatorId, Outcome, Outputs,
+    ActionId, BlobId, BlobRef, Content, KeyIndex, NondeterminismCause, OperatorId, Outcome, Outputs,
     Platform, Recipe, Record, Resources,
 };
 use hearth_planner::Millis;
 use hearth_planner::protocol::{JobId, NodeIndex};
 use rand::RngExt;
 
+use super::account::RunSample;
 use super::false_reports::{FalseReport, RunFault};
 use super::network::Endpoint;
 use super::transfer::{Fetch, InputCache};
@@ -48,6 +50,8 @@ pub(super) struct Run {
     fault: Option<RunFault>,
     timeout_ms: Millis,
     pub fetch: Fetch,
+    leased_at: Millis,
+    fetched_at: Millis,
     /// When every input is fetched or built.
     build_starts_at: Millis,
 }
@@ -111,7 +115,7 @@ impl Builder {
             ended_runs: Vec::new(),
             finished_leases: VecDeque::new(),
             cache: InputCache::default(),
-            local_copies: HashMap::new(),
+            local_copies: HashMap::default(),
             links: [Link::new(Some(link_mbit_s)); 2],
         }
     }
@@ -122,13 +126,6 @@ impl Builder {
 
     pub(super) fn clear_cache(&mut self) {
         self.cache = InputCache::default();
-    }
-
-    fn measure_work_ms(&self, now: Millis, run: &Run) -> f64 {
-        match run.script {
-            RunScript::Stall => 0.0,
-            _ => now.saturating_sub(run.build_starts_at) as f64 * self.speed,
-        }
     }
 
     /// `run` is already removed from the active ones.
@@ -194,25 +191,55 @@ pub(super) fn compute_outputs(
     outputs.collect()
 }
 
+/// Returns the id of `local.build` without hashing it.
+fn find_local_action(local: &LocalBuild) -> ActionId {
+    let mut contents = local.bound_outputs.values();
+    let action = contents.find_map(|content| match content {
+        Content::Local(action) => Some(*action),
+        _ => None,
+    });
+    action.expect("a local build has a local output")
+}
+
 pub(super) fn truncate_id(id: &BlobId) -> u64 {
     u64::from_le_bytes(std::array::from_fn(|index| id.0[index]))
 }
 
 impl World<'_> {
+    /// Tells the observer about `run`, which has just left its slot on the machine `key`.
+    fn observe_run(&mut self, key: KeyIndex, run: &Run, is_finished: bool) {
+        let builder = &self.builders[key.0 as usize];
+        if run.script != RunScript::Stall {
+            let build_ms = self.now.saturating_sub(run.build_starts_at);
+            self.observer
+                .count_work(build_ms as f64 * builder.speed, false);
+        }
+        let times = [run.leased_at, run.fetched_at, run.build_starts_at, self.now];
+        self.observer.add_run_sample(RunSample {
+            action: run.action,
+            level: run.task.build.level,
+            machine: key,
+            operator: builder.operator,
+            times: times.map(|time| time.min(self.now)),
+            is_finished,
+        });
+    }
+
     /// An offline machine loses its runs, as in a power cut.
     pub(super) fn set_online(&mut self, key: KeyIndex, is_online: bool) {
         let builder = &mut self.builders[key.0 as usize];
         if std::mem::replace(&mut builder.is_online, is_online) == is_online {
             return;
         }
+        self.observer.ledger.set_online(self.now, key, is_online);
         if is_online {
             builder.start_count += 1;
             return self.send_poll(key);
         }
         for run in std::mem::take(&mut builder.runs) {
-            self.observer
-                .count_work(builder.measure_work_ms(self.now, &run), false);
+            self.observe_run(key, &run, false);
         }
+        let builder = &mut self.builders[key.0 as usize];
         builder.cache.retain_downloads(std::iter::empty());
         builder.ended_runs.clear();
         builder.sequence += 1;
@@ -297,11 +324,11 @@ impl World<'_> {
         builder.answered_sequence = sequence.max(builder.answered_sequence);
         let mut needs_poll = sequence == builder.sequence;
         for lease in response.cancelled_leases {
+            let builder = &mut self.builders[key.0 as usize];
             if let Some(index) = builder.runs.iter().position(|run| run.lease == lease) {
                 let run = builder.runs.swap_remove(index);
-                self.observer
-                    .count_work(builder.measure_work_ms(self.now, &run), false);
                 builder.report_run(self.now, &run, RunResult::Cancelled);
+                self.observe_run(key, &run, false);
                 needs_poll = true;
             }
         }
@@ -346,6 +373,8 @@ impl World<'_> {
             script,
             timeout_ms: assignment.timeout_ms,
             fetch: Fetch::default(),
+            leased_at: self.now,
+            fetched_at: self.now,
             build_starts_at: self.now,
         };
         let finish = Event::Finish { key, lease };
@@ -356,7 +385,9 @@ impl World<'_> {
             RunScript::Forge if !self.options.slow_forgers => self.push_event(0, finish),
             RunScript::ReportFailure => self.push_event(0, finish),
             _ => {
-                (run.fetch, run.build_starts_at) = (self.start_fetch(key, assignment), Millis::MAX)
+                run.fetch = self.start_fetch(key, assignment);
+                run.fetched_at = Millis::MAX;
+                run.build_starts_at = Millis::MAX;
             }
         }
         self.builders[key.0 as usize].runs.push(run);
@@ -398,18 +429,20 @@ impl World<'_> {
         let mut starts_at = self.now;
         let speed = self.builders[key.0 as usize].speed;
         for local in &task.local_builds {
+            let action = find_local_action(local);
+            if let Some(&ready_at) = self.builders[key.0 as usize].local_copies.get(&action) {
+                starts_at = starts_at.max(ready_at);
+                continue;
+            }
             let build_ms = self.sample_build_ms(key, &local.build);
+            self.observer.count_work(build_ms as f64 * speed, true);
+            self.observer.details.local_build_count += u64::from(!self.is_setup);
+            starts_at += build_ms;
             let local_copies = &mut self.builders[key.0 as usize].local_copies;
-            let ready_at = local_copies
-                .entry(local.build.compute_action_id())
-                .or_insert_with(|| {
-                    self.observer.count_work(build_ms as f64 * speed, true);
-                    self.observer.details.local_build_count += u64::from(!self.is_setup);
-                    starts_at + build_ms
-                });
-            starts_at = starts_at.max(*ready_at);
+            local_copies.insert(action, starts_at);
         }
         let run = &mut self.builders[key.0 as usize].runs[index];
+        run.fetched_at = self.now;
         run.build_starts_at = starts_at;
         let build_ms = run.timeout_ms.min(self.sample_build_ms(key, &task.build));
         self.push_event(
@@ -454,8 +487,8 @@ impl World<'_> {
             return;
         };
         let run = builder.runs.swap_remove(index);
-        self.observer
-            .count_work(builder.measure_work_ms(self.now, &run), false);
+        self.observe_run(key, &run, true);
+        let builder = &mut self.builders[key.0 as usize];
         if let Some(RunFault::End(result)) = &run.fault {
             builder.report_run(self.now, &run, result.clone());
             return self.send_poll(key);

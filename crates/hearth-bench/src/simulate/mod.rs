@@ -3,6 +3,7 @@
 //! The log, the mirrors, the network and the builders are models with fixed latencies, and only
 //! links limit throughput. The same workload and options give the same rollout figures.
 
+mod account;
 mod builder;
 mod election;
 mod false_reports;
@@ -42,7 +43,7 @@ pub struct SimulateOptions {
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
     pub scheduler_count: u16,
     /// Judge by the latest rules, with this many replicas. Without it, the rules have version 0.
-    #[arg(long, conflicts_with = "setup_file", value_parser = clap::value_parser!(u8).range(1..=5))]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=5))]
     pub replica_count: Option<u8>,
     /// Multiplies build times in the untimed setup phase.
     #[arg(long, default_value_t = 0.1)]

@@ -10,6 +10,7 @@ use hearth_planner::protocol::{Class, JobId, Order};
 use hearth_state::{ActionStatus, Event, PackageStatus, Phase};
 use serde::Serialize;
 
+use super::account::{Account, Ledger, RunSample};
 use super::builder::compute_blob_id;
 use super::mirrors::Mirrors;
 use super::world::State;
@@ -51,6 +52,8 @@ pub struct Details {
     pub max_level_run_count: u32,
     /// The time from the change until the scheduler had nothing left to run.
     pub settled_ms: Option<Millis>,
+    /// It is `None` unless 99% of the invalidated actions became installable.
+    pub account: Option<Account>,
 }
 
 #[derive(Debug, Default)]
@@ -76,6 +79,7 @@ pub(super) struct Observer {
     policy: PolicyName,
     pub measurements: RolloutMeasurements,
     pub details: Details,
+    pub ledger: Ledger,
     /// When the change started, and whether any of its actions is still pending.
     pub change_started_at: Millis,
     pub is_timing: bool,
@@ -104,6 +108,7 @@ impl Observer {
                 operator_run_counts: vec![0; workload.fleet.operators.len()],
                 ..Details::default()
             },
+            ledger: Ledger::default(),
             change_started_at: 0,
             is_timing: false,
             target: None,
@@ -165,6 +170,10 @@ impl Observer {
             self.measurements.run_count += 1;
         }
         total
+    }
+
+    pub(super) fn add_run_sample(&mut self, run: RunSample) {
+        self.ledger.runs.extend(self.is_timing.then_some(run));
     }
 
     pub(super) fn count_work(&mut self, work_ms: f64, is_local_input: bool) {
@@ -327,12 +336,29 @@ impl Observer {
         min_propagation_budget: Option<u32>,
     ) -> Result<(RolloutMeasurements, Details)> {
         let mut is_unscheduled = vec![false; workload.packages.len()];
+        let mut final_actions = HashSet::new();
         for (id, &index) in self.target.iter().flat_map(|target| &target.packages) {
             let derivation = state.get_derivation(id)?;
             self.measurements.bindings[index] = OutputBinding::from_derivation(&derivation);
             if let Some(action) = derivation.action {
                 is_unscheduled[index] = state.get_action(&action)?.is_none();
+                final_actions.insert(action);
             }
+        }
+        let mut times = Vec::from_iter(
+            ground_truth
+                .list_invalidated()
+                .map(|index| self.measurements.installable_ms[index].unwrap_or(f64::INFINITY)),
+        );
+        if let Some(p99_ms) = select_quantile(&mut times, 0.99).filter(|time| time.is_finite()) {
+            let start = self.change_started_at;
+            let interval = (start, start + p99_ms as Millis);
+            self.details.account = Some(self.ledger.create_account(
+                &workload.fleet,
+                state,
+                &final_actions,
+                interval,
+            )?);
         }
         self.measurements.propagation = Propagation::new(
             workload,

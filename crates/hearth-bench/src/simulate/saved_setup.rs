@@ -17,6 +17,7 @@ impl World<'_> {
                 options.policy.as_str(),
                 options.seed,
                 options.subscriber_count,
+                options.replica_count,
             ),
             (
                 options.setup_time_factor,

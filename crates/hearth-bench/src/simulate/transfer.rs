@@ -31,6 +31,8 @@ const MAX_FETCH_RETRY_DELAY_MS: Millis = 3_000;
 const DELTA_OVERHEAD_BYTES: u64 = 128;
 /// HTTP headers and a signature.
 const MESSAGE_OVERHEAD_BYTES: usize = 256;
+/// The typical encoding of a closure node or a recipe.
+const NODE_BYTES: usize = 250;
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct PendingInput {
@@ -237,11 +239,19 @@ impl World<'_> {
         direction: Direction,
         message: &impl BorshSerialize,
     ) -> Millis {
-        let byte_count =
-            MESSAGE_OVERHEAD_BYTES + borsh::object_length(message).expect("it fits in memory");
+        let byte_count = borsh::object_length(message).expect("it fits in memory");
+        self.reserve_message_bytes(key, direction, byte_count)
+    }
+
+    fn reserve_message_bytes(
+        &mut self,
+        key: KeyIndex,
+        direction: Direction,
+        byte_count: usize,
+    ) -> Millis {
         self.builders[key.0 as usize].links[direction as usize].reserve_scaled_bytes(
             self.now as f64,
-            byte_count as u64,
+            (MESSAGE_OVERHEAD_BYTES + byte_count) as u64,
             self.workload.get_size_factor(),
         ) as Millis
     }
@@ -271,7 +281,11 @@ impl World<'_> {
             self.choose_source(key, input, byte_count);
         }
         pending_inputs.sort_by_key(|input| Reverse(input.ready_at));
-        let assignment_ms = self.reserve_message(key, Direction::Download, assignment);
+        // A builder gets a closure node once, and from then on its index.
+        let byte_count = NODE_BYTES * pending_inputs.len()
+            + size_of::<u32>() * assignment.task.closure.len()
+            + NODE_BYTES * (1 + assignment.task.local_builds.len());
+        let assignment_ms = self.reserve_message_bytes(key, Direction::Download, byte_count);
         let round_trip_count = pending_inputs.len().div_ceil(FETCH_CONCURRENCY) as u64;
         let lease = assignment.lease;
         self.push_event(
