@@ -172,7 +172,10 @@ impl Ledger {
         }
         self.runs.sort_by_key(|run| run.action);
         let mut action_count = 0.0;
-        for runs in self.runs.chunk_by(|left, right| left.action == right.action) {
+        for runs in self
+            .runs
+            .chunk_by(|left, right| left.action == right.action)
+        {
             let id = runs[0].action;
             let action = state.get_action(&id)?.context("a run has no action")?;
             let vouchers = classify_vouchers(state, &id, &action);

@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use hearth_api::scheduler::{
-    ActiveRun, Assignment, Build, FinishedRun, LeaseId, LocalBuild, MAX_FINISHED_RUN_COUNT, POLL_WAIT_MS, Poll,
-    PollResponse, RunPhase, RunResult, Task,
+    ActiveRun, Assignment, Build, FinishedRun, LeaseId, LocalBuild, MAX_FINISHED_RUN_COUNT,
+    POLL_WAIT_MS, Poll, PollResponse, RunPhase, RunResult, Task,
 };
 use hearth_core::{
-    ActionId, BlobId, BlobRef, Content, KeyIndex, NondeterminismCause, OperatorId, Outcome, Outputs,
-    Platform, Recipe, Record, Resources,
+    ActionId, BlobId, BlobRef, Content, KeyIndex, NondeterminismCause, OperatorId, Outcome,
+    Outputs, Platform, Recipe, Record, Resources,
 };
 use hearth_planner::Millis;
 use hearth_planner::protocol::{JobId, NodeIndex};

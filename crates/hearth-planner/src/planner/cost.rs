@@ -10,6 +10,7 @@ use super::constants::{
     HEDGES_PER_DOUBLING, OVERDUE_FACTOR, QUEUE_DELAY_PER_FAILURE_MS, QUEUED_RUNS_PER_SLOT,
     URGENCY_FACTOR,
 };
+use super::demand::Purpose;
 use super::estimates::Estimates;
 use super::fleet::Fleet;
 use super::hedging::compute_loss_margin;
@@ -294,7 +295,7 @@ impl Selector<'_> {
             job.hedging.answer_count > 0 && overdue_count >= HEDGES_PER_DOUBLING as usize,
         );
         // A dispute proof takes one vote more than a quorum, and a second round would take several builds.
-        if job.confirms_outputs && job.hedging.answer_count == 0 {
+        if job.purpose == Purpose::ConfirmedVote && job.hedging.answer_count == 0 {
             extra_count = extra_count.max(1);
         }
         if extra_count > 0 {

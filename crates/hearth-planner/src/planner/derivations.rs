@@ -167,7 +167,7 @@ impl Planner {
         };
         let current = derivation.get_current_action();
         let previous = std::mem::replace(&mut vertex.action, current);
-        let row = current.map_or(Ok(None), |action| state.get_action(&action))?;
+        let row = current.map_or(Ok(None), |action| state.borrow_action(&action))?;
         let has_output = row
             .as_ref()
             .is_some_and(|row| row.speculative_outputs.is_some() || !row.bound_outputs.is_empty());

@@ -15,6 +15,7 @@ use super::constants::{
     GRACE_MS, HEDGES_PER_DOUBLING, MAX_BACKOFF_MS, MIN_LINK_BYTES_PER_MS, OVERDUE_FACTOR,
     RETRY_INTERVAL_MS,
 };
+use super::demand::Purpose;
 use super::estimates::{Estimates, select_median};
 use super::fleet::Fleet;
 use super::job::Job;
@@ -277,7 +278,7 @@ impl Job {
             work_ms = work_ms.min(max_work_ms);
         }
         // A restart waits for eight times the duration of a finished run, which covers every confirming build.
-        if self.confirms_outputs && !is_known_to_finish {
+        if self.purpose == Purpose::ConfirmedVote && !is_known_to_finish {
             work_ms *= MAX_FINAL_RUN_COUNT as f32;
         }
         let min_lease_ms = limits
@@ -378,7 +379,7 @@ impl Job {
                 run.reset(fleet);
                 run.failure_count += 1;
                 // A repeat that agrees with its operator's vote adds no record, on any machine.
-                if !self.is_repeating || run.build_ms.is_none() {
+                if self.purpose != Purpose::Repeat || run.build_ms.is_none() {
                     run.failed_machine = run.get_machine();
                 }
                 self.last_error = Some("a builder dropped its run".into());

@@ -7,6 +7,7 @@ use hearth_api::scheduler::Task;
 use hearth_core::{DerivationId, KeyIndex, OperatorId, Recipe, Resources};
 
 use super::admission::Charge;
+use super::demand::Purpose;
 use super::estimates::Prior;
 use super::fleet::{Fleet, PlatformIndex};
 use super::graph::ReleaseIndex;
@@ -89,16 +90,11 @@ pub(super) struct Job {
     pub abandon_at: Option<Millis>,
     /// Since when no mirror has confirmed some input.
     pub missing_input_since: Option<Millis>,
-    /// Whether the level needed votes at the last selection.
-    pub is_voting: bool,
-    /// Whether it needed [`hearth_state::Draw::needs_repeats`] instead.
-    pub is_repeating: bool,
+    pub purpose: Purpose,
     /// From when the voters repeat their runs, if absent operators block the level.
     pub repeat_at: Option<Millis>,
     /// Whether the last selection found no quorum. Overdue runs do not count toward one.
     pub is_short_of_operators: bool,
-    /// Whether each run has up to [`hearth_api::scheduler::MAX_FINAL_RUN_COUNT`] builds.
-    pub confirms_outputs: bool,
     pub has_new_vote: bool,
     /// Whether its build time counts among the first builds of its release.
     pub has_first_build_sample: bool,
@@ -156,11 +152,9 @@ impl Job {
             reference_operators: Vec::new(),
             abandon_at: None,
             missing_input_since: None,
-            is_voting: false,
-            is_repeating: false,
+            purpose: Purpose::default(),
             repeat_at: None,
             is_short_of_operators: false,
-            confirms_outputs: false,
             has_new_vote: false,
             has_first_build_sample: false,
             stranded_queued_at: None,

@@ -201,7 +201,7 @@ impl Pool {
             Some(count.min(*job.machine_error_counts.get(&each.key)?))
         });
         let first_ms = match job.hedging.success_count {
-            0 if job.is_voting => RETRY_INTERVAL_MS,
+            0 if job.purpose.is_vote() => RETRY_INTERVAL_MS,
             _ => MAX_BACKOFF_MS,
         };
         min_error_count

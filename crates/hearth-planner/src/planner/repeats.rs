@@ -7,6 +7,7 @@ use hearth_core::{Level, OperatorId};
 use hearth_state::{Action, ActionStatus, Draw};
 
 use super::constants::{ABSENCE_TIMEOUT_MS, HEDGES_PER_DOUBLING, MAX_REPEAT_COUNT};
+use super::demand::Purpose;
 use super::fleet::Fleet;
 use super::job::Job;
 use super::run::Run;
@@ -71,7 +72,8 @@ impl Job {
         draw: &Draw,
         fleet: &mut Fleet,
     ) {
-        let is_open = action.status == ActionStatus::Building(self.id.level) && !self.is_repeating;
+        let is_open = action.status == ActionStatus::Building(self.id.level)
+            && self.purpose != Purpose::Repeat;
         let is_blocked = is_open && self.is_blocked_by_absence(action, draw, fleet);
         self.repeat_at = is_blocked.then(|| self.repeat_at.unwrap_or(now + ABSENCE_TIMEOUT_MS));
         let is_due = self.repeat_at.is_some_and(|time| time <= now);

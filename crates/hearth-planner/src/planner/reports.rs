@@ -298,7 +298,7 @@ impl Reconciler<'_> {
                 // The log appends nothing for a repeated record, as when a lost output is rebuilt.
                 if run.is_repeat {
                     job.reselect_at = 0;
-                } else if !job.is_voting {
+                } else if !job.purpose.is_vote() {
                     self.restoration
                         .count_outcome(now, job, operator, outcome, self.fleet);
                     job.reselect_at = 0;

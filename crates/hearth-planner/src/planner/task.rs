@@ -49,10 +49,23 @@ fn combine_resources(left: Resources, right: Resources, needs: Needs) -> Resourc
     }
 }
 
+/// A task visits each node of its closure, which indexes make several times faster than ids.
+#[derive(Debug)]
+struct CachedClosure {
+    node: Arc<HashedNode>,
+    /// The indexes of its runtime dependencies, once a task has visited it.
+    dependencies: Option<Box<[u32]>>,
+    /// The value of [`TaskFactory::task_count`] at the last visit.
+    last_task_number: u64,
+}
+
 /// Caches the parts that most tasks of a release share.
 #[derive(Debug, Default)]
 pub(super) struct TaskFactory {
-    closures: HashMap<ClosureId, Arc<HashedNode>>,
+    closures: Vec<CachedClosure>,
+    closure_indexes: HashMap<ClosureId, u32>,
+    /// The number of tasks that were created.
+    task_count: u64,
     /// Each has the index of the entry that scheduled its action.
     local_builds: HashMap<ActionId, (u64, LocalBuild)>,
     /// The closure nodes of the tasks that the current flush created.
@@ -177,19 +190,34 @@ impl TaskFactory {
         Ok(entry.or_insert((row.schedule_index, local)).clone())
     }
 
+    fn load_closure(&mut self, state: &State<impl Store>, id: &ClosureId) -> Result<u32> {
+        if let Some(&index) = self.closure_indexes.get(id) {
+            return Ok(index);
+        }
+        let (node, _) = state
+            .get_closure(id)?
+            .ok_or_else(|| StoreError::Corrupt(format!("closure {id} is missing")))?;
+        let index = self.closures.len() as u32;
+        self.closures.push(CachedClosure {
+            node: Arc::new(HashedNode::new(node)),
+            dependencies: None,
+            last_task_number: 0,
+        });
+        self.closure_indexes.insert(*id, index);
+        Ok(index)
+    }
+
+    fn load_closures(&mut self, state: &State<impl Store>, ids: &[ClosureId]) -> Result<Vec<u32>> {
+        ids.iter().map(|id| self.load_closure(state, id)).collect()
+    }
+
     pub(super) fn get_closure(
         &mut self,
         state: &State<impl Store>,
         id: &ClosureId,
     ) -> Result<Arc<HashedNode>> {
-        if let Some(node) = self.closures.get(id) {
-            return Ok(node.clone());
-        }
-        let (node, _) = state
-            .get_closure(id)?
-            .ok_or_else(|| StoreError::Corrupt(format!("closure {id} is missing")))?;
-        let node = Arc::new(HashedNode::new(node));
-        Ok(self.closures.entry(*id).or_insert(node).clone())
+        let index = self.load_closure(state, id)?;
+        Ok(self.closures[index as usize].node.clone())
     }
 
     pub(super) fn has_local_input(
@@ -215,15 +243,22 @@ impl TaskFactory {
         let build = create_build(state, id, action, needs)?;
         let mut closure = Vec::new();
         let mut local_builds = Vec::new();
-        let mut stack = build.inputs.clone();
-        let mut visited_closures = HashSet::default();
+        let mut stack = self.load_closures(state, &build.inputs)?;
+        self.task_count += 1;
         let mut visited_actions = HashSet::default();
-        while let Some(closure_id) = stack.pop() {
-            if !visited_closures.insert(closure_id) {
+        while let Some(index) = stack.pop() {
+            let cached = &mut self.closures[index as usize];
+            if std::mem::replace(&mut cached.last_task_number, self.task_count) == self.task_count {
                 continue;
             }
-            let node = self.get_closure(state, &closure_id)?;
-            stack.extend(&node.runtime_dependencies);
+            let node = cached.node.clone();
+            if let Some(dependencies) = &cached.dependencies {
+                stack.extend(dependencies);
+            } else {
+                let dependencies = self.load_closures(state, &node.runtime_dependencies)?;
+                stack.extend(&dependencies);
+                self.closures[index as usize].dependencies = Some(dependencies.into());
+            }
             if let Content::Local(action) = node.content
                 && visited_actions.insert(action)
             {
@@ -231,7 +266,7 @@ impl TaskFactory {
                 if needs == Needs::Smallest {
                     local.build.resources = Resources::default();
                 }
-                stack.extend(&local.build.inputs);
+                stack.extend(self.load_closures(state, &local.build.inputs)?);
                 local_builds.push((schedule_index, local));
             }
             closure.push(node);

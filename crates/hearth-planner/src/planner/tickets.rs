@@ -4,6 +4,7 @@ use hearth_core::{Level, OperatorId};
 
 use super::constants::GRACE_MS;
 use super::cost::Selector;
+use super::demand::Purpose;
 use super::estimates::Estimates;
 use super::fleet::{Fleet, QueueEntry};
 use super::job::{Job, Stage};
@@ -118,7 +119,7 @@ impl TicketIssuer<'_> {
         }
         let is_final = match job.id.level {
             Level::Base => job.hedging.is_local_failure_final,
-            Level::Serial => job.confirms_outputs,
+            Level::Serial => job.purpose == Purpose::ConfirmedVote,
         };
         for (node, ticket) in tickets.iter().filter(|_| is_final) {
             let job = job.id;
