@@ -2,11 +2,12 @@
 
 use std::cmp::Reverse;
 use std::hash::BuildHasher;
+use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
-use hearth_api::scheduler::{Assignment, LeaseId};
+use hearth_api::scheduler::{Assignment, LeaseId, Task};
 use hearth_core::{BlobRef, KeyIndex};
 use hearth_executor::synthetic::CHANGED_PERCENT;
 use hearth_planner::Millis;
@@ -85,11 +86,11 @@ pub(super) struct InputCache {
 }
 
 impl InputCache {
-    /// Returns whether the cache has `blob`.
-    fn use_blob(&mut self, blob: &BlobRef) -> bool {
+    /// Returns whether the cache has the blob of `key`.
+    fn use_blob(&mut self, key: u32) -> bool {
         self.use_count += 1;
         self.blobs
-            .get_mut(&compute_cache_key(blob))
+            .get_mut(&key)
             .map(|entry| entry.1 = self.use_count)
             .is_some()
     }
@@ -163,6 +164,40 @@ impl InputCache {
                 self.total_bytes -= self.blobs.remove(&id).map_or(0, |blob| u64::from(blob.0));
             }
         }
+    }
+}
+
+/// What the runs of a task read of its closure. Following each node's pointer for each run would
+/// take a fifth of the simulation.
+struct ClosureSummary {
+    /// It keeps the task's address from being reused.
+    task: Weak<Task>,
+    /// The cache key of each blob, and its index in the closure.
+    blobs: Vec<(u32, u32)>,
+    total_bytes: u64,
+}
+
+/// By the address of their tasks.
+#[derive(Default)]
+pub(super) struct ClosureSummaries(HashMap<usize, ClosureSummary>);
+
+impl ClosureSummaries {
+    fn get_summary(&mut self, task: &Arc<Task>) -> &ClosureSummary {
+        if self.0.len() == self.0.capacity() {
+            self.0.retain(|_, summary| summary.task.strong_count() > 0);
+            // The next scan waits for as many insertions as this one kept.
+            self.0.reserve(self.0.len());
+        }
+        self.0.entry(Arc::as_ptr(task).addr()).or_insert_with(|| {
+            let blobs = task.closure.iter().zip(0..).filter_map(|(node, index)| {
+                Some((compute_cache_key(&node.content.get_blob()?), index))
+            });
+            ClosureSummary {
+                task: Arc::downgrade(task),
+                blobs: blobs.collect(),
+                total_bytes: task.list_input_blobs().map(|blob| blob.size).sum(),
+            }
+        })
     }
 }
 
@@ -260,16 +295,15 @@ impl World<'_> {
     /// the transmission of `assignment` itself and the round trips of the requests.
     pub(super) fn start_fetch(&mut self, key: KeyIndex, assignment: &Assignment) -> Fetch {
         let builder = &mut self.builders[key.0 as usize];
-
-        let mut pending_inputs: Vec<_> = assignment
-            .task
-            .closure
+        let summary = self.closure_summaries.get_summary(&assignment.task);
+        let closure_bytes = summary.total_bytes;
+        let mut pending_inputs: Vec<_> = summary
+            .blobs
             .iter()
-            .filter_map(|node| {
-                let blob = node
-                    .content
-                    .get_blob()
-                    .filter(|blob| !builder.cache.use_blob(blob))?;
+            .filter(|(key, _)| !builder.cache.use_blob(*key))
+            .filter_map(|&(_, index)| {
+                let node = &assignment.task.closure[index as usize];
+                let blob = node.content.get_blob()?;
                 let name_hash = FixedState::default().hash_one((&node.name, &node.output));
                 Some(PendingInput::new(blob, name_hash))
             })
@@ -294,11 +328,7 @@ impl World<'_> {
         );
         Fetch {
             pending_inputs,
-            closure_bytes: assignment
-                .task
-                .list_input_blobs()
-                .map(|blob| blob.size)
-                .sum(),
+            closure_bytes,
             retry_ms: 0,
         }
     }

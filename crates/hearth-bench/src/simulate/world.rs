@@ -18,6 +18,7 @@ use super::mirrors::{Mirrors, Upload};
 use super::network::{Endpoint, Network};
 use super::observer::{Details, Observer};
 use super::schedulers::Node;
+use super::transfer::ClosureSummaries;
 use super::volunteers::Volunteers;
 use super::{Settings, SimulateOptions};
 
@@ -109,7 +110,7 @@ pub(super) struct World<'a> {
     /// Indexed by direction.
     pub mirror_links: [Link; 2],
     pub volunteers: Volunteers,
-
+    pub closure_summaries: ClosureSummaries,
     pub subscribers: Vec<OperatorId>,
     /// The workload's packages and its background jobs.
     pub packages: HashMap<String, Package>,
@@ -175,7 +176,7 @@ impl<'a> World<'a> {
             mirrors: Mirrors::default(),
             mirror_links: [Link::new(None); 2],
             volunteers: Volunteers::default(),
-
+            closure_summaries: ClosureSummaries::default(),
             subscribers: (0..)
                 .map(OperatorId)
                 .zip(&workload.fleet.operators)
