@@ -1,20 +1,33 @@
-//! Turns toolchains, and the packages and lock files of language registries, into recipes.
+//! Turns toolchains, and the packages and lock files of language registries, into recipes, and gives
+//! the verified results to other tools: as a report on a lock file, a package index or a container image.
 //!
-//! Each registry's own client resolves versions and supplies addresses. `docs/importing.md` describes
-//! the commands.
+//! Each registry's own client resolves versions and supplies addresses. `docs/importing.md`,
+//! `docs/verifying.md` and `docs/images.md` describe the commands.
 
 mod archive;
 mod cargo;
 mod importer;
+mod index_server;
+mod npm;
+mod oci;
 mod program;
+mod published;
+mod pypi;
 mod recipe_draft;
 mod request;
 mod template;
 mod toolchain;
+mod verify;
 
+pub use archive::FileDifference;
 pub use importer::{ImportReport, ImportedPackage, Importer};
+pub use index_server::create_index_router;
+pub use npm::NpmProject;
+pub use oci::{ExportRefusal, ImageOptions, ImageReport, export_image};
 pub use request::PackageRequest;
 pub use toolchain::Toolchain;
+pub use verify::release::ReleaseReader;
+pub use verify::{EntryReport, Finding, LockFile, Verdict};
 
 /// The maximum number of packages in a lock file.
 const MAX_LOCK_ENTRY_COUNT: usize = 20_000;

@@ -150,7 +150,7 @@ mod tests {
     use super::*;
 
     fn create_draft(directory: &Path, origin: &str) -> anyhow::Result<RecipeDraft> {
-        let importer = Importer::new(directory, None, &drop)?;
+        let importer = Importer::new(directory, directory, None, &drop)?;
         RecipeDraft::create(&importer, "npm", "a.b".parse()?, origin)
     }
 

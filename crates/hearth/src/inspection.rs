@@ -13,22 +13,19 @@ use crate::context::Context;
 use crate::exit::ExitStatus;
 use crate::format::{format_operators, format_release_options};
 use crate::freshness::{create_not_known_error, print_graph_freshness};
-use crate::network::NetworkArguments;
-use crate::selection::{QueryArguments, SourceArguments};
+use crate::selection::{QueryArguments, ReleaseArguments};
 
 #[derive(clap::Args)]
 pub(crate) struct PackageArguments {
     /// The name of the package, or PACKAGE:OUTPUT for another output than `out`.
+    // The group lets a command flatten this type as an `Option`.
+    #[arg(group = "PackageArguments")]
     package: OutputRef,
     /// The platform of the package [default: this machine's].
     #[arg(long)]
     platform: Option<Platform>,
     #[command(flatten)]
-    query: QueryArguments,
-    #[command(flatten)]
-    sources: SourceArguments,
-    #[command(flatten)]
-    network: NetworkArguments,
+    release: ReleaseArguments,
 }
 
 /// A package's verified build graph, with every record of the package itself.
@@ -52,17 +49,12 @@ impl PackageArguments {
         manifest: &Manifest,
         context: &Context,
     ) -> anyhow::Result<Inspection> {
-        let mut client = self.network.open_client(
-            context,
-            self.query.channel.clone(),
-            self.query.policy.as_deref(),
-        )?;
-        self.sources.apply_to(client.get_settings_mut())?;
+        let client = self.release.open_client(context)?;
         Inspection::fetch_with_client(
             client,
             self.package,
             self.platform,
-            self.query,
+            self.release.query,
             manifest,
             context,
         )

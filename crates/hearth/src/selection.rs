@@ -1,11 +1,14 @@
 //! The options that select a client's release, policy and sources for one command.
 
 use anyhow::anyhow;
-use hearth_client::{Discovery, Settings};
+use hearth_client::{Client, Discovery, Settings};
 use hearth_core::ChannelName;
 use hearth_io::SourceLocation;
 
+use crate::client::convert_client_error;
+use crate::context::Context;
 use crate::exit::ExitStatus;
+use crate::network::NetworkArguments;
 
 #[derive(clap::Args)]
 pub(crate) struct QueryArguments {
@@ -31,6 +34,35 @@ pub(crate) struct SourceArguments {
     /// Look for peers that run `hearth share`. They learn which outputs this client fetches.
     #[arg(long, value_delimiter = ',', value_name = "METHOD")]
     peers: Vec<PeerMethod>,
+}
+
+/// Everything that selects the evidence for a command which needs no profile.
+#[derive(clap::Args)]
+pub(crate) struct ReleaseArguments {
+    #[command(flatten)]
+    pub(crate) query: QueryArguments,
+    #[command(flatten)]
+    sources: SourceArguments,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+impl ReleaseArguments {
+    /// Opens a client whose settings have the selected channel and sources.
+    pub(crate) fn open_client(&self, context: &Context) -> anyhow::Result<Client> {
+        let QueryArguments {
+            channel, policy, ..
+        } = &self.query;
+        let mut client = self
+            .network
+            .open_client(context, channel.clone(), policy.as_deref())?;
+        let settings = client.get_settings_mut();
+        self.sources.apply_to(settings)?;
+        if let Some(channel) = channel {
+            settings.channel = channel.clone();
+        }
+        Ok(client)
+    }
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -72,5 +104,17 @@ impl SourceArguments {
             settings.peers = self.peers.iter().filter_map(convert_method).collect();
         }
         Ok(())
+    }
+}
+
+/// [`convert_client_error`] for an error that may also be a failed download, or of any other type.
+pub(crate) fn convert_fetch_error(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(hearth_transfer::FetchError::Unavailable { .. }) => {
+            ExitStatus::Unavailable.wrap_with_hint(error, "retry, or add a source with --source")
+        }
+        _ => error
+            .downcast()
+            .map_or_else(std::convert::identity, convert_client_error),
     }
 }

@@ -1,14 +1,19 @@
 //! Lists the members of untrusted archives. An archive that two programs could unpack differently is refused.
 
 mod tar;
+pub(crate) mod zip;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::io::Read;
 
 use anyhow::{Context, ensure};
+use hearth_core::MIN_EPOCH;
+use serde::Serialize;
 use sha2::{Digest, Sha256};
 
 pub(crate) use self::tar::read_tar_gz;
+pub(crate) use self::zip::read_zip;
 
 /// The maximum size of a compressed archive, which is held in memory.
 pub(crate) const MAX_ARCHIVE_BYTES: u64 = 256 << 20;
@@ -39,9 +44,24 @@ pub(crate) struct Archive {
     members: BTreeMap<String, Member>,
     /// The contents of the selected members.
     selected: BTreeMap<String, Vec<u8>>,
+    /// Of a ZIP archive, with the date in the upper half.
+    latest_dos_time: u32,
     entry_count: usize,
     unpacked_bytes: u64,
     selected_bytes: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct FileDifference {
+    pub path: String,
+    /// `changed`, `mode changed`, `only published` or `only rebuilt`.
+    pub change: &'static str,
+}
+
+impl fmt::Display for FileDifference {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} ({})", self.path, self.change)
+    }
 }
 
 /// Returns the components of `path` without `.`, unless it could leave the archive's directory.
@@ -133,6 +153,43 @@ impl Archive {
             }
         }
         Ok(self)
+    }
+
+    /// Compares this published archive with its rebuild. Metadata files come last.
+    pub(crate) fn list_differences(&self, rebuilt: &Self) -> Vec<FileDifference> {
+        let paths = BTreeSet::from_iter(self.members.keys().chain(rebuilt.members.keys()));
+        let mut differences = Vec::from_iter(paths.into_iter().filter_map(|path| {
+            let change = match (self.members.get(path), rebuilt.members.get(path)) {
+                (left, right) if left == right => return None,
+                (Some(left), Some(right)) if left.sha256 == right.sha256 => "mode changed",
+                (Some(_), Some(_)) => "changed",
+                (Some(_), None) => "only published",
+                (None, _) => "only rebuilt",
+            };
+            Some(FileDifference {
+                path: path.clone(),
+                change,
+            })
+        }));
+        differences.sort_by_key(|difference| difference.path.contains(".dist-info/"));
+        differences
+    }
+
+    /// Returns the latest time of a ZIP archive's members in seconds since 1970, or else [`MIN_EPOCH`].
+    pub(crate) fn compute_latest_time(&self) -> u64 {
+        let get_bits =
+            |offset: u32, count: u32| self.latest_dos_time >> offset & ((1 << count) - 1);
+        chrono::NaiveDate::from_ymd_opt(
+            1980 + get_bits(25, 7) as i32,
+            get_bits(21, 4),
+            get_bits(16, 5),
+        )
+        .and_then(|date| date.and_hms_opt(get_bits(11, 5), get_bits(5, 6), get_bits(0, 5) * 2))
+        .map_or(MIN_EPOCH, |time| time.and_utc().timestamp().cast_unsigned())
+    }
+
+    pub(crate) fn list_selected(&self) -> impl Iterator<Item = (&String, &Vec<u8>)> {
+        self.selected.iter()
     }
 
     /// Returns the contents of a member that was selected.

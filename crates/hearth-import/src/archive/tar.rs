@@ -134,12 +134,12 @@ pub(crate) fn read_tar_gz(bytes: &[u8], selected_paths: &[&str]) -> anyhow::Resu
 }
 
 #[cfg(test)]
-pub(super) mod tests {
+mod tests {
     use std::io::Write;
 
     use super::*;
 
-    pub(crate) fn create_tar_gz(entries: &[(EntryType, &str, &str)]) -> Vec<u8> {
+    fn create_tar_gz(entries: &[(EntryType, &str, &str)]) -> Vec<u8> {
         let mut builder = tar::Builder::new(Vec::new());
         for (entry_type, path, contents) in entries {
             let mut header = tar::Header::new_ustar();

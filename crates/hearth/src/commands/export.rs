@@ -13,14 +13,32 @@ use crate::inspection::{Inspection, PackageArguments};
 /// The package must be installable under the policy. The statement is unsigned, and carries each
 /// witness's signature. For an output that is built locally, it describes the profile's copy.
 #[derive(clap::Args)]
+#[command(
+    args_conflicts_with_subcommands = true,
+    subcommand_negates_reqs = true,
+    disable_help_subcommand = true
+)]
 pub(crate) struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
     #[command(flatten)]
-    package: PackageArguments,
+    package: Option<PackageArguments>,
     #[command(flatten)]
     profile: ProfileArguments,
 }
 
+#[derive(clap::Subcommand)]
+enum Command {
+    Oci(Box<super::export_oci::Arguments>),
+}
+
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
+    if let Some(Command::Oci(arguments)) = arguments.command {
+        return super::export_oci::run(*arguments, context);
+    }
+    let package = arguments
+        .package
+        .expect("the parser requires a package or a subcommand");
     let generation = arguments
         .profile
         .open_profile(context)
@@ -30,10 +48,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         Err(error) => (Manifest::default(), Some(error)),
     };
     let (mut inspection, replaced) = context.block_on(async {
-        let mut inspection = arguments
-            .package
-            .inspect_installed(&manifest, context)
-            .await?;
+        let mut inspection = package.inspect_installed(&manifest, context).await?;
         let replaced = select_replaced_build(&mut inspection)
             .await
             .map_err(convert_client_error)?;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Context as _;
-use hearth_import::{ImportReport, Importer, PackageRequest, Toolchain};
+use hearth_import::{ImportReport, Importer, NpmProject, PackageRequest, Toolchain};
 use hearth_io::HttpUrl;
 
 use crate::context::Context;
@@ -20,6 +20,19 @@ pub(super) enum Command {
     },
     /// Write recipes that build Rust programs with the crates of their Cargo.lock.
     Cargo(RegistryArguments),
+    /// Write recipes that rebuild wheels from their sdists, for `hearth verify` and `hearth serve pypi`.
+    ///
+    /// It needs uv. A name includes its dependencies. The lock file is a uv.lock or a pylock.toml.
+    Pypi(RegistryArguments),
+    /// Write recipes that install Node.js programs with their locked dependencies.
+    Npm {
+        /// Instead, write recipes that rebuild each tarball, for `hearth verify`. This fetches the Git
+        /// repository that each package names.
+        #[arg(long)]
+        rebuild: bool,
+        #[command(flatten)]
+        registry: RegistryArguments,
+    },
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -61,7 +74,9 @@ impl Command {
     fn get_output(&self) -> &OutputArguments {
         match self {
             Self::Toolchain { output, .. } => output,
-            Self::Cargo(registry) => &registry.output,
+            Self::Cargo(registry) | Self::Pypi(registry) | Self::Npm { registry, .. } => {
+                &registry.output
+            }
         }
     }
 
@@ -89,6 +104,33 @@ impl Command {
                         .push(result.with_context(|| format!("cannot import {request}"))?);
                 }
             }
+            Self::Pypi(registry) => {
+                report = match &registry.lock {
+                    Some(path) => importer.import_pypi_lock(path).await?,
+                    None => importer.import_pypi_packages(&registry.packages).await?,
+                };
+            }
+            Self::Npm { rebuild, registry } => {
+                let mut projects = Vec::new();
+                if let Some(path) = &registry.lock {
+                    projects.push(NpmProject::read(path).await?);
+                }
+                for request in &registry.packages {
+                    projects.push(
+                        NpmProject::resolve(request)
+                            .await
+                            .with_context(|| format!("cannot resolve {request}"))?,
+                    );
+                }
+                if *rebuild {
+                    return importer.import_npm_rebuilds(&projects).await;
+                }
+                for project in &projects {
+                    report
+                        .packages
+                        .push(importer.import_npm_installation(project).await?);
+                }
+            }
         }
         Ok(report)
     }
@@ -99,11 +141,23 @@ pub(super) fn run(command: Command, context: &Context) -> anyhow::Result<()> {
     let on_progress = |message| context.print_progress(message);
     let importer = Importer::new(
         &output.output_directory,
+        &context.get_directories()?.cache,
         output.debian_mirror.clone(),
         &on_progress,
     )?;
     let report = context.block_on(command.import_packages(&importer))?;
-    context.print_report(&report, format_report)
+    context.print_report(&report, format_report)?;
+    if report.failed.is_empty() {
+        return Ok(());
+    }
+    let error = anyhow::anyhow!(
+        "cannot import {}",
+        format_count(report.failed.len(), "package")
+    );
+    Err(hearth_io::hint::add_hint(
+        error,
+        "the others are in the collection, which can be published",
+    ))
 }
 
 fn format_report(report: &ImportReport) -> String {
@@ -114,17 +168,18 @@ fn format_report(report: &ImportReport) -> String {
     let packages = report.packages.iter();
     text +=
         &format_table(packages.map(|package| [package.name.to_string(), package.version.clone()]));
-    if !report.skipped.is_empty() {
-        text += &format!(
-            "\nSkipped {}:\n",
-            format_count(report.skipped.len(), "package")
-        );
-        text += &format_table(
-            report
-                .skipped
-                .iter()
-                .map(|(name, reason)| [name.clone(), reason.clone()]),
-        );
+    for (heading, reasons) in [
+        ("Skipped", &report.skipped),
+        ("Cannot import", &report.failed),
+    ] {
+        if !reasons.is_empty() {
+            text += &format!("\n{heading} {}:\n", format_count(reasons.len(), "package"));
+            text += &format_table(
+                reasons
+                    .iter()
+                    .map(|(name, reason)| [name.clone(), reason.clone()]),
+            );
+        }
     }
     text
 }

@@ -14,6 +14,7 @@ mod diff;
 mod disputes;
 mod env;
 mod export;
+mod export_oci;
 mod fsck;
 mod gc;
 mod hash;
@@ -43,11 +44,13 @@ mod rollback;
 mod roster;
 mod run;
 mod search;
+mod serve;
 mod share;
 mod shell;
 mod status;
 mod sync;
 mod upgrade;
+mod verify;
 mod why;
 mod yank;
 
@@ -94,6 +97,8 @@ define_commands! {
     Rollback => rollback,
     Gc => gc,
     Share => share,
+    Verify => verify,
+    Serve => serve,
     Policy => policy,
     Hash => hash,
 
@@ -136,6 +141,6 @@ define_commands! {
 impl Command {
     /// Whether the command serves until a signal, and logs as it does.
     pub(crate) fn is_server(&self) -> bool {
-        matches!(self, Self::Node(_) | Self::Dashboard(_))
+        matches!(self, Self::Node(_) | Self::Dashboard(_) | Self::Serve(_))
     }
 }

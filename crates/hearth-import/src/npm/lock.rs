@@ -1,0 +1,286 @@
+//! Reads `package-lock.json`.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use hearth_io::{Diagnostic, HttpUrl, TomlFile};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+
+use crate::check_entry_count;
+use crate::published::{ArchiveDigest, PublishedArchive, Registry};
+use crate::request::{is_safe_word, is_valid_name};
+
+const MODULE_DIRECTORY: &str = "node_modules/";
+
+#[derive(Deserialize)]
+struct LockTable {
+    name: Option<String>,
+    version: Option<String>,
+    #[serde(rename = "lockfileVersion")]
+    format_version: u32,
+    packages: Option<BTreeMap<String, EntryTable>>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+struct EntryTable {
+    name: Option<String>,
+    version: String,
+    resolved: Option<String>,
+    integrity: String,
+    link: bool,
+    in_bundle: bool,
+    os: serde_json::Value,
+    cpu: serde_json::Value,
+    libc: serde_json::Value,
+    bin: BTreeMap<String, IgnoredAny>,
+    dependencies: BTreeMap<String, IgnoredAny>,
+    dev_dependencies: BTreeMap<String, IgnoredAny>,
+    optional_dependencies: BTreeMap<String, IgnoredAny>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Lock {
+    pub name: Option<String>,
+    pub version: String,
+    /// In the order of their paths, without the project's own directories.
+    pub entries: Vec<LockEntry>,
+    /// Whether the lock has links to the project's own directories.
+    pub has_links: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct LockEntry {
+    pub path: String,
+    pub name: String,
+    pub version: String,
+    /// The registry's tarball, or why the entry has none.
+    pub archive: Result<PublishedArchive, &'static str>,
+    pub is_bundled: bool,
+    pub supports_toolchain: bool,
+    /// Its programs, if the project depends on it directly.
+    pub programs: Vec<String>,
+}
+
+/// Applies npm's rule for `os`, `cpu` and `libc`, which are one value or a list, and exclude with `!`.
+fn allows_value(field: &serde_json::Value, value: &str) -> bool {
+    let items = field
+        .as_array()
+        .map_or(std::slice::from_ref(field), Vec::as_slice);
+    let items = Vec::from_iter(items.iter().filter_map(serde_json::Value::as_str));
+    !items
+        .iter()
+        .any(|item| item.strip_prefix('!') == Some(value))
+        && (items == ["any"]
+            || items.contains(&value)
+            || items.iter().all(|item| item.starts_with('!')))
+}
+
+impl EntryTable {
+    fn describe_archive(&self, name: &str) -> Result<PublishedArchive, &'static str> {
+        let url = self.resolved.as_deref().map(|text| {
+            let url = text
+                .parse::<HttpUrl>()
+                .ok()
+                .filter(|url| url.get_path().ends_with(".tgz"));
+            url.ok_or("it is not from a registry")
+        });
+        let url = url.transpose()?;
+        // npm accepts a file that has any one of several hashes.
+        let hashes = self
+            .integrity
+            .split_whitespace()
+            .filter_map(|hash| hash.strip_prefix("sha512-"));
+        let digest = match Vec::from_iter(hashes)[..] {
+            [hash] if is_safe_word(&self.version) => BASE64_STANDARD
+                .decode(hash)
+                .ok()
+                .and_then(|bytes| bytes.try_into().ok()),
+            [] if self.in_bundle => return Err("it is bundled in another package"),
+            _ => None,
+        };
+        Ok(PublishedArchive {
+            registry: Registry::Npm,
+            name: name.to_owned(),
+            version: self.version.clone(),
+            file_name: format!(
+                "{}-{}.tgz",
+                name.trim_start_matches('@').replace('/', "-"),
+                self.version
+            ),
+            digest: ArchiveDigest::Sha512(
+                digest.ok_or("it lacks a version or a single valid SHA-512")?,
+            ),
+            url,
+        })
+    }
+
+    fn depends_on(&self, name: &str) -> bool {
+        [
+            &self.dependencies,
+            &self.dev_dependencies,
+            &self.optional_dependencies,
+        ]
+        .iter()
+        .any(|names| names.contains_key(name))
+    }
+}
+
+fn parse_lock(text: &str) -> anyhow::Result<Lock> {
+    let lock: LockTable = serde_json::from_str(text)?;
+    ensure!(
+        matches!(lock.format_version, 2 | 3),
+        "lockfileVersion {} is not supported; `npm install --package-lock-only --lockfile-version 3` converts it",
+        lock.format_version
+    );
+    let mut packages = lock.packages.context("missing field `packages`")?;
+    let root = packages.remove("").unwrap_or_default();
+    check_entry_count(packages.len())?;
+    let mut entries = Vec::new();
+    for (path, table) in packages.iter().filter(|(_, table)| !table.link) {
+        let Some((parent, directory_name)) = path.rsplit_once(MODULE_DIRECTORY) else {
+            continue;
+        };
+        let name = table.name.as_deref().unwrap_or(directory_name);
+        ensure!(
+            is_valid_name(name)
+                && path.split('/').all(|component| is_safe_word(
+                    component.strip_prefix('@').unwrap_or(component)
+                )),
+            "invalid path {path:?} or package name {name:?}"
+        );
+        let is_direct = parent.is_empty() && root.depends_on(directory_name);
+        let programs = Vec::from_iter(table.bin.keys().filter(|_| is_direct).cloned());
+        ensure!(
+            programs.iter().all(|program| is_safe_word(program)),
+            "{path} has an invalid program name among {programs:?}"
+        );
+        let platform = [
+            (&table.os, "linux"),
+            (&table.cpu, "x64"),
+            (&table.libc, "glibc"),
+        ];
+        entries.push(LockEntry {
+            path: path.clone(),
+            name: name.to_owned(),
+            version: table.version.clone(),
+            archive: table.describe_archive(name),
+            is_bundled: table.in_bundle,
+            supports_toolchain: platform
+                .iter()
+                .all(|(field, value)| allows_value(field, value)),
+            programs,
+        });
+    }
+    Ok(Lock {
+        name: lock.name,
+        version: lock.version.unwrap_or_default(),
+        entries,
+        has_links: packages.values().any(|table| table.link),
+    })
+}
+
+/// `file` supplies the size limit and the normalized text.
+pub(crate) fn parse_lock_file(file: &TomlFile) -> Result<Lock, Diagnostic> {
+    parse_lock(&file.text).map_err(|error| Diagnostic::new(&file.path, format!("{error:#}")))
+}
+
+pub(super) fn read_lock_file(path: &Path) -> Result<Lock, Diagnostic> {
+    parse_lock_file(&TomlFile::read(path)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn parse_entry(path: &str, fields: Value) -> anyhow::Result<LockEntry> {
+        let mut entry = json!({"version": "1.0.0", "integrity": format!("sha512-{}", BASE64_STANDARD.encode([1; 64]))});
+        entry
+            .as_object_mut()
+            .unwrap()
+            .extend(fields.as_object().unwrap().clone());
+        let lock = json!({"lockfileVersion": 3, "packages": {"": {"dependencies": {"a": "1"}}, path: entry}});
+        Ok(parse_lock(&lock.to_string())?.entries.remove(0))
+    }
+
+    #[test]
+    fn scopes_aliases_and_programs_are_read() {
+        let entry = parse_entry(
+            "node_modules/a/node_modules/@b/c",
+            json!({"bin": {"c": "c.js"}}),
+        )
+        .unwrap();
+        assert_eq!((&*entry.name, entry.programs.len()), ("@b/c", 0));
+        assert_eq!(entry.archive.unwrap().file_name, "b-c-1.0.0.tgz");
+        let entry = parse_entry(
+            "node_modules/a",
+            json!({"name": "real", "bin": {"a": "a.js"}}),
+        )
+        .unwrap();
+        assert_eq!(
+            (&*entry.name, entry.programs),
+            ("real", vec!["a".to_owned()])
+        );
+    }
+
+    #[test]
+    fn the_platform_follows_npm() {
+        for (fields, expected) in [
+            (json!({"os": ["!win32"], "cpu": "x64"}), true),
+            (json!({"os": ["darwin"]}), false),
+            (json!({"os": ["!linux"]}), false),
+            (json!({"os": ["linux"], "libc": ["musl"]}), false),
+        ] {
+            assert_eq!(
+                parse_entry("node_modules/a", fields)
+                    .unwrap()
+                    .supports_toolchain,
+                expected
+            );
+        }
+    }
+
+    #[test]
+    fn an_entry_whose_hash_does_not_decide_its_contents_has_no_archive() {
+        let hash = format!("sha512-{}", BASE64_STANDARD.encode([1; 64]));
+        for fields in [
+            json!({"resolved": "git+file:///a#0"}),
+            json!({"integrity": "sha1-AAAA"}),
+            json!({"integrity": format!("{hash} {hash}")}),
+            json!({"integrity": "", "inBundle": true}),
+        ] {
+            assert!(
+                parse_entry("node_modules/a", fields)
+                    .unwrap()
+                    .archive
+                    .is_err()
+            );
+        }
+    }
+
+    #[test]
+    fn unsafe_paths_and_other_formats_are_refused() {
+        for path in [
+            "../node_modules/a",
+            "/node_modules/a",
+            "node_modules/a b",
+            "node_modules/.bin",
+        ] {
+            assert!(parse_entry(path, json!({})).is_err(), "{path}");
+        }
+        assert!(parse_entry("node_modules/a", json!({"bin": {"../a": "a.js"}})).is_err());
+        for text in [
+            "{}",
+            r#"{"lockfileVersion": 1}"#,
+            r#"{"lockfileVersion": 3}"#,
+            &"[".repeat(100_000),
+        ] {
+            assert!(parse_lock(text).is_err());
+        }
+    }
+}
