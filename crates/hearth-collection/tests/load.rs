@@ -287,6 +287,17 @@ async fn template_root_layers_precede_those_of_the_package() {
 }
 
 #[tokio::test]
+async fn unpack_script_precedes_the_script_of_its_layer() {
+    let text = "[package.command]\ntemplate = 'layered'\n[template.layered]\nroot = 'base'\nscript = 'true'\n\
+                root_layers = [{ unpack_script = 'unpack', script = 'first' }]";
+    let collection = load_with_template(text).await.unwrap();
+    let mut packages = collection.get_graph().get_packages().iter();
+    assert!(packages.any(|package| {
+        matches!(&package.recipe.job, hearth_core::Job::Command(job) if job.root_scripts == ["unpack\0first"])
+    }));
+}
+
+#[tokio::test]
 async fn misused_template_is_an_error_at_its_line() {
     let mut errors = Vec::new();
     for command in [

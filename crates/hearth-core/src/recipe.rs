@@ -82,6 +82,30 @@ pub struct CommandJob {
     pub profile: SandboxProfile,
 }
 
+/// Separates an unpack script from the root script that follows it. No script contains it.
+const UNPACK_SCRIPT_TERMINATOR: char = '\0';
+
+/// Returns the element of [`CommandJob::root_scripts`] for a layer with these scripts.
+pub fn join_root_script(unpack_script: Option<&str>, script: &str) -> String {
+    match unpack_script {
+        Some(unpack_script) => format!("{unpack_script}{UNPACK_SCRIPT_TERMINATOR}{script}"),
+        None => script.to_owned(),
+    }
+}
+
+/// Returns the unpack script and the script in the element `text` of [`CommandJob::root_scripts`]. An
+/// unpack script runs once for each dependency of the later layers.
+pub fn split_root_script<'a>(
+    text: &'a str,
+    profile: &SandboxProfile,
+) -> (Option<&'a str>, &'a str) {
+    text.split_once(UNPACK_SCRIPT_TERMINATOR)
+        .filter(|_| profile.get_features().unpacks_layer_inputs)
+        .map_or((None, text), |(unpack_script, script)| {
+            (Some(unpack_script), script)
+        })
+}
+
 /// A job for load tests, whose outputs are pseudorandom bytes derived from its inputs' bytes.
 #[derive(
     Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize,

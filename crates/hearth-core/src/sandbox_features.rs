@@ -79,5 +79,7 @@ define_features! {
         checks_imports,
         /// A root layer keeps the whole-second modification times that its script sets.
         keeps_layer_file_times,
+        /// A root script may start with an unpack script: see [`crate::split_root_script`].
+        unpacks_layer_inputs,
     }
 }

@@ -131,7 +131,10 @@ impl Fallbacks {
         for source_layers in sources.values_mut() {
             let builds = source_layers.stage1.iter_mut();
             for layers in builds.chain([&mut source_layers.final_build]) {
-                for origin in layers.iter_mut().flat_map(Layer::values_mut) {
+                for origin in layers
+                    .iter_mut()
+                    .flat_map(|layer| layer.inputs.values_mut())
+                {
                     while let Some((name, replacement)) = replacements.get(origin) {
                         self.failed_names.insert(name.clone());
                         source_layers.omitted_names.insert(name.clone());
@@ -148,10 +151,10 @@ impl Fallbacks {
 fn remove_repeated_inputs(layers: &mut Vec<Layer>, base: &BTreeSet<usize>) {
     let mut inputs = HashSet::new();
     layers.retain_mut(|layer| {
-        layer.retain(|binary, origin| match origin {
+        layer.inputs.retain(|binary, origin| match origin {
             Origin::Archive => !base.contains(binary),
             _ => inputs.insert((*binary, *origin)),
         });
-        !layer.is_empty()
+        !layer.inputs.is_empty()
     });
 }

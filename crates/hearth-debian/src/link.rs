@@ -39,7 +39,12 @@ impl Origin {
 }
 
 /// The binaries that one script installs.
-pub(crate) type Layer = BTreeMap<usize, Origin>;
+#[derive(Clone)]
+pub(crate) struct Layer {
+    pub inputs: BTreeMap<usize, Origin>,
+    /// Whether many roots have this layer.
+    pub is_shared: bool,
+}
 
 /// The layers above the base for each build of a source, from the bottom. No layer is empty.
 pub(crate) struct SourceLayers {
@@ -52,7 +57,8 @@ pub(crate) struct SourceLayers {
 impl SourceLayers {
     pub(crate) fn list_inputs(&self) -> impl Iterator<Item = (usize, Origin)> {
         let layers = self.stage1.iter().flatten().chain(&self.final_build);
-        layers.flatten().map(|(binary, origin)| (*binary, *origin))
+        let inputs = layers.flat_map(|layer| &layer.inputs);
+        inputs.map(|(binary, origin)| (*binary, *origin))
     }
 }
 
@@ -77,7 +83,7 @@ pub(crate) fn link_sources(
     let find_patched_producer = |binary: usize| {
         binary_producers[binary].filter(|source| patched_producers.contains(source))
     };
-    let patched_base: Layer = base
+    let patched_base: BTreeMap<_, _> = base
         .iter()
         .filter_map(|binary| Some((*binary, Origin::Stage1(find_patched_producer(*binary)?))))
         .collect();
@@ -94,7 +100,10 @@ pub(crate) fn link_sources(
             }
             _ => Origin::Archive,
         };
-        let mut layers = Vec::from_iter((!patched_base.is_empty()).then(|| patched_base.clone()));
+        let mut layers = Vec::from_iter((!patched_base.is_empty()).then(|| Layer {
+            inputs: patched_base.clone(),
+            is_shared: true,
+        }));
         layers.extend(linker.split_root(&roots[&source], get_origin));
         layers
     };
@@ -161,26 +170,23 @@ struct Linker<'a> {
 }
 
 impl Linker<'_> {
-    /// Returns the shared layer of `root` and the rest, unless they are empty.
+    /// Returns the shared layers of `root` and the rest, unless they are empty.
     fn split_root(
         &self,
         root: &BTreeSet<usize>,
         get_origin: impl Fn(usize) -> Origin,
     ) -> Vec<Layer> {
-        let no_binaries = BTreeSet::new();
-        let shared = self
-            .shared_layers
-            .find_largest(root)
-            .unwrap_or(&no_binaries);
+        let (shared_layers, other_binaries) = self.shared_layers.split_root(self.index, root);
         let is_kept_from_base = |binary: &&usize| {
             let mut versions = self.index.list_versions(**binary);
             self.base.contains(binary) && !versions.any(|version| root.contains(&version))
         };
         let mut layers = Vec::new();
         let mut known_producers = BTreeSet::new();
-        for binaries in [shared, &(root - shared)] {
+        let shared_layers = shared_layers.into_iter().map(|binaries| (binaries, true));
+        for (binaries, is_shared) in shared_layers.chain([(other_binaries, false)]) {
             let mut layer =
-                Layer::from_iter(binaries.iter().map(|binary| (*binary, get_origin(*binary))));
+                BTreeMap::from_iter(binaries.iter().map(|binary| (*binary, get_origin(*binary))));
             // Binaries of one source require each other's exact version, so those in the base follow.
             for origin in Vec::from_iter(layer.values().copied()) {
                 if let Origin::Final(producer) = origin
@@ -194,7 +200,10 @@ impl Linker<'_> {
                     );
                 }
             }
-            layers.extend((!layer.is_empty()).then_some(layer));
+            layers.extend((!layer.is_empty()).then_some(Layer {
+                inputs: layer,
+                is_shared,
+            }));
         }
         layers
     }

@@ -337,7 +337,7 @@ impl<'a> Formatter<'a> {
                 text = use_patch_copy(&text);
             }
         }
-        let mut inputs = layers.iter().flat_map(Layer::keys);
+        let mut inputs = layers.iter().flat_map(|layer| layer.inputs.keys());
         if inputs.any(|binary| self.get_binary(*binary).name == R_HELPER_NAME) {
             let path = format!("../sources/{}", self.available_file_name);
             text += &format_local_path("sources.available", &path);
@@ -351,6 +351,7 @@ impl<'a> Formatter<'a> {
         let list_inputs = |layer: &Layer| {
             Vec::from_iter(
                 layer
+                    .inputs
                     .iter()
                     .map(|(binary, origin)| self.format_input(*binary, *origin)),
             )
@@ -376,8 +377,9 @@ impl<'a> Formatter<'a> {
         }
         let format_layer = |(layer, inputs): (&Layer, &Vec<String>)| {
             format!(
-                "\n[[package.command.root_layers]]\nscript = \"{}\"\ndependencies = {}\n",
-                format_install_command(self.resolver, &layer.keys().copied().collect()),
+                "\n[[package.command.root_layers]]\nscript = \"{}{}\"\ndependencies = {}\n",
+                if layer.is_shared { "bytecode=1 " } else { "" },
+                format_install_command(self.resolver, &layer.inputs.keys().copied().collect()),
                 format_inputs(inputs),
             )
         };

@@ -1,6 +1,6 @@
-//! The part of a root that many sources have in common, such as a compiler with its libraries.
+//! The parts of a root that many sources have in common, such as a compiler with its libraries.
 //!
-//! It is a layer of its own, so a builder composes and stores it once. The choice depends on the
+//! Each is a layer of its own, so a builder runs its maintainer scripts once. The choice depends on the
 //! archive alone, and not on which sources are imported. `journal/root-layers.md` has the figures.
 
 use std::cmp::Reverse;
@@ -8,15 +8,26 @@ use std::collections::{BTreeSet, HashMap};
 
 use rayon::prelude::*;
 
+use crate::index::Index;
 use crate::resolve::Resolver;
 
 /// How many of the archive's sources must name a build dependency for its closure to be shared.
-pub(crate) const MIN_DEPENDENT_COUNT: usize = 200;
-/// A smaller closure saves less than a further layer costs to compose and to mount.
-pub(crate) const MIN_DOWNLOAD_BYTES: u64 = 4 << 20;
+pub(crate) const MIN_DEPENDENT_COUNT: usize = 100;
+/// A smaller addition saves less than a further layer costs to compose and to mount.
+pub(crate) const MIN_DOWNLOAD_BYTES: u64 = 512 << 10;
+const MAX_SHARED_LAYER_COUNT: usize = 8;
+/// Each of these takes seconds to configure. Their layers come first, so that they have few variants.
+const SLOW_BINARY_NAMES: [&str; 5] = [
+    "ca-certificates",
+    "python3",
+    "shared-mime-info",
+    "fontconfig",
+    "tex-common",
+];
 
-/// The closures of the common build dependencies, without the base. The largest comes first.
-pub(crate) struct SharedLayers(Vec<BTreeSet<usize>>);
+/// The closures of the slow binaries, and then those of the common build dependencies from the largest
+/// on. Each is without the base, and has the size that it must add to be a layer.
+pub(crate) struct SharedLayers(Vec<(BTreeSet<usize>, u64)>);
 
 impl SharedLayers {
     pub(crate) fn new(resolver: &Resolver<'_>, base: &BTreeSet<usize>) -> Self {
@@ -37,18 +48,49 @@ impl SharedLayers {
             .into_par_iter()
             .filter(|(_, count)| *count >= MIN_DEPENDENT_COUNT)
             .filter_map(|(binary, _)| resolver.resolve_addition(base, binary).ok())
-            .map(|closure| {
-                let sizes = closure.iter().map(|each| index.binaries[*each].file.size);
-                (Reverse(sizes.sum::<u64>()), closure)
-            })
+            .map(|closure| (Reverse(count_download_bytes(index, &closure)), closure))
             .filter(|(Reverse(size), _)| *size >= MIN_DOWNLOAD_BYTES)
             .collect();
         closures.sort();
-        Self(closures.into_iter().map(|(_, closure)| closure).collect())
+        let slow_closures = SLOW_BINARY_NAMES
+            .iter()
+            .filter_map(|name| {
+                resolver
+                    .resolve_addition(base, index.find_binary(name)?)
+                    .ok()
+            })
+            .map(|closure| (closure, 1));
+        let closures = closures
+            .into_iter()
+            .map(|(_, closure)| (closure, MIN_DOWNLOAD_BYTES));
+        Self(slow_closures.chain(closures).collect())
     }
 
-    /// Returns the largest closure that `root` contains.
-    pub(crate) fn find_largest(&self, root: &BTreeSet<usize>) -> Option<&BTreeSet<usize>> {
-        self.0.iter().find(|closure| closure.is_subset(root))
+    /// Returns the shared layers of `root` from the bottom, and its other binaries. Each layer is what
+    /// a closure adds to the earlier ones.
+    pub(crate) fn split_root(
+        &self,
+        index: &Index,
+        root: &BTreeSet<usize>,
+    ) -> (Vec<BTreeSet<usize>>, BTreeSet<usize>) {
+        let mut layers = Vec::new();
+        let mut other_binaries = root.clone();
+        for (closure, min_bytes) in self.0.iter().filter(|(closure, _)| closure.is_subset(root)) {
+            let layer = closure & &other_binaries;
+            if layers.len() < MAX_SHARED_LAYER_COUNT
+                && count_download_bytes(index, &layer) >= *min_bytes
+            {
+                other_binaries = &other_binaries - &layer;
+                layers.push(layer);
+            }
+        }
+        (layers, other_binaries)
     }
+}
+
+fn count_download_bytes(index: &Index, binaries: &BTreeSet<usize>) -> u64 {
+    let sizes = binaries
+        .iter()
+        .map(|binary| index.binaries[*binary].file.size);
+    sizes.sum()
 }

@@ -18,6 +18,8 @@ pub(crate) static PATCH_SCRIPT: LazyLock<String> =
     LazyLock::new(|| remove_comments(include_str!("scripts/patch.sh")));
 static INSTALL_SCRIPT: LazyLock<String> =
     LazyLock::new(|| remove_comments(include_str!("scripts/install.sh")));
+static UNPACK_SCRIPT: LazyLock<String> =
+    LazyLock::new(|| remove_comments(include_str!("scripts/unpack.sh")));
 /// Where the base layer leaves [`INSTALL_SCRIPT`] for the next one.
 const INSTALL_SCRIPT_PATH: &str = "/var/install-packages";
 
@@ -30,7 +32,7 @@ fn remove_comments(script: &str) -> String {
 }
 
 pub(crate) fn count_script_bytes() -> usize {
-    BASE_SCRIPT.len() + BUILD_SCRIPT.len() + INSTALL_SCRIPT.len()
+    BASE_SCRIPT.len() + BUILD_SCRIPT.len() + INSTALL_SCRIPT.len() + UNPACK_SCRIPT.len()
 }
 
 /// Returns the script that installs `layer` above the base.
@@ -65,9 +67,10 @@ pub(crate) fn format_template(
         "[template.{name}]\nroot = \"{BOOTSTRAP_NAME}\"\n\
          parameters = {{ binaries = \"\", build_options = \"nocheck\", build_types = \"\", directory = \"\", file_prefix = \"\", files = \"\", rebuild_version = \"\" }}\n\
          script = {}\n\n\
-         [[template.{name}.root_layers]]\nscript = {}\ndependencies = {}\n",
+         [[template.{name}.root_layers]]\nscript = {}\nunpack_script = {}\ndependencies = {}\n",
         quote_text(&*BUILD_SCRIPT),
         quote_text(base_script),
+        quote_text(&*UNPACK_SCRIPT),
         format_inputs(base.iter().map(|binary| &pinned_names[*binary])),
     )
 }

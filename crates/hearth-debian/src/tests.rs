@@ -298,21 +298,33 @@ fn only_inputs_within_a_cycle_are_pinned() {
 }
 
 #[test]
-fn largest_common_dependency_is_a_layer_whatever_is_imported() {
+fn common_dependencies_are_layers_whatever_is_imported() {
     let mut fixture = Fixture::new();
     let size = format!("Size: {MIN_DOWNLOAD_BYTES}");
     fixture.add_binary("runtime", &size);
     fixture.add_binary("compiler", &format!("Depends: runtime, xml\n{size}"));
     fixture.add_binary("rare", &format!("Depends: compiler\n{size}"));
     fixture.add_binary("small", "");
+    fixture.add_binary("python3", "");
+    fixture.add_binary("linker", &format!("Depends: runtime\n{size}"));
     fixture.add_source("xml", "");
     for index in 0..MIN_DEPENDENT_COUNT {
-        fixture.add_source(&format!("other{index}"), "compiler, runtime, small");
+        fixture.add_source(&format!("other{index}"), "compiler, linker, runtime, small");
     }
     let compiler_layer = "compiler_archive xml:libxml runtime_archive xml:xml";
     let cases = [
         ("app", "rare", vec![compiler_layer, "rare_archive"]),
         ("plain", "compiler", vec![compiler_layer]),
+        (
+            "both",
+            "linker, python3, rare",
+            vec![
+                "python3_archive",
+                compiler_layer,
+                "linker_archive",
+                "rare_archive",
+            ],
+        ),
         (
             "script",
             "runtime, small",

@@ -16,6 +16,7 @@ use std::fs::{File, TryLockError};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
@@ -56,12 +57,12 @@ pub(crate) enum FileTimes {
 type VerifiedTrees = BTreeMap<OutputName, VerifiedTree>;
 
 /// An entry of the cache. It is not evicted while this value exists.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct DerivedTrees {
     pub outputs: Outputs,
     pub(crate) trees: VerifiedTrees,
     directory: PathBuf,
-    _manifest: File,
+    _manifest: Arc<File>,
 }
 
 impl DerivedTrees {
@@ -201,11 +202,28 @@ impl DerivedCache {
         cancel: &CancellationToken,
         build: impl FnOnce() -> anyhow::Result<Result<OutputTrees, E>>,
     ) -> anyhow::Result<Result<DerivedTrees, E>> {
-        self.get_or_build_with_times(key, FileTimes::Reset, cancel, build)
+        let mut is_built = false;
+        let result = self.find_or_insert(key, FileTimes::Reset, cancel, || {
+            is_built = true;
+            build()
+        })?;
+        if is_built {
+            self.enforce_limit()?;
+        }
+        Ok(result)
     }
 
-    /// With [`FileTimes::Kept`], `build` returns one tree, which is normalized but for its times.
-    pub(crate) fn get_or_build_with_times<E>(
+    /// Evicts entries until the rest fit the cache's limit. It reads every manifest.
+    pub(crate) fn enforce_limit(&self) -> io::Result<()> {
+        match self.max_bytes.load(Relaxed) {
+            u64::MAX => Ok(()),
+            max_bytes => self.evict_entries(|_| max_bytes).map(drop),
+        }
+    }
+
+    /// Like [`Self::get_or_build`], but evicts nothing. With [`FileTimes::Kept`], `build` returns at
+    /// most one tree, which is normalized but for its times.
+    pub(crate) fn find_or_insert<E>(
         &self,
         key: DerivedKey,
         file_times: FileTimes,
@@ -268,10 +286,6 @@ impl DerivedCache {
             Ok((name.clone(), tree))
         };
         let trees = outputs.iter().map(create_tree).collect::<io::Result<_>>()?;
-        let max_bytes = self.max_bytes.load(Relaxed);
-        if max_bytes != u64::MAX {
-            self.evict_entries(|_| max_bytes)?;
-        }
         Ok(self.record_entry(directory, outputs, trees, manifest))
     }
 
@@ -289,7 +303,7 @@ impl DerivedCache {
             outputs,
             trees,
             directory,
-            _manifest: manifest,
+            _manifest: Arc::new(manifest),
         }
     }
 

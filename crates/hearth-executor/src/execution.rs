@@ -1,23 +1,22 @@
 //! Carries out a plan whose blobs are present. Every function here blocks.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+mod root_scripts;
+
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context as _, anyhow};
 use hearth_blob::BlobError;
-use hearth_core::{ActionId, BlobRef, CommandJob, Content, Format, Job};
+use hearth_core::{ActionId, BlobRef, CommandJob, Content, Job};
 use hearth_io::CancellationToken;
 use hearth_sandbox::{Build, Console, HostError, Input, Limits, Mount, Outcome, Target, run_build};
+use rayon::prelude::*;
 
 use crate::copies::LocalCopy;
-use crate::derived::FileTimes;
-use crate::layer_times::date_generated_entries;
 use crate::outputs::split_tree;
 use crate::read_watch::{IS_OVERLAY_OBSERVABLE, ReadWatch};
 use crate::resolve::{Mounts, ResolvedBuild};
-use crate::root::{ComposedRoot, reduce_changes_to_layer, reduce_to_layer};
+use crate::root::ComposedRoot;
 use crate::{
     DerivedCache, DerivedTrees, OutputTrees, Plan, TemporaryTree, VerifiedTree, synthetic,
 };
@@ -77,12 +76,14 @@ impl MountedInputs {
             let path = Some(tree.get_path()).filter(|path| !unobservable_paths.contains(path));
             ReadWatch::start(path?)
         };
-        let watches = Vec::from_iter(self.trees.iter().map(start_watch));
+        let watches: Vec<_> = self.trees.par_iter().map(start_watch).collect();
         let result = run()?;
         for (tree, watch) in self.trees.iter().zip(&watches) {
             tree.check_content(watch.as_ref())?;
-            tree.check_unchanged()?;
         }
+        self.trees
+            .par_iter()
+            .try_for_each(VerifiedTree::check_unchanged)?;
         Ok(result)
     }
 
@@ -271,7 +272,7 @@ impl Execution<'_> {
             match self.compose_root(build, job)? {
                 Ok(root) => {
                     inputs.replace_root(job, &root);
-                    inputs.pins.extend(root.layers);
+                    inputs.pins.extend(root.into_entries());
                 }
                 Err(log) => return Ok(PreparedJob(Err(log))),
             }
@@ -331,112 +332,6 @@ impl Execution<'_> {
             trees,
             pins,
         })
-    }
-
-    /// Runs the root scripts whose results are not cached. The inner error is a log.
-    fn compose_root(
-        &self,
-        build: &ResolvedBuild,
-        job: &CommandJob,
-    ) -> anyhow::Result<Result<ComposedRoot, Vec<u8>>> {
-        let mut root = ComposedRoot::default();
-        for (layer, script) in build.root_layers.iter().zip(&job.root_scripts) {
-            let file_times = if layer.profile.get_features().keeps_layer_file_times {
-                FileTimes::Kept
-            } else {
-                FileTimes::Reset
-            };
-            let run_script = || {
-                let mut mounted = self.mount_packages(&layer.mounts)?;
-                mounted.replace_root(job, &root);
-                let build = Build {
-                    target: Target::Root,
-                    outputs: &BTreeMap::new(),
-                    script,
-                    environment: &BTreeMap::new(),
-                    root: job.root.as_str(),
-                    profile: &layer.profile,
-                    format: build.sandbox_format,
-                    inputs: &mounted.inputs,
-                    sources: &[],
-                    scratch_directory: &TemporaryTree::new(&self.cache.scratch_directory),
-                    limits: self.options.limits,
-                    cancel: self.options.cancel,
-                    console: self.get_background_console(),
-                };
-                let result = mounted.run_verified(|| self.run_root_script(build, &root))?;
-                if let (Ok(trees), FileTimes::Kept) = (&result, file_times) {
-                    let previous_trees = root.list_trees();
-                    for (_, _, tree) in &trees.0 {
-                        date_generated_entries(tree, previous_trees.first().map(AsRef::as_ref))?;
-                    }
-                }
-                Ok(result)
-            };
-            let layer_key = self.plan.copies.compute_layer_key(layer);
-            let key =
-                root.compute_next_key(layer_key.context("a local input of the root is not built")?);
-            match self.cache.get_or_build_with_times(
-                key,
-                file_times,
-                self.options.cancel,
-                run_script,
-            )? {
-                Ok(trees) => root.layers.push(trees),
-                Err(log) => return Ok(Err(log)),
-            }
-        }
-        Ok(Ok(root))
-    }
-
-    /// Tries an overlay on `root`, which needs no copy. What that cannot represent runs again on a copy,
-    /// and so does a failure, so the result is the same whether or not the host supports the overlay.
-    fn run_root_script(
-        &self,
-        build: Build<'_>,
-        root: &ComposedRoot,
-    ) -> anyhow::Result<Result<OutputTrees, Vec<u8>>> {
-        // Every layer of format 2 is a complete copy.
-        let root = match build.format {
-            Format::V1 | Format::V2 => &ComposedRoot::default(),
-            Format::V3 => root,
-        };
-        // The second run prints only what the first has not.
-        let position = AtomicUsize::new(0);
-        let printed_bytes = AtomicUsize::new(0);
-        let print_new_bytes = |bytes: &[u8]| {
-            let start = position.fetch_add(bytes.len(), Relaxed);
-            let end = printed_bytes.fetch_max(start + bytes.len(), Relaxed);
-            if let (Console::Stream(on_log), Some(bytes)) =
-                (build.console, bytes.get(end - start..))
-            {
-                on_log(bytes);
-            }
-        };
-        let console = Console::Stream(&print_new_bytes);
-        if !root.layers.is_empty() {
-            let target = Target::RootChanges;
-            match run_build(&Build {
-                target,
-                console,
-                ..build
-            }) {
-                Ok(Outcome::Success {
-                    output_directory, ..
-                }) => match reduce_changes_to_layer(self.take_tree(&output_directory)?, root) {
-                    Ok(Some(trees)) => return Ok(Ok(trees)),
-                    Ok(None) | Err(BlobError::Unarchivable { .. }) => {}
-                    Err(error) => return Err(error.into()),
-                },
-                Ok(Outcome::Failure { .. }) | Err(HostError::Unsupported(_)) => {}
-                Err(error) => return Err(error.into()),
-            }
-            position.store(0, Relaxed);
-        }
-        let result = self.run_command(&Build { console, ..build }, |tree| {
-            reduce_to_layer(tree, root)
-        })?;
-        Ok(result.map(|(trees, _)| trees))
     }
 
     /// Moves `directory` out of a build's scratch directory.
@@ -537,7 +432,7 @@ impl Execution<'_> {
         let (mut log, reason) = match run_build(build)? {
             Outcome::Failure { exit_code, log } => {
                 let subject = match build.target {
-                    Target::Root | Target::RootChanges => "a root script",
+                    Target::Root | Target::RootChanges | Target::LayerTree => "a root script",
                     Target::Package(_) => "the build",
                 };
                 (log, format!("{subject} exited with code {exit_code}"))

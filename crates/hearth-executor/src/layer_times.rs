@@ -2,7 +2,7 @@
 
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use hearth_core::{MAX_EPOCH, STORED_FILE_TIME};
 use hearth_io::fs::ignore_not_found;
@@ -50,13 +50,13 @@ pub(crate) fn restore_times(directory: &Path, digest: TimesDigest, tree: &Path) 
 }
 
 /// Dates each directory of the layer `tree`, and each file whose time the script has not set. As
-/// on a real system, those are newer than the files that they were generated from. `previous_tree`
-/// is the layer below.
-pub(crate) fn date_generated_entries(tree: &Path, previous_tree: Option<&Path>) -> io::Result<()> {
-    let mut generated_seconds = match previous_tree {
-        Some(previous_tree) => fs_err::metadata(previous_tree)?.mtime(),
-        None => STORED_FILE_TIME,
-    };
+/// on a real system, those are newer than the files that they were generated from. `lower_trees`
+/// are the layers below.
+pub(crate) fn date_generated_entries(tree: &Path, lower_trees: &[PathBuf]) -> io::Result<()> {
+    let mut generated_seconds = STORED_FILE_TIME;
+    for lower_tree in lower_trees {
+        generated_seconds = generated_seconds.max(fs_err::metadata(lower_tree)?.mtime());
+    }
     let has_set_time = |status: &rustix::fs::Stat| {
         status.st_mtime != STORED_FILE_TIME && !hearth_io::tree::is_directory(status)
     };

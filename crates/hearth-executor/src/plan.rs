@@ -7,7 +7,8 @@ use hearth_api::scheduler::{Build, Task};
 use hearth_core::{ActionId, BlobRef, Content, Resources};
 
 use crate::copies::index_closures;
-use crate::resolve::{Closures, ResolvedBuild, resolve_build};
+use crate::derived::DerivedKey;
+use crate::resolve::{Closures, ResolvedBuild, RootLayer, resolve_build};
 use crate::root::ComposedRoot;
 use crate::{DerivedCache, DerivedTrees, LocalCopies};
 
@@ -22,8 +23,8 @@ pub struct Plan {
     needs: Resources,
     /// The copies that were cached and intact when the plan was made. They are not evicted.
     pub(crate) cached_copies: HashMap<ActionId, DerivedTrees>,
-    /// Keeps the cached root layers from being evicted.
-    pins: Vec<DerivedTrees>,
+    /// The cached part of each build's root, by the key of each of its layers. It is not evicted.
+    cached_roots: HashMap<Vec<DerivedKey>, ComposedRoot>,
     /// See [`crate::LocalStore::create_independent_plan`].
     pub(crate) independent_cache: Option<DerivedCache>,
 }
@@ -53,7 +54,7 @@ impl Plan {
             blobs: BTreeSet::new(),
             needs: Resources::default(),
             cached_copies: HashMap::new(),
-            pins: Vec::new(),
+            cached_roots: HashMap::new(),
             independent_cache: None,
         };
         for action in copies.list_inputs(plan.action) {
@@ -101,6 +102,14 @@ impl Plan {
         self.needs
     }
 
+    /// Returns the layers of the root of `build` that were cached and intact when the plan was made.
+    pub(crate) fn find_cached_root(&self, build: &ResolvedBuild) -> Option<ComposedRoot> {
+        let root = self.cached_roots.get(&list_layer_keys(build));
+        // Another copy of a local input may have been selected since.
+        root.filter(|_| !build.root_layers.iter().any(RootLayer::has_local_input))
+            .cloned()
+    }
+
     fn add_build(
         &mut self,
         action: ActionId,
@@ -116,11 +125,11 @@ impl Plan {
         let build = resolve_build(build, closures)?;
         let mut packages: Vec<_> = build.mounts.values().collect();
         let root = ComposedRoot::find_cached(&build.root_layers, &self.copies, cache)?;
-        let cached_count = build.to_alternative().map_or(root.layers.len(), |_| 0);
+        let cached_count = build.to_alternative().map_or(root.script_count, |_| 0);
         for layer in &build.root_layers[cached_count..] {
             packages.extend(layer.mounts.values());
         }
-        self.pins.extend(root.layers);
+        self.cached_roots.insert(list_layer_keys(&build), root);
         for package in packages {
             self.blobs
                 .extend(package.outputs.values().filter_map(Content::get_blob));
@@ -129,4 +138,8 @@ impl Plan {
         self.builds.insert(action, build);
         Ok(())
     }
+}
+
+fn list_layer_keys(build: &ResolvedBuild) -> Vec<DerivedKey> {
+    build.root_layers.iter().map(|layer| layer.key).collect()
 }

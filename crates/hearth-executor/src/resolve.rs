@@ -1,6 +1,7 @@
 //! Finds what a build mounts. Every node is reached by hash from the action id, so whoever sent the
 //! task chooses none.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
@@ -8,11 +9,14 @@ use hearth_api::closures::HashedNode;
 use hearth_api::scheduler::Build;
 use hearth_core::{
     ActionId, ClosureId, Content, DependencyKind, Format, Job, Level, OutputName, OutputRef,
-    PackageName, Recipe, SandboxProfile, hash_in_domain,
+    PackageName, Recipe, SandboxProfile, hash_in_domain, split_root_script,
 };
 
 use crate::InvalidTask;
 use crate::derived::DerivedKey;
+
+/// The number of layers and unpacked inputs in one root. overlayfs mounts at most 500 trees.
+const MAX_ROOT_TREE_COUNT: usize = 480;
 
 pub(crate) type Closures = HashMap<ClosureId, Arc<HashedNode>>;
 pub(crate) type Mounts = BTreeMap<PackageName, MountedPackage>;
@@ -66,8 +70,65 @@ impl ResolvedBuild {
 pub(crate) struct RootLayer {
     /// Covers all that the script can observe but the results of the scripts before it.
     pub key: DerivedKey,
+    pub script: String,
     pub profile: SandboxProfile,
     pub mounts: Mounts,
+    /// The runs of a lower layer's unpack script, each with one input in the recipe's own root.
+    pub unpacked_inputs: Vec<Self>,
+}
+
+impl RootLayer {
+    pub(crate) fn has_local_input(&self) -> bool {
+        let mut packages = self.mounts.values();
+        packages.any(|package| package.find_local_action().is_some())
+    }
+
+    /// Returns a run of `script` for each of the `max_count` largest outputs in the layer's mounts.
+    fn list_unpack_runs(&self, root: &PackageName, script: &str, max_count: usize) -> Vec<Self> {
+        let is_stored = |package: &&MountedPackage| package.find_local_action().is_none();
+        let Some(root_package) = self.mounts.get(root).filter(is_stored) else {
+            return Vec::new();
+        };
+        let mut inputs = Vec::new();
+        for (name, package) in &self.mounts {
+            if name != root && is_stored(&package) {
+                let outputs = package.outputs.iter();
+                inputs.extend(
+                    outputs
+                        .filter_map(|(output, content)| Some((name, output, content.get_blob()?))),
+                );
+            }
+        }
+        inputs.sort_by_key(|(_, _, blob)| Reverse(blob.size));
+        inputs.truncate(max_count);
+        let create_run = |(name, output, blob): (&PackageName, &OutputName, _)| {
+            let package = MountedPackage {
+                distance: 0,
+                outputs: BTreeMap::from([(output.clone(), Content::Blob(blob))]),
+                runtime_outputs: HashSet::new(),
+            };
+            let fields = (
+                root,
+                &root_package.outputs,
+                script,
+                &self.profile,
+                name,
+                output,
+                blob,
+            );
+            Self {
+                key: DerivedKey(hash_in_domain("unpacked-input", &fields)),
+                script: script.to_owned(),
+                profile: self.profile.clone(),
+                mounts: Mounts::from([
+                    (root.clone(), root_package.clone()),
+                    (name.clone(), package),
+                ]),
+                unpacked_inputs: Vec::new(),
+            }
+        };
+        inputs.into_iter().map(create_run).collect()
+    }
 }
 
 pub(crate) fn resolve_build(
@@ -113,7 +174,10 @@ pub(crate) fn resolve_build(
     let mut root_layers: Vec<RootLayer> = Vec::new();
     if let Job::Command(job) = &recipe.job {
         let root = OutputRef::from(job.root.clone());
-        for (index, script) in job.root_scripts.iter().enumerate() {
+        let mut max_unpacked_count = MAX_ROOT_TREE_COUNT.saturating_sub(job.root_scripts.len());
+        let mut unpack_script = None;
+        for (index, text) in job.root_scripts.iter().enumerate() {
+            let (next_unpack_script, script) = split_root_script(text, &job.profile);
             let inputs = select_inputs(&|output, kind| {
                 *output == root
                     || output.package == job.root
@@ -125,14 +189,23 @@ pub(crate) fn resolve_build(
                 Format::V1 | Format::V2 => "copied-root-layer",
                 Format::V3 => "root-layer",
             };
-            root_layers.push(RootLayer {
+            let mut layer = RootLayer {
+                script: script.to_owned(),
+                unpacked_inputs: Vec::new(),
                 key: DerivedKey(hash_in_domain(
                     key_domain,
                     &(&job.root, script, &inputs, &profile),
                 )),
                 profile,
                 mounts: resolve_mounts(inputs, closures)?,
-            });
+            };
+            if let Some(unpack_script) = unpack_script {
+                layer.unpacked_inputs =
+                    layer.list_unpack_runs(&job.root, unpack_script, max_unpacked_count);
+                max_unpacked_count -= layer.unpacked_inputs.len();
+            }
+            root_layers.push(layer);
+            unpack_script = next_unpack_script.or(unpack_script);
         }
     }
     let inputs = select_inputs(&|output, kind| match &recipe.job {

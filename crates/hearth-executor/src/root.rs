@@ -3,7 +3,11 @@
 //! A layer holds only the entries that its script added or changed. It is complete instead if it is
 //! the first, or if its script removed a path or replaced a directory, so a union needs no whiteouts.
 //! That depends only on the scripts' results, and never on the state of the cache.
+//!
+//! Below a layer lie the trees that an unpack script has made of its inputs. Each is cached by itself,
+//! so all roots share it.
 
+use std::collections::{BTreeMap, HashSet};
 use std::fs::Metadata;
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
@@ -28,10 +32,14 @@ const COMPARISON_BUFFER_BYTES: usize = 64 << 10;
 static CHANGES: LazyLock<OutputName> =
     LazyLock::new(|| "changes".parse().expect("the name is valid"));
 
-#[derive(Default)]
+#[derive(Debug, Clone, Default)]
 pub(crate) struct ComposedRoot {
-    /// In the order of their scripts.
+    /// From the bottom, with the unpacked inputs.
     pub layers: Vec<DerivedTrees>,
+    /// The number of root scripts that have run.
+    pub script_count: usize,
+    /// The unpacked inputs that are empty or have a conflict. Finding the root again needs them too.
+    unused_inputs: Vec<DerivedTrees>,
 }
 
 impl ComposedRoot {
@@ -42,16 +50,47 @@ impl ComposedRoot {
         cache: &DerivedCache,
     ) -> io::Result<Self> {
         let mut root = Self::default();
-        for layer_key in layers
-            .iter()
-            .map_while(|layer| copies.compute_layer_key(layer))
-        {
-            match cache.find_trees(root.compute_next_key(layer_key))? {
-                Some(trees) => root.layers.push(trees),
+        for layer in layers {
+            let inputs = layer.unpacked_inputs.iter();
+            let inputs: io::Result<Option<_>> =
+                inputs.map(|input| cache.find_trees(input.key)).collect();
+            let Some((inputs, layer_key)) = inputs?.zip(copies.compute_layer_key(layer)) else {
+                break;
+            };
+            let mut next_root = root.clone();
+            next_root.add_unpacked_inputs(inputs)?;
+            match cache.find_trees(next_root.compute_next_key(layer_key))? {
+                Some(trees) => next_root.add_layer(trees),
                 None => break,
             }
+            root = next_root;
         }
         Ok(root)
+    }
+
+    pub(crate) fn add_layer(&mut self, trees: DerivedTrees) {
+        self.layers.push(trees);
+        self.script_count += 1;
+    }
+
+    /// Adds each of `inputs` that replaces no path, and whose files no other one has.
+    pub(crate) fn add_unpacked_inputs(&mut self, inputs: Vec<DerivedTrees>) -> io::Result<()> {
+        let trees = inputs.iter().enumerate();
+        let trees = trees.filter_map(|(index, input)| Some((index, input.get_path(&CHANGES)?)));
+        let conflicting_indexes = list_conflicts(trees.collect(), self.list_trees())?;
+        for (index, input) in inputs.into_iter().enumerate() {
+            if input.trees.is_empty() || conflicting_indexes.contains(&index) {
+                self.unused_inputs.push(input);
+            } else {
+                self.layers.push(input);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the entries of the cache that the root needs.
+    pub(crate) fn into_entries(self) -> impl Iterator<Item = DerivedTrees> {
+        self.layers.into_iter().chain(self.unused_inputs)
     }
 
     /// The key covers this root's content, so a layer is never stacked on another result of an earlier
@@ -73,6 +112,53 @@ impl ComposedRoot {
         }
         trees
     }
+}
+
+/// Returns the index of each of `trees` that has a path at which the union of `lower_trees` has a file,
+/// or a file at a path that the union or another tree has. A symbolic link counts as a file.
+fn list_conflicts(
+    trees: Vec<(usize, PathBuf)>,
+    lower_trees: Vec<PathBuf>,
+) -> io::Result<HashSet<usize>> {
+    let mut conflicting_indexes = HashSet::new();
+    let mut stack = vec![(trees, lower_trees)];
+    while let Some((directories, lower_directories)) = stack.pop() {
+        let mut children: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (index, directory) in directories {
+            for entry in fs_err::read_dir(directory)? {
+                let entry = entry?;
+                let child = (index, entry.path(), entry.file_type()?.is_dir());
+                children.entry(entry.file_name()).or_default().push(child);
+            }
+        }
+        let mut lower_children = group_children(&lower_directories)?;
+        for (name, entries) in children {
+            let lower_paths = lower_children.remove(&name).unwrap_or_default();
+            let has_lower_file = match lower_paths.first() {
+                Some(path) => !symlink_metadata(path)?.is_dir(),
+                None if entries.len() > 1 => false,
+                None => continue,
+            };
+            let mut subdirectories = Vec::new();
+            for (index, path, is_directory) in entries {
+                if is_directory && !has_lower_file {
+                    subdirectories.push((index, path));
+                } else {
+                    conflicting_indexes.insert(index);
+                }
+            }
+            if !subdirectories.is_empty() {
+                stack.push((subdirectories, lower_paths));
+            }
+        }
+    }
+    Ok(conflicting_indexes)
+}
+
+/// Turns the output of an unpack script into a layer, which has no tree if `tree` is empty.
+pub(crate) fn create_unpacked_layer(tree: TemporaryTree) -> Result<OutputTrees, BlobError> {
+    let has_entries = fs_err::read_dir(&*tree)?.next().is_some();
+    hash_trees(has_entries.then_some((&*CHANGES, tree)))
 }
 
 /// Turns the normalized `tree`, which a script has made of `previous`, into the next layer.

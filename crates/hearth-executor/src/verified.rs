@@ -40,6 +40,7 @@ impl PartialEq for VerifiedTree {
 impl VerifiedTree {
     /// The caller has just verified that the tree at `path` is `blob`, and normalized it.
     pub fn new(path: PathBuf, blob: BlobRef) -> io::Result<Self> {
+        crate::start_thread_pool();
         Ok(Self(Arc::new(TreeState {
             snapshot: TreeSnapshot::new(path)?,
             blob,
@@ -105,7 +106,6 @@ impl VerifiedTree {
     fn hash_files(&self) -> Option<Arc<FileHashes>> {
         let entries = walkdir::WalkDir::new(self.get_path()).follow_root_links(false);
         let entries: Vec<_> = entries.into_iter().collect::<Result<_, _>>().ok()?;
-        crate::start_thread_pool();
         let hashes: io::Result<_> = entries
             .par_iter()
             .filter(|entry| entry.file_type().is_file())

@@ -1,6 +1,7 @@
 //! Tasks from recipes to outputs, through a local store.
 
 mod old_actions;
+mod unpacked_inputs;
 
 use std::collections::{BTreeMap, HashMap};
 use std::os::unix::fs::PermissionsExt;

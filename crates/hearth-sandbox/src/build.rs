@@ -59,6 +59,8 @@ pub enum Target<'a> {
     /// Only a success is a result. The run fails or is [`HostError::Unsupported`] if the script removes
     /// a path or moves a directory of the old root, or if the file system cannot be an upper layer.
     RootChanges,
+    /// The directory `$out`, which starts empty, and whose content becomes a layer of a root.
+    LayerTree,
 }
 
 #[derive(Clone, Copy)]
@@ -98,7 +100,15 @@ impl Build<'_> {
     }
 
     pub(crate) fn is_root_writable(&self) -> bool {
+        matches!(self.target, Target::Root | Target::RootChanges)
+    }
+
+    pub(crate) fn is_root_layer(&self) -> bool {
         !matches!(self.target, Target::Package(_))
+    }
+
+    pub(crate) fn keeps_file_times(&self) -> bool {
+        self.is_root_layer() && self.profile.get_features().keeps_layer_file_times
     }
 
     /// Returns the name of the output under `/pkg`.
@@ -106,6 +116,8 @@ impl Build<'_> {
         match self.target {
             Target::Package(name) => name,
             Target::Root | Target::RootChanges => self.root,
+            // No package has this name.
+            Target::LayerTree => ".layer",
         }
     }
 }
@@ -173,8 +185,7 @@ pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
         Report::Ready => return Err(HostError::Internal("the build did not finish".into())),
     }
     let output_directory = build.scratch_directory.join(protocol::OUTPUT_DIRECTORY);
-    let keeps_file_times =
-        build.is_root_writable() && build.profile.get_features().keeps_layer_file_times;
+    let keeps_file_times = build.keeps_file_times();
     let get_seconds = |status: &rustix::fs::Stat| {
         if keeps_file_times {
             crate::tree::get_layer_seconds(status, status.st_mtime, status.st_mtime_nsec)
@@ -185,7 +196,7 @@ pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
     let defects = match normalize_tree_with_times(&output_directory, get_seconds)
         .and_then(|()| check_path_lengths(&output_directory, build.format))
     {
-        Ok(()) if build.is_root_writable() => Vec::new(),
+        Ok(()) if build.is_root_layer() => Vec::new(),
         Ok(()) => list_missing_dependencies(build, &output_directory, started)?,
         Err(error) if error.kind() == io::ErrorKind::InvalidData => vec![error.to_string()],
         Err(error) => return Err(error.into()),

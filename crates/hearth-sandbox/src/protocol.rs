@@ -43,6 +43,8 @@ pub(crate) struct Request {
     /// If set, the output directory is mounted at `/`. It holds a copy of `root`, or else is the upper
     /// layer of `overlay_layers`.
     pub is_root_writable: bool,
+    /// If set, the output keeps the modification times that the script has set.
+    pub keeps_file_times: bool,
     /// If set, the script keeps `CAP_DAC_OVERRIDE`.
     pub has_permission_override: bool,
     pub inputs: BTreeMap<String, Vec<HostPath>>,

@@ -128,6 +128,7 @@ pub(crate) fn prepare_request(
         root: convert_paths(&root_trees)?,
         overlay_layers,
         is_root_writable,
+        keeps_file_times: build.keeps_file_times(),
         has_permission_override: is_root_writable && build.format >= Format::V3,
         inputs,
         sources: build

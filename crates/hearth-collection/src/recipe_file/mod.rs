@@ -70,9 +70,21 @@ pub(crate) struct PackageTable {
 #[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct RootLayerTable {
+    unpack_script: Option<Spanned<String>>,
     script: Spanned<String>,
     #[serde(default)]
     dependencies: Vec<Spanned<OutputRef>>,
+}
+
+impl RootLayerTable {
+    fn list_scripts(&self) -> impl Iterator<Item = &Spanned<String>> {
+        self.unpack_script.iter().chain([&self.script])
+    }
+
+    fn join_scripts(&self) -> String {
+        let unpack_script = self.unpack_script.as_ref().map(|text| &**text.get_ref());
+        hearth_core::join_root_script(unpack_script, self.script.get_ref())
+    }
 }
 
 #[derive(Clone, Default, Deserialize)]
@@ -356,10 +368,7 @@ impl PackageTable {
                     .expect("validation requires a root")
                     .into_inner(),
                 root_scripts: Vec::from_iter(
-                    command
-                        .root_layers
-                        .iter()
-                        .map(|layer| layer.script.get_ref().clone()),
+                    command.root_layers.iter().map(RootLayerTable::join_scripts),
                 ),
                 profile: command.to_profile(),
             }),
@@ -449,7 +458,10 @@ impl CommandTable {
             );
             return Err((layer.script.span(), message, "merge some layers"));
         }
-        let root_scripts = self.root_layers.iter().map(|layer| &layer.script);
+        let root_scripts = self
+            .root_layers
+            .iter()
+            .flat_map(RootLayerTable::list_scripts);
         let mut texts = self
             .environment
             .values()

@@ -72,7 +72,8 @@ impl Template {
             .chain(
                 self.root_layers
                     .iter()
-                    .map(|layer| layer.script.get_ref().len()),
+                    .flat_map(RootLayerTable::list_scripts)
+                    .map(|script| script.get_ref().len()),
             )
             .chain(
                 self.parameters
@@ -218,8 +219,11 @@ impl PackageTable {
                 .or_insert_with(|| Spanned::new(name.span(), value.clone()));
         }
         let add_span = |output: &OutputRef| Spanned::new(name.span(), output.clone());
+        let copy_script =
+            |script: &Spanned<String>| Spanned::new(name.span(), script.get_ref().clone());
         let layers = template.root_layers.iter().map(|layer| RootLayerTable {
-            script: Spanned::new(name.span(), layer.script.get_ref().clone()),
+            unpack_script: layer.unpack_script.as_ref().map(copy_script),
+            script: copy_script(&layer.script),
             dependencies: layer
                 .dependencies
                 .iter()

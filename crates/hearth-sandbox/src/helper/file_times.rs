@@ -18,9 +18,7 @@ pub(super) fn store_file_times(
     request: &Request,
     supervisor: Option<&Supervisor<'_>>,
 ) -> io::Result<()> {
-    let layer_supervisor = supervisor.filter(|_| {
-        request.is_root_writable && request.profile.get_features().keeps_layer_file_times
-    });
+    let layer_supervisor = supervisor.filter(|_| request.keeps_file_times);
     let get_seconds = |status: &Stat| match supervisor {
         Some(supervisor) => supervisor.get_modification_seconds(status),
         None => status.st_mtime as u64,
