@@ -32,3 +32,18 @@ then have 93 MB of sources on disk.
 
 The `zip` crate reads the central directory, as pip does, and keeps one member of each name. uv streams the local headers. Detecting that the two disagree takes the raw
 structures, so `archive/zip.rs` reads them itself, and supports only what wheels use.
+
+## Times
+
+One run each, of a debug build on a busy 32-core machine. The large locks are synthetic, with tiny archives on loopback.
+
+| Command | Small | 2,000 entries |
+|---|---|---|
+| `import cargo` | ripgrep with both toolchains: 22 s | not measured |
+| `import pypi --lock` | 32 packages: 3.3 s | 18 s on four cores, with one run of uv for each |
+| `import npm` | eslint with the Node.js toolchain: 4.1 s | 4.9 s, and 33 s to build |
+| `verify` | 32 packages: 0.51 s | 0.25 s if none is covered; not measured otherwise |
+| `serve pypi` | 27 wheels: 4.7 s with uv, 12.5 s with pip | not measured |
+| `export oci` | eslint: 1.1 s | not measured |
+
+`uv pip compile --only-binary` first resolved names too, and every package was skipped: its output omits sdists. `uv lock --no-build` keeps them.

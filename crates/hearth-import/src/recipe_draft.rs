@@ -65,11 +65,19 @@ impl RecipeDraft {
         let recipe_path = importer.directory.join(format!("{group}/{name}.toml"));
         check_replaceable(&recipe_path, origin)?;
         let parent = importer.directory.join(group).join("sources");
+        let final_directory = parent.join(name.as_str());
+        if final_directory.try_exists()? && !recipe_path.try_exists()? {
+            let error = anyhow!(
+                "{} exists, and belongs to no generated recipe",
+                final_directory.display()
+            );
+            return Err(add_hint(error, "rename or remove that directory"));
+        }
         fs_err::create_dir_all(&parent)?;
         let staging_directory = tempfile::tempdir_in(&parent)?;
         fs_err::create_dir(staging_directory.path().join("new"))?;
         Ok(Self {
-            final_directory: parent.join(name.as_str()),
+            final_directory,
             name,
             origin: origin.to_owned(),
             recipe_path,
@@ -165,7 +173,10 @@ mod tests {
         }
         assert!(!directory.path().join("npm/sources/a.b/first").exists());
         assert!(create_draft(directory.path(), "a.b").is_err());
-        fs_err::write(recipe_path, "[[package]]\n").unwrap();
+        fs_err::write(&recipe_path, "[[package]]\n").unwrap();
+        assert!(create_draft(directory.path(), "@a/b").is_err());
+        // The renamed recipe still uses the sources.
+        fs_err::rename(&recipe_path, recipe_path.with_file_name("edited.toml")).unwrap();
         assert!(create_draft(directory.path(), "@a/b").is_err());
         assert!(directory.path().join("npm/sources/a.b/second").exists());
     }

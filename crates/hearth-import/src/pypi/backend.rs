@@ -2,6 +2,7 @@
 
 use anyhow::{Context, ensure};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 use super::lock::{LockEntry, normalize_name};
 use crate::request::is_safe_word;
@@ -14,11 +15,21 @@ const MAX_REQUIREMENT_COUNT: usize = 100;
 struct ProjectFile {
     #[serde(rename = "build-system")]
     build_system: Option<BuildSystem>,
+    #[serde(default)]
+    project: ProjectTable,
+}
+
+#[derive(Default, Deserialize)]
+struct ProjectTable {
+    #[serde(default)]
+    dependencies: Vec<String>,
 }
 
 #[derive(Deserialize)]
 struct BuildSystem {
     requires: Vec<String>,
+    #[serde(rename = "backend-path")]
+    backend_path: Option<IgnoredAny>,
 }
 
 /// The input of uv's resolver.
@@ -55,10 +66,15 @@ impl BackendRequest {
     ) -> anyhow::Result<Self> {
         let project: ProjectFile =
             toml::from_slice(project_file.unwrap_or_default()).context("invalid pyproject.toml")?;
-        let mut requirements = project.build_system.map_or(
-            DEFAULT_REQUIREMENTS.map(str::to_owned).into(),
-            |build_system| build_system.requires,
-        );
+        let mut requirements = match project.build_system {
+            None => DEFAULT_REQUIREMENTS.map(str::to_owned).into(),
+            // The package is its own backend, as hatchling is, and requests them while it runs.
+            Some(BuildSystem {
+                requires,
+                backend_path: Some(_),
+            }) if requires.is_empty() => project.project.dependencies,
+            Some(build_system) => build_system.requires,
+        };
         ensure!(
             requirements.len() <= MAX_REQUIREMENT_COUNT,
             "the sdist exceeds the limit of {MAX_REQUIREMENT_COUNT} build requirements"
@@ -97,13 +113,19 @@ mod tests {
     use super::*;
 
     fn create_request(requirement: &str, generator: &str) -> anyhow::Result<BackendRequest> {
+        parse_request(
+            &format!("build-system.requires = [{requirement:?}]"),
+            generator,
+        )
+    }
+
+    fn parse_request(project_file: &str, generator: &str) -> anyhow::Result<BackendRequest> {
         let entry = LockEntry {
             name: "hatchling".to_owned(),
             version: "2".to_owned(),
             sdist: None,
             wheels: Vec::new(),
         };
-        let project_file = format!("build-system.requires = [{requirement:?}]");
         BackendRequest::new(&entry, Some(project_file.as_bytes()), Some(generator))
     }
 
@@ -118,6 +140,21 @@ mod tests {
             let request = create_request("flit_core<4", generator).unwrap();
             assert_eq!(request.requirements, ["flit_core<4"]);
             assert_eq!(request.constraints, constraints);
+        }
+    }
+
+    #[test]
+    fn a_backend_that_builds_itself_gets_its_own_dependencies() {
+        for (build_system, expected) in [
+            ("requires = [], backend-path = ['src']", "pathspec"),
+            ("requires = ['flit'], backend-path = ['src']", "flit"),
+        ] {
+            let project_file =
+                format!("build-system = {{ {build_system} }}\nproject.dependencies = ['pathspec']");
+            assert_eq!(
+                parse_request(&project_file, "").unwrap().requirements,
+                [expected]
+            );
         }
     }
 
