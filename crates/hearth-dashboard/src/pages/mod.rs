@@ -11,6 +11,7 @@ mod overview;
 mod package;
 mod packages;
 mod releases;
+mod replacement;
 mod table;
 mod widgets;
 

@@ -13,6 +13,7 @@ use super::State;
 use super::disputes::render_blockers;
 use super::frame::{Page, PageResult};
 use super::packages::{PackagesQuery, render_search_form};
+use super::replacement::render_release_replacement;
 use super::table::{Pager, render_table};
 use super::widgets::{
     format_duration, render_counts, render_package_link, render_text, render_text_cell,
@@ -113,6 +114,7 @@ fn render_release(
             }
         }
         (render_chart(&samples))
+        (render_release_replacement(state, logged, view.progress.count_accepted() == view.progress.package_count)?)
         @if !building.is_empty() {
             h3 { "Waiting for" }
             (render_building(snapshot, building)?)

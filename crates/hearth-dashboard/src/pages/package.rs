@@ -13,6 +13,7 @@ use super::State;
 use super::action::render_action;
 use super::disputes::explain_dispute;
 use super::frame::{Page, PageError, PageResult};
+use super::replacement::render_package_replacement;
 use super::table::{Pager, render_table};
 use super::widgets::{
     load_snapshot, render_package_link, render_release_notice, render_status, render_text,
@@ -68,6 +69,7 @@ pub(super) async fn show_package(
             (render_release_notice(&snapshot))
             p { (render_text(&metadata.description)) }
             p { (render_status(status)) " " (explain_status(&snapshot, member, status)) }
+            (render_package_replacement(state, &snapshot.logged, (&name, &platform), status)?)
             @if let Some(yank) = snapshot.find_yank(state, &member.derivation)? {
                 p.warning {
                     (render_text(&format_yank(&yank)))

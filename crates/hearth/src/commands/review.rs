@@ -316,7 +316,8 @@ async fn separate_old_failures(
         .unwrap_or_default()
     {
         let result = match find_status(&name) {
-            Some(Status::Failed) => BuildResult::StillFailing,
+            // A check that fails again withholds the fix.
+            Some(Status::Failed) if name != *get_check_name() => BuildResult::StillFailing,
             _ => BuildResult::NewlyFailing,
         };
         report.results.entry(result).or_default().push(name);

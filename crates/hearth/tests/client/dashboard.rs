@@ -15,7 +15,7 @@ use crate::inspect::{append_record, get_action, read_builder_key};
 
 const UNIQUE: &str = "nondeterminism_probability = 1.0\nnondeterminism_kind = 'unique'";
 
-struct Dashboard {
+pub(crate) struct Dashboard {
     process: Child,
     url: String,
     http: HttpClient,
@@ -30,7 +30,7 @@ impl Drop for Dashboard {
 }
 
 impl Dashboard {
-    fn start(network: &TestNetwork) -> Self {
+    pub(crate) fn start(network: &TestNetwork) -> Self {
         let mut command = network.create_command("dashboard --listen 127.0.0.1:0");
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(process.stdout.take().unwrap()).lines();
@@ -45,7 +45,7 @@ impl Dashboard {
     }
 
     /// Waits for a current page that contains `expected`. A slow node makes a page say "not known".
-    fn wait_for_text(&self, path: &str, expected: &str) -> String {
+    pub(crate) fn wait_for_text(&self, path: &str, expected: &str) -> String {
         let deadline = Instant::now() + Duration::from_secs(60);
         loop {
             let (status, page) = self.runtime.block_on(async {

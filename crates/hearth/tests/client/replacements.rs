@@ -4,6 +4,7 @@ use std::fmt::Write;
 use std::process::Command;
 
 use crate::build::{ROOT_RECIPE, write_root_with};
+use crate::dashboard::Dashboard;
 use crate::harness::{TestNetwork, assert_transcript};
 
 const ROOT_PROGRAMS: [&str; 16] = [
@@ -244,6 +245,32 @@ fn promotion_with_regressions_names_the_bases_of_the_target() {
 }
 
 #[test]
+fn the_dashboard_shows_what_is_replaced_and_what_is_still_affected() {
+    let fixture = Fixture::start();
+    let dashboard = Dashboard::start(&fixture);
+    let version = fixture.publish_fix();
+    fixture.run("promote staging stable");
+    dashboard.wait_for_text("/", "lib 2 from staging release 2, checked by");
+    for (channel, base) in [("staging", 1), ("stable", 2)] {
+        let path = format!("/channels/{channel}/packages");
+        dashboard.wait_for_text(
+            &format!("{path}/dynamic"),
+            &format!("An install takes the build of release {base}, with lib 2"),
+        );
+        dashboard.wait_for_text(&format!("{path}/static"), "Still affected.");
+    }
+    fixture.run(&format!(
+        "yank hearth-replacement {version} --channel staging --message broken"
+    ));
+    dashboard.wait_for_text("/", "is yanked: broken");
+    assert!(
+        !dashboard
+            .wait_for_text("/channels/stable/packages/dynamic", "<h1>")
+            .contains("Replaced.")
+    );
+}
+
+#[test]
 fn locks_and_pins_neither_gain_nor_lose_a_replacement() {
     let fixture = Fixture::start();
     fixture.write_file("hearth.toml", "packages = ['dynamic']\n");
@@ -315,6 +342,15 @@ fn a_check_that_is_pending_failed_or_yanked_replaces_nothing() {
         "nothing is promoted ahead of the rebuild",
     );
     fixture.assert_answer("dynamic", "lib 1");
+    fixture.write_library(
+        "2",
+        &format!("{REPLACES}\nreplaces.tests.dynamic = 'false'"),
+    );
+    fixture.assert_failure(
+        "review recipes --channel staging --dependents 0",
+        3,
+        "Newly failing (1): hearth-replacement",
+    );
 
     fixture.write_library(
         "2",
