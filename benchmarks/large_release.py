@@ -1,16 +1,19 @@
 #!/usr/bin/env python3
 """Usage: large_release.py HEARTH_BENCH WORKLOAD WORK_DIRECTORY [RUN_OPTION...]
 
-Starts the workload's first release, and prints as JSON: the slowest confirmation and the slowest
-poll during it, the time until its first run, each node's memory, the time of `status`, and how
-long no run starts after the planner and the log's leader are paused together.
+Publishes the workload's base release, and its change 45 s later, while the base is being built.
+Prints as JSON, for each release: the delays of confirmations and of the dispatchers, and the time
+until the core package is opened. Then the time of `status`, each node's heap, and the time until
+the next draw after the planner and the log's leader are paused together.
 """
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 import tomllib
@@ -20,6 +23,7 @@ from pathlib import Path
 PROGRAM, WORKLOAD, WORK_DIRECTORY, *RUN_OPTIONS = sys.argv[1:]
 SCHEDULERS, REPLICAS = ([f"{role}-{index}" for index in range(3)] for role in ("scheduler", "log"))
 CHANNEL = "maintainer"
+CHANGE_DELAY_MS = 45_000
 STEP_TIMEOUT_SECONDS = 200
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -55,19 +59,26 @@ def find_process_id(node):
     return next(int(path.parent.name) for path in Path("/proc").glob("[0-9]*/cmdline") if pattern in path.read_text())
 
 
-def wait_until(predicate):
+def wait_until(predicate, interval_seconds=0.02):
     """Returns the seconds until `predicate` holds."""
     start_time = time.monotonic()
     while not predicate():
         if time.monotonic() - start_time > STEP_TIMEOUT_SECONDS:
             raise TimeoutError(f"a step took over {STEP_TIMEOUT_SECONDS} s")
-        time.sleep(0.02)
-    return round(time.monotonic() - start_time, 2)
+        time.sleep(interval_seconds)
+    return round(time.monotonic() - start_time, 3)
 
 
-def fetch_status():
-    body = fetch_body(REPLICAS[0], "/v1/release-progress", encode_string(CHANNEL) + bytes(3), 60)
-    return json.loads(body[8:]).get("Ok", {}).get("status") if body else None
+def fetch_core_status(sequence):
+    """Returns the report on the package `core`, or None before the release."""
+    query = b"\1" + sequence.to_bytes(8, "little") + b"\1" + encode_string("core") + b"\0"
+    body = fetch_body(REPLICAS[0], "/v1/release-status", os.urandom(16) + encode_string(CHANNEL) + query + b"\0", 60) or b""
+    start = body.find(b'{"Ok":')
+    return json.JSONDecoder().raw_decode(body[start:].decode(errors="replace"))[0]["Ok"]["status"] if start >= 0 else None
+
+
+def wait_for_status(sequence, predicate):
+    return wait_until(lambda: (status := fetch_core_status(sequence)) and predicate(status), 0.2)
 
 
 def request_confirmation(node):
@@ -82,11 +93,11 @@ def sample_delays(send_request, node, delays, stop_event):
 
 
 def summarize_delays(delays):
-    delays = sorted(delays)
+    delays = sorted(delays) or [0]
     return {"count": len(delays), "p50": delays[len(delays) // 2], "p99": delays[len(delays) * 99 // 100], "max": delays[-1]}
 
 
-def measure_release(report):
+def measure_release(sequence, report):
     wait_until(lambda: all(request_confirmation(node) for node in REPLICAS) and all(fetch_body(node, "/health") for node in SCHEDULERS))
     stop_event = threading.Event()
     # The list of machines is answered by the thread that answers polls.
@@ -95,19 +106,24 @@ def measure_release(report):
     for name, (send_request, nodes) in probes.items():
         for node in nodes:
             threading.Thread(target=sample_delays, args=(send_request, node, delays[name], stop_event), daemon=True).start()
-    report["upload_seconds"] = wait_until(lambda: CHANNEL.encode() in (fetch_body(REPLICAS[0], "/v1/state") or b"") and fetch_status())
+    wait_for_status(sequence, bool)
     for name in probes:
-        report[f"upload_{name}_seconds"] = summarize_delays(delays[name])
+        report[f"upload_{name}"] = summarize_delays(delays[name])
         delays[name].clear()
-    report["first_run_seconds"] = wait_until(lambda: count_started_runs(SCHEDULERS))
-    report["applied_seconds"] = report["first_run_seconds"] + wait_until(lambda: not (fetch_status() or {"is_pending": True}).get("is_pending"))
+    start_time = time.monotonic()
+    report["opened_seconds"] = wait_for_status(sequence, lambda status: status["package"]["status"] != "waiting")
+    if sequence == 1:
+        wait_until(lambda: count_started_runs(SCHEDULERS))
+        report["first_run_seconds"] = round(time.monotonic() - start_time, 1)
+    wait_for_status(sequence, lambda status: not status.get("is_pending"))
+    report["applied_seconds"] = round(time.monotonic() - start_time, 1)
     stop_event.set()
     for name in probes:
-        report[f"{name}_seconds"] = summarize_delays(delays[name] or [0])
+        report[name] = summarize_delays(delays[name])
 
 
 def measure_peak(report):
-    time.sleep(10)
+    wait_until(lambda: any(fetch_json(node, "/v1/status").get("open_action_count", 0) > 1_000 for node in SCHEDULERS))
     command = [PROGRAM, "hearth", "status", "--trust-file", f"{WORK_DIRECTORY}/network/trust.toml", "--channel", CHANNEL]
     report["status_seconds"] = [wait_until(lambda: subprocess.run(command, stdout=subprocess.DEVNULL, check=True)) for _ in range(3)]
     report["heap_mb"] = {}
@@ -131,16 +147,24 @@ def measure_peak(report):
             os.kill(process_id, signal.SIGCONT)
 
 
-def main():
-    command = [PROGRAM, "run", WORKLOAD, "--policy", "three", "--replica-count", "3", "--work-directory", WORK_DIRECTORY, *RUN_OPTIONS]
-    driver = subprocess.Popen(command, stdout=subprocess.DEVNULL)
-    report = {}
+def write_workload(directory):
+    """Copies the workload with its change in the setup phase, and without other events."""
+    shutil.copytree(WORKLOAD, directory, dirs_exist_ok=True)
+    path = Path(directory, "events.jsonl")
+    base, change = (event for event in map(json.loads, path.read_text().splitlines()) if event["type"] == "submit")
+    change |= {"phase": "setup", "at_ms": CHANGE_DELAY_MS, "supersedes": base["revision"]}
+    path.write_text(f"{json.dumps(base)}\n{json.dumps(change)}\n")
+
+
+with tempfile.TemporaryDirectory() as workload_directory:
+    write_workload(workload_directory)
+    options = ["--policy", "three", "--replica-count", "3", "--work-directory", WORK_DIRECTORY, *RUN_OPTIONS]
+    driver = subprocess.Popen([PROGRAM, "run", workload_directory, *options], stdout=subprocess.DEVNULL)
+    result = {"base": {}, "change": {}}
     try:
-        measure_release(report)
-        measure_peak(report)
+        measure_release(1, result["base"])
+        measure_release(2, result["change"])
+        measure_peak(result)
     finally:
         driver.kill()
-        print(json.dumps(report))
-
-
-main()
+        print(json.dumps(result))

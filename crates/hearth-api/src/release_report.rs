@@ -74,9 +74,8 @@ pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
         view = ReleaseView::new(derivations);
     }
     let report_packages = |filter: fn(PackageStatus) -> bool, max_count| {
-        view.rank_by_dependents(|derivation| filter(derivation.status))
+        view.rank_top_by_dependents(max_count, |_, derivation| filter(derivation.status))
             .into_iter()
-            .take(max_count)
             .map(|(_, derivation, count)| report_package(&*lock_state(), derivation, count))
             .collect::<Result<_, _>>()
     };

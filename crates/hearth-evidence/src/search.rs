@@ -11,7 +11,7 @@ use crate::race::Race;
 use crate::{FetchError, ReadError, Snapshot};
 
 /// The most packages that one search returns.
-const MAX_SEARCH_RESULT_COUNT: usize = 100_000;
+const MAX_SEARCH_RESULT_COUNT: usize = 300_000;
 /// A search truncates each version and description to this many characters.
 const MAX_SUMMARY_LENGTH: usize = 200;
 

@@ -55,8 +55,8 @@ impl Default for Options {
                 burst: 16 << 20,
             },
             schedule_quota: Quota {
-                per_second: 100,
-                burst: 1_000_000,
+                per_second: 400,
+                burst: 4_000_000,
             },
             channel_byte_quota: Quota {
                 per_second: 1 << 20,

@@ -13,7 +13,8 @@ pub mod protocol;
 
 pub use dispatcher::Dispatcher;
 pub use planner::{
-    BUDGET_PERIOD_MS, Effects, Estimates, Planner, PlannerCounts, Replication, WaitKind, WaitReason,
+    BUDGET_PERIOD_MS, Effects, Estimates, Planner, PlannerCounts, Replication, Standby, WaitKind,
+    WaitReason,
 };
 
 /// Milliseconds on a monotonic clock that is local to one node.

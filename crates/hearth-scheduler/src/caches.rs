@@ -162,7 +162,9 @@ async fn authenticate_builder<T: Signable>(
         .verify(&node.network)
         .map_err(HttpError::forbidden)?;
     let signer = request.signer;
-    let builder = node.call(move |driver| driver.find_builder(&signer));
+    let builder = node
+        .poll_server
+        .call(move |server| server.find_builder(&signer));
     Ok(builder.await?.1)
 }
 
@@ -215,7 +217,7 @@ async fn list_suspended_operators(
     Borsh(request): Borsh<Signed<CacheListRequest>>,
 ) -> Result<Borsh<Vec<OperatorId>>, HttpError> {
     authenticate_builder(&node, &request).await?;
-    let ids = node.call(|driver| {
+    let ids = node.driver.call(|driver| {
         let operators = &driver.state.get_registry().get_roster().operators;
         operators
             .iter()

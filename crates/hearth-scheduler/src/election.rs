@@ -191,7 +191,7 @@ pub(crate) async fn hold_elections_forever(node: &Node) -> Infallible {
             never = take_part, if index.is_some() => match never {},
             _ = charters.wait_for(has_other_schedulers) => {}
         }
-        node.send_command(|driver| driver.stop_planner());
+        node.driver.send_command(|driver| driver.stop_planner());
     }
 }
 
@@ -207,7 +207,8 @@ async fn tick_forever(
         let peers = node.election.with_candidate(list_peers).unwrap_or_default();
         if peers != unreachable_peers {
             unreachable_peers.clone_from(&peers);
-            node.send_command(|driver| driver.dispatcher.set_unreachable_nodes(peers));
+            node.poll_server
+                .send_command(|server| server.dispatcher.set_unreachable_nodes(peers));
         }
         let machine_count = node.metrics.get_machine_count();
         let tick =
@@ -231,9 +232,12 @@ async fn assume_roles_forever(
     loop {
         let role = *roles.borrow_and_update();
         let assume_role = async {
-            node.call(|driver| driver.stop_planner()).await;
+            node.driver.call(|driver| driver.stop_planner()).await;
             match role {
-                Role::Planner => start_planner(node).await,
+                Role::Planner => {
+                    start_planner(node).await;
+                    link::run_own_session(node).await;
+                }
                 Role::Dispatcher(index) => {
                     let url = &schedulers[usize::from(index)].url;
                     keep_session(node, &node.config.url_overrides.resolve_url(url)).await;
@@ -251,7 +255,7 @@ async fn assume_roles_forever(
 
 /// The start counts as progress however long it takes, because a successor would need as long.
 async fn start_planner(node: &Node) {
-    let mut start = std::pin::pin!(node.try_call(|driver| driver.start_planner()));
+    let mut start = std::pin::pin!(node.driver.try_call(|driver| driver.start_planner()));
     while tokio::time::timeout(PROBE_INTERVAL, &mut start)
         .await
         .is_err()
@@ -395,7 +399,7 @@ async fn probe_log_forever(node: &Node) -> Infallible {
             .await
         {
             // The driver thread must be alive too.
-            node.call(|_| ()).await;
+            node.driver.call(|_| ()).await;
             node.election.record_progress(Duty::ReadLog);
         }
         sleep(PROBE_INTERVAL).await;

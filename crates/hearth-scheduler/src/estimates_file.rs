@@ -54,6 +54,7 @@ pub(crate) async fn save_estimates_forever(node: &Node) -> Infallible {
     loop {
         tokio::time::sleep(SAVE_INTERVAL).await;
         let (log_size, estimates) = node
+            .driver
             .call(move |driver| {
                 let planner = driver
                     .planner
@@ -92,7 +93,8 @@ async fn copy_estimates(node: &Node) -> Option<Vec<u8>> {
     let bytes = fetch_estimates(node, &url, checksum).await.ok()?;
     let (estimates, bytes) = run_blocking(move || (decode_estimates(&bytes), bytes)).await;
     let estimates = estimates.ok()?;
-    node.send_command(|driver| driver.estimates = estimates);
+    node.driver
+        .send_command(|driver| driver.adopt_estimates(estimates));
     Some(bytes)
 }
 

@@ -15,9 +15,11 @@ mod mirror_tasks;
 mod node;
 mod order_batch;
 mod poll_limiter;
+mod poll_server;
 mod queries;
 mod routes;
 mod status;
+mod worker;
 
 pub use config::{Config, Policy};
 pub use node::run;

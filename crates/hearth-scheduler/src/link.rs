@@ -245,7 +245,8 @@ impl Drop for SessionGuard<'_> {
     fn drop(&mut self) {
         self.0.planner_url.send_replace(None);
         self.0
-            .send_command(|driver| driver.dispatcher.stop_redirecting());
+            .poll_server
+            .send_command(|server| server.dispatcher.stop_redirecting());
     }
 }
 
@@ -259,6 +260,20 @@ fn take_report_batch(backlog: &mut VecDeque<Report>) -> Vec<Report> {
         batch.push(report);
     }
     batch
+}
+
+/// Passes the reports of this node's dispatcher to this node's planner, until the schedulers change.
+pub(crate) async fn run_own_session(node: &Node) {
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    node.poll_server
+        .send_command(|server| server.start_session(sender));
+    let mut batches = Vec::new();
+    while receiver.recv_many(&mut batches, usize::MAX).await > 0 {
+        let reports = std::mem::take(&mut batches).into_iter().flatten();
+        node.driver
+            .call(|driver| driver.own_reports.extend(reports))
+            .await;
+    }
 }
 
 /// Attaches this node's dispatcher to the planner at `url`, and returns why the session ended.
@@ -283,10 +298,8 @@ pub(crate) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
     tracing::info!("attached to the planner at {url}");
     node.planner_url.send_replace(Some(url.to_owned()));
     let (sender, mut receiver) = mpsc::unbounded_channel();
-    node.send_command(|driver| {
-        driver.dispatcher.report_snapshot(driver.now);
-        driver.report_sender = Some(sender);
-    });
+    node.poll_server
+        .send_command(|server| server.start_session(sender));
     let send_reports = async {
         let mut backlog = VecDeque::new();
         for batch_index in 0.. {
@@ -311,11 +324,8 @@ pub(crate) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
         for batch_index in 0.. {
             let batch = send_message(Message::FetchOrders { batch_index }).await?;
             let orders = batch.decode_orders(&mut decoder)?;
-            node.send_command(|driver| {
-                orders
-                    .into_iter()
-                    .for_each(|order| driver.dispatcher.handle_order(driver.now, order));
-            });
+            node.poll_server
+                .send_command(|server| server.handle_orders(orders));
         }
         anyhow::Ok(())
     };

@@ -83,7 +83,7 @@ pub(crate) async fn sample_log_sizes_forever(node: &Node) -> Infallible {
     loop {
         tokio::time::sleep(Duration::from_millis(LOG_SAMPLE_INTERVAL_MS)).await;
         // The size of an outdated state would date the missing entries too late.
-        let bytes = node.call(|driver| {
+        let bytes = node.driver.call(|driver| {
             if driver.is_state_outdated() {
                 None
             } else {

@@ -31,6 +31,7 @@ const MIN_SCHEDULE_INTERVAL: Duration = Duration::from_millis(20);
 pub(crate) async fn follow_log_forever(node: &Node) -> Infallible {
     let log = node.log.clone();
     let mut follower = node
+        .driver
         .call(|driver| LogFollower::resume(log, &driver.state))
         .await;
     let mut page = follower.fetch_page().await;
@@ -48,12 +49,13 @@ pub(crate) async fn follow_log_forever(node: &Node) -> Infallible {
                 let has_entries = !page.entries.is_empty();
                 while page.entries.last().is_some_and(Entry::is_costly)
                     && node
+                        .driver
                         .call(|driver| driver.state.get_store().is_backlogged())
                         .await
                 {
                     tokio::time::sleep(BACKLOG_POLL_INTERVAL).await;
                 }
-                let result = node.try_call(move |driver| {
+                let result = node.driver.try_call(move |driver| {
                     driver.apply_page(&page)?;
                     Ok((driver.state.get_size(), driver.get_current_charter()))
                 });
@@ -172,7 +174,7 @@ async fn append_schedule(node: &Node, schedule: Schedule) {
             tracing::warn!("cannot append a schedule: {:#}", anyhow::Error::from(error));
         }
         // The next planner schedules these actions itself.
-        if node.call(|driver| driver.planner.is_none()).await {
+        if node.driver.call(|driver| driver.planner.is_none()).await {
             return;
         }
         backoff.wait().await;

@@ -39,6 +39,7 @@ const MAX_DOUBTFUL_OUTPUT_COUNT: usize = 2;
 /// Returns the URLs at which the mirrors are dialed, and their URLs in the charter.
 async fn list_mirror_urls(node: &Node) -> (Vec<String>, Vec<String>) {
     let charter = node
+        .driver
         .call(|driver| driver.state.get_registry().get_charter().clone())
         .await;
     // 4ae497b admitted repeated URLs, which must not count as further copies.
@@ -119,7 +120,7 @@ async fn confirm_blobs(node: &Node, blobs: Vec<BlobRef>, replication: Replicatio
                 .is_some_and(|count| std::mem::replace(count, *count - 1) == 1);
             is_complete && missing_counts.remove(blob).is_some()
         });
-        node.send_command(move |driver| {
+        node.driver.send_command(move |driver| {
             if let Some(planner) = &mut driver.planner {
                 blobs
                     .into_iter()
@@ -246,20 +247,22 @@ async fn list_lost_outputs(node: &Node) -> Option<LostOutputs> {
 pub(crate) async fn restore_outputs_forever(node: &Node) -> Infallible {
     loop {
         tokio::time::sleep(LOST_OUTPUT_INTERVAL).await;
-        if node.call(|driver| driver.planner.is_none()).await {
+        if node.driver.call(|driver| driver.planner.is_none()).await {
             continue;
         }
         let Some(outputs) = list_lost_outputs(node).await else {
             continue;
         };
-        let added_count = node.try_call(move |driver| match &mut driver.planner {
-            Some(planner) => {
-                planner.set_unavailable_blobs(outputs.unavailable_ids);
-                planner.set_unconfirmed_losses(outputs.unconfirmed_ids);
-                planner.set_lost_outputs(&driver.state, &outputs.ids)
-            }
-            None => Ok(0),
-        });
+        let added_count = node
+            .driver
+            .try_call(move |driver| match &mut driver.planner {
+                Some(planner) => {
+                    planner.set_unavailable_blobs(outputs.unavailable_ids);
+                    planner.set_unconfirmed_losses(outputs.unconfirmed_ids);
+                    planner.set_lost_outputs(&driver.state, &outputs.ids)
+                }
+                None => Ok(0),
+            });
         node.metrics
             .restored_outputs
             .inc_by(added_count.await as u64);

@@ -1,28 +1,25 @@
-//! Starts the driver thread and the node's tasks.
+//! Starts the driver thread, the dispatcher thread and the node's tasks.
 
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
-use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use hearth_api::{LogClient, open_follower_state, read_trust_file};
 use hearth_core::{Charter, NetworkId, SecretKey};
 use hearth_io::fs::{DirectoryLock, create_directory};
 use hearth_io::{CancellationToken, ClientOptions, HttpClient, Listener, build_client};
-use hearth_planner::{Replication, TICK_INTERVAL_MS};
+use hearth_planner::Replication;
 use hearth_state::StoreError;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, watch};
 
 use crate::builder_closures::BuilderClosures;
 use crate::driver::{Driver, EffectSenders};
 use crate::metrics::Metrics;
+use crate::poll_limiter::PollLimiter;
+use crate::poll_server::PollServer;
+use crate::worker::Worker;
 use crate::{Config, election, estimates_file, log_sizes, log_tasks, mirror_tasks, routes};
 
 const STATE_FILE_NAME: &str = "state.redb";
-/// The most commands that run between two flushes.
-const MAX_BATCH_LENGTH: usize = 256;
-
-type Command = Box<dyn FnOnce(&mut Driver) -> Result<(), StoreError> + Send>;
 
 /// What the node's tasks share.
 pub(crate) struct Node {
@@ -34,7 +31,7 @@ pub(crate) struct Node {
     pub log: LogClient,
     pub metrics: Arc<Metrics>,
     pub closures: parking_lot::Mutex<BuilderClosures>,
-    pub poll_limiter: Arc<crate::poll_limiter::PollLimiter>,
+    pub poll_limiter: Arc<PollLimiter>,
     pub election: election::SharedElection,
     pub caches: parking_lot::Mutex<crate::caches::CacheRegistry>,
     /// The current charter, once the log is replayed.
@@ -45,47 +42,49 @@ pub(crate) struct Node {
     pub planner_url: watch::Sender<Option<String>>,
     /// The content of the estimates file, which the other nodes copy.
     pub encoded_estimates: watch::Sender<bytes::Bytes>,
-    /// Each sender awaits its reply, so the open connections bound the queue.
-    commands: Sender<Command>,
+    pub driver: Worker<Driver>,
+    pub poll_server: Worker<PollServer>,
     _lock: Arc<DirectoryLock>,
 }
 
 impl Node {
-    /// Starts the driver thread. The receiver gets the storage failure that ends it.
+    /// Starts both threads. The future returns the storage failure or the panic that ends one.
     pub(crate) fn start(
         config: Config,
         genesis: &Charter,
         key: SecretKey,
         effect_senders: EffectSenders,
-    ) -> anyhow::Result<(Arc<Self>, oneshot::Receiver<StoreError>)> {
+    ) -> anyhow::Result<(
+        Arc<Self>,
+        impl Future<Output = anyhow::Result<StoreError>> + use<>,
+    )> {
         create_directory(&config.data_directory)?;
         let lock = Arc::new(DirectoryLock::acquire(&config.data_directory)?);
-        let driver_lock = lock.clone();
         let http = build_client(&ClientOptions::default())?;
         let path = config.data_directory.join(STATE_FILE_NAME);
         let state = open_follower_state(&path, genesis)
             .with_context(|| format!("cannot open {}", path.display()))?;
+        let metrics = Arc::<Metrics>::default();
+        let poll_limiter = Arc::<PollLimiter>::default();
+        let poll_server = PollServer::new(metrics.clone(), poll_limiter.clone());
+        let (poll_server, dispatcher_failure) = Worker::spawn("dispatcher", poll_server)?;
         let mut driver = Driver::new(
-            state,
+            (state, lock.clone()),
             key.public_key(),
             config.policy.limits,
+            metrics.clone(),
+            poll_server.clone(),
             effect_senders,
         );
         driver.estimates = estimates_file::load_estimates(&config.data_directory);
         driver.log_sizes = log_sizes::LogSizes::load_file(&config.data_directory);
-        let metrics = driver.metrics.clone();
-        let poll_limiter = driver.poll_limiter.clone();
-        let (commands, command_receiver) = std::sync::mpsc::channel();
-        let (error_sender, error_receiver) = oneshot::channel();
-        std::thread::Builder::new()
-            .name("scheduler".into())
-            .spawn(move || {
-                if let Err(error) = run_commands(driver, &command_receiver) {
-                    let _ = error_sender.send(error);
-                }
-                // The thread outlives the node, and has only now closed the state's database.
-                drop(driver_lock);
-            })?;
+        let (driver, driver_failure) = Worker::spawn("scheduler", driver)?;
+        let failure = async {
+            tokio::select! {
+                error = driver_failure => error.context("the scheduler's driver thread panicked"),
+                error = dispatcher_failure => error.context("the scheduler's dispatcher thread panicked"),
+            }
+        };
         let node = Arc::new(Self {
             genesis: genesis.clone(),
             network: genesis.compute_network_id(),
@@ -103,41 +102,11 @@ impl Node {
             applied_size: watch::Sender::default(),
             planner_url: watch::Sender::default(),
             encoded_estimates: watch::Sender::default(),
-            commands,
+            driver,
+            poll_server,
             _lock: lock,
         });
-        Ok((node, error_receiver))
-    }
-
-    pub(crate) fn send_command(&self, command: impl FnOnce(&mut Driver) + Send + 'static) {
-        // The driver thread outlives every sender unless it fails, which ends `run`.
-        let _ = self.commands.send(Box::new(|driver| {
-            command(driver);
-            Ok(())
-        }));
-    }
-
-    /// Runs `command` on the driver thread and returns its result.
-    pub(crate) async fn call<T: Send + 'static>(
-        &self,
-        command: impl FnOnce(&mut Driver) -> T + Send + 'static,
-    ) -> T {
-        self.try_call(|driver| Ok(command(driver))).await
-    }
-
-    /// Like [`Self::call`]. A storage failure ends the node.
-    pub(crate) async fn try_call<T: Send + 'static>(
-        &self,
-        command: impl FnOnce(&mut Driver) -> Result<T, StoreError> + Send + 'static,
-    ) -> T {
-        let (sender, receiver) = oneshot::channel();
-        let _ = self.commands.send(Box::new(|driver| {
-            command(driver).map(|value| drop(sender.send(value)))
-        }));
-        match receiver.await {
-            Ok(value) => value,
-            Err(_) => std::future::pending().await,
-        }
+        Ok((node, failure))
     }
 }
 
@@ -154,14 +123,16 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         inputs,
         speculative_outputs,
     };
-    let (node, error_receiver) = Node::start(config, &genesis, key, effect_senders)?;
+    let (node, failure) = Node::start(config, &genesis, key, effect_senders)?;
     let listener = Listener::bind(node.config.listen, node.config.tls.as_ref())?;
     tracing::info!("scheduler listens at {}", listener.get_url());
     let serve_and_save = async {
         listener
             .serve(routes::create_router(node.clone()), shutdown)
             .await;
-        node.try_call(|driver| driver.state.save().sync()).await;
+        node.driver
+            .try_call(|driver| driver.state.save().sync())
+            .await;
     };
     let error = tokio::select! {
         () = serve_and_save => return Ok(()),
@@ -174,7 +145,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         never = mirror_tasks::confirm_blobs_forever(&node, input_receiver, Replication::Available) => match never {},
         never = mirror_tasks::confirm_blobs_forever(&node, output_receiver, Replication::Complete) => match never {},
         never = mirror_tasks::restore_outputs_forever(&node) => match never {},
-        error = error_receiver => error.context("the scheduler's driver thread panicked")?,
+        error = failure => error?,
     };
     let path = node.config.data_directory.join(STATE_FILE_NAME);
     // The next start then reads the log again.
@@ -182,47 +153,6 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         std::fs::remove_file(&path)?;
     }
     Err(error).with_context(|| format!("cannot keep the log's state in {}", path.display()))
-}
-
-fn run_commands(mut driver: Driver, receiver: &Receiver<Command>) -> Result<(), StoreError> {
-    let interval = Duration::from_millis(TICK_INTERVAL_MS);
-    let mut next_tick = Instant::now();
-    let mut has_more_work = false;
-    loop {
-        let timeout = if has_more_work {
-            Duration::ZERO
-        } else {
-            next_tick.saturating_duration_since(Instant::now())
-        };
-        let first = match receiver.recv_timeout(timeout) {
-            Ok(command) => Some(command),
-            Err(RecvTimeoutError::Timeout) => None,
-            Err(RecvTimeoutError::Disconnected) => return Ok(()),
-        };
-        let started_at = Instant::now();
-        let mut command_count = 0;
-        driver.read_clock();
-        for command in first
-            .into_iter()
-            .chain(receiver.try_iter())
-            .take(MAX_BATCH_LENGTH)
-        {
-            command(&mut driver)?;
-            command_count += 1;
-        }
-        // Timeouts wait for a backlog of commands, which may hold the polls that they miss.
-        if started_at >= next_tick
-            && (command_count < MAX_BATCH_LENGTH || started_at >= next_tick + 10 * interval)
-        {
-            next_tick = started_at + interval;
-            driver.handle_tick()?;
-        }
-        has_more_work = driver.flush()?;
-        driver
-            .metrics
-            .busy_seconds
-            .inc_by(started_at.elapsed().as_secs_f64());
-    }
 }
 
 #[cfg(test)]
@@ -260,7 +190,8 @@ pub(crate) mod tests {
         let log = UnsignedLog::new(&[], [], DrawPolicy::DEFAULT).unwrap();
         let node = start_node(directory.path(), &log.genesis, SecretKey::generate());
         let (resume_sender, resume_receiver) = std::sync::mpsc::channel::<()>();
-        node.send_command(move |_| _ = resume_receiver.recv());
+        node.driver
+            .send_command(move |_| _ = resume_receiver.recv());
         drop(node);
         assert!(DirectoryLock::try_acquire(directory.path()).is_err());
         drop(resume_sender);

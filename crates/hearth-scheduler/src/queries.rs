@@ -24,6 +24,7 @@ use tokio::time::Instant;
 
 use crate::driver::Driver;
 use crate::node::Node;
+use crate::poll_server::PollServer;
 use crate::routes::NOT_READY_MESSAGE;
 
 /// Current reports on one channel take at most a tenth of the driver thread, and those for its
@@ -73,16 +74,16 @@ async fn list_machines(
     State(node): State<Arc<Node>>,
     Extension(queries): Extension<Arc<Queries>>,
 ) -> Result<Bytes, HttpError> {
-    let encode_machines = |driver: &mut Driver| {
+    let encode_machines = |server: &mut PollServer| {
         Report::compute(|| {
-            let ages = driver
+            let ages = server
                 .poll_times
                 .iter()
-                .map(|(key, time)| (*key, driver.now - time));
+                .map(|(key, time)| (*key, server.now - time));
             Ok(encode(&Vec::from_iter(ages)).into())
         })
     };
-    let compute = async move { node.call(encode_machines).await };
+    let compute = async move { node.poll_server.call(encode_machines).await };
     let report = queries
         .machines
         .get_report(Vec::new(), Report::is_recent, compute);
@@ -111,7 +112,7 @@ async fn list_build_times(
         };
         Report::compute(|| Ok(encode(&Vec::from_iter(names.iter().map(get_seconds))).into()))
     };
-    let compute = async move { node.call(encode_times).await };
+    let compute = async move { node.driver.call(encode_times).await };
     let report = queries
         .build_times
         .get_report(key, Report::is_recent, compute);
@@ -123,7 +124,7 @@ async fn get_node_status(
     Extension(queries): Extension<Arc<Queries>>,
 ) -> Json<NodeStatus> {
     let _guard = queries.node_status.lock().await;
-    Json(node.call(|driver| driver.get_node_status()).await)
+    Json(node.driver.call(|driver| driver.get_node_status()).await)
 }
 
 /// Waits until the state holds every entry that was committed before the call, so that a node that
@@ -178,7 +179,7 @@ async fn get_release_status(
     let owned_query = query.clone();
     let caught_up_at = Instant::now();
     let compute = async move {
-        let report = owned_node.try_call(move |driver| {
+        let report = owned_node.driver.try_call(move |driver| {
             Report::compute(|| driver.report_release(&channel, &owned_query))
         });
         Ok(report.await)

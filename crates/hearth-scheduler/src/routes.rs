@@ -1,4 +1,4 @@
-//! The node's HTTP handlers. Signatures are checked here, off the driver thread.
+//! The node's HTTP handlers. Signatures are checked here, off the dispatcher thread.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -27,7 +27,7 @@ pub(crate) const NOT_READY_MESSAGE: &str =
     "this node is replaying the log, or its key is not a scheduler of the charter";
 /// A snapshot of 25,000 busy machines takes about 4 MB.
 pub(crate) const MAX_REPORT_BYTES: usize = 16 << 20;
-/// The memory for polls that wait for the driver thread. Beyond it the node answers 429.
+/// The memory for polls that wait for the dispatcher thread. Beyond it the node answers 429.
 const MAX_QUEUED_POLL_BYTES: usize = 64 << 20;
 /// A poll counts for at least this, so that a full queue is about a second of work.
 const MIN_POLL_CHARGE_BYTES: usize = 2 << 10;
@@ -69,7 +69,7 @@ pub(crate) fn create_router(node: Arc<Node>) -> Router {
         .merge(monitoring)
 }
 
-/// Tells the driver thread when a handler is dropped, because its connection closed.
+/// Tells the dispatcher thread when a handler is dropped, because its connection closed.
 struct DisconnectGuard<'a> {
     node: &'a Node,
     poll: Option<(PublicKey, u64)>,
@@ -79,7 +79,8 @@ impl Drop for DisconnectGuard<'_> {
     fn drop(&mut self) {
         if let Some((signer, sequence)) = self.poll {
             self.node
-                .send_command(move |driver| driver.handle_disconnect(&signer, sequence));
+                .poll_server
+                .send_command(move |server| server.handle_disconnect(&signer, sequence));
         }
     }
 }
@@ -160,14 +161,14 @@ async fn answer_poll(
     };
     let shared_node = node.clone();
     let (sender, receiver) = oneshot::channel();
-    node.send_command(move |driver| {
-        if let Ok((_, operator)) = driver.find_builder(&poll.signer) {
+    node.poll_server.send_command(move |server| {
+        if let Ok((_, operator)) = server.find_builder(&poll.signer) {
             shared_node.election.record_poll();
             limiter.charge_poll((poll.signer, operator), poll.body.sequence, charge);
         }
         // A builder that has given up repeats everything in its next poll.
         if availability.is_ok() && !sender.is_closed() {
-            driver.handle_poll(&poll.signer, &poll.body, sender);
+            server.handle_poll(&poll.signer, &poll.body, sender);
         }
         drop(permit);
     });
@@ -193,6 +194,7 @@ async fn handle_link_request(
         .verify(&node.network)
         .map_err(HttpError::forbidden)?;
     match node
+        .driver
         .call(|driver| driver.handle_link_request(request))
         .await?
     {
@@ -224,6 +226,7 @@ async fn get_estimates(
         .verify(&node.network)
         .map_err(HttpError::forbidden)?;
     if !node
+        .driver
         .call(move |driver| {
             driver
                 .state
@@ -285,7 +288,9 @@ mod tests {
             leaves: Vec::new(),
             log_size: 0,
         };
-        node.try_call(move |driver| driver.apply_page(&page)).await;
+        node.driver
+            .try_call(move |driver| driver.apply_page(&page))
+            .await;
         node.charter.send_replace(Some(Arc::new(genesis)));
         tokio::spawn(listener.serve(create_router(node.clone()), CancellationToken::new()));
         (node, url, directory)

@@ -1,5 +1,7 @@
 //! Release reports: the log's status as this node has read it, with the planner's estimate and reasons.
 
+use std::collections::{HashMap, HashSet};
+
 use hearth_api::status::{
     MAX_LISTED_PACKAGE_COUNT, MAX_UNBUILDABLE_COUNT, ReleaseQuery, ReleaseStatus,
 };
@@ -41,31 +43,38 @@ impl Driver {
                 .iter()
                 .find_map(|id| planner.get_wait_reason(id))
         };
-        // A package that no machine can build is listed first, however few depend on it.
-        let mut unbuildable = view.rank_by_dependents(|derivation| {
-            derivation
-                .action
-                .and_then(find_reason)
-                .is_some_and(|reason| reason.kind.is_unbuildable())
-        });
-        if query.package.is_some() {
-            unbuildable.retain(|(id, ..)| ids.contains(id));
+        let graph_ids = query
+            .package
+            .as_ref()
+            .map(|_| HashSet::<_>::from_iter(&ids));
+        let mut unbuildable = HashMap::new();
+        for (id, derivation) in &view.unfinished {
+            if graph_ids.as_ref().is_none_or(|ids| ids.contains(id))
+                && let Some(action) = derivation.action
+                && find_reason(action).is_some_and(|reason| reason.kind.is_unbuildable())
+            {
+                unbuildable.insert(*id, action);
+            }
         }
         status
             .progress
             .set_unbuildable_count(unbuildable.len() as u32);
-        let actions = unbuildable
-            .iter()
-            .filter_map(|(_, derivation, _)| derivation.action);
-        status.unbuildable_actions = actions.take(MAX_UNBUILDABLE_COUNT).collect();
+        status.unbuildable_actions = unbuildable
+            .values()
+            .copied()
+            .take(MAX_UNBUILDABLE_COUNT)
+            .collect();
         let lost_reasons = planner
             .list_lost_blobs()
             .filter_map(|blob| Some((*blob, planner.get_lost_reason(blob)?)));
         let graph_ids = query.package.as_ref().map(|_| &ids[..]);
         status.lost = report_lost(state, &logged, graph_ids, &lost_reasons.collect())?;
-        let mut reports = unbuildable
+        // A package that no machine can build is listed first, however few depend on it.
+        let mut reports = view
+            .rank_top_by_dependents(MAX_LISTED_PACKAGE_COUNT, |id, _| {
+                unbuildable.contains_key(id)
+            })
             .into_iter()
-            .take(MAX_LISTED_PACKAGE_COUNT)
             .map(|(_, derivation, dependent_count)| {
                 report_package(state, derivation, dependent_count)
             })

@@ -16,7 +16,7 @@ use quick_cache::sync::Cache;
 
 use crate::{Action, Event};
 
-const MAX_CACHED_RULE_COUNT: usize = 256;
+const MAX_CACHED_RULE_COUNT: usize = 1_024;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct BuilderKey {

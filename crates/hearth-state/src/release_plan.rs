@@ -4,7 +4,6 @@
 //! A plan writes no row, and reads only objects and the rows of the channel's applied releases. So
 //! it is not stored: a restarted node computes it again.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use foldhash::HashMap;
@@ -81,8 +80,9 @@ pub(crate) struct ReleasePlan {
     /// The indexes of `packages`, dependencies first.
     order: Vec<u32>,
     pub(crate) removed_paths: Vec<TriePath>,
-    /// The sorted dependents that the new packages add to each path.
-    pub(crate) dependents: BTreeMap<TriePath, Vec<TriePath>>,
+    /// The dependents that the new packages add to each path.
+    pub(crate) dependents: Vec<(TriePath, Vec<TriePath>)>,
+    dependent_indexes: HashMap<TriePath, usize>,
     /// Dependencies first.
     pub(crate) added_ids: Vec<DerivationId>,
     pub(crate) removed_ids: Vec<DerivationId>,
@@ -221,7 +221,14 @@ impl ReleasePlan {
         }
         let dependencies = list_dependency_paths(&package);
         for dependency in &dependencies {
-            self.dependents.entry(*dependency).or_default().push(leaf.0);
+            let index = *self
+                .dependent_indexes
+                .entry(*dependency)
+                .or_insert_with(|| {
+                    self.dependents.push((*dependency, Vec::new()));
+                    self.dependents.len() - 1
+                });
+            self.dependents[index].1.push(leaf.0);
         }
         self.push_package(leaf, &package, &dependencies, None);
         Ok(())

@@ -109,7 +109,7 @@ impl<S: Store> State<S> {
             ReleaseStage::Writing { step_count, .. } => {
                 run_slice(SliceBudget::UNLIMITED)?;
                 for _ in plan.count_members() + plan.removed_paths.len()..step_count as usize {
-                    plan.dependents.pop_first();
+                    plan.dependents.pop();
                 }
             }
             ReleaseStage::Closing => run_slice(SliceBudget::UNLIMITED)?,
@@ -220,7 +220,7 @@ impl<S: Store> State<S> {
                 if let Some(id) = self.replace_member(slice.release, path, None)? {
                     self.end_current_use(slice, id)?;
                 }
-            } else if let Some((path, dependents)) = plan.dependents.pop_first() {
+            } else if let Some((path, dependents)) = plan.dependents.pop() {
                 self.add_dependents(slice, path, dependents)?;
             } else {
                 return Ok(true);

@@ -1,8 +1,8 @@
 //! Queries about any release, live or superseded.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::collections::HashSet;
+use std::sync::{Arc, OnceLock};
 
 use hearth_core::{
     DerivationId, Format, ObjectId, OutputName, Package, PackageName, Platform, Release, TrieError,
@@ -10,8 +10,8 @@ use hearth_core::{
 };
 use hearth_store::{Key, Store, StoreError};
 
+use crate::dependent_counts::DependentGraph;
 use crate::derivation::Evaluations;
-use crate::edges::Edges;
 use crate::tables::{ChannelIndex, LocalBuildsKey, RemovedKey};
 use crate::tracker::is_open;
 use crate::{
@@ -19,6 +19,11 @@ use crate::{
     Phase, Progress, State,
 };
 
+/// The candidates that are counted exactly, for each one that a ranking returns.
+const CANDIDATES_PER_RANK: usize = 5;
+
+/// A derivation with its number of dependents.
+type RankedDerivation<'a> = (DerivationId, &'a Arc<Derivation>, u32);
 type Packages = Vec<(ObjectId, Arc<Package>)>;
 
 /// The status of a release, or of one package's build graph.
@@ -27,6 +32,7 @@ pub struct ReleaseView {
     pub progress: Progress,
     /// The derivations that are not final, in no particular order.
     pub unfinished: Vec<(DerivationId, Arc<Derivation>)>,
+    graph: OnceLock<Arc<DependentGraph>>,
 }
 
 impl ReleaseView {
@@ -37,6 +43,7 @@ impl ReleaseView {
         Self {
             progress,
             unfinished: derivations,
+            graph: OnceLock::new(),
         }
     }
 
@@ -45,45 +52,42 @@ impl ReleaseView {
     pub fn rank_by_dependents(
         &self,
         filter: impl Fn(&Derivation) -> bool,
-    ) -> Vec<(DerivationId, &Arc<Derivation>, u32)> {
-        let create_edges = |derivations: &[&(DerivationId, Arc<Derivation>)]| {
-            let indexes: HashMap<_, _> = derivations.iter().map(|(id, _)| id).zip(0..).collect();
-            let mut edges = Edges::new();
-            for (_, derivation) in derivations {
-                edges.push_node(
-                    derivation
-                        .dependencies
-                        .iter()
-                        .filter_map(|id| indexes.get(id).copied()),
-                );
-            }
-            edges
-        };
-        if !self
-            .unfinished
-            .iter()
-            .any(|(_, derivation)| filter(derivation))
-        {
+    ) -> Vec<RankedDerivation<'_>> {
+        self.rank_top_by_dependents(usize::MAX, |_, derivation| filter(derivation))
+    }
+
+    /// Returns the first `max_count` of [`Self::rank_by_dependents`], in time linear in the view. The
+    /// numbers are exact, and an estimate chooses the candidates.
+    pub fn rank_top_by_dependents(
+        &self,
+        max_count: usize,
+        filter: impl Fn(&DerivationId, &Derivation) -> bool,
+    ) -> Vec<RankedDerivation<'_>> {
+        let unfinished = &self.unfinished;
+        let is_selected = |&item: &usize| filter(&unfinished[item].0, &unfinished[item].1);
+        let mut items = Vec::from_iter((0..unfinished.len()).filter(is_selected));
+        if items.is_empty() {
             return Vec::new();
         }
-        // A derivation's id covers those of its dependencies, so there is no cycle.
-        let order = create_edges(&Vec::from_iter(&self.unfinished)).sort_topologically();
-        let sorted: Vec<_> = order
-            .iter()
-            .flatten()
-            .map(|&index| &self.unfinished[index as usize])
-            .collect();
-        let (roots, selected): (Vec<u32>, Vec<_>) = (0..)
-            .zip(sorted.iter().copied())
-            .filter(|(_, (_, derivation))| filter(derivation))
-            .unzip();
-        let counts = create_edges(&sorted).reverse().count_descendants(&roots);
-        let mut ranking: Vec<_> = selected
+        let graph = self
+            .graph
+            .get_or_init(|| Arc::new(DependentGraph::new(unfinished)));
+        let candidate_count = max_count.saturating_mul(CANDIDATES_PER_RANK);
+        if items.len() > candidate_count {
+            let keys = graph.estimate_inverse_counts(unfinished);
+            items.select_nth_unstable_by_key(candidate_count, |&item| {
+                (keys[item], unfinished[item].0)
+            });
+            items.truncate(candidate_count);
+        }
+        let counts = graph.count_dependents(&items);
+        let mut ranking: Vec<_> = items
             .into_iter()
             .zip(counts)
-            .map(|((id, derivation), count): (&(_, _), _)| (*id, derivation, count))
+            .map(|(item, count)| (unfinished[item].0, &unfinished[item].1, count))
             .collect();
         ranking.sort_unstable_by_key(|(id, _, count)| (Reverse(*count), *id));
+        ranking.truncate(max_count);
         ranking
     }
 }

@@ -31,13 +31,13 @@ pub const MACHINES_PATH: &str = "/v1/machines";
 /// The maximum length of a list of packages in a [`ReleaseStatus`], unless it has a limit below.
 pub const MAX_LISTED_PACKAGE_COUNT: usize = 50;
 pub const MAX_LISTED_BLOCKER_COUNT: usize = 1000;
-pub const MAX_UNBUILDABLE_COUNT: usize = 100_000;
+pub const MAX_UNBUILDABLE_COUNT: usize = 600_000;
 pub const MAX_LOST_COUNT: usize = 1000;
 pub const MAX_LISTED_REGRESSION_COUNT: usize = 1000;
 /// The longest that a watcher waits between two polls.
 pub const MAX_POLL_DELAY: Duration = Duration::from_secs(60);
 /// The maximum size of a response.
-pub const MAX_STATUS_BYTES: usize = 16 << 20;
+pub const MAX_STATUS_BYTES: usize = 64 << 20;
 
 #[derive(
     Debug,

@@ -163,6 +163,16 @@ impl Graph {
         self.vertices[self.indexes.remove(id)? as usize].take()
     }
 
+    pub(super) fn remove_finished_releases(&mut self) {
+        let indexes = self
+            .vertices
+            .iter()
+            .flatten()
+            .flat_map(|vertex| &vertex.releases);
+        let indexes = foldhash::HashSet::from_iter(indexes);
+        self.releases.retain(|index, _| indexes.contains(index));
+    }
+
     /// Drops the closed vertices once they are the majority.
     pub(super) fn compact(&mut self) {
         if 2 * self.indexes.len() >= self.vertices.len() {

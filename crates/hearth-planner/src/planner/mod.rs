@@ -32,6 +32,7 @@ mod restoration;
 mod run;
 mod selection;
 mod speculation;
+mod standby;
 mod status;
 mod storage;
 mod subscriptions;
@@ -62,6 +63,7 @@ use self::priority::{Forecaster, Priority};
 use self::reports::{Reconciler, Reports};
 use self::reservation::Reservations;
 use self::restoration::Restoration;
+pub use self::standby::Standby;
 pub use self::status::{PlannerCounts, WaitKind, WaitReason};
 pub use self::storage::Replication;
 use self::storage::{Storage, Waiter};
@@ -129,23 +131,7 @@ impl Planner {
         limits: Limits,
         estimates: Estimates,
     ) -> Result<Self> {
-        let mut planner = Self {
-            limits,
-            estimates,
-            budget: PropagationBudget::new(limits.min_propagation_budget),
-            warm_up_deadline: Some(now + GRACE_MS),
-            next_sweep_at: now + MAX_BACKOFF_MS,
-            ..Self::default()
-        };
-        planner.fleet.created_at = now;
-        planner.update_thresholds(state.get_registry());
-        for id in state.list_open_derivations() {
-            planner.open_derivation(now, state, id)?;
-        }
-        for &action in state.list_open_actions() {
-            planner.open_job(state, JobId::new(action, Level::Base))?;
-        }
-        Ok(planner)
+        Standby::new(state, limits, estimates).into_planner(now, state)
     }
 
     /// For measurements: dependents then wait for their inputs' bindings.

@@ -90,3 +90,36 @@ fn a_dependency_on_an_undeclared_output_invalidates_the_release() {
         .clear();
     assert!(publish(&packages).unwrap().contains("output a:doc,"));
 }
+
+#[test]
+fn the_top_of_a_ranking_is_that_of_the_whole_ranking() {
+    let mut network = Network::new(10);
+    // Package `index` has a chain of dependents, which is long for 20 of 2,000.
+    let mut packages = Vec::new();
+    for index in 0..2_000 {
+        packages.push(create_package(&format!("p{index}-0"), 1, &[]));
+        for depth in 0..if index % 100 == 0 {
+            20 + index / 100
+        } else {
+            index % 3
+        } {
+            let dependency = format!("p{index}-{depth}");
+            packages.push(create_package(
+                &format!("p{index}-{}", depth + 1),
+                1,
+                &[&dependency],
+            ));
+        }
+    }
+    network.publish(&packages);
+    let state = &network.log.state;
+    let logged = state.get_release(&network.channel, None).unwrap().unwrap();
+    let view = state.view_release(&logged).unwrap();
+    let ranking = view.rank_by_dependents(|derivation| derivation.action.is_some());
+    assert_eq!(
+        (ranking.len(), ranking[0].2, ranking[19].2),
+        (2_000, 39, 20)
+    );
+    let top = view.rank_top_by_dependents(20, |_, derivation| derivation.action.is_some());
+    assert_eq!(top, ranking[..20]);
+}
