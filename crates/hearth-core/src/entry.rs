@@ -113,6 +113,8 @@ pub enum Entry {
     Rules(u32),
     /// Continues the channel's first release that earlier leaves have not applied completely.
     ReleaseSlice(ChannelName),
+    /// Continues to update the dependents of the actions that earlier leaves have decided.
+    DerivationSlice,
 }
 
 impl Entry {
@@ -120,7 +122,7 @@ impl Entry {
     pub fn is_costly(&self) -> bool {
         matches!(
             self,
-            Self::Objects(_) | Self::Release(_) | Self::ReleaseSlice(_)
+            Self::Objects(_) | Self::Release(_) | Self::ReleaseSlice(_) | Self::DerivationSlice
         )
     }
 

@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use hearth_core::{
-    DerivationId, Format, ObjectId, Package, PackageName, Platform, Release, TrieLink,
+    DerivationId, Format, Object, ObjectId, ObjectSource, Package, PackageName, Platform, Release,
+    TrieDifference, TrieLink,
 };
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::LogState;
 
@@ -63,22 +64,29 @@ pub(crate) struct Catalog {
 
 impl Catalog {
     /// `release` has no error, and the format of `base`.
-    fn new(state: &LogState, release: &Release, base: Option<&Self>) -> anyhow::Result<Self> {
+    fn new(
+        objects: &impl ObjectSource,
+        release: &Release,
+        base: Option<&Self>,
+    ) -> anyhow::Result<Self> {
         let base_root = base.map_or(TrieLink::Empty, |base| base.release.root);
-        let removed = state.list_added_packages(release.root, base_root)??;
-        let removed: HashSet<_> = removed.into_iter().map(|(id, _)| id).collect();
+        let mut removed = HashSet::new();
+        let mut difference = TrieDifference::new(release.root, base_root);
+        while !difference.is_finished() {
+            removed.extend(difference.visit_link(objects)?.map(|((_, id), _)| id));
+        }
         let mut entries = Vec::from_iter(
             base.iter()
                 .flat_map(|base| &base.members)
                 .map(|member| member.entry.clone()),
         );
         entries.retain(|entry| !removed.contains(&entry.package));
-        let added = state.list_added_packages(base_root, release.root)??;
-        entries.extend(
-            added
-                .iter()
-                .map(|(id, package)| Arc::new(CatalogEntry::new(*id, package))),
-        );
+        let mut difference = TrieDifference::new(base_root, release.root);
+        while !difference.is_finished() {
+            if let Some(((_, id), package)) = difference.visit_link(objects)? {
+                entries.push(Arc::new(CatalogEntry::new(id, &package)));
+            }
+        }
         entries.sort_by(|left, right| left.get_key().cmp(&right.get_key()));
         let ids = compute_derivation_ids(&entries, release.format)
             .context("the release lacks a dependency")?;
@@ -138,6 +146,15 @@ fn compute_derivation_ids(
     ids.into_iter().collect()
 }
 
+/// Locks the state for each object, so that reading a whole release does not stop the follower.
+struct LockedObjects<'a>(&'a RwLock<LogState>);
+
+impl ObjectSource for LockedObjects<'_> {
+    fn get_object(&self, id: &ObjectId) -> Option<Object> {
+        Some(self.0.read().get_object(id).ok()??.1)
+    }
+}
+
 /// The catalogs that pages used last, the latest first.
 #[derive(Default)]
 pub(crate) struct Catalogs(Mutex<VecDeque<Arc<Catalog>>>);
@@ -146,7 +163,7 @@ impl Catalogs {
     /// `release` has no error.
     pub(crate) fn get_catalog(
         &self,
-        state: &LogState,
+        state: &RwLock<LogState>,
         release: &Release,
     ) -> anyhow::Result<Arc<Catalog>> {
         let mut catalogs = self.0.lock();
@@ -160,7 +177,11 @@ impl Catalogs {
                     .iter()
                     .filter(|each| each.release.format == release.format);
                 let base = bases.min_by_key(|each| each.release.channel != release.channel);
-                Arc::new(Catalog::new(state, release, base.map(Arc::as_ref))?)
+                Arc::new(Catalog::new(
+                    &LockedObjects(state),
+                    release,
+                    base.map(Arc::as_ref),
+                )?)
             }
         };
         catalogs.push_front(catalog.clone());

@@ -54,7 +54,10 @@ impl Dashboard {
     }
 
     pub(crate) fn get_catalog(&self, snapshot: &Snapshot) -> anyhow::Result<Arc<Catalog>> {
-        self.read_state(|state| self.catalogs.get_catalog(state, &snapshot.logged.release))
+        block_in_place(|| {
+            self.catalogs
+                .get_catalog(&self.state, &snapshot.logged.release)
+        })
     }
 
     pub(crate) fn get_charter(&self) -> Arc<Charter> {

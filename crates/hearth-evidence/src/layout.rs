@@ -234,7 +234,7 @@ pub(crate) fn index_leaf(
     match entry {
         Entry::Genesis(_) | Entry::Amendment(_) | Entry::Roster(_) => add(Key::Governance),
         // No bundle holds it.
-        Entry::Rules(_) | Entry::ReleaseSlice(_) => {}
+        Entry::Rules(_) | Entry::ReleaseSlice(_) | Entry::DerivationSlice => {}
         Entry::Delegation { key_index, .. } => add(Key::Delegation(*key_index)),
         Entry::Revocation(_) => add(Key::Revocations),
         Entry::Subscription(_) => add(Key::Subscriptions),

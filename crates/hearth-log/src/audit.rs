@@ -244,6 +244,7 @@ impl<S: LogStore + Send> Auditor<S> {
                     .ok_or("it names no unseeded schedule, or an unknown replica");
             }
             Entry::Rules(version) => return Ok(Operation::Rules(version)),
+            Entry::DerivationSlice => return Ok(Operation::DerivationSlice),
             Entry::ReleaseSlice(channel) => return Ok(Operation::ReleaseSlice(channel)),
             Entry::Amendment(amendment) => Submission::Amendment(amendment),
             Entry::Roster(update) => Submission::Roster(update),

@@ -22,6 +22,8 @@ pub enum Operation {
     Rules(u32),
     /// Appends [`hearth_core::Entry::ReleaseSlice`] if the channel has a pending release.
     ReleaseSlice(ChannelName),
+    /// Appends [`hearth_core::Entry::DerivationSlice`] if the state has deferred updates.
+    DerivationSlice,
 }
 
 impl Operation {

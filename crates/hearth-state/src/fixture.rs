@@ -75,6 +75,8 @@ pub struct UnsignedLog {
     pub entries: Vec<Entry>,
     /// That of each release that is appended.
     pub reference_operator: Option<OperatorId>,
+    /// True unless the owner appends them itself.
+    pub appends_derivation_slices: bool,
 }
 
 impl UnsignedLog {
@@ -117,6 +119,7 @@ impl UnsignedLog {
             genesis: genesis.clone(),
             entries: Vec::new(),
             reference_operator: None,
+            appends_derivation_slices: true,
         };
         log.append(Entry::Genesis(Box::new(genesis)))?;
         let mut changes = BTreeMap::new();
@@ -182,15 +185,23 @@ impl UnsignedLog {
         self.append_amendment(CharterChange::Services(services))
     }
 
-    /// Appends `entry` and the bindings that follow from it.
+    /// Appends `entry`, and the bindings and the `DerivationSlice` entries that follow from it.
     pub fn append(&mut self, entry: Entry) -> Result<Vec<Event>, StoreError> {
+        let mut events = self.append_with_bindings(entry)?;
+        while self.appends_derivation_slices && self.state.has_deferred_updates() {
+            events.extend(self.append_with_bindings(Entry::DerivationSlice)?);
+        }
+        Ok(events)
+    }
+
+    fn append_with_bindings(&mut self, entry: Entry) -> Result<Vec<Event>, StoreError> {
         let mut events = self.state.apply_entry(&entry)?;
         self.entries.push(entry);
         for index in 0..events.len() {
             if let Event::Bindable(action) = events[index]
                 && let Some((binding, _)) = self.state.derive_binding(&action)?
             {
-                events.extend(self.append(Entry::Binding(binding))?);
+                events.extend(self.append_with_bindings(Entry::Binding(binding))?);
             }
         }
         Ok(events)

@@ -12,6 +12,7 @@ mod advisories;
 mod build_counts;
 mod dependent_counts;
 mod derivation;
+mod derivation_updates;
 mod edges;
 mod event;
 mod graph;

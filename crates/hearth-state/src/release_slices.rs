@@ -132,7 +132,7 @@ impl<S: Store> State<S> {
         let mut slice = Slice {
             channel_index: channel.index,
             release: &release,
-            budget: SliceBudget::new(self.registry.get_rules_version_at(u64::MAX).1),
+            budget: self.create_slice_budget(),
             unfinished_removals: Vec::new(),
         };
         let row_key = ReleaseKey(channel.index, release.sequence);
@@ -299,7 +299,9 @@ impl<S: Store> State<S> {
         }
         let mut derivation = stored.unwrap_or_else(|| Arc::new(member.derivation));
         let was_final = derivation.phase == Phase::Final;
-        if !was_final {
+        // A change of a lagging row must reach its dependents, so only the queue makes it.
+        let may_lag = self.has_deferred_updates() && self.tracker.get_derivation(&id).is_some();
+        if !was_final && !may_lag {
             derivation = Arc::new(self.evaluate_derivation(&derivation, &Evaluations::new())?);
         }
         if !derivation.outputs.is_empty() {

@@ -5,8 +5,8 @@ use std::collections::HashSet;
 use std::sync::{Arc, OnceLock};
 
 use hearth_core::{
-    DerivationId, Format, ObjectId, OutputName, Package, PackageName, Platform, Release, TrieError,
-    TrieLink, TriePath, find_package, list_added_packages, list_packages,
+    DerivationId, Format, OutputName, PackageName, Platform, Release, TriePath, find_package,
+    list_packages,
 };
 use hearth_store::{Key, Store, StoreError};
 
@@ -24,7 +24,6 @@ const CANDIDATES_PER_RANK: usize = 5;
 
 /// A derivation with its number of dependents.
 type RankedDerivation<'a> = (DerivationId, &'a Arc<Derivation>, u32);
-type Packages = Vec<(ObjectId, Arc<Package>)>;
 
 /// The status of a release, or of one package's build graph.
 #[derive(Debug, Clone, Default)]
@@ -252,23 +251,18 @@ impl<S: Store> State<S> {
             }
             _ => derivation.status,
         };
-        let status = status.refine(Conditions {
-            is_abandoned: !is_built,
-            ..Conditions::default()
-        });
+        let status = match status {
+            // The row may lag behind a dependency that was bound after all.
+            PackageStatus::Blocked if self.has_deferred_updates() => PackageStatus::Waiting,
+            _ => status.refine(Conditions {
+                is_abandoned: !is_built,
+                ..Conditions::default()
+            }),
+        };
         if status != derivation.status {
             Arc::make_mut(&mut derivation).status = status;
         }
         Ok((id, derivation))
-    }
-
-    /// Reads the packages under `root` that the trie `parent` lacks.
-    pub fn list_added_packages(
-        &self,
-        parent: TrieLink,
-        root: TrieLink,
-    ) -> Result<Result<Packages, TrieError>, StoreError> {
-        self.read_trie(|objects| list_added_packages(objects, parent, root))
     }
 
     pub fn has_package(

@@ -1,9 +1,11 @@
-//! How much of a release one leaf applies.
+//! How much of a release, or of the consequences of an action, one leaf applies.
 //!
 //! The costs decide at which leaf each derivation opens, and so which `Schedule` items apply. They
 //! are part of the rules: a change needs a new version. A unit is about a microsecond.
 
 use hearth_core::{Package, SLICED_RELEASE_RULES_VERSION};
+
+use crate::State;
 
 const SLICE_COST: u64 = 10_000;
 
@@ -12,7 +14,10 @@ pub(crate) enum Step<'a> {
     VisitEdge,
     ReadRow,
     DecodePackage(&'a Package),
-    /// Opens a derivation, or ends one of its uses.
+    EvaluateDerivation {
+        dependency_count: usize,
+    },
+    /// Opens or changes a derivation, or ends one of its uses.
     WriteDerivation {
         dependency_count: usize,
     },
@@ -27,14 +32,6 @@ impl SliceBudget {
     pub(crate) const LIMITED: Self = Self(SLICE_COST);
     pub(crate) const UNLIMITED: Self = Self(u64::MAX);
 
-    pub(crate) fn new(rules_version: u32) -> Self {
-        if rules_version < SLICED_RELEASE_RULES_VERSION {
-            Self::UNLIMITED
-        } else {
-            Self::LIMITED
-        }
-    }
-
     pub(crate) fn is_exhausted(&self) -> bool {
         self.0 == 0
     }
@@ -47,9 +44,20 @@ impl SliceBudget {
                 let byte_count = borsh::object_length(package).unwrap_or(0);
                 2 + package.recipe.dependencies.len() / 2 + byte_count / 256
             }
+            Step::EvaluateDerivation { dependency_count } => 1 + dependency_count / 4,
             Step::WriteDerivation { dependency_count } => 15 + 2 * dependency_count,
             Step::WriteDependents { dependent_count } => 3 + dependent_count / 16,
         };
         self.0 = self.0.saturating_sub(1 + cost as u64);
+    }
+}
+
+impl<S> State<S> {
+    pub(crate) fn create_slice_budget(&self) -> SliceBudget {
+        if self.registry.get_rules_version_at(u64::MAX).1 < SLICED_RELEASE_RULES_VERSION {
+            SliceBudget::UNLIMITED
+        } else {
+            SliceBudget::LIMITED
+        }
     }
 }

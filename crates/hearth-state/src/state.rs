@@ -9,7 +9,9 @@ use crate::action_cache::ActionCache;
 use crate::derivation::{FinalRowCache, create_final_row_cache};
 use crate::objects::{PackageCache, create_package_cache};
 use crate::release_plan::ReleasePlan;
-use crate::tables::{ChannelKey, HeaderKey, OpenActionKey, RegistryEntryKey, TABLES_VERSION};
+use crate::tables::{
+    ChannelKey, DeferredRangeKey, HeaderKey, OpenActionKey, RegistryEntryKey, TABLES_VERSION,
+};
 use crate::tracker::Tracker;
 use crate::{Channel, Event, Registry};
 
@@ -23,6 +25,7 @@ pub struct State<S> {
     /// The plan of each release that is partly applied.
     pub(crate) plans: BTreeMap<ChannelName, ReleasePlan>,
     pub(crate) tracker: Tracker,
+    pub(crate) deferred_range: std::ops::Range<u64>,
     pub(crate) open_actions: BTreeSet<ActionId>,
     pub(crate) actions: ActionCache,
     pub(crate) packages: PackageCache,
@@ -68,6 +71,7 @@ impl<S: Store> State<S> {
             registry,
             channels,
             plans: BTreeMap::new(),
+            deferred_range: DeferredRangeKey().read_row(&store)?.unwrap_or_default(),
             tracker: Tracker::load(&store)?,
             open_actions: open_actions.into_iter().map(|key| key.0).collect(),
             actions: ActionCache::default(),
@@ -105,6 +109,7 @@ impl<S: Store> State<S> {
             }
             Entry::Release(release) => self.apply_release(release)?,
             Entry::ReleaseSlice(channel) => self.apply_release_slice(channel)?,
+            Entry::DerivationSlice => self.apply_derivation_slice()?,
             Entry::Advisory(advisory) => self.apply_advisory(advisory)?,
             Entry::Schedule { schedule, .. } => self.apply_schedule(&schedule.body)?,
             Entry::ScheduleV1 { schedule, .. } => self.apply_v1_schedule(&schedule.body)?,

@@ -85,6 +85,9 @@ define_tables! {
     19: BuildCountsKey(TrustDomain, TriePath) => BuildCounts;
     /// The id of each counted recipe, and a hash of each counted version.
     20: ReleasedKey([u8; 32]) => ();
+    /// The chunks of the queue of tracked derivations whose rows may lag.
+    22: DeferredKey(u64) => Vec<DerivationId>;
+    23: DeferredRangeKey() => std::ops::Range<u64>;
     /// The inconclusive actions of format 3.
     21: InconclusiveActionKey(ActionId) => ();
 }

@@ -1,15 +1,14 @@
 //! The tracked derivations: those that a live release holds and that are not final. Their rows stay
 //! in memory, and each change of an action is propagated through them.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use hearth_core::{ActionId, ChannelName, DerivationId, Format, ObjectId};
 use hearth_store::{Key, Store, StoreError};
 
-use crate::derivation::Evaluations;
 use crate::tables::{DerivationKey, UsesKey};
 use crate::{Derivation, Event, Phase, Speculation, State};
 
@@ -251,33 +250,5 @@ impl<S: Store> State<S> {
         let mut derivation = self.read_derivation(id)?;
         Arc::make_mut(&mut derivation).speculation = Speculation::Viable(action);
         self.write_derivation(*id, derivation, self.get_uses(id).to_vec())
-    }
-
-    /// Propagates a change of the status or the outputs of `action`.
-    pub(crate) fn update_derivations(&mut self, action: &ActionId) -> Result<(), StoreError> {
-        let roots = self.list_action_derivations(action);
-        let mut queue = VecDeque::from(roots.clone());
-        let mut queued = HashSet::default();
-        while let Some(id) = queue.pop_front() {
-            queued.remove(&id);
-            let Some(previous) = self.tracker.get_derivation(&id) else {
-                continue;
-            };
-            let derivation = self.evaluate_derivation(previous, &Evaluations::new())?;
-            let is_changed = derivation != **previous;
-            // The binding of a speculative action changes no row, and can refute a dependent's.
-            let affects_dependents = roots.contains(&id)
-                || (derivation.phase, derivation.speculation)
-                    != (previous.phase, previous.speculation)
-                || derivation.outputs != previous.outputs;
-            if affects_dependents {
-                let dependents = self.list_dependents(&id).into_iter();
-                queue.extend(dependents.filter(|dependent| queued.insert(*dependent)));
-            }
-            if is_changed {
-                self.write_derivation(id, Arc::new(derivation), self.get_uses(&id).to_vec())?;
-            }
-        }
-        Ok(())
     }
 }

@@ -202,7 +202,11 @@ impl LogView {
                     .provisional
                     .get_or_insert(body.output);
             }
-            Entry::Genesis(_) | Entry::Objects(_) | Entry::Rules(_) | Entry::ReleaseSlice(_) => {
+            Entry::Genesis(_)
+            | Entry::Objects(_)
+            | Entry::Rules(_)
+            | Entry::ReleaseSlice(_)
+            | Entry::DerivationSlice => {
                 return Err(EvidenceError::Malformed(format!(
                     "entry {index} is a genesis, objects or rules entry"
                 )));

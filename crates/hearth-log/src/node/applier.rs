@@ -177,8 +177,8 @@ impl Node {
             }
             is_changed
         });
-        self.pending_releases.send_if_modified(|pending| {
-            pending.update_channels(machine.get_state(), start_time.elapsed())
+        self.pending_work.send_if_modified(|pending| {
+            pending.update_progress(machine.get_state(), start_time.elapsed())
         });
         // After the inputs, so that `prove_shares` never pairs this version with those of an earlier one.
         let (_, rules_version) = machine.get_registry().get_rules_version_at(u64::MAX);

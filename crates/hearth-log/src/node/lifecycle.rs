@@ -23,7 +23,7 @@ use super::commit_statements::{CommitStatements, run_statement_fetcher};
 use super::discovery::{Discovery, MIN_LISTEN_DURATION, run_discovery};
 use super::{
     Node, acceptance, blobs, checkpoints, cosigners, forks, founding, ingress, metrics, peer,
-    release_slices, round, routes, seeds,
+    round, routes, seeds, slices,
 };
 use crate::epoch::{CertifiedEpoch, EpochStore};
 use crate::layout::{self, Layout};
@@ -303,9 +303,7 @@ async fn open_node(
             .get_rules_version_at(u64::MAX)
             .1
             .into(),
-        pending_releases: watch::Sender::new(release_slices::PendingReleases::new(
-            machine.get_state(),
-        )),
+        pending_work: watch::Sender::new(slices::PendingWork::new(machine.get_state())),
         pending_seeds: watch::Sender::new(machine.get_pending_seeds().clone()),
         applied_index: machine.get_store().read_applied_index()?.into(),
         expected_root: ExpectedRoot::read(&config.data_directory)?.into(),
@@ -508,7 +506,7 @@ async fn run_leader_tasks(node: Arc<Node>) {
             _ = charters.changed() => {}
             _ = futures::future::join3(
                 seeds::run_seeder(&node),
-                release_slices::propose_slices(&node),
+                slices::propose_slices(&node),
                 run_checkpointer,
             ), if is_leader => {}
         }

@@ -28,12 +28,12 @@ mod quota;
 mod reads;
 mod receipt_proofs;
 mod relay;
-mod release_slices;
 mod release_status;
 mod round;
 mod routes;
 mod seeds;
 mod shares;
+mod slices;
 mod state_thread;
 
 use std::collections::{BTreeMap, HashSet};
@@ -98,7 +98,7 @@ struct Node {
     charter: watch::Sender<Arc<Charter>>,
     rules_version: AtomicU32,
     pending_seeds: watch::Sender<BTreeMap<u64, PendingSeed>>,
-    pending_releases: watch::Sender<release_slices::PendingReleases>,
+    pending_work: watch::Sender<slices::PendingWork>,
     /// The newest checkpoint that a majority has signed. It never exceeds `size`.
     checkpoint: watch::Sender<Option<Arc<SignedCheckpoint>>>,
     /// The size at the first barrier. It covers every checkpoint that was served before the start.

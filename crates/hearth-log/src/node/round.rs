@@ -270,7 +270,7 @@ fn screen_round(
         Operation::Submit(submission) => {
             find_charge(machine.get_state(), &node.options, submission)
         }
-        Operation::Seed(_) | Operation::Rules(_) | Operation::ReleaseSlice(_) => None,
+        _ => None,
     });
     Ok(ScreenedRound {
         charges: charges.collect(),

@@ -27,6 +27,7 @@ pub(super) fn compute_submission_key(operation: &Operation) -> Option<Submission
         Operation::Submit(Submission::Record(_) | Submission::Delegation(_))
         | Operation::Seed(_)
         | Operation::ReleaseSlice(_)
+        | Operation::DerivationSlice
         | Operation::Rules(_) => None,
         Operation::Submit(submission) => Some(SubmissionKey(hash_submission(submission))),
     }
@@ -87,6 +88,12 @@ impl<S: LogStore> LogMachine<S> {
                 };
             }
             Operation::ReleaseSlice(channel) => return self.admit_release_slice(channel),
+            Operation::DerivationSlice => {
+                require(self.state.has_deferred_updates(), || {
+                    Rejection::Invalid("no update of a derivation is deferred".into())
+                })?;
+                return Ok(Entry::DerivationSlice);
+            }
             Operation::Submit(submission) => submission,
         };
         // The first check bounds the work of admission; the second is exact. A leaf also holds

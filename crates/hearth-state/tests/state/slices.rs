@@ -187,6 +187,7 @@ fn a_follower_that_restarts_after_each_entry_sees_the_same_events() {
     let mut network = create_network();
     let mut random = StdRng::seed_from_u64(0);
     let genesis = network.log.genesis.clone();
+    network.log.appends_derivation_slices = false;
     let mut reference = State::open(&genesis, MemoryStore::default()).unwrap();
     let mut store = MemoryStore::default();
     // The channel, the core's version, the number of packages and whether it supersedes.
@@ -216,7 +217,7 @@ fn a_follower_that_restarts_after_each_entry_sees_the_same_events() {
         } else if let Some((name, stage)) = pending {
             stages.push(stage);
             network.log.append(Entry::ReleaseSlice(name)).unwrap();
-        } else if releases.len() == 0 {
+        } else if releases.len() == 0 && !state.has_deferred_updates() {
             break;
         }
         let state = &network.log.state;
@@ -228,6 +229,9 @@ fn a_follower_that_restarts_after_each_entry_sees_the_same_events() {
             .choose(&mut random);
         actions.extend(id.and_then(|id| network.schedule_derivation(id)));
         append_random_votes(&mut network, &actions, &mut random);
+        if step % 3 == 0 && network.log.state.has_deferred_updates() {
+            network.log.append(Entry::DerivationSlice).unwrap();
+        }
         for entry in network.log.entries.drain(..) {
             let mut follower = State::open(&genesis, store).unwrap();
             assert_eq!(
@@ -237,7 +241,7 @@ fn a_follower_that_restarts_after_each_entry_sees_the_same_events() {
             );
             store = std::mem::take(follower.save());
         }
-        if step % 5 == 0 {
+        if step % 5 == 0 && !reference.has_deferred_updates() {
             channels
                 .iter()
                 .for_each(|channel| check_views(&reference, channel));
@@ -264,4 +268,40 @@ fn a_follower_that_restarts_after_each_entry_sees_the_same_events() {
             "{stages:?}"
         );
     }
+}
+
+#[test]
+fn an_equal_output_finishes_its_dependents_in_slices_across_restarts_and_releases() {
+    let mut network = create_network();
+    let channel = network.channel.clone();
+    network
+        .log
+        .append_release(&channel, &create_packages(1, PACKAGE_COUNT), true)
+        .unwrap();
+    for index in 0..PACKAGE_COUNT {
+        network.build_package(&format!("p{index}"), 1);
+    }
+    let packages = create_packages(2, PACKAGE_COUNT);
+    network
+        .log
+        .append_release(&channel, &packages, true)
+        .unwrap();
+    network.log.appends_derivation_slices = false;
+    network.build_package("p0", 1);
+    let other: ChannelName = "other".parse().unwrap();
+    network.log.append_release(&other, &packages, true).unwrap();
+    let mut installable_counts = Vec::new();
+    while network.log.state.has_deferred_updates() {
+        let progress = network.get_progress(2);
+        assert!(!progress.is_settled() || progress.installable_count as usize == PACKAGE_COUNT);
+        installable_counts.push(progress.installable_count);
+        let store = network.log.state.save().clone();
+        network.log.state = State::open(&network.log.genesis, store).unwrap();
+        network.log.append(Entry::DerivationSlice).unwrap();
+    }
+    // A difference from these counts forks every log with a large change.
+    assert_eq!(installable_counts, [332, 767]);
+    assert!(network.log.state.list_open_derivations().is_empty());
+    check_views(&network.log.state, &channel);
+    check_views(&network.log.state, &other);
 }

@@ -1,6 +1,7 @@
-//! The leader proposes the slices of pending releases. Those are part of the replicated state, so a
-//! new leader continues where the last one stopped.
+//! The leader proposes the slices of pending releases and of deferred updates. Those are part of the
+//! replicated state, so a new leader continues where the last one stopped.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,60 +26,70 @@ const MAX_SLICE_INTERVAL: Duration = Duration::from_millis(250);
 /// The delay after a failed proposal, and while the index waits for the disk.
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
-pub(super) struct PendingReleases {
+pub(super) struct PendingWork {
     channels: Vec<(ChannelName, ReleaseStage)>,
-    /// How long the last command took that changed `channels`.
+    deferred_range: Range<u64>,
+    /// How long the last command took that changed the other fields.
     slice_duration: Duration,
 }
 
-impl PendingReleases {
+impl PendingWork {
     pub(super) fn new(state: &State<impl Store>) -> Self {
         let channels = state.list_pending_channels();
         Self {
             channels: channels
                 .map(|(name, stage)| (name.clone(), stage))
                 .collect(),
+            deferred_range: state.get_deferred_range(),
             slice_duration: Duration::ZERO,
         }
     }
 
-    /// Call it after each command, which took `duration`. Returns whether anything has changed.
-    pub(super) fn update_channels(
+    /// Call it after each command, which took `slice_duration`. Returns whether anything has changed.
+    pub(super) fn update_progress(
         &mut self,
         state: &State<impl Store>,
-        duration: Duration,
+        slice_duration: Duration,
     ) -> bool {
-        let Self { channels, .. } = Self::new(state);
-        let is_changed = channels != self.channels;
+        let next = Self {
+            slice_duration,
+            ..Self::new(state)
+        };
+        let is_changed =
+            (&next.channels, &next.deferred_range) != (&self.channels, &self.deferred_range);
         if is_changed {
-            self.channels = channels;
-            self.slice_duration = duration;
+            *self = next;
         }
         is_changed
     }
 
-    /// Returns the channel of proposal `proposal_index`, in turn, and the interval until the next.
-    fn select_channel(&self, proposal_index: usize) -> Option<(ChannelName, Duration)> {
-        let (name, stage) = &self.channels[proposal_index.checked_rem(self.channels.len())?];
-        let factor = match stage {
-            ReleaseStage::Planning { .. } => PLANNING_INTERVAL_FACTOR,
+    /// Returns proposal `proposal_index` and the interval until the next. The channels and the
+    /// deferred updates take turns.
+    fn select_slice(&self, proposal_index: usize) -> Option<(Operation, Duration)> {
+        let count = self.channels.len() + usize::from(!self.deferred_range.is_empty());
+        let channel = self.channels.get(proposal_index.checked_rem(count)?);
+        let factor = match channel {
+            Some((_, ReleaseStage::Planning { .. })) => PLANNING_INTERVAL_FACTOR,
             _ => WRITING_INTERVAL_FACTOR,
         };
+        let operation = channel.map_or(Operation::DerivationSlice, |(name, _)| {
+            Operation::ReleaseSlice(name.clone())
+        });
         let interval = self.slice_duration.mul_f64(factor);
-        Some((name.clone(), interval.min(MAX_SLICE_INTERVAL)))
+        Some((operation, interval.min(MAX_SLICE_INTERVAL)))
     }
 }
 
 /// Runs while this replica leads.
 pub(super) async fn propose_slices(node: &Arc<Node>) {
-    let mut pending_releases = node.pending_releases.subscribe();
+    let mut pending_work = node.pending_work.subscribe();
     let mut proposals = FuturesUnordered::new();
     for proposal_index in 0.. {
-        let selection = pending_releases
+        let selection = pending_work
             .borrow_and_update()
-            .select_channel(proposal_index);
-        let Some((channel, interval)) = selection else {
-            let _ = pending_releases.changed().await;
+            .select_slice(proposal_index);
+        let Some((operation, interval)) = selection else {
+            let _ = pending_work.changed().await;
             continue;
         };
         let job_node = node.clone();
@@ -89,9 +100,8 @@ pub(super) async fn propose_slices(node: &Arc<Node>) {
         }
         let task_node = node.clone();
         proposals.push(node.spawn(async move {
-            let operations = [Operation::ReleaseSlice(channel)];
-            if let Err(error) = task_node.propose_operations(&operations).await {
-                tracing::debug!(%error, "cannot append a release slice yet");
+            if let Err(error) = task_node.propose_operations(&[operation]).await {
+                tracing::debug!(%error, "cannot append a slice yet");
                 sleep(RETRY_DELAY).await;
             }
         }));
