@@ -21,7 +21,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
 use crate::timeouts::{TimedBody, TimedStream};
-use crate::{CancellationToken, HttpError, Registry, TlsConfig, WithHint};
+use crate::{CancellationToken, HttpError, Registry, SendQueue, TlsConfig, WithHint};
 
 const BACKLOG: u32 = 65_535;
 /// Bounds a request's head, and each connection's read and write buffers.
@@ -128,7 +128,7 @@ impl Listener {
         )
     }
 
-    /// Serves `router` until `shutdown`. Handlers can extract `ConnectInfo<SocketAddr>`.
+    /// Serves `router` until `shutdown`. Handlers can extract `ConnectInfo<SocketAddr>` and [`SendQueue`].
     /// Dropping the future closes every connection.
     pub async fn serve(self, router: Router, shutdown: CancellationToken) {
         let Self {
@@ -189,13 +189,14 @@ impl Connection {
     async fn serve_socket(self, stream: TcpStream, acceptor: Option<TlsAcceptor>) {
         let _ = stream.set_nodelay(true);
         let stream = TimedStream::new(stream, self.limits.stall_timeout);
+        let send_queue = stream.send_queue.clone();
         let Some(acceptor) = acceptor else {
-            return self.serve_http(stream).await;
+            return self.serve_http(stream, send_queue).await;
         };
         // Boxed so that plain connections do not carry the TLS state's size.
         Box::pin(async move {
             match tokio::time::timeout(self.limits.header_timeout, acceptor.accept(stream)).await {
-                Ok(Ok(stream)) => self.serve_http(stream).await,
+                Ok(Ok(stream)) => self.serve_http(stream, send_queue).await,
                 Ok(Err(error)) => {
                     tracing::debug!(peer = %self.peer, %error, "TLS handshake failed")
                 }
@@ -205,7 +206,7 @@ impl Connection {
         .await;
     }
 
-    async fn serve_http(self, stream: impl AsyncRead + AsyncWrite + Unpin) {
+    async fn serve_http(self, stream: impl AsyncRead + AsyncWrite + Unpin, send_queue: SendQueue) {
         let Self {
             router,
             peer,
@@ -216,6 +217,7 @@ impl Connection {
         let router = TowerToHyperService::new(router);
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(ConnectInfo(peer));
+            request.extensions_mut().insert(send_queue.clone());
             let call = router.call(request.map(|body| TimedBody::new(body, limits.stall_timeout)));
             async move {
                 let Ok(mut response) = call.await;

@@ -40,9 +40,9 @@ impl SizeField for u64 {
     }
 }
 
-impl SizeField for Option<u64> {
+impl<T: SizeField> SizeField for Option<T> {
     fn from_size(size: u64) -> Option<Self> {
-        Some(Some(size))
+        T::from_size(size).map(Some)
     }
 }
 

@@ -11,6 +11,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep};
 
+use crate::SendQueue;
+
 /// Slowest transfer that a connection may sustain.
 const MIN_BYTES_PER_SECOND: f64 = 1024.0;
 
@@ -96,15 +98,23 @@ impl Body for TimedBody {
 /// Times writes only: a connection legitimately reads nothing during a long poll.
 pub(crate) struct TimedStream {
     stream: TcpStream,
+    pub(crate) send_queue: SendQueue,
     timer: StallTimer,
 }
 
 impl TimedStream {
     pub(crate) fn new(stream: TcpStream, timeout: Duration) -> Self {
         Self {
+            send_queue: SendQueue::new(&stream),
             stream,
             timer: StallTimer::new(timeout),
         }
+    }
+}
+
+impl Drop for TimedStream {
+    fn drop(&mut self) {
+        self.send_queue.record_close();
     }
 }
 
@@ -134,9 +144,10 @@ impl AsyncWrite for TimedStream {
     ) -> Poll<io::Result<usize>> {
         match Pin::new(&mut self.stream).poll_write_vectored(context, slices) {
             Poll::Pending => self.timer.poll_timeout(context).map(Err),
-            Poll::Ready(result) => {
-                Poll::Ready(result.inspect(|count| self.timer.record_progress(*count)))
-            }
+            Poll::Ready(result) => Poll::Ready(result.inspect(|&count| {
+                self.timer.record_progress(count);
+                self.send_queue.record_write(count);
+            })),
         }
     }
 

@@ -16,7 +16,7 @@ use hearth_io::{
     CancellationToken, ClientOptions, HttpClient, Listener, Registry, build_client,
     create_monitoring_router,
 };
-use hearth_transfer::server::{BLOB_ROUTE, BlobServer};
+use hearth_transfer::server::{BLOB_ROUTE, BlobServer, limit_downloads};
 use hearth_transfer::{FetchOptions, Fetcher, Source, SourceRole, WaitCounter};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore, broadcast, watch};
@@ -206,7 +206,7 @@ impl Mirror {
             .route(BLOB_ROUTE, uploads)
             .route(hearth_api::log::KNOWN_AMENDMENTS_PATH, get_amendments)
             .with_state(self.clone())
-            .merge(self.server.create_router())
+            .merge(limit_downloads(self.server.create_router(), &mut registry))
             .merge(crate::peers::create_router())
             .merge(self.evidence.create_router())
             .merge(create_monitoring_router(registry, move || {

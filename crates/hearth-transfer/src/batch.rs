@@ -13,6 +13,7 @@ use hearth_blob::{
     BlobError, FRAME_BYTES, FrameIndex, VerifiedFrame, get_header_size, get_max_stored_size,
 };
 use hearth_core::BlobRef;
+use tokio::time::Instant;
 
 use crate::fetcher::Engine;
 use crate::planner::{Group, Job, Outcome};
@@ -72,15 +73,15 @@ pub(crate) async fn fetch_batch(
     lease: SourceLease,
     mut group: Group,
 ) -> Result<Outcome, FetchError> {
+    if lease.state.is_paused() {
+        tokio::time::sleep(BUSY_PAUSE).await;
+    }
     // The single requests that follow a stalled batch need their share of the time to a refusal.
     let stall_timeout = engine.options.stall_timeout / 2;
     let context = RequestContext {
         stall_timeout,
-        ..RequestContext::new(engine.clone())
+        ..RequestContext::new(engine.clone(), group.jobs[0].blob).with_source(&lease.state)
     };
-    if lease.state.is_paused() {
-        tokio::time::sleep(BUSY_PAUSE).await;
-    }
     let mut entries = Vec::with_capacity(group.jobs.len());
     let mut is_overtaken = false;
     let result = {
@@ -99,9 +100,18 @@ pub(crate) async fn fetch_batch(
             }
             // Complete entries are kept, so giving up on a slow source loses almost nothing.
             let is_other = |index| index != lease.index && !group.asked_indexes.contains(&index);
+            let has_better_source = || {
+                if context.tolerates_congestion {
+                    sources.states.iter().enumerate().any(|(index, state)| {
+                        is_other(index) && state.is_mirror() && context.is_slower_than(state)
+                    })
+                } else {
+                    sources.has_healthy_source(is_other)
+                }
+            };
             if check.advance(&context, 1) != Progress::Acceptable
                 && lease.state.source.role != SourceRole::Cache
-                && sources.has_healthy_source(is_other)
+                && has_better_source()
             {
                 is_overtaken = true;
                 break Err(Failure::Slow);
@@ -109,7 +119,16 @@ pub(crate) async fn fetch_batch(
         }
     };
     let source = lease.state.clone();
+    let refused_since = group.refused_since.take().unwrap_or_else(Instant::now);
     match result {
+        // Single requests would only add to the load of a full mirror.
+        Err(Failure::Busy)
+            if source.is_mirror()
+                && group.asked_indexes.is_empty()
+                && refused_since.elapsed() < engine.options.pending_window / 2 =>
+        {
+            group.refused_since = Some(refused_since);
+        }
         Ok(()) => group.asked_indexes.push(lease.index),
         // An ordinary file server. The same source may still serve the blobs singly.
         Err(Failure::Missing) => source.lacks_batches.store(true, Relaxed),
@@ -170,6 +189,9 @@ async fn receive_entries(
     jobs: &[Job],
     entries: &mut Vec<Bytes>,
 ) -> Result<(), Failure> {
+    if lease.state.is_paused() {
+        return Err(Failure::Busy);
+    }
     let query = format_batch_query(jobs.iter().map(|job| job.blob));
     let url = lease
         .state
@@ -197,7 +219,7 @@ async fn receive_entries(
         return Err(Failure::Missing);
     }
     let mut stream = ByteStream::from_response(context, response, max_size)?;
-    let started_at = tokio::time::Instant::now();
+    let started_at = Instant::now();
     for job in jobs {
         let size = stream.read_exact(4).await?.get_u32_le();
         if u64::from(size) > get_max_stored_size(job.blob.size) {

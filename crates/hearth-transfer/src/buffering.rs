@@ -9,7 +9,7 @@ use std::time::Duration;
 use hearth_core::BlobRef;
 use hearth_io::HttpUrl;
 use reqwest::{StatusCode, header};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use crate::fetcher::Engine;
 use crate::ranking::SourceState;
@@ -55,7 +55,6 @@ pub(crate) async fn wait_for_body<F: Future<Output = Result<ByteStream, Failure>
         stream.await?.wait_for_start(context.stall_timeout).await
     };
     let mut request = pin!(receive_start());
-    let stall_deadline = started_at + context.stall_timeout;
     let probe = async {
         sleep(context.stall_timeout / 3).await;
         engine.http.report_stall();
@@ -66,8 +65,8 @@ pub(crate) async fn wait_for_body<F: Future<Output = Result<ByteStream, Failure>
     tokio::select! {
         biased;
         result = &mut request => return result,
-        result = timeout_at(stall_deadline, probe) => result.map_err(|_| Failure::Slow)?,
-    }
+        result = context.apply_timeout(context.stall_timeout, probe) => result?,
+    };
     let _buffered_request = BufferedRequest::new(engine);
     // A dead connection looks the same, until a request has outlasted its hedge.
     let needs_hedge = !source.buffers_responses.load(Relaxed);
@@ -77,7 +76,8 @@ pub(crate) async fn wait_for_body<F: Future<Output = Result<ByteStream, Failure>
             Ok(stream) = Box::pin(receive_start()), if needs_hedge => Ok(stream),
         }
     };
-    let Ok(result) = timeout_at(started_at + buffering_timeout, race).await else {
+    let remaining = buffering_timeout.saturating_sub(started_at.elapsed());
+    let Ok((result, _)) = context.apply_timeout(remaining, race).await else {
         source.buffers_responses.store(false, Relaxed);
         return Err(Failure::Slow);
     };
@@ -100,7 +100,7 @@ async fn probe_source(context: &RequestContext, blob: BlobRef, url: &HttpUrl) ->
     let request = context
         .create_blob_request(blob, url)
         .header(header::RANGE, "bytes=0-0");
-    match request.send().await {
+    match context.add_priority(request).send().await {
         Ok(mut response) if response.status() == StatusCode::PARTIAL_CONTENT => {
             matches!(response.chunk().await, Ok(Some(_)))
         }

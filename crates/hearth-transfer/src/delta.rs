@@ -19,6 +19,7 @@ use hearth_io::RequestBuilder;
 use tokio::time::Instant;
 
 use crate::Failure;
+use crate::frame_reader::PartialFrame;
 use crate::progress::ByteCounts;
 use crate::segments::SEGMENT_FRAME_COUNT;
 
@@ -119,6 +120,10 @@ pub(crate) enum FrameError {
     /// A delta was unusable, and the same source may still send the stored frame. The failure is
     /// `None` if the local base is the cause.
     Delta(Option<Failure>),
+    /// The request failed in the middle of a stored frame.
+    Interrupted(Failure, PartialFrame),
+    /// A frame from several requests is corrupt, and any of them may be the cause.
+    CorruptParts,
 }
 
 impl From<Failure> for FrameError {

@@ -52,6 +52,9 @@ pub struct FetchOptions {
     /// How often a [`crate::SourceRole::General`] server that lacks a frame is asked again, if no other
     /// source has it. It may be a load balancer, of whose servers one is behind.
     pub missing_retry_count: usize,
+    /// Whether the fetcher is one of a fleet that can congest the mirrors. A full mirror refuses its
+    /// requests first, and it leaves a slow mirror only for one that a probe has shown to be faster.
+    pub is_background: bool,
 }
 
 impl Default for FetchOptions {
@@ -66,6 +69,7 @@ impl Default for FetchOptions {
             prefers_upload_target: false,
             refusal_timeout: Duration::MAX,
             missing_retry_count: 0,
+            is_background: false,
         }
     }
 }
@@ -99,7 +103,7 @@ pub(crate) struct Engine {
 
 impl Engine {
     pub(crate) fn new(http: HttpClient, sources: Vec<Source>, options: FetchOptions) -> Self {
-        let empty_list = SourceList::with_preference(options.prefers_upload_target);
+        let empty_list = SourceList::with_options(&options);
         Self {
             http,
             options,

@@ -93,6 +93,22 @@ impl BlobContext {
     }
 }
 
+/// The unverified start of a stored frame, from a request that has failed.
+#[derive(Clone)]
+pub(crate) struct PartialFrame {
+    pub(crate) bytes: Bytes,
+    /// The header of the copy that `bytes` came from.
+    index: Arc<FrameIndex>,
+}
+
+impl PartialFrame {
+    /// Returns whether the copy with the header `index` has compressed the frame in the same way.
+    fn is_prefix_in(&self, index: &FrameIndex, frame_index: usize) -> bool {
+        self.index.get_frame_size(frame_index) == index.get_frame_size(frame_index)
+            && self.index.get_checksum(frame_index) == index.get_checksum(frame_index)
+    }
+}
+
 pub(crate) struct FrameReader {
     pub(crate) lease: SourceLease,
     pub(crate) index: Arc<FrameIndex>,
@@ -101,20 +117,27 @@ pub(crate) struct FrameReader {
     /// Set if `stream` has deltas.
     base: Option<Arc<BaseState>>,
     next_frame_index: usize,
+    /// The bytes of the first frame that precede `stream`.
+    prefix: Bytes,
+    /// Whether the latest frame began with the bytes of another request.
+    pub(crate) is_resumed: bool,
 }
 
 impl FrameReader {
-    /// Takes one request for a whole blob, or for a part of one whose header is known.
+    /// Takes one request for a whole blob, or for a part of one whose header is known. The first of
+    /// `frames` continues after `partial_frame`.
     pub(crate) async fn open(
         context: RequestContext,
         blob_context: Arc<BlobContext>,
         lease: SourceLease,
         frames: Range<usize>,
+        partial_frame: Option<PartialFrame>,
     ) -> Result<Self, Failure> {
         let blob = blob_context.blob;
         let delta = blob_context
             .base
             .get()
+            .filter(|_| partial_frame.is_none())
             .and_then(|base| base.create_request(&frames, context.read_byte_counts()));
         // Without the base, a request for the header would make a caching proxy fetch the whole blob.
         let open_stream =
@@ -124,7 +147,8 @@ impl FrameReader {
             Some(index) => (index, None),
             None => {
                 let header_size = get_header_size(blob.size);
-                let is_whole = frames.len() == blob_context.get_frame_count();
+                let is_whole =
+                    frames.len() == blob_context.get_frame_count() && partial_frame.is_none();
                 let mut stream = open_stream((!is_whole).then_some(0..header_size as u64)).await?;
                 let header = stream.read_exact(header_size).await?;
                 let index = Arc::new(FrameIndex::parse(blob, &header)?);
@@ -139,7 +163,10 @@ impl FrameReader {
                 (index, (!stream.is_partial).then_some(stream))
             }
         };
-        let start = index.get_stored_range(frames.start).start;
+        let prefix = partial_frame
+            .filter(|partial| partial.is_prefix_in(&index, frames.start))
+            .map_or_else(Bytes::new, |partial| partial.bytes);
+        let start = index.get_stored_range(frames.start).start + prefix.len() as u64;
         let end = index.get_stored_range(frames.end - 1).end;
         let mut stream = match whole_stream {
             Some(stream) => stream,
@@ -162,6 +189,17 @@ impl FrameReader {
                 .filter(|_| stream.has_deltas),
             stream,
             next_frame_index: frames.start,
+            prefix,
+            is_resumed: false,
+        })
+    }
+
+    /// Returns what a failed [`Self::read_frame`] has received of a stored frame.
+    pub(crate) fn into_partial_frame(self) -> Option<PartialFrame> {
+        let bytes = self.stream.unfinished;
+        (self.base.is_none() && !bytes.is_empty()).then_some(PartialFrame {
+            bytes,
+            index: self.index,
         })
     }
 
@@ -219,16 +257,17 @@ impl FrameReader {
     }
 
     async fn read_stored_frame(&mut self) -> Result<Bytes, Failure> {
-        let range = self.index.get_stored_range(self.next_frame_index);
+        let size = self.index.get_frame_size(self.next_frame_index);
+        let prefix = std::mem::take(&mut self.prefix);
+        self.is_resumed = !prefix.is_empty();
         let started_at = Instant::now();
-        let stored = self
-            .stream
-            .read_exact((range.end - range.start) as usize)
-            .await?;
+        let stored = self.stream.read_remainder(&prefix, size).await?;
         self.next_frame_index += 1;
-        self.context
-            .engine
-            .record_transfer(&self.lease.state, stored.len(), started_at.elapsed());
+        self.context.engine.record_transfer(
+            &self.lease.state,
+            size - prefix.len(),
+            started_at.elapsed(),
+        );
         Ok(stored)
     }
 }

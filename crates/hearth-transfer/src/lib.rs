@@ -8,6 +8,7 @@ mod batch;
 mod buffering;
 mod cache_order;
 mod chunk;
+mod congestion;
 mod delta;
 mod error;
 mod fetcher;

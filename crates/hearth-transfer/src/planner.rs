@@ -27,6 +27,8 @@ const MAX_BUFFERED_BYTES: u64 = 64 << 20;
 const MAX_BUFFERED_BYTES_PER_BLOB: u64 = 4 * FRAME_BYTES as u64;
 /// A smaller blob stays in a batch even if it has a base. Its delta is not worth a request.
 const MIN_UNBATCHED_DELTA_BYTES: u64 = 16 << 10;
+/// The same while the mirrors are slow, when only the headers of a request count.
+const MIN_SLOW_DELTA_BYTES: u64 = 1 << 10;
 const THROUGHPUT_WINDOW: Duration = Duration::from_secs(1);
 /// How soon a higher throughput is noticed when no request finishes.
 const GROWTH_INTERVAL: Duration = Duration::from_millis(10);
@@ -47,6 +49,8 @@ pub(crate) struct Group {
     pub(crate) asked_indexes: Vec<usize>,
     /// Whether the blobs must be requested singly from now on.
     pub(crate) is_unbatched: bool,
+    /// Set while full mirrors refuse the batch.
+    pub(crate) refused_since: Option<Instant>,
 }
 
 pub(crate) struct Outcome {
@@ -113,8 +117,11 @@ pub(crate) async fn fetch_jobs(
         return Ok(());
     };
     jobs.sort_by_key(|job| Reverse(job.blob.size));
+    let are_mirrors_slow = engine.get_sources().has_only_slow_mirrors();
     let small_jobs = jobs.extract_if(.., |job| {
-        engine.options.uses_batches && is_batchable(job.blob, job.base.is_some())
+        let has_base = job.base.is_some();
+        let needs_delta = are_mirrors_slow && has_base && job.blob.size >= MIN_SLOW_DELTA_BYTES;
+        engine.options.uses_batches && is_batchable(job.blob, has_base) && !needs_delta
     });
     let mut group = Group {
         jobs: small_jobs.collect(),
@@ -185,7 +192,10 @@ impl Planner {
             (&other.asked_indexes, other.is_unbatched) == (&group.asked_indexes, group.is_unbatched)
         };
         match self.groups.iter_mut().find(is_alike) {
-            Some(other) => other.jobs.append(&mut group.jobs),
+            Some(other) => {
+                other.jobs.append(&mut group.jobs);
+                other.refused_since = other.refused_since.or(group.refused_since);
+            }
             None if group.jobs.is_empty() => {}
             None => self.groups.push(group),
         }
@@ -233,6 +243,7 @@ impl Planner {
                     jobs,
                     asked_indexes,
                     is_unbatched: false,
+                    refused_since: group.refused_since,
                 };
                 self.spawn_task(
                     size,

@@ -95,7 +95,7 @@ impl ProgressCheck {
         }
         // Starting at the latest chunk detects a stall in mid-response after one interval, not two.
         let next_start = match progress {
-            Progress::Acceptable if rate > 0.0 => *context.latest_chunk.lock(),
+            Progress::Acceptable if rate > 0.0 => context.activity.lock().latest_chunk,
             _ => end,
         };
         *self = Self::start_at(context, next_start);
@@ -117,7 +117,8 @@ mod tests {
 
     fn create_context() -> RequestContext {
         let http = hearth_io::build_client(&Default::default()).unwrap();
-        RequestContext::new(Fetcher::new(http, vec![Source::parse("directory")]).engine)
+        let fetcher = Fetcher::new(http, vec![Source::parse("directory")]);
+        RequestContext::new(fetcher.engine, hearth_core::BlobRef::from_nar(b""))
     }
 
     #[test]
@@ -141,7 +142,7 @@ mod tests {
         let hedge_delay = context.engine.options.min_hedge_delay;
         assert_eq!(
             check.deadline,
-            context.latest_chunk.lock().time + hedge_delay
+            context.activity.lock().latest_chunk.time + hedge_delay
         );
         assert_eq!(check.advance(&context, 1), Progress::Stalled);
     }

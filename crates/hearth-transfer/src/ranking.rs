@@ -5,12 +5,14 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use hearth_core::{BlobId, BlobRef};
-use hearth_io::SourceLocation;
+use hearth_io::{SourceLocation, parse_retry_after};
 use parking_lot::Mutex;
+use reqwest::{Response, StatusCode};
 use serde::Serialize;
 use tokio::time::Instant;
 
-use crate::{COPY_COUNT, Failure, Source, SourceRole, rank_mirrors};
+use crate::congestion::PacketSample;
+use crate::{COPY_COUNT, Failure, FetchOptions, Source, SourceRole, rank_mirrors};
 
 /// The weight of a new sample in each moving average.
 const SAMPLE_WEIGHT: f64 = 0.2;
@@ -21,12 +23,15 @@ const MAX_DEMOTION_DOUBLINGS: u32 = 4;
 const CORRUPTION_DEMOTION: Duration = Duration::from_secs(600);
 /// A source that answered 429 gets no request for this long.
 pub(crate) const BUSY_PAUSE: Duration = Duration::from_secs(1);
-const MAX_BUSY_PAUSE: Duration = Duration::from_secs(60);
+pub(crate) const MAX_BUSY_PAUSE: Duration = Duration::from_secs(60);
 /// Assumed for a source until any source has been measured.
 const DEFAULT_LATENCY_SECONDS: f64 = 0.02;
 const DEFAULT_BYTES_PER_SECOND: f64 = 512e3;
 /// Bounds the penalty for missing blobs, so that a source that fills up is tried again.
 const MIN_HIT_RATIO: f64 = 0.02;
+const MAX_COST_JITTER: f64 = 4.0;
+/// Below this rate for each request, the sources' bytes cost more than their requests.
+const CONGESTED_BYTES_PER_SECOND: f64 = 128e3;
 /// A transfer that is both smaller and shorter than these measures buffering, not throughput.
 pub(crate) const MIN_RATE_SAMPLE_BYTES: usize = 64 << 10;
 const MIN_RATE_SAMPLE_DURATION: Duration = Duration::from_millis(100);
@@ -104,6 +109,7 @@ enum Tier {
 pub(crate) struct Health {
     pub(crate) speed: Speed,
     pub(crate) report: SourceReport,
+    pub(crate) packet_sample: PacketSample,
     miss_ratio: f64,
     demotion_count: u32,
     demoted_until: Option<Instant>,
@@ -142,9 +148,16 @@ impl SourceState {
         self.health.lock().paused_until > Some(Instant::now())
     }
 
-    /// Sends no request for the `delay` of a `Retry-After` header.
-    pub(crate) fn pause_requests(&self, delay: Duration) {
+    /// Fails if `response` is a 429, and then pauses the source for its `Retry-After`.
+    pub(crate) fn check_overload(&self, response: &Response) -> Result<(), Failure> {
+        if response.status() != StatusCode::TOO_MANY_REQUESTS {
+            return Ok(());
+        }
+        let delay = parse_retry_after(response.headers()).unwrap_or_default();
+        // Clients that were refused together do not return together.
+        let delay = delay.max(BUSY_PAUSE).mul_f64(rand::random_range(1.0..1.25));
         self.health.lock().paused_until = Some(Instant::now() + delay.min(MAX_BUSY_PAUSE));
+        Err(Failure::Busy)
     }
 
     pub(crate) fn is_mirror(&self) -> bool {
@@ -163,10 +176,11 @@ impl SourceState {
 
     pub(crate) fn record_transfer(&self, byte_count: usize, elapsed: Duration) {
         if byte_count >= MIN_RATE_SAMPLE_BYTES || elapsed >= MIN_RATE_SAMPLE_DURATION {
-            self.health
-                .lock()
-                .speed
-                .record_transfer(byte_count, elapsed);
+            let mut health = self.health.lock();
+            health.speed.record_transfer(byte_count, elapsed);
+            if !matches!(health.packet_sample, PacketSample::Probing) {
+                health.packet_sample = PacketSample::new(byte_count as u64, elapsed);
+            }
         }
     }
 
@@ -203,11 +217,7 @@ impl SourceState {
                 health.report.corrupt_count += 1;
                 health.distrusted_until = Some(now + CORRUPTION_DEMOTION);
             }
-            Failure::Slow => health.report.slow_count += 1,
-            Failure::Busy => {
-                health.report.slow_count += 1;
-                health.paused_until = health.paused_until.max(Some(now + BUSY_PAUSE));
-            }
+            Failure::Slow | Failure::Busy => health.report.slow_count += 1,
             Failure::Unavailable(_) => health.report.unavailable_count += 1,
         }
         tracing::debug!(source = %self.source.location, %failure, "source failed");
@@ -225,7 +235,8 @@ impl SourceState {
         now: Instant,
     ) -> (Tier, f64) {
         let health = self.health.lock();
-        let is_demoted = health.demoted_until.is_some_and(|end| now < end);
+        let pause = health.paused_until.map_or(Duration::ZERO, |end| end - now);
+        let is_demoted = !pause.is_zero() || health.demoted_until.is_some_and(|end| now < end);
         let tier = match self.source.role {
             _ if health.distrusted_until.is_some_and(|end| now < end) => Tier::Corrupt,
             SourceRole::Fallback if is_demoted => Tier::DemotedFallback,
@@ -238,7 +249,10 @@ impl SourceState {
         let queue_length = f64::from(self.request_count.load(Relaxed) + 1);
         let hit_ratio = (1.0 - health.miss_ratio).max(MIN_HIT_RATIO);
         let seconds = health.speed.estimate_seconds(typical, size);
-        (tier, queue_length * seconds / hit_ratio)
+        (
+            tier,
+            pause.as_secs_f64() + queue_length * seconds / hit_ratio,
+        )
     }
 }
 
@@ -263,20 +277,26 @@ pub(crate) struct SourceList {
     mirror_indexes: Vec<usize>,
     mirror_urls: Vec<String>,
     prefers_upload_target: bool,
+    is_background: bool,
 }
 
 impl SourceList {
-    /// Returns an empty list, whose successors keep [`crate::FetchOptions::prefers_upload_target`].
-    pub(crate) fn with_preference(prefers_upload_target: bool) -> Self {
+    /// Returns an empty list, whose successors rank their sources by `options`.
+    pub(crate) fn with_options(options: &FetchOptions) -> Self {
         Self {
-            prefers_upload_target,
+            prefers_upload_target: options.prefers_upload_target,
+            is_background: options.is_background,
             ..Self::default()
         }
     }
 
     /// Keeps the first entry for each location, and what `previous` knows about it.
     pub(crate) fn new(sources: Vec<Source>, previous: &Self) -> Self {
-        let mut list = Self::with_preference(previous.prefers_upload_target);
+        let mut list = Self {
+            prefers_upload_target: previous.prefers_upload_target,
+            is_background: previous.is_background,
+            ..Self::default()
+        };
         for source in sources {
             let duplicate_index = list
                 .states
@@ -302,6 +322,14 @@ impl SourceList {
             }
         }
         list
+    }
+
+    /// Returns whether a mirror's rate has been measured, and every such rate is low.
+    pub(crate) fn has_only_slow_mirrors(&self) -> bool {
+        let mirrors = self.states.iter().filter(|state| state.is_mirror());
+        let rates = mirrors.filter_map(|state| state.health.lock().speed.bytes_per_second);
+        let max_rate = rates.reduce(f64::max);
+        max_rate.is_some_and(|rate| rate < CONGESTED_BYTES_PER_SECOND)
     }
 
     pub(crate) fn count_requests(&self) -> usize {
@@ -365,7 +393,12 @@ impl SourceList {
             .filter(|&index| is_eligible(index))
             .map(|index| {
                 let state = &self.states[index];
-                let (tier, cost) = state.compute_rank(is_holder(index), typical, blob.size, now);
+                let (tier, mut cost) =
+                    state.compute_rank(is_holder(index), typical, blob.size, now);
+                // The machines of a fleet want the same blobs, and have measured the same.
+                if self.is_background && state.is_mirror() {
+                    cost *= rand::random_range(1.0..MAX_COST_JITTER);
+                }
                 (((tier, Some(index) != preferred_index), cost), index)
             })
             .min_by(|(a, _), (b, _)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))?;

@@ -34,7 +34,7 @@ pub(crate) async fn fetch_repeated_frames(
     context: &Arc<BlobContext>,
     frame_indexes: Vec<usize>,
 ) -> Result<(), FetchError> {
-    let initial_counts = RequestContext::new(engine.clone()).read_byte_counts();
+    let initial_counts = RequestContext::new(engine.clone(), context.blob).read_byte_counts();
     let fetch_frame = |index| async move {
         let mut transfer = Transfer::new(engine.clone(), context.clone(), index..index + 1);
         let frame = transfer.fetch_frame().await?;

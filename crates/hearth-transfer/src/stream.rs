@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -11,13 +12,14 @@ use bytes::{Buf, Bytes};
 use hearth_blob::{FRAME_BYTES, FrameBuffer, get_blob_path, get_max_stored_size};
 use hearth_core::BlobRef;
 use hearth_io::wire::describe_redirect;
-use hearth_io::{HttpUrl, Redirects, RequestBuilder, SourceLocation, parse_retry_after};
+use hearth_io::{HttpUrl, Redirects, RequestBuilder, SourceLocation};
 use parking_lot::Mutex;
 use reqwest::{Response, StatusCode, header};
 use tokio::time::Instant;
 
 use crate::buffering::wait_for_body;
 use crate::cache_order::PLACEMENT_HEADER;
+use crate::congestion::{BACKGROUND_PRIORITY, PRIORITY_HEADER, PacketTimer};
 use crate::delta::DeltaRequest;
 use crate::fetcher::Engine;
 use crate::progress::ByteCounts;
@@ -27,27 +29,86 @@ use crate::{Failure, run_blocking};
 
 /// A request that stays below this rate uses up its stall timeout.
 pub(crate) const MIN_BYTES_PER_SECOND: f64 = 2048.0;
+/// A timeout is waited for in this many steps. A step counts for no more than its nominal length, so a
+/// process that was not scheduled for a while does not blame its sources.
+const TIMEOUT_STEP_COUNT: u32 = 4;
+/// How often a request whose timeout has expired checks whether the mirrors are still congested.
+const CONGESTION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What all requests of one transfer have received, verified or not.
+#[derive(Default)]
+pub(crate) struct Activity {
+    pub(crate) latest_chunk: ByteCounts,
+    pub(crate) packet_timer: PacketTimer,
+}
 
 /// What a request needs from the transfer that makes it.
 #[derive(Clone)]
 pub(crate) struct RequestContext {
     pub(crate) engine: Arc<Engine>,
-    /// The counts when any request of the transfer last received bytes, verified or not.
-    pub(crate) latest_chunk: Arc<Mutex<ByteCounts>>,
+    /// The blob of the transfer, or the first one of a batch.
+    pub(crate) blob: BlobRef,
+    pub(crate) activity: Arc<Mutex<Activity>>,
     pub(crate) stall_timeout: Duration,
+    /// Whether timeouts are suspended while the mirrors are congested.
+    pub(crate) tolerates_congestion: bool,
 }
 
 impl RequestContext {
-    pub(crate) fn new(engine: Arc<Engine>) -> Self {
+    pub(crate) fn new(engine: Arc<Engine>, blob: BlobRef) -> Self {
         Self {
             stall_timeout: engine.options.stall_timeout,
             engine,
-            latest_chunk: Arc::default(),
+            blob,
+            activity: Arc::default(),
+            tolerates_congestion: false,
         }
     }
 
+    /// Returns the context of one request to `source`.
+    pub(crate) fn with_source(&self, source: &SourceState) -> Self {
+        Self {
+            tolerates_congestion: self.engine.options.is_background && source.is_mirror(),
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn get_packet_time(&self) -> Duration {
+        self.activity.lock().packet_timer.get_packet_time()
+    }
+
+    pub(crate) fn add_priority(&self, request: RequestBuilder) -> RequestBuilder {
+        if self.engine.options.is_background {
+            request.header(PRIORITY_HEADER, BACKGROUND_PRIORITY)
+        } else {
+            request
+        }
+    }
+
+    /// Returns the output of `wait`, and the part of `timeout` that it used.
+    pub(crate) async fn apply_timeout<T>(
+        &self,
+        timeout: Duration,
+        wait: impl Future<Output = T>,
+    ) -> Result<(T, Duration), Failure> {
+        let mut wait = pin!(wait);
+        let started_at = Instant::now();
+        let step = timeout / TIMEOUT_STEP_COUNT;
+        for step_count in 1..=TIMEOUT_STEP_COUNT {
+            if let Ok(output) = tokio::time::timeout(step, &mut wait).await {
+                return Ok((output, started_at.elapsed().min(step * step_count)));
+            }
+        }
+        while self.tolerates_congestion && self.are_mirrors_congested() {
+            if let Ok(output) = tokio::time::timeout(CONGESTION_CHECK_INTERVAL, &mut wait).await {
+                return Ok((output, timeout));
+            }
+        }
+        Err(Failure::Slow)
+    }
+
     pub(crate) fn read_byte_counts(&self) -> ByteCounts {
-        let transfer_bytes = self.latest_chunk.lock().transfer_bytes;
+        let transfer_bytes = self.activity.lock().latest_chunk.transfer_bytes;
         ByteCounts {
             time: Instant::now(),
             transfer_bytes,
@@ -57,10 +118,11 @@ impl RequestContext {
 
     pub(crate) fn record_chunk(&self, size: u64) {
         self.engine.unreported_bytes.fetch_add(size, Relaxed);
-        let mut counts = self.latest_chunk.lock();
-        *counts = ByteCounts {
+        let mut activity = self.activity.lock();
+        activity.packet_timer.record_chunk(size);
+        activity.latest_chunk = ByteCounts {
             time: Instant::now(),
-            transfer_bytes: counts.transfer_bytes + size,
+            transfer_bytes: activity.latest_chunk.transfer_bytes + size,
             total_bytes: self.engine.received_bytes.fetch_add(size, Relaxed) + size,
         };
     }
@@ -86,16 +148,10 @@ impl RequestContext {
                 .header(reqwest::header::AUTHORIZATION, &options.authorization);
         }
         let started_at = Instant::now();
-        let response = tokio::time::timeout(self.stall_timeout, request.send())
-            .await
-            .map_err(|_| Failure::Slow)?
-            .map_err(Failure::from_error)?;
-        if response.status() == StatusCode::TOO_MANY_REQUESTS {
-            if let Some(delay) = parse_retry_after(response.headers()) {
-                source.pause_requests(delay);
-            }
-            return Err(Failure::Busy);
-        }
+        let send = self.add_priority(request).send();
+        let (response, _) = self.apply_timeout(self.stall_timeout, send).await?;
+        let response = response.map_err(Failure::from_error)?;
+        source.check_overload(&response)?;
         if response.status() != StatusCode::ACCEPTED && !response.status().is_server_error() {
             self.engine.record_latency(source, started_at.elapsed());
         }
@@ -116,6 +172,8 @@ pub(crate) struct ByteStream {
     body: Body,
     /// Received bytes that have not been read yet.
     pending: Bytes,
+    /// The start of the result of a read that has failed.
+    pub(crate) unfinished: Bytes,
     /// The offset of the next byte to read, in the stored file.
     pub(crate) offset: u64,
     /// False if the body is the whole file, whatever range was requested.
@@ -240,6 +298,7 @@ impl ByteStream {
             context,
             body,
             pending: Bytes::new(),
+            unfinished: Bytes::new(),
             offset: 0,
             is_partial,
             has_deltas: false,
@@ -259,14 +318,26 @@ impl ByteStream {
     }
 
     pub(crate) async fn read_exact(&mut self, size: usize) -> Result<Bytes, Failure> {
-        self.offset += size as u64;
-        if self.pending.is_empty() && size > 0 {
-            self.receive_chunk(size).await?;
-        }
-        if self.pending.len() >= size {
-            return Ok(self.pending.split_to(size));
+        self.read_remainder(&[], size).await
+    }
+
+    /// Returns `size` bytes: `prefix`, which is no longer, and then those of the stream.
+    pub(crate) async fn read_remainder(
+        &mut self,
+        prefix: &[u8],
+        size: usize,
+    ) -> Result<Bytes, Failure> {
+        self.offset += (size - prefix.len()) as u64;
+        if prefix.is_empty() {
+            if self.pending.is_empty() && size > 0 {
+                self.receive_chunk(size).await?;
+            }
+            if self.pending.len() >= size {
+                return Ok(self.pending.split_to(size));
+            }
         }
         let mut buffer = FrameBuffer::with_capacity(size);
+        buffer.extend_from_slice(prefix);
         loop {
             let part_size = self.pending.len().min(size - buffer.len());
             buffer.extend_from_slice(&self.pending[..part_size]);
@@ -278,7 +349,10 @@ impl ByteStream {
             if buffer.len() == size {
                 return Ok(Bytes::from_owner(buffer));
             }
-            self.receive_chunk(size - buffer.len()).await?;
+            if let Err(failure) = self.receive_chunk(size - buffer.len()).await {
+                self.unfinished = Bytes::from_owner(buffer);
+                return Err(failure);
+            }
         }
     }
 
@@ -286,12 +360,12 @@ impl ByteStream {
     /// not count as progress, so a server that honors ranges can overtake this one.
     pub(crate) async fn skip_to(&mut self, offset: u64) -> Result<(), Failure> {
         if self.offset < offset {
-            let progress = std::mem::take(&mut self.context.latest_chunk);
+            let progress = std::mem::take(&mut self.context.activity);
             while self.offset < offset {
                 let size = (offset - self.offset).min(FRAME_BYTES as u64);
                 self.read_exact(size as usize).await?;
             }
-            self.context.latest_chunk = progress;
+            self.context.activity = progress;
         }
         Ok(())
     }
@@ -311,9 +385,12 @@ impl ByteStream {
 
     /// As [`Self::receive_chunk`], but leaves `pending` empty at the end of the body.
     async fn receive_optional_chunk(&mut self, missing_size: usize) -> Result<(), Failure> {
-        let started_at = Instant::now();
-        let chunk = tokio::time::timeout(self.stall_allowance, self.body.read_chunk(missing_size));
-        self.pending = chunk.await.map_err(|_| Failure::Slow)??;
+        let read = self.body.read_chunk(missing_size);
+        let (chunk, elapsed) = self
+            .context
+            .apply_timeout(self.stall_allowance, read)
+            .await?;
+        self.pending = chunk?;
         let size = self.pending.len() as u64;
         let min_rate = self
             .context
@@ -324,8 +401,8 @@ impl ByteStream {
                 options.get_min_bytes_per_second()
             });
         let credit = Duration::from_secs_f64(size as f64 / min_rate);
-        self.stall_allowance = (self.stall_allowance.saturating_sub(started_at.elapsed()) + credit)
-            .min(self.context.stall_timeout);
+        self.stall_allowance =
+            (self.stall_allowance.saturating_sub(elapsed) + credit).min(self.context.stall_timeout);
         self.context.record_chunk(size);
         Ok(())
     }

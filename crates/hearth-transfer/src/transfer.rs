@@ -1,8 +1,8 @@
 //! Gets a run of frames from whichever source delivers them.
 //!
 //! Each frame is a race. It starts with one request, and gains another whenever one fails or
-//! progress is poor. The first to deliver an authentic frame continues with the next, so a failure
-//! never costs more than one frame.
+//! progress is poor. The first to deliver an authentic frame continues with the next, and the
+//! request that follows a failure continues at the first missing byte.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -17,11 +17,11 @@ use hearth_blob::VerifiedFrame;
 use hearth_io::Backoff;
 use tokio::time::Instant;
 
+use crate::congestion::{PACKET_BYTES, PacketTimer};
 use crate::delta::FrameError;
 use crate::fetcher::Engine;
-use crate::frame_reader::{BlobContext, FrameReader};
+use crate::frame_reader::{BlobContext, FrameReader, PartialFrame};
 use crate::progress::{Progress, ProgressCheck};
-use crate::ranking::SourceState;
 use crate::stream::RequestContext;
 use crate::watchdog::{Verdict, Watchdog};
 use crate::{Failure, FetchError, SourceFailure, SourceRole};
@@ -33,6 +33,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const REPEATED_HEDGE_INTERVAL: Duration = Duration::from_secs(4);
 /// The slowest upstream rate for which a client waits for a cache to fill.
 const MIN_FILL_BYTES_PER_SECOND: u64 = 1 << 20;
+/// A background fetch that waits for a mirror asks a log replica only at this packet time.
+const FALLBACK_PACKET_TIME: Duration = Duration::from_secs(3);
 
 type Attempt = BoxFuture<'static, (usize, Result<(FrameReader, Bytes), FrameError>)>;
 
@@ -45,6 +47,10 @@ pub(crate) struct Transfer {
     reader: Option<FrameReader>,
     /// The latest failure of each source, by index.
     failures: BTreeMap<usize, Failure>,
+    /// The longest start of the next frame that a failed request has left.
+    partial_frame: Option<PartialFrame>,
+    /// Set after [`FrameError::CorruptParts`], so that a corrupt source is identified.
+    needs_whole_frames: bool,
 }
 
 #[derive(Default)]
@@ -69,8 +75,16 @@ impl Race {
         self.attempts.push(Box::pin(async move {
             let read = async {
                 let mut reader = open.await?;
-                let bytes = reader.read_frame().await?;
-                Ok((reader, bytes))
+                match reader.read_frame().await {
+                    Ok(bytes) => Ok((reader, bytes)),
+                    Err(FrameError::Source(failure)) if failure.is_transient() => {
+                        Err(match reader.into_partial_frame() {
+                            Some(partial_frame) => FrameError::Interrupted(failure, partial_frame),
+                            None => failure.into(),
+                        })
+                    }
+                    Err(error) => Err(error),
+                }
             };
             (source_index, read.await)
         }));
@@ -84,17 +98,19 @@ impl Transfer {
         frames: Range<usize>,
     ) -> Self {
         Self {
-            context: RequestContext::new(engine),
+            context: RequestContext::new(engine, blob_context.blob),
             blob_context,
             frames,
             reader: None,
             failures: BTreeMap::new(),
+            partial_frame: None,
+            needs_whole_frames: false,
         }
     }
 
     /// Call this once for each frame.
     pub(crate) async fn fetch_frame(&mut self) -> Result<VerifiedFrame, FetchError> {
-        let started_at = Instant::now();
+        let mut started_at = Instant::now();
         let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
         let options = self.context.engine.options;
         let mut missing_retry_count = options.missing_retry_count;
@@ -104,12 +120,19 @@ impl Transfer {
             // The second half of the window is for the other sources.
             let waits_for_cache =
                 started_at.elapsed() < self.get_retry_window(&Failure::Pending) / 2;
+            let partial_size = self.get_partial_size();
             if let Some(frame) = self.run_race(waits_for_cache, &mut watchdog).await? {
+                self.partial_frame = None;
                 self.frames.start += 1;
                 if self.frames.is_empty() {
                     self.reader = None;
                 }
                 return Ok(frame);
+            }
+            // A waiting user gets a refusal instead, unless whole frames arrive.
+            if options.is_background && self.get_partial_size() >= partial_size + PACKET_BYTES {
+                started_at = Instant::now();
+                backoff.reset();
             }
             if missing_retry_count > 0
                 && started_at.elapsed() < options.retry_window
@@ -151,6 +174,7 @@ impl Transfer {
         watchdog: &mut Watchdog,
     ) -> Result<Option<VerifiedFrame>, FetchError> {
         let mut race = Race::default();
+        self.context.activity.lock().packet_timer = PacketTimer::default();
         match self.reader.take() {
             Some(reader) => race.add_attempt(reader.lease.index, async { Ok(reader) }),
             None => self.ask_next_source(&mut race),
@@ -195,7 +219,7 @@ impl Transfer {
             let Some((source_index, result)) = finished else {
                 return Ok(None);
             };
-            match self.verify_result(result).await {
+            let failure = match self.verify_result(result).await {
                 Ok(frame) => {
                     let overtaken = race
                         .active_indexes
@@ -212,24 +236,47 @@ impl Transfer {
                     if let Some(failure) = failure {
                         self.blob_context.sources.states[source_index].record_failure(&failure);
                     }
-                    // The source stays eligible for the stored frame.
-                    race.active_indexes.retain(|&index| index != source_index);
-                    race.asked_indexes.retain(|&index| index != source_index);
-                    self.ask_next_source(&mut race);
-                    check = ProgressCheck::start(&self.context);
+                    None
                 }
-                Err(FrameError::Source(failure)) => {
-                    race.active_indexes.retain(|&index| index != source_index);
+                Err(FrameError::CorruptParts) => {
+                    self.partial_frame = None;
+                    self.needs_whole_frames = true;
+                    None
+                }
+                Err(FrameError::Interrupted(failure, partial_frame)) => {
+                    if !self.needs_whole_frames
+                        && partial_frame.bytes.len() as u64 > self.get_partial_size()
+                    {
+                        self.partial_frame = Some(partial_frame);
+                    }
+                    Some(failure)
+                }
+                Err(FrameError::Source(failure)) => Some(failure),
+            };
+            race.active_indexes.retain(|&index| index != source_index);
+            match failure {
+                Some(failure) => {
                     let is_filling = failure == Failure::Pending && self.is_cache(source_index);
                     self.record_failure(source_index, failure);
                     if is_filling && waits_for_cache {
                         return Ok(None);
                     }
-                    self.ask_next_source(&mut race);
-                    check = ProgressCheck::start(&self.context);
                 }
+                // The source stays eligible for the whole stored frame.
+                None => race.asked_indexes.retain(|&index| index != source_index),
             }
+            if race.attempts.is_empty() {
+                self.context.activity.lock().packet_timer = PacketTimer::default();
+            }
+            self.ask_next_source(&mut race);
+            check = ProgressCheck::start(&self.context);
         }
+    }
+
+    fn get_partial_size(&self) -> u64 {
+        self.partial_frame
+            .as_ref()
+            .map_or(0, |partial| partial.bytes.len() as u64)
     }
 
     /// Returns whether [`crate::FetchOptions::missing_retry_count`] applies to any source.
@@ -309,14 +356,23 @@ impl Transfer {
             .active_indexes
             .iter()
             .any(|&index| states[index].is_mirror());
-        let is_congested = |state: &SourceState| {
-            state.is_paused()
-                || (awaits_mirror && !race.asks_all && state.is_mirror() && state.is_demoted())
+        let is_useful = |index: usize| {
+            let state = &states[index];
+            if !awaits_mirror || race.asks_all {
+                true
+            } else if !self.context.engine.options.is_background {
+                !(state.is_mirror() && state.is_demoted())
+            } else if state.source.role == SourceRole::Fallback {
+                self.context.get_packet_time() >= FALLBACK_PACKET_TIME
+            } else {
+                self.context.is_slower_than(state)
+            }
         };
         let is_eligible = |index| {
             !race.asked_indexes.contains(&index)
-                && !is_congested(&states[index])
+                && !states[index].is_paused()
                 && !matches!(self.failures.get(&index), Some(Failure::Corrupt(_)))
+                && is_useful(index)
         };
         let BlobContext {
             blob,
@@ -330,11 +386,18 @@ impl Transfer {
             .select_source(*blob, &typical, is_preferred)
             .or_else(|| sources.select_source(*blob, &typical, is_eligible))
         {
-            let context = self.context.clone();
+            let context = self.context.with_source(&lease.state);
             let blob_context = self.blob_context.clone();
+            let frames = self.frames.clone();
             race.add_attempt(
                 lease.index,
-                FrameReader::open(context, blob_context, lease, self.frames.clone()),
+                FrameReader::open(
+                    context,
+                    blob_context,
+                    lease,
+                    frames,
+                    self.partial_frame.clone(),
+                ),
             );
         }
     }
@@ -345,7 +408,10 @@ impl Transfer {
     ) -> Result<VerifiedFrame, FrameError> {
         let (reader, bytes) = result?;
         let byte_count = bytes.len();
-        let frame = reader.verify_frame(bytes).await?;
+        let frame = match reader.verify_frame(bytes).await {
+            Err(_) if reader.is_resumed => return Err(FrameError::CorruptParts),
+            result => result?,
+        };
         self.context
             .engine
             .record_delivery(&reader.lease.state, &frame, byte_count);

@@ -1,6 +1,7 @@
 //! The fetcher and the blob routes, over sockets, against every kind of bad source.
 
 mod common;
+mod congestion;
 
 use std::path::PathBuf;
 use std::time::Duration;

@@ -1,4 +1,4 @@
-# Builders that are starved of CPU demote healthy caches (not fixed)
+# Builders that are starved of CPU demote healthy caches
 
 **Found** in [full-scale runs](../../append-retries.md#early-probes-of-demoted-caches), where backed-up downloads also doubled a builder's memory.
 
@@ -14,4 +14,7 @@
 
 Early probes had the same effect at full scale. These caches share the starved hosts, where avoiding them helps. The attempt was not kept, and the memory was not investigated.
 
-**Test.** `a_reader_that_is_starved_of_cpu_demotes_no_cache` is expected to fail. Its pauses first raced with the request, and it passed in 28 of 120 runs. It now pauses inside the request.
+**Test.** `a_reader_that_is_starved_of_cpu_demotes_no_cache` failed without the fix below. Its pauses first raced with the request, and it passed in 28 of 120 runs. It now pauses inside the request.
+
+**Fix.** The timeout now runs in four steps, and a step counts for no more than its nominal length. So a pause of any length uses a quarter of it, while a cache that
+is silent for a running builder is still left and demoted. The experiment with starved hosts was not repeated.

@@ -114,10 +114,14 @@ impl Builder {
         let charter = &log.get_charter();
         let resolve_url = |url: &str| options.url_overrides.resolve_url(url);
         let get_directory = |name| options.data_directory.as_ref().map(|path| path.join(name));
+        let background_options = FetchOptions {
+            is_background: true,
+            ..FetchOptions::default()
+        };
         let fetch_options = FetchOptions {
             max_concurrency: MAX_MIRROR_CONCURRENCY,
             pending_window: INPUT_UPLOAD_TIMEOUT,
-            ..FetchOptions::default()
+            ..background_options
         };
         let volunteers = VolunteerList::new(cache_http.clone());
         Ok(Self(Arc::new(Shared {
@@ -140,7 +144,11 @@ impl Builder {
                 ),
             },
             volunteers,
-            fill_fetcher: Fetcher::new(http.clone(), Source::list_nodes(charter, resolve_url)),
+            fill_fetcher: Fetcher::with_options(
+                http.clone(),
+                Source::list_nodes(charter, resolve_url),
+                background_options,
+            ),
             list_offer: watch::Sender::default(),
             long_downloads: Semaphore::new(options.slot_count as usize),
             outbox: get_directory("outbox")

@@ -23,7 +23,7 @@ use hearth_io::{
     CancellationToken, ClientOptions, Listener, Registry, SourceLocation, TlsConfig, WithHint,
     build_client, create_monitoring_router,
 };
-use hearth_transfer::server::BlobServer;
+use hearth_transfer::server::{BlobServer, limit_downloads};
 use hearth_transfer::{Fetcher, Source, SourceRole, VolunteerFetcher};
 use serde::{Deserialize, Serialize};
 use tower_http::services::ServeDir;
@@ -151,8 +151,7 @@ pub async fn serve(
     server.register_metrics(&mut registry);
     store.register_metrics(&mut registry);
     let monitored_upstream = upstream.clone();
-    let router = server
-        .create_router()
+    let router = limit_downloads(server.create_router(), &mut registry)
         .merge(evidence_router)
         .layer(from_fn_with_state(
             rand::random::<u64>(),

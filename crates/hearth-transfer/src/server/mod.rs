@@ -1,10 +1,12 @@
 //! The blob routes that mirrors, caches, peers and log replicas share.
 
+mod admission;
 mod assignment;
 mod deltas;
 mod local_copy;
 mod receiver;
 mod repeats;
+mod response_limit;
 mod routes;
 mod saved_uploads;
 mod single_request;
@@ -29,6 +31,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::tasks::Workload;
 use crate::{BATCH_PATH, PlacementKey};
+pub use admission::limit_downloads;
 use deltas::DeltaEncoder;
 use local_copy::{LocalCopy, Part, ReadMode};
 pub use receiver::{BlobReceiver, ChunkedUpload};

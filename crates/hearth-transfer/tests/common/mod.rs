@@ -29,6 +29,10 @@ pub(crate) enum Fault {
     FlipsLastByte,
     /// Closes the connection after two thirds of the body.
     Disconnects,
+    /// Closes the connection after [`CONNECTION_BYTES`] of the body.
+    DisconnectsEarly,
+    /// The same, and the last of those bytes is wrong.
+    CorruptsAndDisconnects,
     SendsEndlessZeros,
     Stalls,
     StallsMidstream,
@@ -46,6 +50,7 @@ pub(crate) enum Fault {
     IsBalanced,
 }
 
+pub(crate) const CONNECTION_BYTES: usize = 100_000;
 pub(crate) const SCAN_DURATION: Duration = Duration::from_secs(5);
 
 pub(crate) struct Server {
@@ -104,12 +109,25 @@ async fn apply_fault(fault: Fault, mut request: Request, next: Next) -> Response
         .unwrap()
         .to_vec();
     let length = bytes.len();
-    let prefix = stream::iter([io::Result::Ok(bytes[..length * 2 / 3].to_vec())]);
+    let mut prefix = bytes[..length * 2 / 3].to_vec();
+    if matches!(
+        fault,
+        Fault::DisconnectsEarly | Fault::CorruptsAndDisconnects
+    ) {
+        if length <= CONNECTION_BYTES {
+            return Response::from_parts(parts, bytes.into());
+        }
+        prefix = bytes[..CONNECTION_BYTES].to_vec();
+        prefix[CONNECTION_BYTES - 1] ^= u8::from(fault == Fault::CorruptsAndDisconnects);
+    }
+    let prefix = stream::iter([io::Result::Ok(prefix)]);
     let body = match fault {
-        Fault::Disconnects => Body::from_stream(prefix.chain(stream::once(async {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-            Err(io::ErrorKind::ConnectionReset.into())
-        }))),
+        Fault::Disconnects | Fault::DisconnectsEarly | Fault::CorruptsAndDisconnects => {
+            Body::from_stream(prefix.chain(stream::once(async {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                Err(io::ErrorKind::ConnectionReset.into())
+            })))
+        }
         Fault::ScansResponses | Fault::HoldsResponses if length <= 4096 => bytes.into(),
         Fault::ScansResponses => {
             tokio::time::sleep(SCAN_DURATION).await;

@@ -1,0 +1,221 @@
+//! Answers downloads with 429 while the server's link is full, so that the admitted ones finish.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::http::{Method, header};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use hearth_io::{HttpError, Registry, SendQueue};
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::time::Instant;
+
+use super::response_limit::{ResponseLimit, Sample, TARGET_BYTES_PER_SECOND};
+use crate::congestion::{BACKGROUND_PRIORITY, PRIORITY_HEADER};
+use crate::ranking::{BUSY_PAUSE, MAX_BUSY_PAUSE};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// While the limit is reached, finished responses are noticed this often.
+const SCAN_INTERVAL: Duration = Duration::from_millis(50);
+/// Foreground responses may reach this multiple of the limit, and background ones keep this part of it.
+const FOREGROUND_FACTOR: usize = 4;
+/// Refused clients return one at a time, each after the link has carried this much. So refusals take
+/// about 2% of it.
+const BYTES_PER_RETRY: f64 = 12e3;
+
+/// The responses of one priority.
+#[derive(Debug)]
+struct Class {
+    response_count: usize,
+    admitted_at: Instant,
+    /// One request is admitted after this long, so that readers who are slow on purpose block nobody.
+    max_admission_gap: Duration,
+    next_retry_at: Instant,
+}
+
+impl Class {
+    fn new(max_admission_gap: Duration) -> Self {
+        Self {
+            response_count: 0,
+            admitted_at: Instant::now(),
+            max_admission_gap,
+            next_retry_at: Instant::now(),
+        }
+    }
+}
+
+/// A connection that has requested a blob.
+#[derive(Debug)]
+struct Reader {
+    queue: SendQueue,
+    is_background: bool,
+    admitted_at: Instant,
+    /// Its acknowledged bytes at the start of the current sample.
+    sampled_bytes: u64,
+}
+
+#[derive(Debug)]
+struct Admission {
+    /// By [`SendQueue::get_id`].
+    readers: foldhash::HashMap<usize, Reader>,
+    foreground: Class,
+    background: Class,
+    limit: ResponseLimit,
+    scanned_at: Instant,
+    sampled_at: Instant,
+    has_refusals: bool,
+}
+
+impl Admission {
+    fn get_class(&mut self, is_background: bool) -> &mut Class {
+        if is_background {
+            &mut self.background
+        } else {
+            &mut self.foreground
+        }
+    }
+
+    fn has_capacity(&self, is_background: bool) -> bool {
+        let foreground_count = self.foreground.response_count;
+        let background_count = self.background.response_count;
+        self.limit.get_max_count().is_none_or(|max_count| {
+            if is_background {
+                foreground_count + background_count < max_count
+                    || background_count < max_count / FOREGROUND_FACTOR
+            } else {
+                foreground_count < max_count * FOREGROUND_FACTOR
+            }
+        })
+    }
+
+    /// Counts the responses that their readers have not acknowledged in full.
+    fn count_responses(&mut self, now: Instant) {
+        self.scanned_at = now;
+        self.foreground.response_count = 0;
+        self.background.response_count = 0;
+        for reader in self.readers.values() {
+            let is_sending = now - reader.admitted_at < SCAN_INTERVAL
+                || reader.queue.read_counts().queued_bytes > 0;
+            if reader.is_background {
+                self.background.response_count += usize::from(is_sending);
+            } else {
+                self.foreground.response_count += usize::from(is_sending);
+            }
+        }
+    }
+
+    fn update_limit(&mut self, now: Instant) {
+        self.count_responses(now);
+        let mut sample = Sample {
+            duration: now - std::mem::replace(&mut self.sampled_at, now),
+            acknowledged_bytes: 0,
+            fast_bytes: 0,
+            response_count: self.foreground.response_count + self.background.response_count,
+            has_refusals: std::mem::take(&mut self.has_refusals),
+        };
+        let min_fast_bytes = (TARGET_BYTES_PER_SECOND * sample.duration.as_secs_f64()) as u64;
+        self.readers.retain(|_, reader| {
+            let counts = reader.queue.read_counts();
+            let byte_count = counts.acknowledged_bytes - reader.sampled_bytes;
+            reader.sampled_bytes = counts.acknowledged_bytes;
+            sample.acknowledged_bytes += byte_count;
+            if byte_count >= min_fast_bytes {
+                sample.fast_bytes += byte_count;
+            }
+            !counts.is_closed
+        });
+        self.limit.record_sample(sample);
+    }
+
+    /// Returns the delay for `Retry-After` if the request is refused.
+    fn admit_request(&mut self, queue: &SendQueue, is_background: bool) -> Result<(), Duration> {
+        let now = Instant::now();
+        if now - self.sampled_at >= SAMPLE_INTERVAL {
+            self.update_limit(now);
+        } else if !self.has_capacity(is_background) && now - self.scanned_at >= SCAN_INTERVAL {
+            self.count_responses(now);
+        }
+        let has_capacity = self.has_capacity(is_background);
+        let link_rate = self.limit.get_bytes_per_second().max(BYTES_PER_RETRY);
+        let class = self.get_class(is_background);
+        if !has_capacity && now - class.admitted_at < class.max_admission_gap {
+            let spacing = Duration::from_secs_f64(BYTES_PER_RETRY / link_rate);
+            class.next_retry_at =
+                (class.next_retry_at + spacing).clamp(now + BUSY_PAUSE, now + MAX_BUSY_PAUSE);
+            let delay = class.next_retry_at - now;
+            self.has_refusals = true;
+            return Err(delay);
+        }
+        class.response_count += 1;
+        class.admitted_at = now;
+        let reader = self
+            .readers
+            .entry(queue.get_id())
+            .or_insert_with(|| Reader {
+                queue: queue.clone(),
+                is_background,
+                admitted_at: now,
+                sampled_bytes: queue.read_counts().acknowledged_bytes,
+            });
+        reader.is_background = is_background;
+        reader.admitted_at = now;
+        Ok(())
+    }
+}
+
+struct Gate {
+    admission: Mutex<Admission>,
+    refused_count: Counter,
+    link_rate: Gauge,
+}
+
+/// Applies admission to the `GET` routes of `router`, which is that of a [`super::BlobServer`].
+pub fn limit_downloads(router: Router, registry: &mut Registry) -> Router {
+    let gate = Gate {
+        admission: Mutex::new(Admission {
+            readers: foldhash::HashMap::default(),
+            foreground: Class::new(Duration::from_secs(2)),
+            background: Class::new(Duration::from_secs(10)),
+            limit: ResponseLimit::default(),
+            scanned_at: Instant::now(),
+            sampled_at: Instant::now(),
+            has_refusals: false,
+        }),
+        refused_count: Counter::default(),
+        link_rate: Gauge::default(),
+    };
+    registry.register(
+        "downloads_refused",
+        "Downloads answered with 429 because the link was full",
+        gate.refused_count.clone(),
+    );
+    registry.register(
+        "peak_egress_bytes_per_second",
+        "The recent peak of the rate that downloads acknowledged",
+        gate.link_rate.clone(),
+    );
+    router.route_layer(from_fn_with_state(Arc::new(gate), admit_download))
+}
+
+async fn admit_download(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Response {
+    if request.method() == Method::GET
+        && let Some(queue) = request.extensions().get::<SendQueue>()
+    {
+        let priority = request.headers().get(PRIORITY_HEADER);
+        let is_background = priority.is_some_and(|value| value == BACKGROUND_PRIORITY);
+        let mut admission = gate.admission.lock();
+        let result = admission.admit_request(queue, is_background);
+        gate.link_rate
+            .set(admission.limit.get_bytes_per_second() as i64);
+        if let Err(delay) = result {
+            gate.refused_count.inc();
+            let retry_after = [(header::RETRY_AFTER, delay.as_secs())];
+            return (retry_after, HttpError::overloaded("the link is full")).into_response();
+        }
+    }
+    next.run(request).await
+}
