@@ -13,7 +13,7 @@ use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
 use hearth_core::{BlobId, BlobRef};
 
 use crate::Mirror;
-use crate::follower::{find_recomputable_output, list_members};
+use crate::follower::{find_recomputable_output, find_variant_retention, list_members};
 use crate::last_copy::HAS_REPLAY_EVICTIONS;
 use crate::rebuilds::{EvictableCopies, RebuildCheck};
 use crate::repair::Cause;
@@ -193,6 +193,9 @@ impl Mirror {
                 {
                     continue;
                 }
+                if self.convert_to_variant(id)? {
+                    continue;
+                }
                 let file_size = self.store.read_file_size(id)?;
                 let is_present = file_size.is_some();
                 let Some(copies) = checks[usize::from(is_present)].find_evictable_copies(id)?
@@ -271,6 +274,22 @@ impl Mirror {
                 Ok(previous_size - budget::read_usage(update.writer)?.size)
             })?;
         }
+    }
+
+    /// Moves the unused candidate `id` to the space of variants, if it is a speculative output whose action
+    /// was bound as `Local`. A waiver may still install it. Returns whether it was moved.
+    fn convert_to_variant(&self, id: BlobId) -> io::Result<bool> {
+        let retention = self.store.find_row(id)?.map(|row| row.retention);
+        let Some(Retention::Speculative(action)) = retention else {
+            return Ok(false);
+        };
+        let find_retention = |state: &_| find_variant_retention(state, action, id);
+        let Some(retention) = self.state.read(find_retention)? else {
+            return Ok(false);
+        };
+        self.store
+            .update(|update| update.reclassify_speculative_output(id, action, retention))?;
+        Ok(true)
     }
 
     /// Reports that `error` kept `blob`, of `stored_size` bytes, from being written. If the log requires

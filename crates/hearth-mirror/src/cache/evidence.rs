@@ -89,21 +89,27 @@ impl Upstream {
         }
     }
 
-    /// Fails if the cache follows a network whose checkpoints no longer reach it. Other upstream
-    /// servers may be static copies.
+    /// Fails if no current upstream server answers, or if the cache follows a network whose checkpoints
+    /// no longer reach it. Other upstream servers may be static copies.
     pub(super) fn check_health(&self) -> Result<(), String> {
-        match self
-            .freshness
-            .borrow()
-            .as_ref()
-            .map(Freshness::get_checkpoint_age)
-        {
-            Some(age) if self.log.is_some() && age > MAX_CHECKPOINT_AGE => Err(format!(
+        let Some(freshness) = &*self.freshness.borrow() else {
+            return Ok(());
+        };
+        let age = freshness.get_checkpoint_age();
+        if self.log.is_some() && age > MAX_CHECKPOINT_AGE {
+            return Err(format!(
                 "no new checkpoint from any upstream server for {} s",
                 age.as_secs()
-            )),
-            _ => Ok(()),
+            ));
         }
+        let silence = freshness.get_silence();
+        if silence > MAX_CHECKPOINT_AGE {
+            return Err(format!(
+                "no upstream server with current evidence has answered for {} s",
+                silence.as_secs()
+            ));
+        }
+        Ok(())
     }
 
     /// Returns the indexes of those of `urls` that may serve evidence, starting at `first_index`.
@@ -216,4 +222,24 @@ fn convert_response(upstream_response: reqwest::Response) -> Result<Response, Ht
     response
         .body(Body::from_stream(upstream_response.bytes_stream()))
         .map_err(HttpError::internal)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn health_fails_without_a_trust_file_while_only_a_lagging_server_answers() {
+        let upstream = Upstream::new(hearth_io::build_client(&Default::default()).unwrap(), None);
+        let urls: [HttpUrl; 2] = ["http://a", "http://b"].map(|url| url.parse().unwrap());
+        let answers = [(urls[0].clone(), 100), (urls[1].clone(), 200)];
+        for (answer_count, expected) in [(2, true), (2, true), (1, false), (0, false), (2, true)] {
+            tokio::time::advance(2 * MAX_CHECKPOINT_AGE).await;
+            upstream.freshness.send_modify(|freshness| {
+                let freshness = freshness.get_or_insert_with(Freshness::new);
+                freshness.record_probes(&urls, answers[..answer_count].to_vec());
+            });
+            assert_eq!(upstream.check_health().is_ok(), expected);
+        }
+    }
 }

@@ -23,6 +23,8 @@ pub(super) struct Freshness {
     /// The time in the last answer of each server.
     times: HashMap<HttpUrl, u64>,
     advanced_at: Instant,
+    /// The last answer of a current server. It is `None` while no server has had evidence.
+    answered_at: Option<Instant>,
 }
 
 impl Freshness {
@@ -30,16 +32,20 @@ impl Freshness {
         Self {
             times: HashMap::new(),
             advanced_at: Instant::now(),
+            answered_at: None,
         }
     }
 
     /// `answers` came from some of `urls`, which are all of the cache's servers.
     pub(super) fn record_probes(&mut self, urls: &[HttpUrl], answers: Vec<(HttpUrl, u64)>) {
         self.times.retain(|url, _| urls.contains(url));
-        for (url, time) in answers {
-            if self.times.insert(url, time) != Some(time) {
+        for (url, time) in &answers {
+            if self.times.insert(url.clone(), *time) != Some(*time) {
                 self.advanced_at = Instant::now();
             }
+        }
+        if answers.iter().any(|(url, _)| self.is_current(url)) {
+            self.answered_at = Some(Instant::now());
         }
     }
 
@@ -50,6 +56,12 @@ impl Freshness {
         self.times
             .values()
             .all(|&other_time| other_time <= max_time)
+    }
+
+    /// Returns the time since a current server last answered. It is zero if the servers have only blobs.
+    pub(super) fn get_silence(&self) -> Duration {
+        self.answered_at
+            .map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     /// Returns the time since any server's checkpoint was last new.

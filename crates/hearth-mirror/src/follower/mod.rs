@@ -27,7 +27,7 @@ use crate::repair::Cause;
 use crate::store::{BlobStore, Table};
 pub(crate) use releases::list_members;
 use retention::Change;
-pub(crate) use retention::{find_recomputable_output, list_signers};
+pub(crate) use retention::{find_recomputable_output, find_variant_retention, list_signers};
 
 pub(crate) const STATE_FILE: &str = "state.redb";
 const RETRY_DELAY: Duration = Duration::from_secs(1);

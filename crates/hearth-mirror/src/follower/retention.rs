@@ -24,7 +24,7 @@ pub(super) enum Change {
     Pin(OperatorId, BlobId),
     OpenGroup(VariantGroup, ActionId),
     CloseGroup(VariantGroup),
-    /// Another output was bound in place of this speculative one.
+    /// Another output, or `Local`, was bound in place of this speculative one.
     Refute(BlobId),
 }
 
@@ -222,6 +222,13 @@ fn derive_binding_changes(
     for (name, &content) in &binding.outputs {
         let group = create_group(id, name, None);
         let variants = Vec::from_iter(list_variants(&action, name, leaf_index));
+        let speculative_blob = action
+            .speculative_outputs
+            .as_ref()
+            .and_then(|outputs| outputs.get(name));
+        if let Some(blob) = speculative_blob.filter(|&&blob| Content::Blob(blob) != content) {
+            changes.push(Change::Refute(blob.id));
+        }
         if content.is_local() {
             changes.extend(
                 variants
@@ -229,13 +236,6 @@ fn derive_binding_changes(
                     .flat_map(|&variant| retain_waivable_variant(state, id, name, variant)),
             );
             continue;
-        }
-        let speculative_blob = action
-            .speculative_outputs
-            .as_ref()
-            .and_then(|outputs| outputs.get(name));
-        if let Some(blob) = speculative_blob.filter(|&&blob| Content::Blob(blob) != content) {
-            changes.push(Change::Refute(blob.id));
         }
         let is_recomputable = action.get_format() != Format::V1
             && variants.iter().all(|variant| variant.1 == content);
@@ -257,21 +257,50 @@ fn derive_binding_changes(
     Ok(())
 }
 
-/// Makes a variant of a `Local` output primary if users are expected to name its operator in a waiver.
+/// Returns whether users are expected to name `operator` in a waiver.
+fn is_waivable(state: &LogState, operator: OperatorId) -> bool {
+    let subscription = state.get_registry().get_subscriptions().get(&operator);
+    subscription.is_some_and(|subscription| !subscription.channels.is_empty())
+        || state
+            .get_channels()
+            .values()
+            .any(|channel| channel.release.body.reference_operator == Some(operator))
+}
+
+/// Returns the retention of `id` as a variant, if it is one of a `Local` output of `action_id`.
+pub(crate) fn find_variant_retention(
+    state: &LogState,
+    action_id: ActionId,
+    id: BlobId,
+) -> Result<Option<Retention>, StoreError> {
+    let Some(action) = state.get_action(&action_id)? else {
+        return Ok(None);
+    };
+    let voucher = action
+        .bound_outputs
+        .iter()
+        .filter(|(_, content)| content.is_local())
+        .flat_map(|(name, _)| {
+            list_variants(&action, name, u64::MAX)
+                .filter(|(_, content)| content.get_blob().is_some_and(|blob| blob.id == id))
+                .map(move |(operator, _)| (name, operator, is_waivable(state, operator)))
+        })
+        .min_by_key(|&(_, _, is_waivable)| !is_waivable);
+    Ok(voucher.map(|(name, operator, is_waivable)| {
+        let group = create_group(action_id, name, is_waivable.then_some(operator));
+        Retention::Variant(group, operator)
+    }))
+}
+
+/// Makes a variant of a `Local` output primary if its operator [`is_waivable`].
 fn retain_waivable_variant(
     state: &LogState,
     action: ActionId,
     output: &OutputName,
     (operator, content): (OperatorId, Content),
 ) -> Vec<Change> {
-    let subscription = state.get_registry().get_subscriptions().get(&operator);
-    let is_waivable = subscription.is_some_and(|subscription| !subscription.channels.is_empty())
-        || state
-            .get_channels()
-            .values()
-            .any(|channel| channel.release.body.reference_operator == Some(operator));
     let group = create_group(action, output, Some(operator));
-    match content.get_blob().filter(|_| is_waivable) {
+    match content.get_blob().filter(|_| is_waivable(state, operator)) {
         Some(blob) => vec![
             Change::OpenGroup(group, action),
             Change::Reclassify(blob, Retention::Variant(group, operator)),

@@ -213,6 +213,22 @@ impl Update<'_, '_> {
         }
     }
 
+    /// Gives `id` a `retention` that is not required, if it is still a speculative output of `action`.
+    pub(crate) fn reclassify_speculative_output(
+        &mut self,
+        id: BlobId,
+        action: ActionId,
+        retention: Retention,
+    ) -> io::Result<()> {
+        match self.writer.get(BLOBS, &id)? {
+            Some(row) if row.retention == Retention::Speculative(action) => {
+                budget::release_blob(self.writer, id)?;
+                self.write_row(id, BlobRow { retention, ..row }, Vec::new())
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Keeps the recomputable output `id`, from which `operator` dissented after its binding, for as
     /// long as that operator has a share of the space that variants leave. An evicted output stays evicted.
     pub(crate) fn pin_output(&mut self, operator: OperatorId, id: BlobId) -> io::Result<()> {

@@ -124,6 +124,42 @@ async fn a_refuted_speculative_closure_is_kept_until_its_dependent_has_a_verdict
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_speculative_output_of_a_local_binding_becomes_a_variant() {
+    for (max_variant_bytes, expected) in [(1, false), (AMPLE_BYTES, true)] {
+        let network = Network::start_with(1, |config| {
+            config.max_bound_bytes = Some(1);
+            config.max_variant_bytes = Some(max_variant_bytes);
+        })
+        .await;
+        let [speculative, old] = upload_outputs(&network, 100).await;
+        network
+            .update_log(|log| {
+                let disputed = Recipe {
+                    skips_serial: true,
+                    ..create_recipe("disputed", &[])
+                };
+                let recipes = [disputed, create_recipe("old", &[])];
+                log.publish_release(&recipes);
+                let action = log.schedule_recipe(&recipes[0]);
+                append_vote(log, 4, action, speculative.into());
+                log.append_schedule(Schedule {
+                    speculative_outputs: vec![(action, speculative.into())],
+                    ..Schedule::default()
+                });
+                for number in 0..4 {
+                    append_vote(log, number, action, create_nar(number.into()).0.into());
+                }
+                bind_outputs(log, &recipes[1], old.into());
+                log.publish_release(&[create_recipe("other", &[])]);
+            })
+            .await;
+        // `old` is the later candidate.
+        let outputs = [speculative, old];
+        wait_until(async || check_blobs(&network, 0, &outputs).await == [expected, false]).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_evicted_output_is_rebuilt_only_for_a_reader_or_a_new_release() {
     let network = Network::start_with(1, |config| config.max_bound_bytes = Some(350_000)).await;
     let outputs: [_; 6] = upload_outputs(&network, 100_000).await;
