@@ -23,7 +23,7 @@ pub const SUSPENDED_OPERATORS_PATH: &str = "/v1/caches/suspended-operators";
 pub const CACHE_PROBE_PATH: &str = "/v1/probe";
 
 pub const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
-pub const MAX_CACHE_COUNT: usize = 1_024;
+pub const MAX_CACHE_COUNT: usize = 4_096;
 pub const MAX_CACHES_PER_OPERATOR: usize = 8;
 pub const MAX_CACHE_LIST_BYTES: usize = 80 * MAX_CACHE_COUNT;
 /// A list changes at most once in this time for each of its entries, which bounds each builder's

@@ -15,7 +15,7 @@ use crate::search::Listing;
 /// Holds one release of about 100,000 packages. Releases share their unchanged objects.
 const MAX_OBJECT_BYTES: u64 = 128 << 20;
 const MAX_BUCKET_BYTES: usize = 64 << 20;
-const MAX_LISTING_BYTES: usize = 128 << 20;
+const MAX_LISTING_BYTES: usize = 384 << 20;
 pub(crate) const MAX_LISTING_COUNT: usize = 8;
 /// Estimates of the memory that an object takes besides its encoded bytes.
 const OBJECT_OVERHEAD_BYTES: usize = 96;

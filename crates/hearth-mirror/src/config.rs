@@ -44,12 +44,10 @@ pub struct Config {
         deserialize_with = "hearth_io::deserialize_size"
     )]
     pub memory_cache_bytes: u64,
-    /// The rate at which stored blobs are hashed again in the background, in NAR bytes.
-    #[serde(
-        default = "get_default_scrub_rate",
-        deserialize_with = "hearth_io::deserialize_size"
-    )]
-    pub scrub_bytes_per_second: NonZeroU64,
+    /// The rate at which stored blobs are hashed again in the background, in NAR bytes. By default it
+    /// grows with the store.
+    #[serde(default, deserialize_with = "hearth_io::deserialize_size")]
+    pub scrub_bytes_per_second: Option<NonZeroU64>,
 }
 
 impl Config {
@@ -67,15 +65,11 @@ impl Config {
             max_variant_bytes: None,
             min_free_bytes: None,
             memory_cache_bytes: get_default_memory_cache_bytes(),
-            scrub_bytes_per_second: get_default_scrub_rate(),
+            scrub_bytes_per_second: None,
         }
     }
 }
 
 pub(crate) fn get_default_memory_cache_bytes() -> u64 {
     1 << 30
-}
-
-fn get_default_scrub_rate() -> NonZeroU64 {
-    const { NonZeroU64::new(16 << 20).unwrap() }
 }

@@ -15,7 +15,8 @@ use hearth_transfer::peers::{ANNOUNCEMENT_LIFETIME, MAX_HINT_COUNT, PEERS_PATH};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-const MAX_PEER_COUNT: usize = 200_000;
+/// Each takes about 90 bytes.
+const MAX_PEER_COUNT: usize = 2_000_000;
 /// For one IPv4 /24 or IPv6 /48.
 const MAX_PEERS_PER_NETWORK: usize = 256;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(10);

@@ -13,11 +13,13 @@ use hearth_core::{BlobId, BlobRef, KeyIndex, OperatorId, PublicKey};
 use crate::store::Retention;
 
 /// Further blobs are left for a scan to find.
-const MAX_ENTRY_COUNT: usize = 1 << 18;
+const MAX_ENTRY_COUNT: usize = 1 << 20;
+/// A scan waits beyond this, because each entry delays the queries for new blobs.
+const MAX_SCANNED_ENTRY_COUNT: usize = 1 << 17;
 /// The most entries that only records call for, for one operator and in all. So records that name
 /// blobs which do not exist displace no required blob, and few of another operator.
 const MAX_OPERATOR_ENTRY_COUNT: usize = 1 << 10;
-const MAX_RECORD_ENTRY_COUNT: usize = MAX_ENTRY_COUNT / 4;
+const MAX_RECORD_ENTRY_COUNT: usize = 1 << 16;
 /// A blob is queried again after this fraction of its time in the queue, within the next two bounds.
 const QUERY_DELAY_DIVISOR: u32 = 4;
 const MIN_QUERY_DELAY: Duration = Duration::from_millis(20);
@@ -299,9 +301,9 @@ impl RepairQueue {
         self.lost[1..].iter().map(BTreeMap::len).sum()
     }
 
-    /// Whether a scan should wait. It leaves half of the queue to new blobs.
+    /// Whether a scan should wait.
     pub(super) fn is_congested(&self) -> bool {
-        self.entries.len() - self.lost[0].len() - self.lost[1].len() > MAX_ENTRY_COUNT / 2
+        self.entries.len() - self.lost[0].len() - self.lost[1].len() > MAX_SCANNED_ENTRY_COUNT
     }
 
     /// Whether `id`, which the log requires, was lost or evicted, or waits for a builder.

@@ -28,6 +28,28 @@ const RESCAN_PAUSE: Duration = Duration::from_millis(200);
 const SCRUB_PAUSE: Duration = Duration::from_secs(20);
 /// The least that scrubbing one file counts for, since it costs a seek.
 const MIN_SCRUB_BYTES: u64 = 64 << 10;
+/// By default the scrubber has at least this rate, and its pauses in one pass add up to at most this long.
+const MIN_SCRUB_BYTES_PER_SECOND: u64 = 16 << 20;
+const MAX_SCRUB_PASS_DURATION: Duration = Duration::from_secs(30 * 86_400);
+
+/// Returns the pause after scrubbing `id`, which has `nar_size` bytes and follows `previous_id`.
+fn compute_scrub_pause(
+    rate: Option<NonZeroU64>,
+    nar_size: u64,
+    previous_id: BlobId,
+    id: BlobId,
+) -> Duration {
+    let bytes_per_second = rate.map_or(MIN_SCRUB_BYTES_PER_SECOND, NonZeroU64::get);
+    let pause =
+        Duration::from_secs_f64(nar_size.max(MIN_SCRUB_BYTES) as f64 / bytes_per_second as f64);
+    if rate.is_some() {
+        return pause;
+    }
+    // Ids are hashes, so the distance between two is that share of a pass.
+    let get_position = |id: BlobId| u64::from_be_bytes(std::array::from_fn(|index| id.0[index]));
+    let distance = get_position(id).wrapping_sub(get_position(previous_id));
+    pause.min(MAX_SCRUB_PASS_DURATION.mul_f64(distance as f64 / u64::MAX as f64))
+}
 
 #[derive(Default)]
 struct ScanStep {
@@ -184,9 +206,10 @@ impl Mirror {
     }
 
     /// Hashes every blob again, forever, at `rate` bytes per second.
-    pub(crate) async fn run_scrubber(self: &Arc<Self>, rate: NonZeroU64) {
+    pub(crate) async fn run_scrubber(self: &Arc<Self>, rate: Option<NonZeroU64>) {
         // A mirror may restart more often than it completes a pass.
         let mut start = Some(BlobId(rand::random()));
+        let mut previous_id = BlobId([0; 32]);
         sleep(SCRUB_PAUSE).await;
         loop {
             let list_rows = move |mirror: &Self| mirror.store.list_rows(start, SCAN_STEP_ROW_COUNT);
@@ -196,8 +219,8 @@ impl Mirror {
                 if let Err(error) = self.run_blocking(move |mirror| mirror.scrub_blob(id)).await {
                     self.report_disk_error(&error);
                 }
-                let seconds = row.nar_size.max(MIN_SCRUB_BYTES) as f64 / rate.get() as f64;
-                sleep(Duration::from_secs_f64(seconds)).await;
+                sleep(compute_scrub_pause(rate, row.nar_size, previous_id, id)).await;
+                previous_id = id;
             }
             if start.is_none() {
                 sleep(SCRUB_PAUSE).await;
@@ -239,5 +262,23 @@ impl Mirror {
     fn sweep_shard(&self, shard: u8) -> io::Result<()> {
         let ids = self.store.directory.clean_shard(shard)?;
         ids.into_iter().try_for_each(|id| self.store.adopt_file(id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_scrub_rate_grows_with_the_store() {
+        let count_days = |rate, nar_size| {
+            let ids = Vec::from_iter((0..=u8::MAX).map(|byte| BlobId([byte; 32])));
+            let pauses = ids.windows(2);
+            let pauses = pauses.map(|ids| compute_scrub_pause(rate, nar_size, ids[0], ids[1]));
+            (pauses.sum::<Duration>().as_secs_f64() / 86_400.0).round()
+        };
+        assert_eq!(count_days(None, 1 << 35), 6.0);
+        assert_eq!(count_days(None, 1 << 40), 30.0);
+        assert_eq!(count_days(NonZeroU64::new(16 << 20), 1 << 40), 193.0);
     }
 }
