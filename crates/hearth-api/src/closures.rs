@@ -11,12 +11,14 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use hearth_core::{ClosureId, ClosureNode};
+use parking_lot::Mutex;
 
 use crate::scheduler::Task;
 
-/// An encoder starts a new table beyond this length. It holds the nodes of one whole collection.
-const MAX_TABLE_LENGTH: usize = 1 << 17;
-/// Bounds the memory of a decoder, which needs about 40 MiB for a full table.
+/// An encoder starts a new table beyond this length. That only repeats the nodes which are still in use,
+/// and bounds each [`SentNodes`] at 32 KiB.
+const MAX_TABLE_LENGTH: usize = 1 << 18;
+/// Bounds the memory of a decoder, which needs about 80 MiB for a full table.
 const MAX_DECODER_BYTES: usize = 256 << 20;
 /// A decoder's memory for a node, besides its encoding.
 const NODE_OVERHEAD_BYTES: usize = 192;
@@ -159,15 +161,39 @@ pub enum ClosureError {
     UnorderedIndexes(u32),
 }
 
+/// Lets the decoders of one process store each node once. Clones share it.
+#[derive(Debug, Clone, Default)]
+pub struct NodePool(Arc<Mutex<HashMap<ClosureId, Arc<HashedNode>>>>);
+
+impl NodePool {
+    fn share_node(&self, node: Arc<HashedNode>) -> Arc<HashedNode> {
+        let mut nodes = self.0.lock();
+        if nodes.len() == nodes.capacity() {
+            nodes.retain(|_, node| Arc::strong_count(node) > 1);
+            let length = nodes.len();
+            nodes.reserve(length);
+        }
+        nodes.entry(node.id).or_insert(node).clone()
+    }
+}
+
 /// The nodes that one encoder has sent.
 #[derive(Debug, Default)]
 pub struct ClosureDecoder {
     table_id: u64,
     nodes: HashMap<u32, Arc<HashedNode>>,
     byte_count: usize,
+    pool: Option<NodePool>,
 }
 
 impl ClosureDecoder {
+    pub fn with_pool(pool: Option<NodePool>) -> Self {
+        Self {
+            pool,
+            ..Self::default()
+        }
+    }
+
     /// Gives each of `tasks` its closure. They are in the order in which they were encoded.
     pub fn decode_closures<'a>(
         &mut self,
@@ -175,10 +201,13 @@ impl ClosureDecoder {
         tasks: impl Iterator<Item = &'a mut Arc<Task>>,
     ) -> Result<(), ClosureError> {
         if self.table_id != encoded.table_id || self.byte_count > MAX_DECODER_BYTES {
-            *self = Self::default();
+            *self = Self::with_pool(self.pool.take());
             self.table_id = encoded.table_id;
         }
-        for (index, node) in encoded.new_nodes {
+        for (index, mut node) in encoded.new_nodes {
+            if let Some(pool) = &self.pool {
+                node = pool.share_node(node);
+            }
             self.byte_count += NODE_OVERHEAD_BYTES + borsh::object_length(&node).unwrap_or(0);
             self.nodes.insert(index, node);
         }
@@ -267,6 +296,25 @@ mod tests {
         assert_eq!(second.send_tasks(encoder, &[100..250, 0..0]), Ok(150));
         assert_eq!(first.send_tasks(encoder, &[0..250, 0..1]), Ok(50));
         assert_eq!(second.send_tasks(encoder, &[120..130, 240..250]), Ok(0));
+    }
+
+    #[test]
+    fn a_pool_stores_each_node_once_and_frees_the_unused_ones() {
+        let encoder = &mut ClosureEncoder::default();
+        let pool = NodePool::default();
+        for start in (0..1000).step_by(10) {
+            let [first, second] = [(); 2].map(|()| {
+                let mut receiver = Receiver {
+                    decoder: ClosureDecoder::with_pool(Some(pool.clone())),
+                    ..Receiver::default()
+                };
+                let ranges = [start..start + 10, 0..0];
+                assert_eq!(receiver.send_tasks(encoder, &ranges), Ok(10));
+                receiver.decoder.nodes
+            });
+            assert!(Arc::ptr_eq(&first[&start], &second[&start]));
+        }
+        assert!(pool.0.lock().len() < 100);
     }
 
     #[test]

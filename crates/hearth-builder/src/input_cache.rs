@@ -32,7 +32,7 @@ const MAX_STEP_LENGTH: usize = 64;
 /// that is half, and the other half is for builds.
 const DEFAULT_SPACE_SHARE: f64 = 0.4;
 const MAX_DEFAULT_BYTES: u64 = 100 << 30;
-/// Each input takes about 700 bytes of memory, however small it is. This many of the mean size fill
+/// Each input takes about 270 bytes of memory, however small it is. This many of the mean size fill
 /// most of [`MAX_DEFAULT_BYTES`].
 const MAX_INPUT_COUNT: usize = 16_384;
 /// A symlink with this extension, beside a tree, has the name of its package output as the target.
@@ -41,7 +41,7 @@ const NAME_EXTENSION: &str = "name";
 /// A tree in the cache. It is not evicted while any other reference to it exists.
 #[derive(Debug)]
 pub struct CachedInput {
-    pub path: PathBuf,
+    directory: Arc<PathBuf>,
     blob: BlobRef,
     is_fetched: AtomicBool,
     /// The latest verification by this process. It is locked while the tree is checked or replaced.
@@ -49,6 +49,11 @@ pub struct CachedInput {
 }
 
 impl CachedInput {
+    pub fn get_path(&self) -> PathBuf {
+        self.directory
+            .join(format!("{}-{}", self.blob.id, self.blob.size))
+    }
+
     /// Returns `None` if the tree has been found damaged since it was fetched.
     pub(crate) async fn get_tree(&self) -> Option<VerifiedTree> {
         self.verified.lock().await.clone()
@@ -64,15 +69,16 @@ struct LockedInput<'a> {
 
 #[derive(Debug)]
 pub struct InputCache {
-    directory: PathBuf,
+    directory: Arc<PathBuf>,
     scratch_directory: PathBuf,
     /// Without it, the limit follows the free space.
     max_bytes: Option<u64>,
     /// See [`Self::open_deduplicated`].
     is_deduplicated: bool,
     inputs: Mutex<SizedLru<BlobRef, Arc<CachedInput>>>,
-    /// Lock `inputs` first, and hold it to upgrade an entry, so that no eviction is in progress.
-    bases: Mutex<HashMap<OutputRef, Weak<CachedInput>>>,
+    /// Lock `inputs` first, and hold it to upgrade an entry, so that no eviction is in progress. The
+    /// key is the hash of an output's name.
+    bases: Mutex<HashMap<PlacementKey, Weak<CachedInput>>>,
     /// Empty directories of finished downloads. Creating and removing one costs more than a small input.
     download_directories: Mutex<Vec<TempDir>>,
 }
@@ -127,7 +133,7 @@ impl InputCache {
     ) -> io::Result<Self> {
         fs_err::create_dir_all(&directory)?;
         let cache = Self {
-            directory,
+            directory: directory.into(),
             scratch_directory,
             max_bytes,
             is_deduplicated: false,
@@ -135,7 +141,7 @@ impl InputCache {
             bases: Mutex::default(),
             download_directories: Mutex::default(),
         };
-        let entries = fs_err::read_dir(&cache.directory)?.map(|entry| Ok(entry?.path()));
+        let entries = fs_err::read_dir(&*cache.directory)?.map(|entry| Ok(entry?.path()));
         let mut paths = entries.collect::<io::Result<Vec<_>>>()?;
         paths.sort_by_cached_key(|path| {
             let name_metadata = path.with_extension(NAME_EXTENSION).symlink_metadata();
@@ -145,10 +151,8 @@ impl InputCache {
             let tree = path.with_extension("");
             if let Some(blob) = parse_file_name(&path) {
                 let input = Arc::downgrade(&cache.pin_inputs(&[blob])[0]);
-                cache
-                    .bases
-                    .lock()
-                    .extend(read_output_name(&path).map(|name| (name, input)));
+                let key = read_output_name(&path).map(|name| PlacementKey::from_name(&name));
+                cache.bases.lock().extend(key.map(|key| (key, input)));
             } else if path != tree.with_extension(NAME_EXTENSION) || !tree.exists() {
                 remove_tree(&path)?;
             }
@@ -169,7 +173,7 @@ impl InputCache {
     pub fn open_deduplicated(directory: &Path, max_bytes: u64) -> io::Result<Self> {
         fs_err::create_dir_all(directory)?;
         Ok(Self {
-            directory: directory.to_owned(),
+            directory: directory.to_owned().into(),
             scratch_directory: directory.to_owned(),
             max_bytes: Some(max_bytes),
             is_deduplicated: true,
@@ -179,15 +183,15 @@ impl InputCache {
         })
     }
 
-    /// Returns the inputs of a deduplicated cache, least recently used first, each with the name
-    /// whose delta base it is.
-    pub fn list_inputs(&self) -> Vec<(BlobRef, Option<OutputRef>)> {
+    /// Returns the inputs of a deduplicated cache, least recently used first, each with the hash of
+    /// the name whose delta base it is.
+    pub fn list_inputs(&self) -> Vec<(BlobRef, Option<u64>)> {
         let inputs = self.inputs.lock();
         let mut names: HashMap<_, _> = self
             .bases
             .lock()
             .iter()
-            .filter_map(|(name, base)| Some((base.upgrade()?.blob, name.clone())))
+            .filter_map(|(key, base)| Some((base.upgrade()?.blob, key.0)))
             .collect();
         inputs
             .list_values()
@@ -197,13 +201,12 @@ impl InputCache {
     }
 
     /// Adds the result of [`Self::list_inputs`] to a deduplicated cache of the same directory.
-    pub fn restore_inputs(&self, inputs: Vec<(BlobRef, Option<OutputRef>)>) {
-        for (blob, name) in inputs {
+    pub fn restore_inputs(&self, inputs: Vec<(BlobRef, Option<u64>)>) {
+        for (blob, key) in inputs {
             let input = self.pin_inputs(&[blob]).remove(0);
             input.is_fetched.store(true, Relaxed);
-            if let Some(name) = name {
-                self.record_base(name, &input);
-            }
+            let base = key.map(|key| (PlacementKey(key), Arc::downgrade(&input)));
+            self.bases.lock().extend(base);
         }
     }
 
@@ -239,18 +242,19 @@ impl InputCache {
         Ok(inputs)
     }
 
-    fn pin_base(&self, name: &OutputRef) -> Option<Arc<CachedInput>> {
+    fn pin_base(&self, key: PlacementKey) -> Option<Arc<CachedInput>> {
         let _inputs = self.inputs.lock();
-        self.bases.lock().get(name)?.upgrade()
+        self.bases.lock().get(&key)?.upgrade()
     }
 
     fn record_base(&self, name: OutputRef, input: &Arc<CachedInput>) {
         if !self.is_deduplicated {
             // The symlink may exist already. Without it, the tree is no base after a restart.
-            let path = input.path.with_extension(NAME_EXTENSION);
+            let path = input.get_path().with_extension(NAME_EXTENSION);
             let _ = std::os::unix::fs::symlink(name.to_string(), path);
         }
-        self.bases.lock().insert(name, Arc::downgrade(input));
+        let key = PlacementKey::from_name(&name);
+        self.bases.lock().insert(key, Arc::downgrade(input));
     }
 
     pub(crate) fn pin_inputs(&self, blobs: &[BlobRef]) -> Vec<Arc<CachedInput>> {
@@ -258,7 +262,7 @@ impl InputCache {
         let pin_input = |&blob: &BlobRef| {
             inputs.get(&blob).cloned().unwrap_or_else(|| {
                 let input = Arc::new(CachedInput {
-                    path: self.directory.join(format!("{}-{}", blob.id, blob.size)),
+                    directory: self.directory.clone(),
                     blob,
                     is_fetched: AtomicBool::new(false),
                     verified: Default::default(),
@@ -331,7 +335,7 @@ impl InputCache {
                     .map(|locked| (locked.input.clone(), locked.verified.clone())),
             );
             let verify_tree = |(input, previous): (Arc<CachedInput>, _)| {
-                VerifiedTree::verify(&input.path, input.blob, previous)
+                VerifiedTree::verify(&input.get_path(), input.blob, previous)
             };
             let trees =
                 run_tree_step(move || Vec::from_iter(previous.into_iter().map(verify_tree)));
@@ -373,8 +377,9 @@ impl InputCache {
         let mut pinned_bases = Vec::new();
         let mut temporary = None;
         for (index, locked) in locked_inputs.into_iter().enumerate() {
-            let CachedInput { blob, path, .. } = &**locked.input;
-            let name = locked.name.as_ref();
+            let blob = locked.input.blob;
+            let path = locked.input.get_path();
+            let name_key = locked.name.as_ref().map(PlacementKey::from_name);
             let mut download_path = None;
             if !self.is_deduplicated || !path.exists() {
                 let directory = match &temporary {
@@ -384,23 +389,22 @@ impl InputCache {
                 if !self.is_deduplicated {
                     let damaged_path = directory.path().join(format!("damaged-{index}"));
                     ignore_not_found(fs_err::rename(path, damaged_path))?;
-                    fs_err::create_dir_all(&self.directory)?;
+                    fs_err::create_dir_all(&*self.directory)?;
                 }
                 download_path = Some(directory.path().join(index.to_string()));
             }
-            let base = name
-                .and_then(|name| self.pin_base(name))
-                .filter(|base| base.blob != *blob);
+            let base = name_key
+                .and_then(|key| self.pin_base(key))
+                .filter(|base| base.blob != blob);
             jobs.push(PlacedJob {
-                blob: *blob,
-                placement: name
-                    .map_or_else(|| PlacementKey::from_blob(blob.id), PlacementKey::from_name),
+                blob,
+                placement: name_key.unwrap_or_else(|| PlacementKey::from_blob(blob.id)),
                 destination: download_path
                     .clone()
                     .map_or(Destination::Discard, Destination::Path),
                 base: base.as_ref().map(|base| DeltaBase {
                     blob: base.blob,
-                    path: base.path.clone(),
+                    path: base.get_path(),
                 }),
             });
             pinned_bases.extend(base);
@@ -446,7 +450,7 @@ impl InputCache {
         mut locked: LockedInput<'_>,
         download_path: Option<PathBuf>,
     ) -> Result<(), RunError> {
-        let path = locked.input.path.clone();
+        let path = locked.input.get_path();
         if let Some(download) = download_path {
             let shared_path = self.is_deduplicated.then(|| path.clone());
             let finish_download = move || {
@@ -487,11 +491,12 @@ impl InputCache {
         let has_evicted = !evicted.is_empty();
         let mut trash_paths = Vec::new();
         for (_, input) in evicted.into_iter().filter(|_| !self.is_deduplicated) {
-            let name_path = input.path.with_extension(NAME_EXTENSION);
+            let path = input.get_path();
+            let name_path = path.with_extension(NAME_EXTENSION);
             ignore_not_found(fs_err::remove_file(name_path))?;
             // Under the lock, so that no run pins the path while it moves. `open` removes this name.
             let trash_path = self.directory.join(format!("{:x}", rand::random::<u128>()));
-            ignore_not_found(fs_err::rename(&input.path, &trash_path))?;
+            ignore_not_found(fs_err::rename(&path, &trash_path))?;
             trash_paths.push(trash_path);
         }
         self.bases.lock().retain(|_, base| base.strong_count() > 0);
@@ -584,7 +589,7 @@ mod tests {
                 .await
                 .unwrap();
             for (input, blob) in inputs.iter().zip(blobs) {
-                assert_eq!(hearth_blob::hash_path(&input.path).unwrap(), blob);
+                assert_eq!(hearth_blob::hash_path(&input.get_path()).unwrap(), blob);
             }
         };
         tokio::join!(
@@ -620,12 +625,11 @@ mod tests {
             .fetch_input(&fetcher, first, None)
             .await
             .unwrap()
-            .path
-            .clone();
+            .get_path();
         fs_err::write(&first_path, "fir5t").unwrap();
         let cache = open_cache();
         let pinned = cache.fetch_input(&fetcher, first, None).await.unwrap();
-        assert_eq!(fs_err::read_to_string(&pinned.path).unwrap(), "first");
+        assert_eq!(fs_err::read_to_string(pinned.get_path()).unwrap(), "first");
         let tree = pinned.get_tree().await.unwrap();
         cache.fetch_input(&fetcher, first, None).await.unwrap();
         assert_eq!(pinned.get_tree().await.as_ref(), Some(&tree));
@@ -637,10 +641,9 @@ mod tests {
             .fetch_input(&fetcher, second, None)
             .await
             .unwrap()
-            .path
-            .clone();
+            .get_path();
         cache.evict_inputs().unwrap();
-        assert_eq!(fs_err::read_to_string(&pinned.path).unwrap(), "first");
+        assert_eq!(fs_err::read_to_string(pinned.get_path()).unwrap(), "first");
         assert!(!second_path.exists());
     }
 
@@ -660,7 +663,10 @@ mod tests {
             let http = hearth_io::build_client(&Default::default()).unwrap();
             let fetcher = Fetcher::new(http, sources.clone());
             let input = cache.fetch_input(&fetcher, blob, name.parse().ok()).await;
-            assert_eq!(hearth_blob::hash_path(&input.unwrap().path).unwrap(), blob);
+            assert_eq!(
+                hearth_blob::hash_path(&input.unwrap().get_path()).unwrap(),
+                blob
+            );
             fetcher.get_source_reports()[0].byte_count
         };
         let inputs_path = directory.path().join("inputs");

@@ -100,13 +100,13 @@ impl<E: Executor> Poller<E> {
     pub(crate) fn new(builder: Builder, executor: Arc<E>) -> Self {
         Self {
             slots: Arc::new(Semaphore::new(builder.options.slot_count as usize)),
+            closure_decoder: ClosureDecoder::with_pool(executor.get_node_pool()),
             builder,
             executor,
             leases: BTreeMap::new(),
             runs: JoinSet::new(),
             ended_runs: Vec::new(),
             finished_leases: VecDeque::new(),
-            closure_decoder: ClosureDecoder::default(),
             closure_decoder_id: rand::random(),
             busy_at: Instant::now(),
             polls: JoinSet::new(),
@@ -299,7 +299,7 @@ impl<E: Executor> Poller<E> {
     }
 
     fn reset_closure_decoder(&mut self) {
-        self.closure_decoder = Default::default();
+        self.closure_decoder = ClosureDecoder::with_pool(self.executor.get_node_pool());
         self.closure_decoder_id = rand::random();
     }
 

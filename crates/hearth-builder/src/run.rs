@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use hearth_api::closures::NodePool;
 use hearth_api::scheduler::{Assignment, Build, RunPhase, RunResult};
 use hearth_core::{ActionId, BlobId};
 use hearth_executor::LocalBuildFailure;
@@ -26,6 +27,11 @@ const LONG_DOWNLOAD_BYTES: u64 = 64 << 20;
 /// Turns an assignment into a build result. The builder drops the future to cancel it.
 pub trait Executor: Send + Sync + 'static {
     fn execute(&self, run: &Run) -> impl Future<Output = Result<BuildResult, RunError>> + Send;
+
+    /// Returns the pool of closure nodes, if several builders run in this process.
+    fn get_node_pool(&self) -> Option<NodePool> {
+        None
+    }
 }
 
 /// Why an executor has no result.

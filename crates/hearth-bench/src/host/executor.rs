@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use foldhash::{HashMap, HashSet};
+use hearth_api::closures::NodePool;
 use hearth_api::scheduler::Build;
 use hearth_builder::{BuildResult, CachedInput, Executor, InputCache, Run, RunError};
 use hearth_core::{ActionId, BlobRef, ClosureId, Content, OutputName};
@@ -28,6 +29,7 @@ use crate::workload::{Behaviour, Package, strip_rename_suffix};
 /// What the machines of one host share.
 pub(super) struct HostContext {
     pub(super) packages: PackageTable,
+    pub(super) node_pool: NodePool,
     pub(super) setup_time_factor: f64,
     pub(super) state: watch::Receiver<DriverState>,
     /// Runs that started after setup and are not reported yet.
@@ -162,7 +164,7 @@ impl ScriptedExecutor {
                 inputs.contents.insert(node.get_id(), node.content);
                 inputs
                     .trees
-                    .extend(tree.map(|(blob, tree)| (blob, tree.path.clone())));
+                    .extend(tree.map(|(blob, tree)| (blob, tree.get_path())));
             }
         }
         inputs.pins = trees;
@@ -231,6 +233,10 @@ impl ScriptedExecutor {
 }
 
 impl Executor for ScriptedExecutor {
+    fn get_node_pool(&self) -> Option<NodePool> {
+        Some(self.host.node_pool.clone())
+    }
+
     async fn execute(&self, run: &Run) -> Result<BuildResult, RunError> {
         let host = &self.host;
         let action = run.action;

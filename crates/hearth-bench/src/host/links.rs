@@ -13,6 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::FutureExt;
 use hearth_api::UrlOverrides;
 use hearth_core::Charter;
 use hearth_io::wire::{encode, fetch_borsh};
@@ -252,11 +253,16 @@ impl TrafficShaper {
         peer: Peer,
     ) -> Result<()> {
         let mut chunk_limit = INITIAL_CHUNK_BYTES;
-        let mut chunk = Vec::with_capacity(chunk_limit as usize);
         loop {
-            chunk.clear();
+            // An idle connection holds no buffer.
+            reader.readable().await?;
+            let mut chunk = Vec::with_capacity(chunk_limit as usize);
             let mut limited_reader = (&mut reader).take(chunk_limit.into());
-            let byte_count = limited_reader.read_buf(&mut chunk).await? as u64;
+            let Some(byte_count) = limited_reader.read_buf(&mut chunk).now_or_never() else {
+                tokio::task::yield_now().await;
+                continue;
+            };
+            let byte_count = byte_count? as u64;
             if byte_count == 0 {
                 return Ok(writer.shutdown().await?);
             }
@@ -266,7 +272,6 @@ impl TrafficShaper {
                     chunk_limit = (chunk_limit / 2).max(SEGMENT_BYTES);
                 } else if byte_count == u64::from(chunk_limit) {
                     chunk_limit = (chunk_limit * 2).min(MAX_CHUNK_BYTES);
-                    chunk.reserve(chunk_limit as usize - chunk.len());
                 }
             }
             writer.write_all(&chunk).await?;

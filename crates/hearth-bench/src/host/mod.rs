@@ -74,6 +74,7 @@ impl HostCommand {
         let (state_sender, state) = watch::channel(DriverState::default());
         let host = Arc::new(HostContext {
             packages,
+            node_pool: Default::default(),
             setup_time_factor: script.setup_time_factor,
             state,
             started_runs: Default::default(),
