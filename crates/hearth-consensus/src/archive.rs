@@ -14,6 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use fs_err::File;
 use fs_err::os::unix::fs::FileExt;
 use hearth_io::fs::{PendingFile, ignore_not_found};
+use zstd::zstd_safe::CParameter;
 
 use crate::frame::{FrameReader, append_frame, encode_checksummed, strip_checksum};
 use crate::segments::FrameStart;
@@ -22,8 +23,15 @@ use crate::types::{Entry, Membership, Payload, Position};
 pub(crate) const ARCHIVE_EXTENSION: &str = "archive";
 const VERSION: u8 = 1;
 /// A block ends with the frame that reaches this size before compression.
-const BLOCK_BYTES: usize = 4 << 20;
-const COMPRESSION_LEVEL: i32 = 3;
+const BLOCK_BYTES: usize = 8 << 20;
+const COMPRESSION_LEVEL: i32 = 1;
+/// What repeats in commands is hashes and keys, far apart. A hash table that covers the block finds
+/// them, and saves a quarter more than any default level (journal/log-archives.md).
+const COMPRESSION_PARAMETERS: [CParameter; 3] = [
+    CParameter::WindowLog(BLOCK_BYTES.ilog2()),
+    CParameter::HashLog(22),
+    CParameter::MinMatch(7),
+];
 const LENGTH_BYTES: u64 = 4;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -158,6 +166,9 @@ pub(crate) fn write_archive(
 ) -> io::Result<(PendingFile, Summary)> {
     let mut file = BufWriter::new(PendingFile::create_in(directory)?);
     let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?;
+    for parameter in COMPRESSION_PARAMETERS {
+        compressor.set_parameter(parameter)?;
+    }
     let mut content_hasher = crc32fast::Hasher::new();
     let mut summary = Summary::default();
     let mut frames = Vec::new();
