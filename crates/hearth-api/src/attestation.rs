@@ -46,6 +46,8 @@ pub enum Claim {
     Receipts(Vec<(u64, SubmissionRef)>),
     /// The root of a tree of only the leaves `start..log_size`.
     Range { start: u64, root: Hash },
+    /// The hash of the description of a snapshot that the replica holds.
+    Snapshot(Hash),
 }
 
 impl Claim {

@@ -13,6 +13,7 @@ use hearth_tlog::{Frontier, hash_leaf};
 use tokio::task::JoinHandle;
 
 use crate::log::EntryPage;
+use crate::snapshot::{SnapshotRows, is_snapshot_faster};
 use crate::{Backoff, LogClient, LogError};
 
 /// How long one replica is asked for a new entry before another is.
@@ -224,6 +225,9 @@ impl LogFollower {
     }
 }
 
+/// The tables from this one on are not those of [`State`].
+const FIRST_ROLE_TABLE: u8 = 128;
+
 #[derive(borsh::BorshSerialize)]
 struct AppliedTreeKey;
 
@@ -265,6 +269,43 @@ pub fn open_follower_state(path: &Path, genesis: &Charter) -> Result<State<DiskS
     drop(state);
     std::fs::remove_file(path)?;
     open_state(path, genesis)
+}
+
+/// Replaces the state at `path` by a snapshot of the replicas, if it lacks more than `min_lag` entries
+/// and the copy is faster than their replay. The role's own tables are then empty. After a failure the
+/// state is unchanged.
+pub async fn import_newer_snapshot(
+    log: &LogClient,
+    path: &Path,
+    min_lag: u64,
+) -> Result<(), StoreError> {
+    let state = open_follower_state(path, log.get_genesis())?;
+    log.update_replicas(state.get_registry().get_charter());
+    let own_size = state.get_size();
+    drop(state);
+    let is_faster = |size| is_snapshot_faster(own_size, size, min_lag);
+    let Some(log_size) = log.probe_log_size(is_faster).await else {
+        return Ok(());
+    };
+    let description = log.request_snapshot(log_size).await?;
+    if !is_faster(description.tree.size()) {
+        return Ok(());
+    }
+    tracing::info!(
+        own_size,
+        size = description.tree.size(),
+        "copying a snapshot"
+    );
+    let tree_row = (
+        AppliedTreeKey.to_row_key(),
+        borsh::to_vec(&description.tree)?,
+    );
+    let path = path.to_owned();
+    let import = move |rows: SnapshotRows| {
+        let rows = rows.filter(|row| !matches!(row, Ok((key, _)) if key[0] >= FIRST_ROLE_TABLE));
+        DiskStore::import_rows(&path, rows.chain([Ok(tree_row)])).map(drop)
+    };
+    log.import_snapshot_rows(&description, import).await
 }
 
 /// Opens the state in the file at `path`. A corrupt or outdated file is replaced by an empty one,

@@ -12,6 +12,7 @@ pub mod log;
 pub mod mirror;
 pub mod receipt_proof;
 pub mod scheduler;
+pub mod snapshot;
 pub mod status;
 
 mod confirmation;
@@ -25,7 +26,10 @@ mod trust_file;
 mod url_overrides;
 
 pub use confirmation::create_confirmation;
-pub use follower::{LogFollower, LogPage, open_follower_state, open_state, record_applied_leaves};
+pub use follower::{
+    LogFollower, LogPage, import_newer_snapshot, open_follower_state, open_state,
+    record_applied_leaves,
+};
 pub use hearth_io::Backoff;
 pub use log_client::{LogClient, LogError};
 pub use regressions::list_regressions;

@@ -31,7 +31,7 @@ pub struct Recovered {
     pub peer_ids: Vec<u64>,
     pub(crate) ballot: Ballot,
     /// Every entry up to this index is known to be committed.
-    pub(crate) committed_index: u64,
+    pub committed_index: u64,
     /// Whether the first rule applied. Otherwise call [`Consensus::require_later_members`].
     pub has_leader: bool,
     /// The replicas that answered or were declared lost.

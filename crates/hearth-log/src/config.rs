@@ -41,6 +41,8 @@ pub struct Options {
     pub cosigners: Vec<CosignerConfig>,
     /// How long a checkpoint waits for outside cosigners that answered their last request.
     pub cosigner_wait_ms: u64,
+    /// A starting replica replays up to this many entries, and may copy a snapshot if it lacks more.
+    pub min_snapshot_lag: u64,
 }
 
 impl Default for Options {
@@ -64,6 +66,7 @@ impl Default for Options {
             },
             cosigners: Vec::new(),
             cosigner_wait_ms: 1_000,
+            min_snapshot_lag: hearth_api::snapshot::DEFAULT_MIN_SNAPSHOT_LAG,
         }
     }
 }

@@ -15,6 +15,8 @@ pub struct Layout {
     pub index_directory: PathBuf,
     /// Where `fsck` and the proposal of an epoch replay the log.
     pub scratch_directory: PathBuf,
+    /// Where a snapshot is copied before it replaces the index.
+    pub snapshot_directory: PathBuf,
 }
 
 impl Layout {
@@ -23,6 +25,7 @@ impl Layout {
             raft_directory: data_directory.join("raft"),
             index_directory: data_directory.join("index"),
             scratch_directory: data_directory.join("index.fsck"),
+            snapshot_directory: data_directory.join("index.snapshot"),
         }
     }
 
@@ -60,6 +63,16 @@ pub(crate) fn remove_scratch_index(data_directory: &Path) {
     if let Err(error) = remove_tree(&Layout::new(data_directory).scratch_directory) {
         tracing::warn!(%error, "cannot remove the scratch index of fsck");
     }
+}
+
+/// Replaces the index by a complete copy of a snapshot. A crash leaves the old index, none or the new.
+pub(crate) fn install_snapshot(data_directory: &Path) -> io::Result<()> {
+    let layout = Layout::new(data_directory);
+    remove_index(data_directory)?;
+    // The copy extends the expected root, and no replay passes that root again.
+    crate::storage::ExpectedRoot::remove(data_directory)?;
+    fs_err::rename(layout.snapshot_directory, layout.index_directory)?;
+    sync_directory(data_directory)
 }
 
 /// Removes the index, by a rename first so that a crash leaves all of it or none.

@@ -18,6 +18,7 @@ mod poll_limiter;
 mod poll_server;
 mod queries;
 mod routes;
+mod snapshot;
 mod status;
 mod worker;
 

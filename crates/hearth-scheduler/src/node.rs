@@ -19,7 +19,7 @@ use crate::poll_server::PollServer;
 use crate::worker::Worker;
 use crate::{Config, election, estimates_file, log_sizes, log_tasks, mirror_tasks, routes};
 
-const STATE_FILE_NAME: &str = "state.redb";
+pub(crate) const STATE_FILE_NAME: &str = "state.redb";
 
 /// What the node's tasks share.
 pub(crate) struct Node {
@@ -115,6 +115,15 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     config.policy.check_keys()?;
     let genesis = read_trust_file(&config.trust_file)?;
     let key = hearth_io::key_file::read_key_file(&config.key_file)?;
+    let import = crate::snapshot::import_snapshot(&config, &genesis);
+    if shutdown
+        .run_until_cancelled(import)
+        .await
+        .transpose()?
+        .is_none()
+    {
+        return Ok(());
+    }
     let (schedules, schedule_receiver) = mpsc::unbounded_channel();
     let (inputs, input_receiver) = mpsc::unbounded_channel();
     let (speculative_outputs, output_receiver) = mpsc::unbounded_channel();

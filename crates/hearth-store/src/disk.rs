@@ -1,7 +1,7 @@
 //! A store that keeps changed rows in memory and commits them in the background, as a snapshot.
 //! After a crash it holds the last snapshot.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
@@ -12,7 +12,9 @@ use foldhash::HashMapExt;
 
 use crate::file::{RowFile, RowMap, RowReader};
 use crate::maintenance::Maintenance;
-use crate::{RowKey, Store, StoreError};
+use crate::merge::{RowIterator, merge_rows};
+use crate::run::write_run;
+use crate::{LiveRow, RowKey, RowView, Store, StoreError};
 
 /// A snapshot starts after this time, or once the changed rows have [`SNAPSHOT_BYTES`]. Both bound
 /// the work that a restart repeats. Keys are hashes, so small snapshots write a page for each row.
@@ -33,7 +35,7 @@ pub struct DiskStore {
     /// Scales both limits of the next snapshot. Replicas hold the same rows, and would otherwise
     /// all pause and load their disks at the same moment.
     limit_factor: f64,
-    reader: RowReader,
+    reader: Arc<RowReader>,
     maintenance: Maintenance,
     file: Arc<RowFile>,
 }
@@ -49,6 +51,40 @@ impl DiskStore {
         Self::from_file(RowFile::open(path)?)
     }
 
+    /// Opens the store at `path`, and replaces its rows by `rows`, which are sorted by key. After an
+    /// error in `rows` or a crash it holds the previous ones.
+    pub fn import_rows(
+        path: &Path,
+        rows: impl Iterator<Item = Result<LiveRow, StoreError>>,
+    ) -> Result<Self, StoreError> {
+        let file = RowFile::open(path)?;
+        let rows = rows.map(|row| row.map(|(key, value)| (key, Some(value))));
+        file.replace_rows(write_run(&file.run_directory, rows)?)?;
+        Self::from_file(file)
+    }
+
+    /// Returns the function that reads the recent rows of a view of the store as it is now. Call that
+    /// soon, on any thread: until then redb reuses no page.
+    pub fn prepare_view(&self) -> impl FnOnce() -> Result<RowView, StoreError> + Send + use<> {
+        let changed_rows = [
+            Arc::new(self.dirty_rows.clone()),
+            self.snapshot_rows.clone(),
+        ];
+        let reader = self.reader.clone();
+        move || {
+            let sort_rows = |rows: Arc<RowMap>| -> RowIterator<'_> {
+                let rows = BTreeMap::from_iter(Arc::unwrap_or_clone(rows));
+                Box::new(rows.into_iter().map(Ok))
+            };
+            let mut sources = Vec::from(changed_rows.map(sort_rows));
+            sources.push(reader.iterate_recent_rows([0; _])?);
+            Ok(RowView {
+                recent_rows: merge_rows(sources).collect::<Result<_, _>>()?,
+                runs: reader.runs.clone(),
+            })
+        }
+    }
+
     fn from_file(file: RowFile) -> Result<Self, StoreError> {
         let file = Arc::new(file);
         Ok(Self {
@@ -58,7 +94,7 @@ impl DiskStore {
             snapshot_thread: None,
             last_snapshot_time: Instant::now(),
             limit_factor: rand::random_range(LIMIT_FACTORS),
-            reader: file.begin_read()?,
+            reader: file.begin_read()?.into(),
             maintenance: Maintenance::default(),
             file,
         })
@@ -143,7 +179,7 @@ impl DiskStore {
                 let _ = sender.send(Box::new(commit));
                 self.snapshot_thread = Some(thread);
             }
-            Err(_) => self.reader = commit().inspect_err(|_| self.restore_dirty_rows())?,
+            Err(_) => self.reader = commit().inspect_err(|_| self.restore_dirty_rows())?.into(),
         }
         Ok(())
     }
@@ -155,7 +191,7 @@ impl DiskStore {
         };
         let panic_error = |_| Err(std::io::Error::other("the snapshot thread panicked").into());
         let result = thread.join().unwrap_or_else(panic_error);
-        self.reader = result.inspect_err(|_| self.restore_dirty_rows())?;
+        self.reader = result.inspect_err(|_| self.restore_dirty_rows())?.into();
         if self.reader.runs.len() > 1 {
             self.maintenance.start_merge(&self.file);
         }
@@ -300,6 +336,37 @@ mod tests {
         merge_runs(&store.file, &AtomicBool::new(false)).unwrap();
         let run_count = list_run_paths(directories[0].path()).len();
         assert!((1..10).contains(&run_count), "{run_count}");
+    }
+
+    #[test]
+    fn a_view_ignores_later_writes_and_an_import_is_atomic() {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        write_one_run(directories[0].path(), 4);
+        let mut store = open_store(directories[0].path(), u64::MAX).unwrap();
+        for (index, value) in [(1, None), (2, Some(vec![0])), (3, Some(vec![]))] {
+            store.sync().unwrap();
+            store.write_row(create_row_key(index), value);
+        }
+        let create_view = store.prepare_view();
+        store.write_row(create_row_key(4), None);
+        store.sync().unwrap();
+        let view = create_view().unwrap();
+
+        write_one_run(directories[1].path(), 5);
+        let path = directories[1].path().join("rows.redb");
+        let failure = Err(std::io::Error::other("the download failed").into());
+        assert!(DiskStore::import_rows(&path, view.iterate_rows([0; _]).chain([failure])).is_err());
+        assert!(
+            read_value(&DiskStore::open(&path).unwrap(), 5)
+                .unwrap()
+                .is_some()
+        );
+        let copy = DiskStore::import_rows(&path, view.iterate_rows([0; _])).unwrap();
+        assert_eq!(
+            [1, 2, 3, 4, 5].map(|index| read_value(&copy, index).unwrap()),
+            [None, Some(vec![0]), Some(vec![]), Some(vec![4; 500]), None]
+        );
+        assert_eq!(list_run_paths(directories[1].path()).len(), 1);
     }
 
     #[test]

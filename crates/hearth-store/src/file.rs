@@ -160,6 +160,19 @@ impl RowFile {
         Ok(())
     }
 
+    /// Replaces every row by those of `run`, atomically and durably.
+    pub(crate) fn replace_rows(&self, run: Arc<Run>) -> Result<(), StoreError> {
+        let mut manifest = self.manifest.lock();
+        let next = Manifest {
+            recent_bytes: 0,
+            runs: vec![run],
+        };
+        self.write_transaction(&next, &[], true)?;
+        let previous = std::mem::replace(&mut *manifest, next);
+        previous.runs.iter().for_each(|run| run.remove_file());
+        Ok(())
+    }
+
     pub(crate) fn list_runs(&self) -> Vec<Arc<Run>> {
         self.manifest.lock().runs.clone()
     }
@@ -235,7 +248,7 @@ pub(crate) struct RowReader {
 }
 
 impl RowReader {
-    fn iterate_recent_rows(&self, start: RowKey) -> Result<RowIterator<'_>, StoreError> {
+    pub(crate) fn iterate_recent_rows(&self, start: RowKey) -> Result<RowIterator<'_>, StoreError> {
         let mut rows = run_redb_operation(|| Ok(ReadableTable::range(&self.table, &start..)?))?;
         let mut read_row = move || {
             let Some((key, stored)) = rows.next().transpose()? else {

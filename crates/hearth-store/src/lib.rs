@@ -8,6 +8,7 @@ mod key;
 mod maintenance;
 mod merge;
 mod run;
+mod view;
 mod writeback;
 
 use std::collections::HashMap;
@@ -15,6 +16,7 @@ use std::collections::HashMap;
 pub use checked_file::CheckedFile;
 pub use disk::DiskStore;
 pub use key::Key;
+pub use view::{LiveRow, RowView};
 pub use writeback::write_back_file;
 
 /// A table tag followed by a 32-byte key.

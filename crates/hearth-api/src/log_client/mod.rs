@@ -4,6 +4,7 @@ mod charter;
 mod forwarding;
 pub(crate) mod majority;
 mod quorum;
+mod snapshots;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;

@@ -93,6 +93,9 @@ impl Applier {
             let apply = |command: &Command| {
                 let operations = decode_command(command)?;
                 let results = node.apply_verified(command.index, &operations, &mut validity)?;
+                if operations.is_empty() {
+                    node.start_snapshot(command.index);
+                }
                 Ok(hearth_io::wire::encode(&results).into())
             };
             commands.iter().map(apply).collect()

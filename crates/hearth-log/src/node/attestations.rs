@@ -119,6 +119,7 @@ impl Node {
                 let tree = self.read_range_tree(*start..size)?;
                 (tree.is_some_and(|tree| tree.range.root == *root), false)
             }
+            Claim::Snapshot(hash) => (self.snapshots.has_description(hash), false),
             Claim::Receipts(receipts) => {
                 for (index, submission) in receipts {
                     if !self.machine.read().check_receipt(*index, submission)? {

@@ -22,7 +22,7 @@ use super::applier::Applier;
 use super::commit_statements::{CommitStatements, run_statement_fetcher};
 use super::discovery::{Discovery, MIN_LISTEN_DURATION, run_discovery};
 use super::{
-    Node, acceptance, blobs, checkpoints, cosigners, forks, founding, ingress, metrics, peer,
+    Node, acceptance, blobs, checkpoints, cosigners, forks, founding, ingress, join, metrics, peer,
     round, routes, seeds, slices,
 };
 use crate::epoch::{CertifiedEpoch, EpochStore};
@@ -79,6 +79,12 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         let Err(error) = run_once(&mut process, shutdown.child_token()).await else {
             continue;
         };
+        if error.is::<join::SnapshotCopied>() {
+            let data_directory = data_directory.clone();
+            hearth_transfer::run_blocking(move || layout::install_snapshot(&data_directory))
+                .await?;
+            continue;
+        }
         if start_time.elapsed() > REBUILD_RESET_INTERVAL {
             rebuild_count = 0;
         }
@@ -324,6 +330,7 @@ async fn open_node(
         deferred_checkpoint: Arc::new(Semaphore::new(1)),
         buckets: Mutex::default(),
         scheduler_heartbeats: Default::default(),
+        snapshots: super::snapshots::Snapshots::new(),
         metrics,
         failure: Mutex::default(),
         stop,
@@ -445,6 +452,7 @@ async fn recover(
     discovery: &Discovery,
     listen_deadline: Instant,
 ) -> anyhow::Result<Recovered> {
+    let mut has_tried_snapshot = false;
     'recovery: loop {
         let expected_index = node
             .expected_root
@@ -461,6 +469,18 @@ async fn recover(
                 tracing::warn!(peer_id, %error, "cannot copy blobs during recovery");
                 sleep(RETRY_DELAY).await;
                 continue 'recovery;
+            }
+        }
+        if recovered.has_leader && !std::mem::replace(&mut has_tried_snapshot, true) {
+            let result = join::copy_snapshot(node, &discovery.get_chain().charter).await;
+            if let Ok(true) = result {
+                return Err(join::SnapshotCopied.into());
+            }
+            hearth_io::remove_tree(&Layout::new(node.blobs.get_root()).snapshot_directory)?;
+            if let Err(error) = result {
+                tracing::warn!("cannot copy a snapshot, so the log will be replayed: {error:#}");
+                // The Raft log may have changed.
+                continue;
             }
         }
         if !recovered.has_leader {

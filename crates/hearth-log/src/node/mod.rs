@@ -20,6 +20,7 @@ mod forks;
 mod founding;
 mod identities;
 mod ingress;
+mod join;
 mod lifecycle;
 mod metrics;
 mod pacer;
@@ -34,6 +35,7 @@ mod routes;
 mod seeds;
 mod shares;
 mod slices;
+mod snapshots;
 mod state_thread;
 
 use std::collections::{BTreeMap, HashSet};
@@ -119,6 +121,7 @@ struct Node {
     deferred_checkpoint: Arc<Semaphore>,
     buckets: Mutex<quota::Buckets>,
     scheduler_heartbeats: HeartbeatTable,
+    snapshots: snapshots::Snapshots,
     metrics: metrics::Metrics,
     /// The first storage failure. It cancels `stop`.
     failure: Mutex<Option<StoreError>>,

@@ -67,6 +67,7 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
             limit_unsent_bytes(post(super::relay::relay_query)),
         )
         .merge(super::confirmations::create_router())
+        .merge(super::snapshots::create_router())
         .merge(super::release_status::create_router())
         .route(STATUS_PATH, get(get_status))
         .route(BUILD_COUNTS_PATH, post(list_build_counts))

@@ -62,6 +62,11 @@ impl ExpectedRoot {
         self.header.applied_index
     }
 
+    /// Returns the size and the root.
+    pub(crate) fn get_tree(&self) -> (u64, hearth_tlog::Hash) {
+        (self.header.size, self.header.root)
+    }
+
     /// Compares `store`, which has applied the same commands, and removes the file if they agree.
     pub(crate) fn confirm_replay(&self, store: &DiskLogStore) -> io::Result<()> {
         let Header {

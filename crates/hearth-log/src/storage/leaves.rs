@@ -288,7 +288,7 @@ pub struct LeafWriter {
 impl LeafWriter {
     /// Opens the files in `directory` and truncates them to `size` leaves, which end with
     /// `open_block`. The caller checks the root.
-    pub(super) fn open(
+    pub(crate) fn open(
         directory: &Path,
         size: u64,
         open_block: Vec<u8>,
@@ -346,7 +346,7 @@ impl LeafWriter {
         &self.files
     }
 
-    pub(super) fn get_frontier(&self) -> &Frontier {
+    pub(crate) fn get_frontier(&self) -> &Frontier {
         &self.frontier
     }
 
@@ -355,7 +355,7 @@ impl LeafWriter {
         &self.bundle
     }
 
-    pub(super) fn append(&mut self, leaf: &[u8]) {
+    pub(crate) fn append(&mut self, leaf: &[u8]) {
         append_bundle_entry(&mut self.bundle, leaf).expect("admission limits the leaf size");
         self.leaf_ends.push(self.bundle.len());
         self.frontier.push_with(hash_leaf(leaf), |height, hash| {
@@ -409,7 +409,7 @@ impl LeafWriter {
     }
 
     /// Writes the buffers to the page cache, and returns the size that readers may now use.
-    pub(super) fn flush(&mut self) -> std::io::Result<u64> {
+    pub(crate) fn flush(&mut self) -> std::io::Result<u64> {
         let size = self.frontier.size();
         if self.new_hashes[0].is_empty() {
             return Ok(size);

@@ -12,10 +12,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use expected_root::ExpectedRoot;
-use hearth_store::{DiskStore, Key, StoreError};
-use hearth_tlog::TileKind;
-pub(crate) use leaves::LeafFiles;
-use leaves::LeafWriter;
+use hearth_store::{DiskStore, Key, LiveRow, RowView, StoreError};
+use hearth_tlog::{Frontier, TileKind};
+pub(crate) use leaves::{LeafFiles, LeafWriter};
 
 use crate::{LogMachine, LogStore, StoreWithLeaves};
 
@@ -53,6 +52,14 @@ struct Header {
 }
 
 pub type DiskLogStore = StoreWithLeaves<DiskStore, LeafWriter>;
+
+/// Stores the `rows` of a snapshot as those of an index in `directory`.
+pub(crate) fn import_rows(
+    directory: &Path,
+    rows: impl Iterator<Item = Result<LiveRow, StoreError>>,
+) -> Result<DiskStore, StoreError> {
+    DiskStore::import_rows(&directory.join(ROWS_FILE_NAME), rows)
+}
 
 /// What `fsck` compares with a replay of the commands up to `applied_index`.
 #[derive(Clone, Copy)]
@@ -126,6 +133,16 @@ impl DiskLogStore {
 
     pub fn compute_root(&self) -> hearth_tlog::Hash {
         self.leaves.get_frontier().compute_root()
+    }
+
+    /// Returns the tree, and the result of [`DiskStore::prepare_view`].
+    pub(crate) fn prepare_view(
+        &self,
+    ) -> (
+        Frontier,
+        impl FnOnce() -> Result<RowView, StoreError> + Send + use<>,
+    ) {
+        (self.leaves.get_frontier().clone(), self.rows.prepare_view())
     }
 
     /// Reads the whole store, which must have no change since its last snapshot, and returns a hash

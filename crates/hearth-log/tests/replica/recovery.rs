@@ -517,7 +517,7 @@ async fn replicas_recover_after_every_key_and_url_was_replaced() {
 }
 
 /// The header of the index starts with its version and ends with its root.
-fn flip_header_bit(data_directory: &Path, offset: usize) {
+pub(crate) fn flip_header_bit(data_directory: &Path, offset: usize) {
     let mut rows = DiskStore::open(&data_directory.join("index/rows.redb")).unwrap();
     let mut header = rows.read_row(&[0; 33], <[u8]>::to_vec).unwrap().unwrap();
     header[offset] ^= 0x80;
