@@ -271,6 +271,7 @@ impl Consensus {
             never = self.save_committed_periodically() => match never {},
             never = self.archive_segments() => match never {},
             never = self.scrub_archives() => match never {},
+            never = self.restore_suspect_archives() => match never {},
         };
         self.0.raft.lock().take();
         raft.shutdown().await.context("openraft panicked")?;

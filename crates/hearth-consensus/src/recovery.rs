@@ -124,6 +124,7 @@ impl Consensus {
         tokio::select! {
             biased;
             error = self.0.store.wait_for_failure() => Err(error),
+            never = self.restore_suspect_archives() => match never {},
             result = Box::pin(self.repeat_recovery_rounds(derived_index, listen_deadline)) => result,
         }
     }

@@ -270,9 +270,13 @@ impl SegmentReader {
         Ok(true)
     }
 
-    /// Rewrites the archive that starts at `first_index`. It fails unless `entries` are its entries.
-    pub(crate) fn replace_archive(&self, first_index: u64, entries: Vec<Entry>) -> io::Result<()> {
-        let refuse = || io::Error::other("the entries are not those of the archive");
+    /// Rewrites the archive that starts at `first_index`. Returns false unless `entries` are its entries.
+    pub(crate) fn replace_archive(
+        &self,
+        first_index: u64,
+        entries: Vec<Entry>,
+    ) -> io::Result<bool> {
+        let refuse = || io::Error::other("the archive no longer exists");
         let (path, _) = self.find_archive(first_index).ok_or_else(refuse)?;
         let directory = path.parent().ok_or_else(refuse)?;
         let (file, summary) = write_archive(directory, entries.into_iter().map(Ok))?;
@@ -281,10 +285,12 @@ impl SegmentReader {
             let stored = segment.summary.as_ref();
             stored.is_some_and(|stored| stored.has_same_entries(&summary))
         });
-        let segment = segment.ok_or_else(refuse)?;
+        let Some(segment) = segment else {
+            return Ok(false);
+        };
         file.commit(&path)?;
         *segment = Segment::from_archive(path, summary);
-        Ok(())
+        Ok(true)
     }
 
     /// Gives the archive that holds entry `index` the name of a segment. The next start then reads

@@ -235,7 +235,7 @@ impl Consensus {
                 &self
                     .0
                     .store
-                    .read_entries(start, end)
+                    .read_entries_for_peer(start, end)
                     .await
                     .map_err(HttpError::unavailable)?,
             ),

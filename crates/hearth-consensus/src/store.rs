@@ -13,7 +13,7 @@ use anyhow::ensure;
 use hearth_core::NetworkId;
 use hearth_io::fs::{DirectoryLock, remove_temporary_files, sync_directory, write_durable};
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use tokio::sync::{Notify, SetOnce, oneshot};
+use tokio::sync::{Notify, SetOnce, oneshot, watch};
 
 use crate::archive::{Summary, extend_checksum};
 use crate::recovery_rule::DiskState;
@@ -147,6 +147,9 @@ pub(crate) struct Store {
     failure: Arc<SetOnce<String>>,
     /// Supplies the entries of a damaged archive.
     pub transport: OnceLock<Weak<Transport>>,
+    /// The last archive whose read for a peer failed.
+    pub suspect_archive: watch::Sender<Option<Arc<Summary>>>,
+    /// Held while a damaged archive is restored.
     pub restoration_lock: tokio::sync::Mutex<()>,
     /// Held for reading by [`Self::change_files`], and false once the store is closed.
     is_open: Arc<RwLock<bool>>,
@@ -239,6 +242,7 @@ impl Store {
             appended: Notify::new(),
             failure,
             transport: OnceLock::new(),
+            suspect_archive: Default::default(),
             restoration_lock: Default::default(),
             is_open: Arc::new(RwLock::new(true)),
             writer: Mutex::new(Some(WriterHandle {
@@ -269,6 +273,10 @@ impl Store {
 
     pub(crate) fn report_failure(&self, error: &io::Error) {
         let _ = self.failure.set(error.to_string());
+    }
+
+    pub(crate) fn find_archive(&self, index: u64) -> Option<(PathBuf, Arc<Summary>)> {
+        self.reader.find_archive(index)
     }
 
     pub(crate) fn list_archives(&self) -> Vec<Arc<Summary>> {

@@ -703,13 +703,13 @@ async fn a_removal_waits_for_a_live_majority_of_the_remaining_voters() {
     group.commit("b").await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn archives_are_restored_from_peers_and_copied_to_an_empty_replica() {
-    let mut group = Group::start(3);
+/// Returns a group with an archive, its commands, and that archive's intact bytes on replica 0, which
+/// then gets a bit flip.
+async fn start_group_with_damaged_archive() -> (Group, Vec<String>, Vec<u8>) {
+    let group = Group::start(3);
     let commands = Vec::from_iter(('a'..='j').map(|letter| letter.to_string().repeat(8 << 20)));
-    let commands = Vec::from_iter(commands.iter().map(String::as_str));
     for command in &commands {
-        group.commit(command.to_string()).await;
+        group.commit(command.clone()).await;
     }
     let paths = [0, 1, 2].map(|id| group.get_directory(id).join(format!("{:020}.archive", 0)));
     wait_until("the first segments are archived", async || {
@@ -719,12 +719,37 @@ async fn archives_are_restored_from_peers_and_copied_to_an_empty_replica() {
     .await;
     let original = std::fs::read(&paths[0]).unwrap();
     let mut damaged = original.clone();
-    damaged[original.len() / 4] ^= 1;
+    damaged[40] ^= 1;
     std::fs::write(&paths[0], damaged).unwrap();
+    (group, commands, original)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_archive_waits_for_unreachable_peers() {
+    let (mut group, _, original) = start_group_with_damaged_archive().await;
+    let consensus = group.replicas[&0].consensus.clone();
+    group.stop_replica(1).await.unwrap();
+    group.replicas[&2].is_unreachable.store(true, Relaxed);
+    let mut read = std::pin::pin!(consensus.read_commands(1));
+    let timeout = tokio::time::timeout(Duration::from_secs(3), &mut read);
+    assert!(timeout.await.is_err());
+    group.replicas[&2].is_unreachable.store(false, Relaxed);
+    read.await.unwrap();
+    assert!(!consensus.is_restoring_archive());
+    let path = group.get_directory(0).join(format!("{:020}.archive", 0));
+    assert!(std::fs::read(path).unwrap() == original);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archives_are_restored_from_peers_and_copied_to_an_empty_replica() {
+    let (mut group, commands, original) = start_group_with_damaged_archive().await;
+    let path = group.get_directory(0).join(format!("{:020}.archive", 0));
     group.restart_replicas(&[2], &[0, 1, 2]).await;
-    group.assert_commands(&commands).await;
+    group
+        .assert_commands(&Vec::from_iter(commands.iter().map(String::as_str)))
+        .await;
     wait_until("the archive is restored", async || {
-        std::fs::read(&paths[0]).unwrap() == original
+        std::fs::read(&path).unwrap() == original
     })
     .await;
     group.stop_replica(0).await.unwrap();

@@ -381,6 +381,9 @@ fn create_router(
         if let Some(cause) = health_node.consensus.find_service_failure() {
             return Err(cause.to_owned());
         }
+        if health_node.consensus.is_restoring_archive() {
+            return Err("waiting for a peer's copy of a damaged archive".to_owned());
+        }
         match health_node
             .consensus
             .get_status()
