@@ -10,7 +10,8 @@ use hearth_core::{
     Release, find_package, list_packages,
 };
 use hearth_state::{
-    Derivation, LoggedRelease, PackageGraph, PackageStatus, State, Store, StoreError, YankFinder,
+    Derivation, LoggedRelease, PackageGraph, PackageStatus, ReleaseView, State, Store, StoreError,
+    YankFinder,
 };
 
 use crate::status::{MAX_LISTED_REGRESSION_COUNT, Regressions};
@@ -92,7 +93,7 @@ impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> StateReader<F> {
         &self,
         logged: &LoggedRelease,
     ) -> Result<PackageMap<Arc<Derivation>>, StoreError> {
-        let view = self.0().view_release(logged)?;
+        let view = ReleaseView::read(&self.0, logged)?;
         let mut rows = PackageMap::new();
         for (_, derivation) in view.unfinished {
             let recipe = self.0().get_package(&derivation.package)?.recipe.clone();

@@ -38,7 +38,7 @@ pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
     let Some(logged) = lock_state().get_release(channel, query.sequence)? else {
         return Ok(Err(UnknownName::Release(channel.clone())));
     };
-    let mut view = lock_state().view_release(&logged)?;
+    let mut view = ReleaseView::read(&lock_state, &logged)?;
     let mut package = None;
     let mut finder = YankFinder::new(&*lock_state(), channel)?;
     let mut yanks = finder.list_yanks(&*lock_state(), &logged.release, platform)?;

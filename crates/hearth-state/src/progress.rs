@@ -149,12 +149,16 @@ impl Progress {
     pub fn count_statuses(statuses: impl IntoIterator<Item = PackageStatus>) -> Self {
         let mut progress = Self::default();
         for status in statuses {
-            progress.package_count += 1;
-            for (other, count) in progress.list_counters() {
-                *count += u32::from(other == status);
-            }
+            progress.add_status(status);
         }
         progress
+    }
+
+    pub(crate) fn add_status(&mut self, status: PackageStatus) {
+        self.package_count += 1;
+        for (other, count) in self.list_counters() {
+            *count += u32::from(other == status);
+        }
     }
 
     /// Returns the number of packages whose status [`PackageStatus::is_accepted`].

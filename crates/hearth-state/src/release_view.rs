@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
+use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use hearth_core::{
@@ -21,6 +22,7 @@ use crate::{
 
 /// The candidates that are counted exactly, for each one that a ranking returns.
 const CANDIDATES_PER_RANK: usize = 5;
+const REMOVED_DERIVATIONS_PER_LOCK: usize = 128;
 
 /// A derivation with its number of dependents.
 type RankedDerivation<'a> = (DerivationId, &'a Arc<Derivation>, u32);
@@ -35,15 +37,78 @@ pub struct ReleaseView {
 }
 
 impl ReleaseView {
-    pub fn new(mut derivations: Vec<(DerivationId, Arc<Derivation>)>) -> Self {
-        let progress =
-            Progress::count_statuses(derivations.iter().map(|(_, derivation)| derivation.status));
-        derivations.retain(|(_, derivation)| derivation.phase != Phase::Final);
-        Self {
-            progress,
-            unfinished: derivations,
-            graph: OnceLock::new(),
+    pub fn new(derivations: Vec<(DerivationId, Arc<Derivation>)>) -> Self {
+        let mut view = Self::default();
+        for (id, derivation) in derivations {
+            view.add_derivation(id, derivation);
         }
+        view
+    }
+
+    fn add_derivation(&mut self, id: DerivationId, derivation: Arc<Derivation>) {
+        self.progress.add_status(derivation.status);
+        if derivation.phase != Phase::Final {
+            self.unfinished.push((id, derivation));
+        }
+    }
+
+    /// Returns the status of `logged`, in time that depends on its unfinished work and on the number
+    /// of later releases, and not on the number of packages. All packages of a pending release wait.
+    ///
+    /// The derivations that later releases have replaced may be on disk, so the state is locked for
+    /// one batch of them at a time.
+    pub fn read<S: Store, G: Deref<Target = State<S>>>(
+        lock_state: impl Fn() -> G,
+        logged: &LoggedRelease,
+    ) -> Result<Self, StoreError> {
+        let Release {
+            channel: name,
+            sequence,
+            ..
+        } = &logged.release;
+        let mut view = Self::default();
+        let state = lock_state();
+        let Some(channel) = state.channels.get(name).filter(|_| logged.error.is_none()) else {
+            return Ok(view);
+        };
+        if !logged.is_applied {
+            view.progress.package_count = logged.package_count;
+            view.progress.waiting_count = logged.package_count;
+            return Ok(view);
+        }
+        for (id, derivation) in state.tracker.list_current(name, *sequence) {
+            let derivation = state.view_derivation(derivation.clone(), is_open(derivation))?;
+            view.add_derivation(id, derivation);
+        }
+        let mut local_build_count = channel.local_build_count;
+        let mut removed = Vec::new();
+        for later in sequence + 1..=channel.release.body.sequence {
+            local_build_count -= LocalBuildsKey(channel.index, later)
+                .read_row(&state.store)?
+                .unwrap_or(0);
+            removed.extend(state.list_removed(channel.index, later)?);
+        }
+        drop(state);
+        removed.retain(|(_, first_sequence)| first_sequence <= sequence);
+        let mut evaluations = Evaluations::new();
+        for batch in removed.chunks(REMOVED_DERIVATIONS_PER_LOCK) {
+            let state = lock_state();
+            for (id, _) in batch {
+                let derivation = state.evaluate_graph(id, &mut evaluations)?;
+                if derivation.is_counted_as_local_build() {
+                    local_build_count += 1;
+                } else {
+                    let is_built = state.get_open_derivation(id).is_some();
+                    view.add_derivation(*id, state.view_derivation(derivation, is_built)?);
+                }
+            }
+        }
+        let progress = &mut view.progress;
+        progress.needs_local_build_count += local_build_count as u32;
+        progress.installable_count +=
+            logged.package_count - progress.package_count - local_build_count as u32;
+        progress.package_count = logged.package_count;
+        Ok(view)
     }
 
     /// Returns the unfinished derivations that `filter` selects, each with the number of unfinished
@@ -115,65 +180,9 @@ impl Derivation {
 }
 
 impl<S: Store> State<S> {
-    /// Returns the status of `logged`, in time that depends on the unfinished work and on the number
-    /// of later releases, and not on the number of packages. All packages of a pending release wait.
+    /// [`ReleaseView::read`] without a lock.
     pub fn view_release(&self, logged: &LoggedRelease) -> Result<ReleaseView, StoreError> {
-        let Release {
-            channel: name,
-            sequence,
-            ..
-        } = &logged.release;
-        let Some(channel) = self.channels.get(name).filter(|_| logged.error.is_none()) else {
-            return Ok(ReleaseView::default());
-        };
-        if !logged.is_applied {
-            let mut view = ReleaseView::default();
-            view.progress.package_count = logged.package_count;
-            view.progress.waiting_count = logged.package_count;
-            return Ok(view);
-        }
-        let mut derivations = Vec::new();
-        for (id, derivation, uses) in self.list_tracked() {
-            if uses.iter().any(|each| {
-                each.last_sequence.is_none()
-                    && each.first_sequence <= *sequence
-                    && each.channel == *name
-            }) {
-                derivations.push(self.view_derivation(
-                    *id,
-                    derivation.clone(),
-                    is_open(derivation),
-                )?);
-            }
-        }
-        let mut local_build_count = channel.local_build_count;
-        let mut evaluations = Evaluations::new();
-        for later in sequence + 1..=channel.release.body.sequence {
-            local_build_count -= LocalBuildsKey(channel.index, later)
-                .read_row(&self.store)?
-                .unwrap_or(0);
-            for (id, first_sequence) in self.list_removed(channel.index, later)? {
-                if first_sequence <= *sequence {
-                    let derivation = self.evaluate_graph(&id, &mut evaluations)?;
-                    if derivation.is_counted_as_local_build() {
-                        local_build_count += 1
-                    } else {
-                        derivations.push(self.view_derivation(
-                            id,
-                            derivation,
-                            self.get_open_derivation(&id).is_some(),
-                        )?)
-                    }
-                }
-            }
-        }
-        let mut view = ReleaseView::new(derivations);
-        let progress = &mut view.progress;
-        progress.needs_local_build_count += local_build_count as u32;
-        progress.installable_count +=
-            logged.package_count - progress.package_count - local_build_count as u32;
-        progress.package_count = logged.package_count;
-        Ok(view)
+        ReleaseView::read(|| self, logged)
     }
 
     /// Returns the chunks of [`RemovedKey`] of release `sequence`, joined.
@@ -218,11 +227,8 @@ impl<S: Store> State<S> {
                 let mut derivations = Vec::new();
                 for (id, _) in self.list_removed(channel.index, sequence)? {
                     let derivation = self.evaluate_graph(&id, &mut evaluations)?;
-                    derivations.push(self.view_derivation(
-                        id,
-                        derivation,
-                        self.get_open_derivation(&id).is_some(),
-                    )?);
+                    let is_built = self.get_open_derivation(&id).is_some();
+                    derivations.push((id, self.view_derivation(derivation, is_built)?));
                 }
                 if is_undecided(ReleaseView::new(derivations)) {
                     return Ok(true);
@@ -237,10 +243,9 @@ impl<S: Store> State<S> {
     /// it `is_built`, those are abandoned.
     fn view_derivation(
         &self,
-        id: DerivationId,
         mut derivation: Arc<Derivation>,
         is_built: bool,
-    ) -> Result<(DerivationId, Arc<Derivation>), StoreError> {
+    ) -> Result<Arc<Derivation>, StoreError> {
         let status = match derivation.action {
             Some(action) if derivation.status.is_accepted() && derivation.phase != Phase::Final => {
                 match self.require_action(&action)?.status {
@@ -262,7 +267,7 @@ impl<S: Store> State<S> {
         if status != derivation.status {
             Arc::make_mut(&mut derivation).status = status;
         }
-        Ok((id, derivation))
+        Ok(derivation)
     }
 
     pub fn has_package(
@@ -369,7 +374,7 @@ impl<S: Store> State<S> {
         rows.into_iter()
             .map(|(id, row)| {
                 let is_built = !logged.is_applied || self.get_open_derivation(&id).is_some();
-                self.view_derivation(id, row, is_built)
+                Ok((id, self.view_derivation(row, is_built)?))
             })
             .collect()
     }

@@ -37,8 +37,22 @@ pub(crate) struct Tracker {
     dependents: BTreeSet<(DerivationId, DerivationId)>,
     /// Each derivation's current action, paired with the derivation.
     actions: BTreeSet<(ActionId, DerivationId)>,
-    /// The `first_sequence`, the `ordinal` and the derivation of each use with a `last_sequence`.
-    replaced: HashMap<ChannelName, BTreeSet<(u64, u32, DerivationId)>>,
+    channels: HashMap<ChannelName, ChannelUses>,
+}
+
+/// So that a report on one channel takes no time for the work of another.
+#[derive(Default)]
+struct ChannelUses {
+    /// The `first_sequence` and the row of each use without a `last_sequence`.
+    current: HashMap<DerivationId, (u64, Arc<Derivation>)>,
+    /// The `first_sequence`, the `ordinal` and the derivation of each other use.
+    replaced: BTreeSet<(u64, u32, DerivationId)>,
+}
+
+fn shrink_sparse_map<V>(map: &mut HashMap<DerivationId, V>) {
+    if map.len() < map.capacity() / 8 {
+        map.shrink_to(2 * map.len());
+    }
 }
 
 fn list_paired<K: Ord + Copy>(pairs: &BTreeSet<(K, DerivationId)>, key: K) -> Vec<DerivationId> {
@@ -78,9 +92,25 @@ impl Tracker {
         &self,
         channel: &ChannelName,
     ) -> impl Iterator<Item = (u64, DerivationId)> {
-        let uses = self.replaced.get(channel).into_iter().flatten();
+        let uses = self
+            .channels
+            .get(channel)
+            .into_iter()
+            .flat_map(|uses| &uses.replaced);
         uses.rev()
             .map(|(first_sequence, _, id)| (*first_sequence, *id))
+    }
+
+    /// Returns the derivations that `channel` has held since its release `max_sequence` or earlier.
+    pub(crate) fn list_current(
+        &self,
+        channel: &ChannelName,
+        max_sequence: u64,
+    ) -> impl Iterator<Item = (DerivationId, &Arc<Derivation>)> {
+        let uses = self.channels.get(channel).into_iter();
+        uses.flat_map(|uses| &uses.current)
+            .filter(move |(_, (first_sequence, _))| *first_sequence <= max_sequence)
+            .map(|(id, (_, derivation))| (*id, derivation))
     }
 
     fn insert(&mut self, id: DerivationId, tracked: Tracked) {
@@ -90,13 +120,15 @@ impl Tracker {
                 .get_current_action()
                 .map(|action| (action, id)),
         );
-        for usage in tracked
-            .uses
-            .iter()
-            .filter(|usage| usage.last_sequence.is_some())
-        {
-            let uses = self.replaced.entry(usage.channel.clone()).or_default();
-            uses.insert((usage.first_sequence, usage.ordinal, id));
+        for usage in &tracked.uses {
+            let uses = self.channels.entry(usage.channel.clone()).or_default();
+            if usage.last_sequence.is_some() {
+                uses.replaced
+                    .insert((usage.first_sequence, usage.ordinal, id));
+            } else {
+                uses.current
+                    .insert(id, (usage.first_sequence, tracked.derivation.clone()));
+            }
         }
         self.derivations.insert(id, tracked);
     }
@@ -106,13 +138,14 @@ impl Tracker {
         if let Some(action) = tracked.derivation.get_current_action() {
             self.actions.remove(&(action, id));
         }
-        for usage in tracked
-            .uses
-            .iter()
-            .filter(|usage| usage.last_sequence.is_some())
-        {
-            if let Some(uses) = self.replaced.get_mut(&usage.channel) {
-                uses.remove(&(usage.first_sequence, usage.ordinal, id));
+        for usage in &tracked.uses {
+            let uses = self.channels.entry(usage.channel.clone()).or_default();
+            if usage.last_sequence.is_some() {
+                uses.replaced
+                    .remove(&(usage.first_sequence, usage.ordinal, id));
+            } else {
+                uses.current.remove(&id);
+                shrink_sparse_map(&mut uses.current);
             }
         }
         Some(tracked)
@@ -129,9 +162,7 @@ impl Tracker {
         for dependency in &derivation.dependencies {
             self.dependents.remove(&(*dependency, id));
         }
-        if self.derivations.len() < self.derivations.capacity() / 8 {
-            self.derivations.shrink_to(2 * self.derivations.len());
-        }
+        shrink_sparse_map(&mut self.derivations);
     }
 }
 
@@ -153,9 +184,11 @@ impl<S: Store> State<S> {
     /// Returns the open derivations in the order of their ids.
     pub fn list_open_derivations(&self) -> Vec<DerivationId> {
         let open = self
-            .list_tracked()
-            .filter(|(_, derivation, _)| is_open(derivation));
-        let mut ids: Vec<_> = open.map(|(id, ..)| *id).collect();
+            .tracker
+            .derivations
+            .iter()
+            .filter(|(_, tracked)| is_open(&tracked.derivation));
+        let mut ids: Vec<_> = open.map(|(id, _)| *id).collect();
         ids.sort_unstable();
         ids
     }
@@ -176,15 +209,6 @@ impl<S: Store> State<S> {
     /// Returns the derivations, in live releases and not final, that have waited for `id`.
     pub fn list_dependents(&self, id: &DerivationId) -> Vec<DerivationId> {
         list_paired(&self.tracker.dependents, *id)
-    }
-
-    pub(crate) fn list_tracked(
-        &self,
-    ) -> impl Iterator<Item = (&DerivationId, &Arc<Derivation>, &[DerivationUse])> {
-        self.tracker
-            .derivations
-            .iter()
-            .map(|(id, tracked)| (id, &tracked.derivation, &tracked.uses[..]))
     }
 
     /// Sets the row and the uses of a derivation whose tracked dependencies are current. It is

@@ -21,6 +21,8 @@ use crate::{LogMachine, LogStore, Operation, StoreError};
 
 /// A group closes at this size, and a command takes no submission past it.
 pub(super) const MAX_GROUP_BYTES: usize = 2 << 20;
+/// Every request waits while a command is applied, and 512 KiB of objects take about 20 ms.
+const OBJECT_BYTE_WEIGHT: usize = 4;
 
 /// A group's share of the limits on concurrent groups and on their submissions.
 pub(super) type GroupPermits = [OwnedSemaphorePermit; 2];
@@ -171,7 +173,9 @@ impl Round {
             // A record makes no later submission admissible.
             is_current &= duplicate.is_some()
                 || matches!(operation, Operation::Submit(Submission::Record(_)));
-            self.byte_count += borsh::object_length(operation).unwrap_or(0);
+            let is_objects = matches!(operation, Operation::Submit(Submission::Objects(_)));
+            let weight = if is_objects { OBJECT_BYTE_WEIGHT } else { 1 };
+            self.byte_count += weight * borsh::object_length(operation).unwrap_or(0);
             if let Slot::Waiting(operation) = std::mem::replace(slot, Slot::Proposed) {
                 self.operations.push(operation);
             }

@@ -1,11 +1,12 @@
 //! Releases that take many leaves, with other entries between their slices.
 
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::mem::discriminant;
 use std::sync::Arc;
 
 use hearth_core::{ChannelName, Entry, Package, Platform, SLICED_RELEASE_RULES_VERSION};
-use hearth_state::{Event, MemoryStore, PackageStatus, Progress, ReleaseStage, State};
+use hearth_state::{Event, MemoryStore, PackageStatus, Progress, ReleaseStage, ReleaseView, State};
 use rand::prelude::*;
 
 use crate::model::{append_random_votes, recompute_statuses};
@@ -304,4 +305,26 @@ fn an_equal_output_finishes_its_dependents_in_slices_across_restarts_and_release
     assert!(network.log.state.list_open_derivations().is_empty());
     check_views(&network.log.state, &channel);
     check_views(&network.log.state, &other);
+}
+
+#[test]
+fn the_view_of_a_superseded_release_releases_the_lock_between_batches() {
+    let mut network = create_network();
+    for version in [1, 2] {
+        let packages = create_packages(version, PACKAGE_COUNT);
+        network
+            .log
+            .append_release(&network.channel, &packages, true)
+            .unwrap();
+    }
+    let logged = network.log.state.get_release(&network.channel, Some(1));
+    let state = RefCell::new(network.log.state);
+    let lock_count = Cell::new(0);
+    let lock_state = || {
+        lock_count.update(|count| count + 1);
+        state.borrow_mut()
+    };
+    let view = ReleaseView::read(lock_state, &logged.unwrap().unwrap()).unwrap();
+    assert_eq!(view.progress.abandoned_count as usize, PACKAGE_COUNT);
+    assert!(lock_count.get() > PACKAGE_COUNT / 200);
 }
