@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{
-    Amendment, ChannelName, MultiSigned, ObjectId, Release, RosterUpdate, Signable, Submission,
+    Amendment, ChannelName, MultiSigned, ObjectId, Release, RosterHash, Signable, Submission,
     hash_in_domain,
 };
 use hearth_tlog::{Hash, MemoryTree, hash_leaf};
@@ -58,7 +58,7 @@ impl Claim {
             .map(|(name, (index, signed))| (name.clone(), (*index, signed.body.clone())));
         Self::Heads(hash_heads(
             &state.amendments,
-            &state.roster_updates,
+            (state.roster_sequence, state.roster_hash),
             &releases.collect(),
         ))
     }
@@ -140,10 +140,10 @@ pub fn hash_amendments(amendments: &[MultiSigned<Amendment>]) -> Hash {
 /// `releases` has each channel's latest release, with its leaf index.
 pub fn hash_heads(
     amendments: &[MultiSigned<Amendment>],
-    roster_updates: &[MultiSigned<RosterUpdate>],
+    roster: (u32, RosterHash),
     releases: &BTreeMap<ChannelName, (u64, Release)>,
 ) -> Hash {
-    hash_in_domain("heads", &(amendments, roster_updates, releases))
+    hash_in_domain("heads", &(amendments, roster, releases))
 }
 
 /// Returns the height and the index of each maximal complete subtree within `range`, in order.

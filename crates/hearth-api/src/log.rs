@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{
-    Amendment, BlobId, ChannelName, Entry, MultiSigned, ObjectId, Release, RosterUpdate, Signed,
+    Amendment, BlobId, ChannelName, Entry, MultiSigned, ObjectId, Release, RosterHash, Signed,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,8 @@ pub const ENTRIES_PATH: &str = "/v1/entries";
 pub const CHECKPOINT_PATH: &str = "/checkpoint";
 /// `GET`: a linearizable [`LogState`].
 pub const STATE_PATH: &str = "/v1/state";
+/// `GET` with a [`RosterQuery`]: a page of the `Vec<Leaf>` that proves a roster.
+pub const ROSTER_PATH: &str = "/v1/roster";
 /// `GET`: the `Vec<MultiSigned<Amendment>>` that a replica, a scheduler or a mirror knows, also while
 /// the log is down. A replica's last one may be uncommitted. `POST` offers a replica such a chain.
 pub const KNOWN_AMENDMENTS_PATH: &str = "/v1/known-amendments";
@@ -158,12 +160,21 @@ pub struct ReadQuery {
     pub min_size: Option<u64>,
 }
 
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct RosterQuery {
+    pub sequence: u32,
+    /// The lowest leaf index of the page.
+    #[serde(default)]
+    pub start: u64,
+}
+
 /// The heads of the log's chains.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct LogState {
     pub log_size: u64,
     pub amendments: Vec<MultiSigned<Amendment>>,
-    pub roster_updates: Vec<MultiSigned<RosterUpdate>>,
+    pub roster_sequence: u32,
+    pub roster_hash: RosterHash,
     /// Each channel's latest release, with its leaf index.
     pub releases: BTreeMap<ChannelName, (u64, Signed<Release>)>,
 }

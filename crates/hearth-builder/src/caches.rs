@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use futures::future::join_all;
 use hearth_api::Backoff;
 use hearth_api::caches::*;
-use hearth_core::{MAX_OPERATOR_COUNT, OperatorId, Signable, Signed};
+use hearth_core::{MAX_LISTED_OPERATOR_COUNT, OperatorId, Signable, Signed};
 use hearth_io::RequestError;
 use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
 use hearth_mirror::cache::{VolunteerCache, VolunteerLimits};
@@ -60,7 +60,7 @@ impl Builder {
     async fn follow_suspensions(&self, cache: &VolunteerCache) {
         let fetch_operators = |index| {
             let request = self.create_request(index, SUSPENDED_OPERATORS_PATH, CacheListRequest);
-            let max_bytes = size_of::<u32>() + size_of::<OperatorId>() * MAX_OPERATOR_COUNT;
+            let max_bytes = size_of::<u32>() + size_of::<OperatorId>() * MAX_LISTED_OPERATOR_COUNT;
             fetch_borsh::<Vec<OperatorId>>(request.timeout(ANNOUNCEMENT_INTERVAL), max_bytes)
         };
         loop {

@@ -52,7 +52,7 @@ impl SourceSearch {
     ) -> anyhow::Result<()> {
         let http = hearth_io::build_client(&Default::default())?;
         let log = log.clone().with_timeout(LOG_TIMEOUT);
-        let (charter, _, state) = log.fetch_heads().await?;
+        let (charter, state) = log.fetch_charter_and_state().await?;
         let empty = Collection::create_empty();
         let mut packages = Vec::new();
         for root in HashSet::<_>::from_iter(

@@ -8,8 +8,8 @@ use serde::Serialize;
 use crate::id::define_bytes;
 use crate::{
     Advisory, Amendment, Binding, ChannelName, Charter, Delegation, KeyIndex, LoggedRecord,
-    MultiSigned, ObjectBatch, Record, Release, Revocation, RosterUpdate, Schedule, Seed, Signed,
-    Subscription, v1,
+    MultiSigned, ObjectBatch, Record, Release, Revocation, RosterChange, RosterSnapshotPart,
+    RosterUpdate, Schedule, Seed, Signed, Subscription, v1,
 };
 
 /// The maximum size of a leaf, set by the tlog-tiles entry bundle format.
@@ -50,7 +50,7 @@ pub struct SeedEntry {
 pub enum Submission {
     /// [`Charter::apply_amendment`] accepts it.
     Amendment(MultiSigned<Amendment>),
-    /// The current curators signed it, and [`crate::Roster::apply_update`] accepts it.
+    /// The current curators signed it, and [`crate::RosterHistory::check_update`] accepts it.
     Roster(MultiSigned<RosterUpdate>),
     /// The operator's current root key signed it, and the builder key is strong and new.
     Delegation(Signed<Delegation>),
@@ -73,6 +73,8 @@ pub enum Submission {
     Schedule(Signed<Schedule>),
     /// A publisher of the channel signed it.
     Advisory(Signed<Advisory>),
+    /// The current curators signed it, and [`crate::RosterHistory::check_change`] accepts it.
+    RosterChange(MultiSigned<RosterChange>),
 }
 
 /// A leaf of the log. Its bytes are [`crate::encode`] of this value.
@@ -115,6 +117,14 @@ pub enum Entry {
     ReleaseSlice(ChannelName),
     /// Continues to update the dependents of the actions that earlier leaves have decided.
     DerivationSlice,
+    RosterChange {
+        change: MultiSigned<RosterChange>,
+        /// That of the resulting roster.
+        sequence: u32,
+        /// Its [`crate::RosterVersion::certified_snapshot`], from which a reader can derive it.
+        snapshot_sequence: u32,
+    },
+    RosterSnapshot(RosterSnapshotPart),
 }
 
 impl Entry {

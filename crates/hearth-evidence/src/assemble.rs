@@ -14,6 +14,7 @@ use hearth_verify::{
 
 use crate::layout::Key;
 use crate::objects::IdentifiedPackage;
+use crate::rosters::RosterNeeds;
 use crate::snapshot::DecodedLeaf;
 use crate::{LookupError, ReadError, Snapshot};
 
@@ -51,6 +52,7 @@ impl Snapshot {
             bound_actions: Vec::new(),
             voted_actions: Vec::new(),
             unbound_actions: HashSet::new(),
+            rosters: RosterNeeds::default(),
         };
         let is_evidence_sufficient = selection.select_governance()?;
         selection.select_bindings(&layers)?;
@@ -62,7 +64,12 @@ impl Snapshot {
             && is_evidence_sufficient
             && request.root_keys.is_empty()
             && request.detail == Detail::Minimal;
-        let mut leaves = selection.leaves;
+        let Selection {
+            mut leaves,
+            rosters,
+            ..
+        } = selection;
+        leaves.extend(self.select_roster_leaves(rosters, &request.known_rosters)?);
         leaves.sort_unstable_by_key(|leaf| leaf.index);
         leaves.dedup_by_key(|leaf| leaf.index);
         if leaves.iter().map(|leaf| leaf.bytes.len()).sum::<usize>() > MAX_BUNDLE_BYTES {
@@ -129,10 +136,11 @@ struct Selection<'a> {
     voted_actions: Vec<ActionId>,
     /// Those of `voted_actions` that have no binding.
     unbound_actions: HashSet<ActionId>,
+    rosters: RosterNeeds,
 }
 
 impl Selection<'_> {
-    /// Selects the charter and roster chains. Returns whether the witnesses of every binding
+    /// Selects the amendments and the subscriptions. Returns whether the witnesses of every binding
     /// satisfy the request's draw rule.
     fn select_governance(&mut self) -> Result<bool, ReadError> {
         let mut target_policies = Vec::new();
@@ -147,7 +155,10 @@ impl Selection<'_> {
                         target_policies.push(services.target_policy);
                     }
                 }
-                _ => {}
+                _ => {
+                    self.rosters.updates.push(leaf);
+                    continue;
+                }
             }
             self.leaves.push(leaf);
         }
@@ -239,18 +250,22 @@ impl Selection<'_> {
         };
         let fingerprint = compute_fingerprint(&action, bindings.outputs.into_values());
         if !is_detailed
-            && bindings.has_binding
+            && bindings.roster_sequence.is_some()
             && self.request.accepted_fingerprints.contains(&fingerprint)
         {
             return;
         }
         self.unbound_actions
-            .extend((!bindings.has_binding).then_some(action));
+            .extend(bindings.roster_sequence.is_none().then_some(action));
         if is_detailed || bindings.witness_keys.is_empty() {
             self.voted_actions.push(action)
         } else {
             self.bound_actions.push(action)
         }
+        self.rosters.sequences.extend(bindings.roster_sequence);
+        self.rosters
+            .leaf_indexes
+            .extend(bindings.leaves.iter().map(|leaf| leaf.index));
         self.leaves.extend(bindings.leaves);
         self.key_indexes.extend(bindings.witness_keys);
     }
@@ -270,6 +285,15 @@ impl Selection<'_> {
         });
         for (leaf, entry) in self.snapshot.find_leaves(&Vec::from_iter(keys))? {
             if matches!(entry, Entry::Seed(_)) || schedules.contains_key(&leaf.index) {
+                if let Entry::Schedule {
+                    roster_sequence, ..
+                }
+                | Entry::ScheduleV1 {
+                    roster_sequence, ..
+                } = entry
+                {
+                    self.rosters.sequences.insert(roster_sequence);
+                }
                 self.leaves.push(leaf);
             }
         }
@@ -314,6 +338,10 @@ impl Selection<'_> {
         }
         records.extend(self.snapshot.read_leaves(first_locations)?);
         self.select_draws(&records)?;
+        self.rosters.has_records = !records.is_empty();
+        self.rosters
+            .leaf_indexes
+            .extend(records.iter().map(|(leaf, _)| leaf.index));
         self.key_indexes
             .extend(records.iter().filter_map(get_key_index));
         self.leaves
@@ -346,7 +374,8 @@ struct ActionBindings {
     leaves: Vec<Leaf>,
     outputs: BTreeMap<OutputName, Content>,
     witness_keys: Vec<KeyIndex>,
-    has_binding: bool,
+    /// That of the draw, if there is a binding.
+    roster_sequence: Option<u32>,
 }
 
 fn group_bindings(
@@ -377,7 +406,7 @@ fn group_bindings(
             .witness_keys
             .extend(binding.witnesses.iter().map(|witness| witness.key_index));
         group.leaves.push(leaf);
-        group.has_binding = true;
+        group.roster_sequence.get_or_insert(binding.roster_sequence);
     }
     Ok(groups)
 }

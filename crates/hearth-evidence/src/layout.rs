@@ -166,6 +166,12 @@ pub(crate) enum Key<'a> {
     /// Repeated records and records by revoked keys.
     OtherRecords(ActionId),
     Advisories(&'a ChannelName),
+    /// Every `RosterChange` entry, so in order of sequence.
+    RosterChanges,
+    /// The parts of one roster's snapshot.
+    RosterSnapshot {
+        sequence: u32,
+    },
 }
 
 impl Key<'_> {
@@ -176,6 +182,8 @@ impl Key<'_> {
             | Self::Subscriptions
             | Self::Releases(_)
             | Self::Advisories(_)
+            | Self::RosterChanges
+            | Self::RosterSnapshot { .. }
             | Self::Delegation(_) => IndexKind::Control,
             Self::Object(_) => IndexKind::Objects,
             Self::Bindings(_) => IndexKind::Bindings,
@@ -233,6 +241,10 @@ pub(crate) fn index_leaf(
     let mut add = |key: Key<'_>| add_at(key, Location::new(offset, length));
     match entry {
         Entry::Genesis(_) | Entry::Amendment(_) | Entry::Roster(_) => add(Key::Governance),
+        Entry::RosterChange { .. } => add(Key::RosterChanges),
+        Entry::RosterSnapshot(part) => add(Key::RosterSnapshot {
+            sequence: part.sequence,
+        }),
         // No bundle holds it.
         Entry::Rules(_) | Entry::ReleaseSlice(_) | Entry::DerivationSlice => {}
         Entry::Delegation { key_index, .. } => add(Key::Delegation(*key_index)),

@@ -22,6 +22,7 @@ mod objects;
 mod race;
 mod rate;
 mod response_cache;
+mod rosters;
 mod search;
 mod service;
 mod snapshot;

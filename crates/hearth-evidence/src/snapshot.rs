@@ -3,6 +3,7 @@
 //! Every method takes a batch, so that a remote reader makes one round trip for it. The files may
 //! be hostile: all reads count against one budget, and no value in them can cause a panic.
 
+use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -36,6 +37,8 @@ pub struct Snapshot {
     pub(crate) head: Arc<Head>,
     pub(crate) cache: Arc<Cache>,
     remaining_bytes: u64,
+    /// Those of the leaves that were read, by leaf index.
+    pub(crate) leaf_locations: HashMap<u64, Location>,
 }
 
 impl Snapshot {
@@ -57,6 +60,7 @@ impl Snapshot {
             head,
             cache,
             remaining_bytes: MAX_READ_BYTES,
+            leaf_locations: HashMap::new(),
         }
     }
 
@@ -185,7 +189,13 @@ impl Snapshot {
                 decode(bytes)?,
             ))
         };
-        frames.into_iter().map(parse_frame).collect()
+        let leaves: Vec<DecodedLeaf> = frames
+            .into_iter()
+            .map(parse_frame)
+            .collect::<Result<_, ReadError>>()?;
+        let indexes = leaves.iter().map(|(leaf, _)| leaf.index);
+        self.leaf_locations.extend(indexes.zip(locations));
+        Ok(leaves)
     }
 
     /// Reads every leaf under any of `keys`, in log order.

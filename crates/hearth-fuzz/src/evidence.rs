@@ -38,6 +38,11 @@ pub(crate) static LOG: LazyLock<TestLog> = LazyLock::new(|| {
     log.build_recipe_with(&recipes[2], |_, _, operator| operator.0 + 1);
     log.revoke_key(KeyIndex(2));
     log.set_weights([3], 2);
+    // Enough changes for a snapshot that a later one certifies.
+    for weight in 3..48 {
+        log.change_weights(0..5, weight);
+    }
+    log.change_weights([5], 1);
     log.amend_charter(
         &[derive_key("curator")],
         CharterChange::Services(log.charter.services.clone()),
@@ -187,6 +192,7 @@ pub(crate) fn create_admission_seeds() -> Vec<Vec<u8>> {
             Entry::Roster(update) => {
                 Submission::Roster(MultiSigned::new(&network, [&LOG.curator_key], update.body))
             }
+            Entry::RosterChange { change, .. } => Submission::RosterChange(change),
             Entry::Delegation { delegation, .. } => Submission::Delegation(delegation),
             Entry::Revocation(revocation) => Submission::Revocation(revocation),
             Entry::Objects(objects) => Submission::Objects(objects),

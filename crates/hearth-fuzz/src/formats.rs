@@ -32,10 +32,13 @@ pub(crate) fn check_entry(input: &[u8]) {
     check_canonical::<PollResponse>(input);
     check_canonical::<BundleRequest>(input);
     check_canonical::<ClientState>(input);
+    if let Ok(roster) = hearth_core::Roster::from_snapshot(input) {
+        roster.get_weights(&hearth_core::Platform::get_host());
+    }
 }
 
 pub(crate) fn create_entry_seeds() -> Vec<Vec<u8>> {
-    LOG.leaves.clone()
+    [&LOG.leaves[..], &[LOG.roster.to_snapshot()]].concat()
 }
 
 pub(crate) fn check_nar(input: &[u8]) {

@@ -234,7 +234,10 @@ impl<S: LogStore + Send> Auditor<S> {
 
     fn reconstruct_operation(&self, entry: &Entry) -> Result<Operation, &'static str> {
         Ok(Operation::Submit(match entry.clone() {
-            Entry::Genesis(_) | Entry::EvidenceV1(_) | Entry::Binding(_) => {
+            Entry::Genesis(_)
+            | Entry::EvidenceV1(_)
+            | Entry::Binding(_)
+            | Entry::RosterSnapshot(_) => {
                 return Err("the rules derive no such entry here");
             }
             Entry::Seed(seed) => {
@@ -248,6 +251,7 @@ impl<S: LogStore + Send> Auditor<S> {
             Entry::ReleaseSlice(channel) => return Ok(Operation::ReleaseSlice(channel)),
             Entry::Amendment(amendment) => Submission::Amendment(amendment),
             Entry::Roster(update) => Submission::Roster(update),
+            Entry::RosterChange { change, .. } => Submission::RosterChange(change),
             Entry::Delegation { delegation, .. } => Submission::Delegation(delegation),
             Entry::Revocation(revocation) => Submission::Revocation(revocation),
             Entry::Subscription(subscription) => Submission::Subscription(subscription),
@@ -286,7 +290,7 @@ pub async fn audit_log(
     mut visit: impl FnMut(Vec<Entry>, u64) + Send + 'static,
 ) -> Result<(LogAudit, SignedCheckpoint), AuditError> {
     let refuse = |cause: &dyn std::fmt::Display| AuditError::InvalidCheckpoint(cause.to_string());
-    let (charter, ..) = log.fetch_heads().await?;
+    let (charter, _) = log.fetch_charter_and_state().await?;
     let signed = log.fetch_current_checkpoint().await?;
     let size = signed.checkpoint.size;
     let mut auditor = Auditor::new(genesis, DiskLogStore::open(scratch_directory)?)?;

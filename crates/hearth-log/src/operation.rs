@@ -57,7 +57,9 @@ impl<'a> SignedMessage<'a> {
             return None;
         };
         Some(match submission {
-            Submission::Amendment(_) | Submission::Roster(_) => return None,
+            Submission::Amendment(_) | Submission::Roster(_) | Submission::RosterChange(_) => {
+                return None;
+            }
             Submission::Delegation(signed) => Self::new(network, signed),
             Submission::Revocation(signed) => Self::new(network, signed),
             Submission::Subscription(signed) => Self::new(network, signed),

@@ -8,7 +8,7 @@ use foldhash::{HashMap, HashMapExt};
 use hearth_core::{
     Amendment, Charter, Entry, Format, KeyIndex, LATEST_RULES_VERSION, MultiSigned, OperatorId,
     Platform, PublicKey, ROOTED_SEED_RULES_VERSION, RiskDivisor, RiskDivisors, Roster,
-    RosterUpdate, Signed, Subscription, TrustDomains,
+    RosterHistory, Signed, Subscription, TrustDomains,
 };
 use hearth_store::StoreError;
 use hearth_verify::DrawRule;
@@ -43,9 +43,8 @@ pub struct Registry {
     /// [`RiskDivisors::from_amendments`] for each of `charters`.
     risk_divisors: Vec<RiskDivisors>,
     domains: TrustDomains,
-    roster: Roster,
+    rosters: RosterHistory,
     amendments: Vec<MultiSigned<Amendment>>,
-    roster_updates: Vec<(u64, MultiSigned<RosterUpdate>)>,
     keys: Vec<BuilderKey>,
     key_indexes: HashMap<PublicKey, KeyIndex>,
     key_counts: HashMap<OperatorId, u32>,
@@ -61,9 +60,8 @@ impl Registry {
             domains: TrustDomains::new(&genesis),
             risk_divisors: vec![RiskDivisors::from_amendments(&genesis, &[])],
             charters: vec![(0, Arc::new(genesis))],
-            roster: Roster::default(),
+            rosters: RosterHistory::default(),
             amendments: Vec::new(),
-            roster_updates: Vec::new(),
             keys: Vec::new(),
             key_indexes: HashMap::new(),
             key_counts: HashMap::new(),
@@ -103,17 +101,15 @@ impl Registry {
     }
 
     pub fn get_roster(&self) -> &Roster {
-        &self.roster
+        self.rosters.get_roster()
     }
 
-    /// Returns each roster update with its leaf index.
-    pub fn get_roster_updates(&self) -> &[(u64, MultiSigned<RosterUpdate>)] {
-        &self.roster_updates
+    pub fn get_roster_history(&self) -> &RosterHistory {
+        &self.rosters
     }
 
-    pub(crate) fn get_roster_sequence_at(&self, log_size: u64) -> u32 {
-        self.roster_updates
-            .partition_point(|(index, _)| *index < log_size) as u32
+    pub fn get_roster_sequence_at(&self, log_size: u64) -> u32 {
+        self.rosters.find_sequence_at(log_size).unwrap_or(0)
     }
 
     /// Returns the leaf index and the version of the rules after `log_size` leaves.
@@ -161,7 +157,7 @@ impl Registry {
         };
         self.get_rule(
             charter,
-            self.roster.sequence,
+            self.get_roster().sequence,
             platform,
             Format::LATEST,
             version,
@@ -221,15 +217,12 @@ impl Registry {
             divisor,
         );
         self.rules.get(&key).unwrap_or_else(|| {
-            let updates = self.roster_updates.iter().take(roster_sequence as usize);
-            let operators: BTreeMap<_, _> = updates
-                .flat_map(|(_, update)| &update.body.changes)
-                .collect();
-            let weights = operators
-                .values()
-                .map(|operator| operator.weights.get(platform).copied().unwrap_or(0));
+            let weights = self
+                .rosters
+                .get_weights(roster_sequence, platform)
+                .unwrap_or_default();
             let policy = &charter.services.target_policy;
-            let rule = DrawRule::with_risk_divisor(weights.collect(), policy, format, divisor);
+            let rule = DrawRule::with_risk_divisor(weights, policy, format, divisor);
             let rule = Arc::new(rule.with_version(version));
             self.rules.insert(key, rule.clone());
             rule
@@ -253,11 +246,15 @@ impl Registry {
                 Event::Charter
             }
             Entry::Roster(update) => {
-                self.roster = self
-                    .roster
-                    .apply_update(&update.body)
+                self.rosters
+                    .apply_update(index, &update.body)
                     .map_err(|_| refuse())?;
-                self.roster_updates.push((index, update.clone()));
+                Event::Roster
+            }
+            Entry::RosterChange { change, .. } => {
+                self.rosters
+                    .apply_change(index, &change.body)
+                    .map_err(|_| refuse())?;
                 Event::Roster
             }
             Entry::Delegation {

@@ -95,7 +95,11 @@ impl<S: Store> State<S> {
                 let cause = "the log belongs to another network than the trust file";
                 return Err(std::io::Error::other(cause).into());
             }
-            Entry::Amendment(_) | Entry::Roster(_) | Entry::Rules(_) => {
+            Entry::RosterSnapshot(_) => {}
+            Entry::Amendment(_)
+            | Entry::Roster(_)
+            | Entry::RosterChange { .. }
+            | Entry::Rules(_) => {
                 self.apply_registry_entry(entry)?;
                 self.judge_unbound_actions(entry)?;
             }

@@ -106,7 +106,8 @@ impl<'a> Assessor<'a> {
         if needs_later_rules
             || has_finding && resolved.votes.len() > resolved.draw.rule.colluder_count()
         {
-            resolved.draw.later_rules = self.list_later_rules(&resolved, target_policy)?;
+            let latest = Some(self.view.get_roster().sequence);
+            resolved.draw.later_rules = self.list_later_rules(&resolved, target_policy, latest)?;
         }
         Ok(Assessment {
             statuses,
@@ -145,7 +146,9 @@ impl<'a> Assessor<'a> {
         }
         let rule = Arc::new(
             DrawRule::with_risk_divisor(
-                self.view.get_weights(roster_sequence, &recipe.platform)?,
+                self.view
+                    .rosters
+                    .get_weights(roster_sequence, &recipe.platform)?,
                 &policy,
                 recipe.get_format(),
                 divisor,
@@ -171,7 +174,7 @@ impl<'a> Assessor<'a> {
             )?,
             self.get_rule(
                 resolved.draw.seed,
-                self.view.roster.sequence,
+                self.view.get_roster().sequence,
                 resolved.recipe,
                 policy,
             )?,
@@ -407,8 +410,8 @@ impl<'a> Assessor<'a> {
         }))
     }
 
-    /// Tries the count clause of every later roster, not only the latest, so that a roster update
-    /// never withdraws an acceptance or a dispute proof.
+    /// Tries the count clause of later rosters too. The latest one is not among them for being the
+    /// latest, so that a change of the roster never withdraws an acceptance or a dispute proof.
     fn check_draw_rule(
         &mut self,
         resolved: &ResolvedAction<'_>,
@@ -429,28 +432,33 @@ impl<'a> Assessor<'a> {
         if resolved.votes.len() <= rule.colluder_count() {
             return Ok(false);
         }
-        let later_rules = self.list_later_rules(resolved, target_policy)?;
+        let later_rules = self.list_later_rules(resolved, target_policy, None)?;
         Ok(later_rules
             .iter()
             .any(|later_rule| passes(judge.with_later_rule(later_rule))))
     }
 
-    /// Returns the rules of the rosters after the draw's, newest first.
+    /// Returns the rules of these rosters after the draw's, newest first: the one at each record and
+    /// binding, `extra_sequence`, and all that an update of the first format gave.
     fn list_later_rules(
         &mut self,
         resolved: &ResolvedAction<'_>,
         target_policy: DrawPolicy,
+        extra_sequence: Option<u32>,
     ) -> Result<Vec<Arc<DrawRule>>, EvidenceError> {
-        (resolved.draw.roster_sequence..self.view.roster.sequence)
+        let rosters = &self.view.rosters;
+        let draw = &resolved.draw;
+        let indexes = resolved.entries.leaf_indexes.iter();
+        let sequences: BTreeSet<_> = indexes
+            .map(|index| rosters.find_sequence_at(*index))
+            .chain(extra_sequence)
+            .chain(rosters.list_updates_after(draw.roster_sequence))
+            .filter(|sequence| *sequence > draw.roster_sequence)
+            .collect();
+        sequences
+            .into_iter()
             .rev()
-            .map(|sequence| {
-                self.get_rule(
-                    resolved.draw.seed,
-                    sequence + 1,
-                    resolved.recipe,
-                    target_policy,
-                )
-            })
+            .map(|sequence| self.get_rule(draw.seed, sequence, resolved.recipe, target_policy))
             .collect()
     }
 }

@@ -2,7 +2,7 @@
 //! [`hearth_core::encode`].
 
 use std::collections::BTreeSet;
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,6 +11,8 @@ use hearth_core::{
     Platform, PublicKey, TrieProof, read_bounded_sequence,
 };
 use hearth_tlog::{Hash, MultiProof, SignedCheckpoint};
+
+use crate::rosters::MAX_STORED_HISTORY_COUNT;
 
 /// The maximum encoded size of a bundle. An action takes about 1.3 kB.
 pub const MAX_BUNDLE_BYTES: usize = 128 << 20;
@@ -42,6 +44,27 @@ pub struct BundleRequest {
     pub detail: Detail,
     /// [`compute_fingerprint`] of results for which the client needs no evidence.
     pub accepted_fingerprints: BTreeSet<u64>,
+    /// The first and the last sequence of each run of rosters that the client has verified.
+    #[borsh(
+        serialize_with = "write_trailing_ranges",
+        deserialize_with = "read_trailing_ranges"
+    )]
+    pub known_rosters: Vec<(u32, u32)>,
+}
+
+/// The ranges fill the rest of the request, and have no length.
+fn write_trailing_ranges(ranges: &[(u32, u32)], writer: &mut impl Write) -> io::Result<()> {
+    ranges.iter().try_for_each(|range| range.serialize(writer))
+}
+
+fn read_trailing_ranges(reader: &mut impl Read) -> io::Result<Vec<(u32, u32)>> {
+    let mut bytes = Vec::new();
+    let max_bytes = MAX_STORED_HISTORY_COUNT * size_of::<(u32, u32)>();
+    reader.take(max_bytes as u64).read_to_end(&mut bytes)?;
+    bytes
+        .chunks(size_of::<(u32, u32)>())
+        .map(borsh::from_slice)
+        .collect()
 }
 
 impl BundleRequest {
@@ -93,7 +116,7 @@ pub struct Bundle {
     pub checkpoint: SignedCheckpoint,
     /// Present exactly if `known_size` is not 0.
     pub consistency: Option<Consistency>,
-    /// In log order: every amendment and roster update, one release, yanks, and the entries about the
+    /// In log order: every amendment, the rosters that the client needs and lacks, one release, yanks, and the entries about the
     /// graph's actions and their witnesses' keys.
     pub leaves: Vec<Leaf>,
     pub inclusion_proof: MultiProof,

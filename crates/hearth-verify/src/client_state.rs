@@ -9,14 +9,16 @@ use hearth_core::{ActionId, ChannelName, CharterHash, Content};
 use hearth_tlog::SignedCheckpoint;
 
 use crate::bundle::MAX_FINGERPRINT_COUNT;
-use crate::{KnownAdvisories, OutputReport, Status, VerifiedGraph, compute_fingerprint};
+use crate::{
+    KnownAdvisories, KnownRosters, OutputReport, Status, VerifiedGraph, compute_fingerprint,
+};
 
 /// The most accepted results kept, over all policies. The least recently used are dropped and
 /// verified again.
 const MAX_ACCEPTED_COUNT: usize = 100_000;
 
 /// The first byte of the encoding. Version 1 has none, and starts with the byte 0 or 1.
-const STATE_VERSION: u8 = 3;
+const STATE_VERSION: u8 = 4;
 
 /// A prefix of [`crate::Policy::compute_hash`]. Only the client's own policies can collide.
 type PolicyTag = u64;
@@ -36,6 +38,8 @@ pub struct ClientState {
     pub release_sequences: BTreeMap<ChannelName, u64>,
     /// Versions 1 and 2 of the encoding have none.
     pub advisories: KnownAdvisories,
+    /// Versions 1 to 3 of the encoding have none.
+    pub rosters: KnownRosters,
     /// A result counts only under the policy that accepted it.
     accepted: BTreeMap<(PolicyTag, ActionId), AcceptedResult>,
 }
@@ -51,7 +55,13 @@ struct AcceptedResult {
 impl BorshSerialize for ClientState {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         (STATE_VERSION, &self.checkpoint, &self.charter).serialize(writer)?;
-        (&self.release_sequences, &self.accepted, &self.advisories).serialize(writer)
+        (
+            &self.release_sequences,
+            &self.accepted,
+            &self.advisories,
+            &self.rosters,
+        )
+            .serialize(writer)
     }
 }
 
@@ -80,13 +90,18 @@ impl BorshDeserialize for ClientState {
         } else {
             BorshDeserialize::deserialize_reader(reader)?
         };
-        let advisories = match first_byte {
+        let (advisories, rosters) = match first_byte {
             [STATE_VERSION] => BorshDeserialize::deserialize_reader(reader)?,
-            [0..STATE_VERSION] => KnownAdvisories::default(),
+            [3] => (
+                BorshDeserialize::deserialize_reader(reader)?,
+                KnownRosters::default(),
+            ),
+            [0..3] => Default::default(),
             [version] => return Err(io::Error::other(format!("unknown state version {version}"))),
         };
         Ok(Self {
             advisories,
+            rosters,
             checkpoint,
             charter,
             release_sequences,
@@ -103,6 +118,9 @@ impl ClientState {
     /// Remembers `graph`, whether or not its packages can be installed. No field goes backward.
     pub fn record_graph(&mut self, graph: &VerifiedGraph) {
         let size = graph.checkpoint.checkpoint.size;
+        if size >= self.get_known_size() {
+            self.rosters = graph.known_rosters.select_stored();
+        }
         if size > self.get_known_size() {
             self.checkpoint = Some(graph.checkpoint.clone());
         }

@@ -47,6 +47,7 @@ pub struct VerifiedGraph {
     /// Those of the seeds under `charter`.
     pub risk_divisors: RiskDivisors,
     pub roster: Roster,
+    pub(crate) known_rosters: crate::KnownRosters,
     pub release: Release,
     pub release_signer: hearth_core::PublicKey,
     /// The current yanks of any version of `packages` by leaf index, or of the whole channel if

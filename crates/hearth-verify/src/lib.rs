@@ -21,6 +21,7 @@ mod replacement;
 mod report;
 mod resolve;
 mod risk;
+mod rosters;
 mod rule;
 mod signatures;
 mod status;
@@ -52,6 +53,7 @@ pub use replacement::{
 };
 pub use report::{ActionDraw, OutputReport, PackageReport, RecordReport};
 pub use risk::{compute_forgery_risk, count_colluders};
+pub use rosters::{KnownRosters, RosterReplay};
 pub use rule::{DrawRule, Passage, format_odds};
 pub use status::{Refusal, Status};
 pub use verifier::{Query, Verifier};

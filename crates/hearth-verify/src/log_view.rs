@@ -7,13 +7,12 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use hearth_core::{
     ActionId, Amendment, Binding, BlobRef, ChannelName, Charter, CharterHash, Content, DrawPolicy,
-    Entry, KeyIndex, LoggedRecord, MultiSigned, NetworkId, OperatorId, Platform, PublicKey,
-    Release, RiskDivisors, Roster, RosterUpdate, Seed, Signable, Signed, Subscription,
-    TrustDomains, decode,
+    Entry, KeyIndex, LoggedRecord, MultiSigned, NetworkId, OperatorId, PublicKey, Release,
+    RiskDivisors, Roster, Seed, Signable, Signed, Subscription, TrustDomains, decode,
 };
 
 use crate::signatures::SignatureQueue;
-use crate::{EvidenceError, KnownAdvisories, Leaf};
+use crate::{EvidenceError, KnownAdvisories, KnownRosters, Leaf, RosterReplay};
 
 /// A delegated builder key.
 #[derive(Debug, Clone, Copy)]
@@ -32,6 +31,8 @@ pub(crate) struct ActionEntries {
     pub(crate) binding_policies: Vec<DrawPolicy>,
     pub(crate) provisional: Option<BlobRef>,
     pub(crate) records: Vec<LoggedRecord>,
+    /// Those of `bindings` and `records`.
+    pub(crate) leaf_indexes: Vec<u64>,
 }
 
 impl ActionEntries {
@@ -51,14 +52,15 @@ pub(crate) struct LogView {
     pub(crate) charter: Charter,
     pub(crate) amendments: Vec<MultiSigned<Amendment>>,
     pub(crate) risk_divisors: RiskDivisors,
-    pub(crate) roster: Roster,
+    pub(crate) rosters: KnownRosters,
     pub(crate) release: Option<Signed<Release>>,
     pub(crate) subscriptions: BTreeMap<OperatorId, Subscription>,
     pub(crate) revoked_keys: HashSet<PublicKey>,
     pub(crate) actions: HashMap<ActionId, ActionEntries>,
     domains: TrustDomains,
     pub(crate) advisories: KnownAdvisories,
-    roster_updates: Vec<RosterUpdate>,
+    /// The leaf index, the kind, the operator and the signer of each entry that needs a root key.
+    operator_entries: Vec<(u64, &'static str, OperatorId, PublicKey)>,
     keys: HashMap<KeyIndex, BuilderKey>,
     /// Both by the index of the `Schedule` entry.
     roster_sequences: HashMap<u64, u32>,
@@ -89,6 +91,7 @@ impl LogView {
     pub(crate) fn replay(
         genesis: &Charter,
         leaves: &[Leaf],
+        known_rosters: KnownRosters,
         signatures: &mut SignatureQueue,
     ) -> Result<Self, EvidenceError> {
         let mut view = Self {
@@ -96,20 +99,29 @@ impl LogView {
             charter: genesis.clone(),
             amendments: Vec::new(),
             risk_divisors: RiskDivisors::from_amendments(genesis, &[]),
-            roster: Roster::default(),
+            rosters: KnownRosters::default(),
             release: None,
             subscriptions: BTreeMap::new(),
             revoked_keys: HashSet::new(),
             actions: HashMap::new(),
             domains: TrustDomains::new(genesis),
             advisories: KnownAdvisories::default(),
-            roster_updates: Vec::new(),
+            operator_entries: Vec::new(),
             keys: HashMap::new(),
             roster_sequences: HashMap::new(),
             seeds: HashMap::new(),
         };
+        let mut rosters = RosterReplay::new(view.network, known_rosters);
         for leaf in leaves {
-            view.apply_entry(leaf.index, decode(&leaf.bytes)?, signatures)?;
+            let entry = decode(&leaf.bytes)?;
+            rosters.apply_entry(leaf.index, &entry, &[&view.charter.curators])?;
+            view.apply_entry(leaf.index, entry, signatures)?;
+        }
+        view.rosters = rosters.finish()?;
+        for &(index, kind, operator, signer) in &view.operator_entries {
+            if !view.rosters.is_root_key(operator, &signer, index) {
+                return Err(EvidenceError::Unauthorized { kind, index });
+            }
         }
         view.risk_divisors = RiskDivisors::from_amendments(genesis, &view.amendments);
         Ok(view)
@@ -128,18 +140,14 @@ impl LogView {
                 self.domains.apply_change(&amendment.body.change);
                 self.charter = self.charter.apply_change(amendment.body.change)?;
             }
-            Entry::Roster(update) => {
-                update.verify(&self.network, &self.charter.curators)?;
-                self.roster = self.roster.apply_update(&update.body)?;
-                self.roster_updates.push(update.body);
-            }
+            Entry::Roster(_) | Entry::RosterChange { .. } | Entry::RosterSnapshot(_) => {}
             Entry::Delegation {
                 delegation,
                 key_index,
             } => {
                 let operator = delegation.body.operator;
                 let key = delegation.body.key;
-                self.queue_operator_entry(index, operator, &delegation, signatures)?;
+                self.queue_operator_entry(index, operator, &delegation, signatures);
                 self.keys.insert(
                     key_index,
                     BuilderKey {
@@ -150,17 +158,12 @@ impl LogView {
                 );
             }
             Entry::Revocation(revocation) => {
-                self.queue_operator_entry(
-                    index,
-                    revocation.body.operator,
-                    &revocation,
-                    signatures,
-                )?;
+                self.queue_operator_entry(index, revocation.body.operator, &revocation, signatures);
                 self.revoked_keys.insert(revocation.body.key);
             }
             Entry::Subscription(subscription) => {
                 let operator = subscription.body.operator;
-                self.queue_operator_entry(index, operator, &subscription, signatures)?;
+                self.queue_operator_entry(index, operator, &subscription, signatures);
                 self.subscriptions.insert(operator, subscription.body);
             }
             Entry::Release(release) => {
@@ -194,9 +197,13 @@ impl LogView {
             Entry::Seed(entry) => {
                 self.seeds.insert(entry.schedule_index, entry.seed);
             }
-            Entry::Record(logged) => self.get_entries(logged.record.action).records.push(logged),
-            Entry::Binding(binding) => self.add_binding(binding),
-            Entry::EvidenceV1(evidence) => self.add_binding(evidence.to_binding()),
+            Entry::Record(logged) => {
+                let entries = self.get_entries(logged.record.action);
+                entries.records.push(logged);
+                entries.leaf_indexes.push(index);
+            }
+            Entry::Binding(binding) => self.add_binding(index, binding),
+            Entry::EvidenceV1(evidence) => self.add_binding(index, evidence.to_binding()),
             Entry::ProvisionalV1(Signed { body, .. }) => {
                 self.get_entries(body.action)
                     .provisional
@@ -215,11 +222,12 @@ impl LogView {
         Ok(())
     }
 
-    fn add_binding(&mut self, binding: Binding) {
+    fn add_binding(&mut self, index: u64, binding: Binding) {
         let policy = self.charter.services.target_policy;
         let entries = self.get_entries(binding.action);
         entries.bindings.push(binding);
         entries.binding_policies.push(policy);
+        entries.leaf_indexes.push(index);
     }
 
     fn get_entries(&mut self, action: ActionId) -> &mut ActionEntries {
@@ -227,24 +235,15 @@ impl LogView {
     }
 
     fn queue_operator_entry<T: Signable>(
-        &self,
+        &mut self,
         index: u64,
         operator: OperatorId,
         signed: &Signed<T>,
         signatures: &mut SignatureQueue,
-    ) -> Result<(), EvidenceError> {
-        if self
-            .roster
-            .get_operator(operator)
-            .is_none_or(|listed| listed.root_key != signed.signer)
-        {
-            return Err(EvidenceError::Unauthorized {
-                kind: T::DOMAIN,
-                index,
-            });
-        }
+    ) {
+        self.operator_entries
+            .push((index, T::DOMAIN, operator, signed.signer));
         self.queue_signature(signed, signatures);
-        Ok(())
     }
 
     fn queue_publisher_entry<T: Signable>(
@@ -293,25 +292,7 @@ impl LogView {
         ))
     }
 
-    /// The weights on `platform` after the first `sequence` roster updates.
-    pub(crate) fn get_weights(
-        &self,
-        sequence: u32,
-        platform: &Platform,
-    ) -> Result<Vec<u32>, EvidenceError> {
-        let updates = self
-            .roster_updates
-            .get(..sequence as usize)
-            .ok_or_else(|| {
-                EvidenceError::Malformed(format!(
-                    "a draw needs {sequence} roster updates, and it has {}",
-                    self.roster_updates.len()
-                ))
-            })?;
-        let mut weights = vec![0; self.roster.operators.len()];
-        for (id, operator) in updates.iter().flat_map(|update| &update.changes) {
-            weights[id.0 as usize] = operator.weights.get(platform).copied().unwrap_or(0);
-        }
-        Ok(weights)
+    pub(crate) fn get_roster(&self) -> &Roster {
+        self.rosters.get_latest_roster()
     }
 }

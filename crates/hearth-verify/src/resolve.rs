@@ -277,7 +277,7 @@ impl<'a> Resolver<'a> {
     fn waive_output(&self, output: &mut OutputReport, record: &RecordReport) {
         if let Some((run, operator)) = record
             .get_vouched_outputs()
-            .zip(self.view.roster.get_operator(record.operator))
+            .zip(self.view.get_roster().get_operator(record.operator))
         {
             output.status = Status::Waived {
                 output: run.get(&output.name).copied(),

@@ -173,6 +173,7 @@ impl Verifier {
                 .copied()
                 .collect(),
             detail,
+            known_rosters: self.state.rosters.list_ranges(),
             accepted_fingerprints: if detail == Detail::Graph {
                 BTreeSet::new()
             } else {
@@ -229,7 +230,8 @@ impl Verifier {
             charter: view.charter,
             risk_divisors: view.risk_divisors,
             amendments: view.amendments,
-            roster: view.roster,
+            roster: view.rosters.get_latest_roster().clone(),
+            known_rosters: view.rosters,
             release,
             release_signer,
             subscriptions: view.subscriptions,
@@ -280,7 +282,12 @@ impl Verifier {
         bundle
             .inclusion_proof
             .verify(&leaf_hashes, size, &checkpoint.root)?;
-        LogView::replay(&self.genesis, &bundle.leaves, signatures)
+        LogView::replay(
+            &self.genesis,
+            &bundle.leaves,
+            self.state.rosters.clone(),
+            signatures,
+        )
     }
 
     /// A bundle may precede `later_charter` if it has the known checkpoint, or if a majority of that

@@ -3,7 +3,7 @@
 //! An operator's weight is its capacity, capped. A higher cap uses more of the large operators'
 //! machines, but their votes then prove less, so an action needs more of them.
 
-use hearth_core::{DrawPolicy, MAX_WEIGHT};
+use hearth_core::{DrawPolicy, MAX_WEIGHT, WeightCap};
 
 use crate::count_colluders;
 
@@ -19,50 +19,31 @@ pub struct WeightPlan {
     pub weights: Vec<u32>,
 }
 
-/// Returns the weights under the highest cap that `policy` allows. Capacities are clamped to the
-/// range of valid weights.
-///
+/// Returns the uncapped weight of `capacity`, clamped to the range of valid weights.
+pub fn convert_capacity(capacity: f64) -> u32 {
+    ((capacity * WEIGHT_PER_CAPACITY).round() as u32).clamp(1, MAX_WEIGHT)
+}
+
 /// Under the odds rule no weight exceeds `1 / (2 * colluder_count)` of the total, so that every vote
 /// about doubles the odds or more. The risk of a fixed threshold grows with the colluders' share of
 /// the weight, so there no weight exceeds 1.5 times the mean.
-pub fn choose_weights(capacities: &[f64], policy: &DrawPolicy) -> WeightPlan {
-    let mut weights: Vec<_> = capacities
-        .iter()
-        .map(|capacity| ((capacity * WEIGHT_PER_CAPACITY).round() as u32).clamp(1, MAX_WEIGHT))
-        .collect();
-    let divisor = match policy.threshold {
-        None => 2 * count_colluders(weights.len(), policy.max_colluding_fraction),
-        Some(_) => (2 * weights.len()).div_ceil(3),
-    };
-    let cap = compute_cap(&weights, divisor);
-    for weight in &mut weights {
-        *weight = cap.min(*weight);
+pub fn select_weight_cap(policy: &DrawPolicy) -> WeightCap {
+    match policy.threshold {
+        None => WeightCap::Colluders {
+            parts_per_million: count_colluders(1_000_000, policy.max_colluding_fraction) as u32,
+        },
+        Some(_) => WeightCap::Mean,
     }
+}
+
+/// Returns the weights under the highest cap that `policy` allows.
+pub fn choose_weights(capacities: &[f64], policy: &DrawPolicy) -> WeightPlan {
+    let mut weights = Vec::from_iter(capacities.iter().copied().map(convert_capacity));
+    let cap = select_weight_cap(policy).cap_weights(&mut weights);
     WeightPlan {
         cap: f64::from(cap) / WEIGHT_PER_CAPACITY,
         weights,
     }
-}
-
-/// Returns the highest cap that is at most `1 / divisor` of the capped total. It is the least weight
-/// if there are fewer than `divisor`.
-fn compute_cap(weights: &[u32], divisor: usize) -> u32 {
-    let mut sorted = weights.to_vec();
-    sorted.sort_unstable();
-    let mut uncapped_total: u64 = sorted.iter().copied().map(u64::from).sum();
-    let mut cap = sorted.last().copied().unwrap_or(1);
-    // Each capped operator holds one of the `divisor` shares, and the others hold the rest.
-    for (share_count, &weight) in (1..=divisor.min(sorted.len()) as u64)
-        .rev()
-        .zip(sorted.iter().rev())
-    {
-        if uncapped_total / share_count >= u64::from(weight) {
-            return (uncapped_total / share_count).min(u64::from(cap)) as u32;
-        }
-        cap = weight;
-        uncapped_total -= u64::from(weight);
-    }
-    cap
 }
 
 #[cfg(test)]
@@ -110,8 +91,17 @@ mod tests {
         for capacities in [3, 30, 400].into_iter().flat_map(list_fleets) {
             let uncapped = Vec::from_iter(capacities.iter().map(|each| (*each as u32).max(1)));
             let sum_weights = |cap: u32| uncapped.iter().map(|each| cap.min(*each)).sum::<u32>();
-            for divisor in [0, 1, 2, uncapped.len() / 5, uncapped.len()] {
-                let cap = compute_cap(&uncapped, divisor);
+            let count = uncapped.len();
+            let limit_colluders = |parts_per_million| WeightCap::Colluders { parts_per_million };
+            for (rule, divisor) in [
+                (WeightCap::None, 0),
+                (limit_colluders(0), 0),
+                (limit_colluders(1), 2),
+                (limit_colluders(100_000), 2 * count.div_ceil(10)),
+                (limit_colluders(300_000), 2 * (3 * count).div_ceil(10)),
+                (WeightCap::Mean, (2 * count).div_ceil(3)),
+            ] {
+                let cap = rule.cap_weights(&mut [&uncapped[..], &[0; 7]].concat());
                 assert!(cap * divisor as u32 <= sum_weights(cap));
                 assert!(
                     Some(&cap) == uncapped.iter().max()
@@ -119,7 +109,10 @@ mod tests {
                 );
             }
         }
-        assert_eq!(compute_cap(&[7, 5, 9], 4), 5);
+        let rule = WeightCap::Colluders {
+            parts_per_million: 500_000,
+        };
+        assert_eq!(rule.cap_weights(&mut [7, 5, 9]), 5);
     }
 
     #[test]

@@ -1,9 +1,9 @@
 //! The current charter and roster, for the commands that show or change them.
 
-use hearth_api::log::{Receipt, Rejection};
+use hearth_api::log::{LogState, Receipt, Rejection};
 use hearth_api::{LogClient, LogError};
 use hearth_core::{
-    Charter, NetworkId, RiskDivisor, RiskDivisors, Roster, Submission, TrustDomains,
+    Charter, NetworkId, RiskDivisor, RiskDivisors, RosterHistory, Submission, TrustDomains,
 };
 
 use crate::context::Context;
@@ -16,7 +16,7 @@ pub(crate) struct NetworkState {
     pub(crate) charter: Charter,
     pub(crate) domains: TrustDomains,
     pub(crate) risk_divisor: RiskDivisor,
-    pub(crate) roster: Roster,
+    state: LogState,
     pub(crate) log: LogClient,
 }
 
@@ -26,7 +26,10 @@ impl NetworkState {
         context: &Context,
     ) -> anyhow::Result<Self> {
         let Network { genesis, log, .. } = arguments.connect(context)?;
-        let (charter, roster, state) = log.fetch_heads().await.map_err(convert_log_error)?;
+        let (charter, state) = log
+            .fetch_charter_and_state()
+            .await
+            .map_err(convert_log_error)?;
         Ok(Self {
             id: genesis.compute_network_id(),
             risk_divisor: RiskDivisors::from_amendments(&genesis, &state.amendments)
@@ -34,14 +37,21 @@ impl NetworkState {
             domains: state.derive_domains(&genesis),
             genesis,
             charter,
-            roster,
+            state,
             log,
         })
     }
 
+    pub(crate) async fn fetch_rosters(&self) -> anyhow::Result<RosterHistory> {
+        self.log
+            .fetch_roster_history(&self.state)
+            .await
+            .map_err(convert_log_error)
+    }
+
     pub(crate) async fn append(&self, submission: Submission) -> anyhow::Result<Receipt> {
         let proposal_kind = match submission {
-            Submission::Roster(_) => Some(ROSTER_PROPOSAL),
+            Submission::Roster(_) | Submission::RosterChange(_) => Some(ROSTER_PROPOSAL),
             Submission::Amendment(_) => Some(CHARTER_PROPOSAL),
             _ => None,
         };
@@ -77,7 +87,7 @@ impl ProposalKind {
             LogError::Rejected(Rejection::Conflict(_)) => {
                 let cause = format!("the {subject} has changed since this proposal was written");
                 let hint = format!(
-                    "signatures hold for only one {subject}: propose the change again on the current one, as with `{command}`, and sign the new proposal"
+                    "propose the change again on the current {subject}, as with `{command}`, and sign the new proposal"
                 );
                 return ExitStatus::Refused
                     .wrap_with_hint(anyhow::Error::new(error).context(cause), hint);

@@ -37,6 +37,12 @@ pub(crate) struct Network {
 }
 
 impl NetworkArguments {
+    pub(crate) fn from_trust_file(path: PathBuf) -> Self {
+        Self {
+            trust_file: Some(path),
+        }
+    }
+
     /// Opens the client of the selected network. If `init` set up another network or none, its
     /// settings do not apply, and `channel` or else the only channel is used.
     pub(crate) fn open_client(
@@ -110,8 +116,10 @@ impl NetworkArguments {
 impl Network {
     /// Returns the current charter and the heads of the log's chains.
     pub(crate) async fn fetch_heads(&self) -> anyhow::Result<(Charter, LogState)> {
-        let (charter, _, state) = self.log.fetch_heads().await.map_err(convert_log_error)?;
-        Ok((charter, state))
+        self.log
+            .fetch_charter_and_state()
+            .await
+            .map_err(convert_log_error)
     }
 
     /// Returns `channel`, or else the channel that `init` set for this network, or else the only one.

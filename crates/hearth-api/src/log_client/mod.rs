@@ -4,6 +4,7 @@ mod charter;
 mod forwarding;
 pub(crate) mod majority;
 mod quorum;
+mod roster;
 mod snapshots;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -437,7 +438,7 @@ impl LogClient {
 
     /// Returns the heads as of the call or later, which a majority attests.
     pub async fn fetch_state(&self) -> Result<LogState, LogError> {
-        Ok(self.fetch_heads().await?.2)
+        Ok(self.fetch_charter_and_state().await?.1)
     }
 
     pub(crate) async fn post_query<T: BorshDeserialize>(
@@ -461,9 +462,20 @@ impl LogClient {
         Ok(self.send(index, options, &create_request, decode).await?.0)
     }
 
-    /// Returns the current charter and roster with the state that they come from, which a majority
-    /// attests, and adopts that charter.
+    /// [`Self::fetch_charter_and_state`], with the roster that the state names.
     pub async fn fetch_heads(&self) -> Result<(Charter, Roster, LogState), LogError> {
+        let (charter, state) = self.fetch_charter_and_state().await?;
+        let roster = self
+            .fetch_roster_history(&state)
+            .await?
+            .get_roster()
+            .clone();
+        Ok((charter, roster, state))
+    }
+
+    /// Returns the current charter with the state that it comes from, which a majority attests, and
+    /// adopts that charter.
+    pub async fn fetch_charter_and_state(&self) -> Result<(Charter, LogState), LogError> {
         let decode = |body| {
             let state: LogState = decode_body(body)?;
             for (_, release) in state.releases.values() {
@@ -479,15 +491,9 @@ impl LogClient {
                 |(_, state)| (state.log_size, Claim::from_state(state)),
             )
             .await?;
-        let roster = state
-            .roster_updates
-            .iter()
-            .try_fold(Roster::default(), |roster, update| {
-                roster.apply_update(&update.body)
-            })?;
         let charter = Charter::clone(&chain.charter);
         self.adopt_chain(chain).await;
-        Ok((charter, roster, state))
+        Ok((charter, state))
     }
 
     /// The result includes the object of each of `links`. The caller must check the others against their ids.

@@ -59,7 +59,7 @@ pub(super) async fn show_operators(dashboard: State, Query(query): Query<PageQue
             rows.push((RecordList::Contradicted(id).read_length(state)?, id, operator));
         }
         rows.sort_by_key(|(dissent_count, _, operator)| (Reverse(*dissent_count), &operator.name));
-        let headings = ["Operator", "Weights", "Machines", "Records", "Contradicted"];
+        let headings = ["Operator", "Uncapped weights", "Machines", "Records", "Contradicted"];
         let table = render_table(headings, rows, Pager::new(query.page), |(dissent_count, id, operator)| {
             let (online_count, key_count) = machine_counts[id.0 as usize];
             Ok([
@@ -91,7 +91,7 @@ pub(super) async fn show_operator(
         let body = html! {
             dl {
                 dt { "Root key" } dd { code { (operator.root_key) } }
-                dt { "Weights" } dd { (render_weights(operator)) }
+                dt { "Uncapped weights" } dd { (render_weights(operator)) }
                 @if let Some(subscription) = registry.get_subscriptions().get(&id) {
                     dt { "Builds all of" } dd { @for channel in &subscription.channels { (channel) " " } }
                 }

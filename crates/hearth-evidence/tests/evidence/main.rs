@@ -7,6 +7,7 @@ mod follower;
 mod history;
 mod policies;
 mod replacements;
+mod rosters;
 mod seed_choices;
 mod sources;
 mod stages;

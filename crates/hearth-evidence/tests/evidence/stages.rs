@@ -368,6 +368,7 @@ fn a_version_1_client_state_keeps_its_checkpoint_and_acceptances() {
     let graph = verify_package(&log, &Policy::default(), "lib");
     let mut expected = ClientState::default();
     expected.record_graph(&graph);
+    expected.rosters = Default::default();
     let policy_tag: [u8; 8] = *Policy::default().compute_hash().first_chunk().unwrap();
     let accepted = vec![(
         policy_tag,

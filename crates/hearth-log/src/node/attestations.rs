@@ -137,12 +137,12 @@ impl Node {
         let state = machine.to_log_state();
         let registry = machine.get_registry();
         let later_count = registry.get_charter().sequence - registry.get_charter_at(size).sequence;
-        let roster_count = registry
-            .get_roster_updates()
-            .partition_point(|(index, _)| *index < size);
+        let roster_sequence = registry.get_roster_sequence_at(size);
+        let roster = registry.get_roster_history().get_version(roster_sequence);
+        let roster_hash = roster.map_or(state.roster_hash, |version| version.hash);
         drop(machine);
         let is_latest = later_count == 0
-            && roster_count == state.roster_updates.len()
+            && roster_sequence == state.roster_sequence
             && state.releases.values().all(|(index, _)| *index < size);
         let mut releases = BTreeMap::new();
         for (name, (_, latest)) in state.releases {
@@ -164,7 +164,7 @@ impl Node {
         }
         let amendments = &state.amendments[..state.amendments.len() - later_count as usize];
         Ok((
-            hash_heads(amendments, &state.roster_updates[..roster_count], &releases),
+            hash_heads(amendments, (roster_sequence, roster_hash), &releases),
             is_latest,
         ))
     }

@@ -97,6 +97,7 @@ pub(super) fn find_charge(
             _ => return None,
         },
         Submission::Roster(_)
+        | Submission::RosterChange(_)
         | Submission::Revocation(_)
         | Submission::ScheduleV1(_)
         | Submission::ProvisionalV1(_) => {

@@ -14,8 +14,8 @@ use hearth_api::log::{
     ACTIONS_PATH, APPEND_PATH, BUILD_COUNTS_PATH, CHECKPOINT_PATH, CheckpointQuery, ENTRIES_PATH,
     EntriesQuery, EntryPage, HAS_OBJECTS_PATH, MAX_BUILD_COUNT_QUERY_LENGTH, MAX_PAGE_BYTES,
     MAX_RECORD_QUERY_LENGTH, MAX_SUBTREE_QUERY_LENGTH, MAX_WAIT_MS, RECORDS_PATH,
-    REVOKED_KEYS_PATH, ReadQuery, ReplicaStatus, STATE_PATH, STATUS_PATH, SUBTREE_DEPTH,
-    SUBTREES_PATH,
+    REVOKED_KEYS_PATH, ROSTER_PATH, ReadQuery, ReplicaStatus, RosterQuery, STATE_PATH, STATUS_PATH,
+    SUBTREE_DEPTH, SUBTREES_PATH,
 };
 use hearth_core::{ActionId, KeyIndex, Object, ObjectId, Signed, TrieLink};
 use hearth_io::wire::encode;
@@ -60,6 +60,7 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
             limit_unsent_bytes(get(get_tile)).layer(compression),
         )
         .route(STATE_PATH, limit_unsent_bytes(get(get_state)))
+        .route(ROSTER_PATH, limit_unsent_bytes(get(get_roster_leaves)))
         .route(REVOKED_KEYS_PATH, post(list_revoked_keys))
         .route(RECORDS_PATH, limit_unsent_bytes(post(list_records)))
         .route(
@@ -215,6 +216,18 @@ async fn get_state(State(node): NodeState) -> Result<Response, NodeError> {
     node.wait_for_barrier().await?;
     let read_state = |node: &Node| Ok(node.machine.read().to_log_state());
     Ok(Borsh(node.run_query(read_state).await?).into_response())
+}
+
+async fn get_roster_leaves(
+    State(node): NodeState,
+    Query(RosterQuery { sequence, start }): Query<RosterQuery>,
+) -> Result<Response, NodeError> {
+    node.check_recovered()?;
+    let read_leaves = move |node: &Node| node.machine.read().read_roster_leaves(sequence, start);
+    let leaves = node.run_query(read_leaves).await?;
+    let leaves = leaves
+        .ok_or_else(|| NodeError::unavailable(format!("this replica has no roster {sequence}")))?;
+    Ok(Borsh(leaves).into_response())
 }
 
 pub(super) async fn list_revoked_keys(

@@ -7,7 +7,7 @@ use hearth_api::log::Rejection;
 use hearth_core::{
     ChannelName, CharterError, Delegation, Entry, Format, MAX_ENTRY_BYTES, MAX_PACKAGE_BYTES,
     Object, ObjectBatch, ObjectId, OperatorId, Package, PublicKey, QuorumError, Release,
-    Revocation, RosterError, Schedule, SeedEntry, Signed, Submission, Subscription, TrieLink,
+    Revocation, Schedule, SeedEntry, Signed, Submission, Subscription, TrieLink,
 };
 use hearth_store::Key;
 
@@ -69,7 +69,7 @@ fn check_package(package: &Package) -> Result<(), Rejection> {
         .map_err(Rejection::Invalid)
 }
 
-fn convert_quorum_error(error: QuorumError) -> Rejection {
+pub(super) fn convert_quorum_error(error: QuorumError) -> Rejection {
     match error {
         QuorumError::InvalidSignature(_) => Rejection::InvalidSignature,
         _ => Rejection::Unauthorized(error.to_string()),
@@ -151,19 +151,8 @@ impl<S: LogStore> LogMachine<S> {
                     })?;
                 Ok(Entry::Amendment(amendment.clone()))
             }
-            Submission::Roster(update) => {
-                update
-                    .verify(self.state.get_network(), &charter.curators)
-                    .map_err(convert_quorum_error)?;
-                self.get_registry()
-                    .get_roster()
-                    .apply_update(&update.body)
-                    .map_err(|error| match error {
-                        RosterError::WrongPrevious { .. } => Rejection::Conflict(error.to_string()),
-                        _ => Rejection::Invalid(error.to_string()),
-                    })?;
-                Ok(Entry::Roster(update.clone()))
-            }
+            Submission::Roster(update) => self.admit_roster_update(update),
+            Submission::RosterChange(change) => self.admit_roster_change(change),
             Submission::Delegation(delegation) => self.admit_delegation(delegation),
             Submission::Revocation(revocation) => self.admit_revocation(revocation),
             Submission::Subscription(subscription) => self.admit_subscription(subscription),

@@ -9,6 +9,7 @@ mod amendments;
 mod history;
 mod receipts;
 mod records;
+mod roster;
 mod rows;
 mod store;
 mod v1;
@@ -104,11 +105,11 @@ impl<S: LogStore> LogMachine<S> {
 
     pub(crate) fn to_log_state(&self) -> LogState {
         let registry = self.get_registry();
-        let roster_updates = registry.get_roster_updates().iter();
         LogState {
             log_size: self.state.get_size(),
             amendments: registry.get_amendments().to_vec(),
-            roster_updates: roster_updates.map(|(_, update)| update.clone()).collect(),
+            roster_sequence: registry.get_roster().sequence,
+            roster_hash: registry.get_roster().hash,
             releases: self
                 .state
                 .get_channels()
@@ -201,6 +202,9 @@ impl<S: LogStore> LogMachine<S> {
             self.request_seed(index)?;
         } else if self.get_registry().find_rooted_seed_index() == Some(index) {
             self.request_pending_seeds()?;
+        }
+        if let Entry::RosterChange { .. } = entry {
+            self.append_roster_snapshot()?;
         }
         for event in &events {
             if let Event::Bindable(action) = event {

@@ -9,6 +9,7 @@ mod forked_seeds;
 mod limits;
 mod majority;
 mod recovery;
+mod rosters;
 mod snapshots;
 mod specifications;
 mod state_machine;

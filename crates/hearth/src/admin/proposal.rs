@@ -5,7 +5,8 @@ use std::path::Path;
 use anyhow::Context;
 use hearth_api::{list_node_urls, parse_node_url};
 use hearth_core::{
-    Amendment, Charter, CharterChange, MultiSigned, NetworkId, PublicKey, RosterUpdate, Submission,
+    Amendment, Charter, CharterChange, MultiSigned, NetworkId, Operator, PublicKey, RosterChange,
+    RosterUpdate, Submission, WeightCap,
 };
 use hearth_io::hint::add_hint;
 use hearth_io::key_file::read_key_file;
@@ -20,7 +21,9 @@ const PROPOSAL_VERSION: u32 = 1;
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Change {
+    /// Only earlier versions write this.
     Roster(MultiSigned<RosterUpdate>),
+    RosterChanges(Vec<MultiSigned<RosterChange>>),
     Amendment(MultiSigned<Amendment>),
     Epoch(MultiSigned<Epoch>),
 }
@@ -35,8 +38,11 @@ pub(crate) struct Proposal {
 }
 
 impl Proposal {
-    pub(crate) fn from_roster_update(network: NetworkId, update: RosterUpdate) -> Self {
-        let change = Change::Roster(MultiSigned::new(&network, [], update));
+    pub(crate) fn from_roster_changes(network: NetworkId, changes: Vec<RosterChange>) -> Self {
+        let changes = changes
+            .into_iter()
+            .map(|change| MultiSigned::new(&network, [], change));
+        let change = Change::RosterChanges(changes.collect());
         Self {
             version: PROPOSAL_VERSION,
             network,
@@ -72,7 +78,7 @@ impl Proposal {
     pub(crate) fn get_epoch(&self) -> Option<&MultiSigned<Epoch>> {
         match &self.change {
             Change::Epoch(epoch) => Some(epoch),
-            Change::Roster(_) | Change::Amendment(_) => None,
+            Change::Roster(_) | Change::RosterChanges(_) | Change::Amendment(_) => None,
         }
     }
 
@@ -101,6 +107,12 @@ impl Proposal {
         let network = &self.network;
         match &mut self.change {
             Change::Roster(update) => update.add_signature(network, &read_key_file(key_file)?),
+            Change::RosterChanges(changes) => {
+                let key = read_key_file(key_file)?;
+                for change in changes {
+                    change.add_signature(network, &key);
+                }
+            }
             Change::Amendment(amendment) => {
                 amendment.add_signature(network, &read_key_file(key_file)?);
             }
@@ -112,6 +124,19 @@ impl Proposal {
     pub(crate) fn list_signers(&self) -> Vec<PublicKey> {
         let signatures = match &self.change {
             Change::Roster(update) => &update.signatures,
+            Change::RosterChanges(changes) => {
+                let keys = changes
+                    .iter()
+                    .take(1)
+                    .flat_map(|first| first.signatures.keys().copied());
+                return keys
+                    .filter(|key| {
+                        changes
+                            .iter()
+                            .all(|change| change.signatures.contains_key(key))
+                    })
+                    .collect();
+            }
             Change::Amendment(amendment) => &amendment.signatures,
             Change::Epoch(epoch) => &epoch.signatures,
         };
@@ -124,16 +149,15 @@ impl Proposal {
         match &self.change {
             Change::Roster(update) => {
                 for (id, operator) in &update.body.changes {
-                    let weights = operator
-                        .weights
-                        .iter()
-                        .map(|(platform, weight)| format!("weight {weight} on {platform}"))
-                        .reduce(|left, right| format!("{left}, {right}"))
-                        .unwrap_or_else(|| "suspended".to_owned());
-                    let name = &operator.name;
-                    let key = operator.root_key;
-                    text += &format!("Operator {} is {name}, root key {key}, {weights}\n", id.0);
+                    text += &format!("Operator {} is {}\n", id.0, describe_operator(operator));
                 }
+            }
+            Change::RosterChanges(changes) => {
+                text.extend(
+                    changes
+                        .iter()
+                        .map(|change| describe_roster_change(&change.body)),
+                );
             }
             Change::Epoch(MultiSigned { body, .. }) => {
                 text += &format!(
@@ -171,13 +195,53 @@ impl Proposal {
     }
 
     /// Returns `None` for an epoch, which is no entry of the log.
-    pub(crate) fn into_submission(self) -> Option<Submission> {
-        match self.change {
-            Change::Roster(update) => Some(Submission::Roster(update)),
-            Change::Amendment(amendment) => Some(Submission::Amendment(amendment)),
-            Change::Epoch(_) => None,
-        }
+    pub(crate) fn into_submissions(self) -> Option<Vec<Submission>> {
+        Some(match self.change {
+            Change::Roster(update) => vec![Submission::Roster(update)],
+            Change::RosterChanges(changes) => {
+                changes.into_iter().map(Submission::RosterChange).collect()
+            }
+            Change::Amendment(amendment) => vec![Submission::Amendment(amendment)],
+            Change::Epoch(_) => return None,
+        })
     }
+}
+
+fn describe_operator(operator: &Operator) -> String {
+    let weights = operator
+        .weights
+        .iter()
+        .map(|(platform, weight)| format!("weight {weight} on {platform}"))
+        .reduce(|left, right| format!("{left}, {right}"))
+        .unwrap_or_else(|| "suspended".to_owned());
+    format!(
+        "{}, root key {}, {weights}",
+        operator.name, operator.root_key
+    )
+}
+
+fn describe_roster_change(change: &RosterChange) -> String {
+    let cap = match change.weight_cap {
+        WeightCap::None => "not capped".to_owned(),
+        WeightCap::Colluders { parts_per_million } => {
+            format!(
+                "capped for {}% of colluding operators",
+                f64::from(parts_per_million) / 1e4
+            )
+        }
+        WeightCap::Mean => "capped at 1.5 times the mean".to_owned(),
+    };
+    let mut text = format!(
+        "Based on roster {} with hash {}; weights are {cap}\n",
+        change.base_sequence, change.base_hash
+    );
+    for (id, operator) in &change.replacements {
+        text += &format!("Operator {} is {}\n", id.0, describe_operator(operator));
+    }
+    for operator in &change.admissions {
+        text += &format!("Admits {}\n", describe_operator(operator));
+    }
+    text
 }
 
 /// Returns the one change that turns `current` into `edited`.

@@ -31,6 +31,7 @@ mod logs;
 mod network;
 mod node;
 mod operator;
+mod operator_join;
 mod pin;
 mod policy;
 mod promote;

@@ -4,13 +4,13 @@ use std::time::SystemTime;
 use anyhow::Context as _;
 use hearth_api::LogError;
 use hearth_core::{
-    ChannelName, Delegation, OperatorId, PublicKey, Revocation, SecretKey, Signed, Submission,
-    Subscription,
+    ChannelName, Delegation, PublicKey, Revocation, SecretKey, Signed, Submission, Subscription,
 };
 use hearth_io::WithHint;
 use hearth_io::key_file::read_key_file;
 use serde_json::json;
 
+use super::operator_join::{ApplyArguments, apply_for_admission, find_operator, join_network};
 use crate::admin::{CONFIG_FILE_NAME, DATA_DIRECTORY_NAME, NodeDirectory};
 use crate::context::Context;
 use crate::exit::{ExitStatus, WithExitStatus};
@@ -18,7 +18,7 @@ use crate::format::format_count;
 use crate::governance::NetworkState;
 use crate::network::{NetworkArguments, convert_log_error};
 
-/// Manage an operator's builder keys and subscriptions with its root key.
+/// Join as an operator, and manage an operator's builder keys and subscriptions with its root key.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(subcommand)]
@@ -32,6 +32,21 @@ pub(crate) struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Write a builder's directory, and a signed request that the curators can admit.
+    ///
+    /// It generates the root key if that file does not exist, and uses no network connection.
+    Apply(ApplyArguments),
+    /// Wait for the admission, delegate to the key of a directory from `apply`, and run its builder.
+    Join {
+        /// The builder's directory.
+        directory: PathBuf,
+    },
+    #[command(flatten)]
+    Admitted(AdmittedCommand),
+}
+
+#[derive(clap::Subcommand)]
+enum AdmittedCommand {
     /// Write a builder's directory with a new key and configuration, and delegate to that key.
     AddBuilder {
         /// The directory to write. It can then move to the builder's machine.
@@ -63,10 +78,33 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         .context("no root key given")
         .with_hint("pass --root-key FILE")
         .with_exit_status(ExitStatus::InvalidInput)?;
-    let root_key = read_key_file(&root_key_path)?;
+    let network = &arguments.network;
+    match arguments.command {
+        Command::Apply(arguments) => {
+            apply_for_admission(arguments, &root_key_path, network, context)
+        }
+        Command::Join { directory } => {
+            join_network(&directory, &read_key_file(&root_key_path)?, context)
+        }
+        Command::Admitted(command) => {
+            run_admitted(command, read_key_file(&root_key_path)?, network, context)
+        }
+    }
+}
+
+fn run_admitted(
+    command: AdmittedCommand,
+    root_key: SecretKey,
+    network: &NetworkArguments,
+    context: &Context,
+) -> anyhow::Result<()> {
     context.block_on(async {
-        let network = NetworkState::fetch(&arguments.network, context).await?;
-        let operator = find_operator(&network, &root_key).with_exit_status(ExitStatus::Refused)?;
+        let network = NetworkState::fetch(network, context).await?;
+        let key = root_key.public_key();
+        let operator = find_operator(network.fetch_rosters().await?.get_roster(), &key)
+            .with_context(|| format!("no operator in the roster has the root key {key}"))
+            .with_hint("apply with `hearth operator apply`, and send the request to the curators")
+            .with_exit_status(ExitStatus::Refused)?;
         let delegate = |key| {
             let signed = Signed::new(&network.id, &root_key, Delegation { operator, key });
             (
@@ -75,8 +113,8 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
                 format!("Delegated to builder key {key}"),
             )
         };
-        let (submission, key, text) = match arguments.command {
-            Command::AddBuilder { directory, slots } => {
+        let (submission, key, text) = match command {
+            AdmittedCommand::AddBuilder { directory, slots } => {
                 let config_path = directory.join(CONFIG_FILE_NAME);
                 let mut node = NodeDirectory::new(directory);
                 node.config.insert("slot_count".into(), slots.into());
@@ -96,8 +134,8 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
                     format!("{text}\nStart the builder with: {command}"),
                 )
             }
-            Command::Delegate { key } => delegate(key),
-            Command::Revoke { key } => {
+            AdmittedCommand::Delegate { key } => delegate(key),
+            AdmittedCommand::Revoke { key } => {
                 let signed = Signed::new(&network.id, &root_key, Revocation { operator, key });
                 (
                     Submission::Revocation(signed),
@@ -105,7 +143,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
                     format!("Revoked builder key {key}"),
                 )
             }
-            Command::Subscribe { channels } => {
+            AdmittedCommand::Subscribe { channels } => {
                 if let Some(name) = channels
                     .iter()
                     .find(|name| !network.charter.channels.contains_key(*name))
@@ -143,18 +181,4 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             text
         })
     })
-}
-
-fn find_operator(network: &NetworkState, root_key: &SecretKey) -> anyhow::Result<OperatorId> {
-    let key = root_key.public_key();
-    network
-        .roster
-        .operators
-        .iter()
-        .position(|operator| operator.root_key == key)
-        .map(|index| OperatorId(index as u32))
-        .with_context(|| format!("no operator in the roster has the root key {key}"))
-        .with_hint(
-            "send that public key to the curators, who admit you with `hearth roster propose`",
-        )
 }

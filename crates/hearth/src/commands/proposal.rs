@@ -50,7 +50,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         }
         Command::Submit { file, network } => context.block_on(async {
             let proposal = Proposal::read(&file)?;
-            let Some(submission) = proposal.clone().into_submission() else {
+            let Some(submissions) = proposal.clone().into_submissions() else {
                 let error = Diagnostic::new(&file, "an epoch is not submitted to the log");
                 return Err(error.with_hint("run `hearth replica start-epoch`").into());
             };
@@ -63,7 +63,19 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
                 let hint = "pass that network's --trust-file";
                 return Err(Diagnostic::new(&file, message).with_hint(hint).into());
             }
-            let receipt = network.append(submission).await?;
+            let entry_count = submissions.len();
+            let mut receipt = None;
+            for (index, submission) in submissions.into_iter().enumerate() {
+                receipt = Some(network.append(submission).await.inspect_err(|_| {
+                    if index > 0 {
+                        context.print_warning(format_args!(
+                            "the log has {index} of the proposal's {entry_count} entries"
+                        ));
+                    }
+                })?);
+            }
+            let receipt =
+                receipt.ok_or_else(|| Diagnostic::new(&file, "the proposal has no change"))?;
             context.print_report(&receipt, |receipt| {
                 format!("Logged at index {}", receipt.index)
             })

@@ -1,11 +1,16 @@
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use hearth_core::{Operator, Roster};
+use hearth_core::{Format, OperatorName, Platform, PublicKey, Roster, RosterHistory};
+use hearth_verify::DrawRule;
+use hearth_verify::weights::{WEIGHT_PER_CAPACITY, select_weight_cap};
+use serde::Serialize;
 use serde_json::json;
 
 use super::proposal::save_proposal;
-use crate::admin::{Proposal, RosterFile};
+use crate::admin::{JoinRequests, Proposal, RosterEdit, RosterFile, format_roster_file};
 use crate::context::Context;
+use crate::exit::{ExitStatus, WithExitStatus};
 use crate::format::format_table;
 use crate::governance::NetworkState;
 use crate::network::NetworkArguments;
@@ -23,6 +28,8 @@ pub(crate) struct Arguments {
 enum Command {
     /// List the operators with their root keys and draw weights.
     Show,
+    /// Print the roster as a file for `roster propose`.
+    Export,
     /// Write a proposal that makes the roster match a file, with the best weight cap.
     Propose {
         /// A TOML file with one `[[operator]]` table for each operator.
@@ -31,74 +38,175 @@ enum Command {
         #[arg(long, short, value_name = "FILE")]
         output: PathBuf,
     },
+    /// Write a proposal that admits the operators who applied with `operator apply`.
+    Admit {
+        /// The applicants' request files, or directories of them.
+        #[arg(required = true)]
+        requests: Vec<PathBuf>,
+        /// The proposal file to write.
+        #[arg(long, short, value_name = "FILE")]
+        output: PathBuf,
+    },
+}
+
+#[derive(Serialize)]
+struct OperatorReport<'a> {
+    name: &'a OperatorName,
+    root_key: PublicKey,
+    capacity: BTreeMap<&'a Platform, f64>,
+    /// After the cap.
+    weights: BTreeMap<&'a Platform, u32>,
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    match arguments.command {
-        Command::Show => {
-            let roster = context
-                .block_on(NetworkState::fetch(&arguments.network, context))?
-                .roster;
-            context.print_report(&roster, format_roster)
+    let fetch_network = || {
+        context.block_on(async {
+            let network = NetworkState::fetch(&arguments.network, context).await?;
+            anyhow::Ok((network.fetch_rosters().await?, network))
+        })
+    };
+    match &arguments.command {
+        Command::Show => print_roster(fetch_network()?.0.get_roster(), context),
+        Command::Export => {
+            let text = format_roster_file(fetch_network()?.0.get_roster());
+            context.print_report(&text, String::clone)
         }
         Command::Propose { file, output } => {
-            propose_update(&file, &output, &arguments.network, context)
+            let roster_file = RosterFile::read(file)?;
+            let (history, network) = fetch_network()?;
+            let edit = roster_file.create_edit(history.get_roster())?;
+            propose_edit(edit, history, &network, output, context)
+        }
+        Command::Admit { requests, output } => {
+            let (history, network) = fetch_network()?;
+            let edit =
+                JoinRequests::read(requests, &network.id)?.create_edit(history.get_roster())?;
+            if edit.is_empty() {
+                return context.print_report(&json!(null), |_| {
+                    "The roster already lists every applicant".into()
+                });
+            }
+            propose_edit(edit, history, &network, output, context)
         }
     }
 }
 
-fn propose_update(
-    file: &Path,
+/// Returns every operator's capped weight on each platform.
+fn list_weights(roster: &Roster) -> BTreeMap<&Platform, Vec<u32>> {
+    let platforms = BTreeSet::from_iter(
+        roster
+            .operators
+            .iter()
+            .flat_map(|operator| operator.weights.keys()),
+    );
+    platforms
+        .into_iter()
+        .map(|platform| (platform, roster.get_weights(platform)))
+        .collect()
+}
+
+fn propose_edit(
+    edit: RosterEdit,
+    mut history: RosterHistory,
+    network: &NetworkState,
     output: &Path,
-    network: &NetworkArguments,
     context: &Context,
 ) -> anyhow::Result<()> {
-    let roster_file = RosterFile::read(file)?;
-    let network = context.block_on(NetworkState::fetch(network, context))?;
-    let policy = &network
-        .risk_divisor
-        .divide_risk(network.charter.services.target_policy);
-    let (update, plans, deferred_count) = roster_file.create_update(&network.roster, policy)?;
-    for plan in plans {
-        context.print_progress(format_args!(
-            "{}: {} operators, capacity capped at {:.1}, about {} builds per action",
-            plan.platform, plan.operator_count, plan.capacity_cap, plan.quorum_size
-        ));
-        if plan.operator_count < policy.min_operators as usize {
-            context.print_warning(format_args!(
-                "nothing is accepted on {} with fewer than {} operators",
-                plan.platform, policy.min_operators
-            ));
+    let base = history.get_roster().clone();
+    let weight_cap = select_weight_cap(&network.charter.services.target_policy);
+    let changes_operators = !edit.is_empty();
+    let changes = edit.into_changes(&base, weight_cap);
+    if changes_operators || weight_cap != base.weight_cap {
+        for change in &changes {
+            history
+                .apply_change(u64::MAX, change)
+                .map_err(anyhow::Error::from)
+                .with_exit_status(ExitStatus::InvalidInput)?;
         }
     }
-    if update.changes.is_empty() {
+    let weights = list_weights(history.get_roster());
+    let is_unchanged = !changes_operators && weights == list_weights(&base);
+    for (platform, weights) in weights {
+        print_platform(platform, weights, network, context);
+    }
+    if is_unchanged {
         return context.print_report(&json!(null), |_| {
             "The roster already matches the file".into()
         });
     }
-    if deferred_count > 0 {
-        context.print_warning(format_args!(
-            "{deferred_count} changes do not fit in one log entry; propose again after submitting"
-        ));
-    }
-    network.roster.apply_update(&update)?;
-    let proposal = Proposal::from_roster_update(network.id, update);
+    let proposal = Proposal::from_roster_changes(network.id, changes);
     save_proposal(&proposal, &network.charter.curators, output, context)
 }
 
-fn format_roster(roster: &Roster) -> String {
-    let format_row = |(id, operator): (usize, &Operator)| {
+fn print_platform(
+    platform: &Platform,
+    weights: Vec<u32>,
+    network: &NetworkState,
+    context: &Context,
+) {
+    let policy = network
+        .risk_divisor
+        .divide_risk(network.charter.services.target_policy);
+    let capacity_cap = f64::from(weights.iter().copied().max().unwrap_or(0)) / WEIGHT_PER_CAPACITY;
+    let rule = DrawRule::new(weights, &policy, Format::LATEST);
+    let operator_count = rule.table().operator_count();
+    context.print_progress(format_args!(
+        "{platform}: {operator_count} operators, capacity capped at {capacity_cap:.1}, about {} builds per action",
+        rule.quorum_size()
+    ));
+    if operator_count < policy.min_operators as usize {
+        context.print_warning(format_args!(
+            "nothing is accepted on {platform} with fewer than {} operators",
+            policy.min_operators
+        ));
+    }
+}
+
+fn print_roster(roster: &Roster, context: &Context) -> anyhow::Result<()> {
+    let weights = list_weights(roster);
+    let operators = Vec::from_iter(
+        roster
+            .operators
+            .iter()
+            .enumerate()
+            .map(|(index, operator)| {
+                let uncapped = operator.weights.iter();
+                OperatorReport {
+                    name: &operator.name,
+                    root_key: operator.root_key,
+                    capacity: uncapped
+                        .map(|(platform, weight)| {
+                            (platform, f64::from(*weight) / WEIGHT_PER_CAPACITY)
+                        })
+                        .collect(),
+                    weights: operator
+                        .weights
+                        .keys()
+                        .map(|platform| (platform, weights[platform][index]))
+                        .collect(),
+                }
+            }),
+    );
+    let report = json!({
+        "sequence": roster.sequence,
+        "hash": roster.hash,
+        "operators": operators,
+        "root_key_owners": roster.root_key_owners,
+    });
+    context.print_report(&report, |_| format_operators(&operators))
+}
+
+fn format_operators(operators: &[OperatorReport<'_>]) -> String {
+    let format_row = |(id, operator): (usize, &OperatorReport<'_>)| {
         let weights = operator
             .weights
             .iter()
             .map(|(platform, weight)| format!("{platform}={weight}"));
         let weights = weights.reduce(|left, right| format!("{left} {right}"));
-        let name = operator.name.to_string();
-        let key = operator.root_key.to_string();
         [
             id.to_string(),
-            name,
-            key,
+            operator.name.to_string(),
+            operator.root_key.to_string(),
             weights.unwrap_or_else(|| "suspended".into()),
         ]
     };
@@ -106,6 +214,6 @@ fn format_roster(roster: &Roster) -> String {
     format_table(
         [header]
             .into_iter()
-            .chain(roster.operators.iter().enumerate().map(format_row)),
+            .chain(operators.iter().enumerate().map(format_row)),
     )
 }

@@ -2,6 +2,7 @@
 
 mod devnet;
 mod domains;
+mod joining;
 mod logging;
 mod proposals;
 mod roster_file;
