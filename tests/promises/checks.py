@@ -233,7 +233,7 @@ def check_seeds(_: History, log: FinalLog) -> Iterator[str]:
         root = log.tree.compute_root(0, max(schedule_index, rules_index) + 1)
         seed_input = compute_blake3(formats.prefix_domain("seed-root-input", 1, log.network_id + leaf[2:10] + root))
         # The leaves do not show which draws are second ones without resolving the releases.
-        divisors_by_share_count = {majority: [2 * majority_count, 10 * majority_count]}
+        divisors_by_share_count: dict[int, list[float]] = {majority: [2 * majority_count, 10 * majority_count]}
         if schedule_index > rules_index:
             divisors_by_share_count.setdefault(len(log.replica_keys), []).append(1)
         else:
