@@ -158,6 +158,3 @@ pub(super) const MAX_BATCH_NODE_COUNT: usize = 50_000;
 /// The most closure nodes, and stored blobs, that are remembered while jobs wait for admission. It
 /// is above the size of the largest rebuild that the design allows.
 pub(super) const MAX_CACHED_INPUT_COUNT: usize = 1 << 20;
-/// Whole releases are read for subscribers and reference operators at this rate, so that many live
-/// releases do not occupy the planner after a failover.
-pub(super) const READ_PACKAGES_PER_MS: u32 = 20;

@@ -204,10 +204,10 @@ impl Planner {
                 ref channel,
                 ref added,
                 ref removed,
-                ..
+                sequence,
             } => self
                 .subscriptions
-                .apply_release(state, channel, added, removed),
+                .apply_release(state, channel, sequence, added, removed),
             Event::DerivationOpened(id) => self.open_derivation(now, state, id)?,
             Event::DerivationChanged(id) => drop(self.dirty_derivations.insert(id)),
             Event::DerivationClosed(id) => self.close_derivation(state, &id)?,

@@ -6,11 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use hearth_core::{ChannelName, DerivationId, Level, OperatorId, TrieLink};
-use hearth_state::{State, Store};
+use hearth_state::{ReleaseScan, State, Store};
 
-use super::constants::{
-    MAX_BATCH_LENGTH, QUEUED_RUNS_PER_SLOT, READ_PACKAGES_PER_MS, RETRY_INTERVAL_MS,
-};
+use super::constants::{MAX_BATCH_LENGTH, QUEUED_RUNS_PER_SLOT, RETRY_INTERVAL_MS};
 use super::fleet::Fleet;
 use super::job_table::JobTable;
 use super::tally::{has_local_output, list_votes};
@@ -31,6 +29,7 @@ struct Subscription {
     unread_sequences: Range<u64>,
     /// The trie of the release that was read last.
     last_read_root: Option<TrieLink>,
+    reader: Option<ReleaseReader>,
     derivations: BTreeSet<DerivationId>,
     /// The derivations that lacked a vote when they were scanned. They are scanned again at
     /// [`RETRY_INTERVAL_MS`] after `retried_at`, or once a machine of the operator has joined.
@@ -41,6 +40,16 @@ struct Subscription {
     /// Where the next scan starts.
     cursor: Option<DerivationId>,
     requested_jobs: Vec<JobId>,
+}
+
+/// A release that is read over several ticks.
+#[derive(Debug)]
+struct ReleaseReader {
+    scan: ReleaseScan,
+    /// Whether a later release was read before it.
+    is_kept: bool,
+    /// The derivations that releases have superseded meanwhile.
+    superseded_ids: BTreeSet<DerivationId>,
 }
 
 /// The reference operators of one channel's live releases.
@@ -58,8 +67,6 @@ pub(super) struct Subscriptions {
     /// It has only the operators that are online.
     entries: BTreeMap<SubscriptionKey, Subscription>,
     references: BTreeMap<ChannelName, ReferenceOperators>,
-    /// No release is read before this time.
-    next_read_at: Millis,
 }
 
 impl Subscriptions {
@@ -67,18 +74,19 @@ impl Subscriptions {
         self.entries.retain(|key, _| key.0 != operator);
     }
 
-    /// Applies the latest release of `channel`.
+    /// Applies release `sequence` of `channel`.
     pub(super) fn apply_release(
         &mut self,
         state: &State<impl Store>,
         channel: &ChannelName,
+        sequence: u64,
         added: &[DerivationId],
         removed: &[DerivationId],
     ) {
         let supersedes_previous = state
             .get_channels()
             .get(channel)
-            .is_some_and(|each| each.release.body.supersedes_previous);
+            .is_some_and(|channel| channel.first_live_sequence >= sequence);
         // A difference applies only to a release that was read.
         self.entries
             .retain(|key, each| key.1 != *channel || each.last_read_root.is_some());
@@ -90,6 +98,10 @@ impl Subscriptions {
             }
             if supersedes_previous {
                 subscription.unread_sequences = 0..0;
+                subscription.reader.take_if(|reader| reader.is_kept);
+                if let Some(reader) = &mut subscription.reader {
+                    reader.superseded_ids.extend(&subscription.kept_ids);
+                }
                 for id in std::mem::take(&mut subscription.kept_ids) {
                     subscription.derivations.remove(&id);
                     subscription.attempted_ids.remove(&id);
@@ -137,7 +149,7 @@ impl Subscriptions {
         Ok(keys)
     }
 
-    /// Returns the jobs that each operator should build next. It reads at most one release.
+    /// Returns the jobs that each operator should build next. It reads at most one slice of a release.
     pub(super) fn list_requests(
         &mut self,
         now: Millis,
@@ -149,6 +161,7 @@ impl Subscriptions {
         keys.retain(|key| fleet.is_online(key.0));
         self.entries.retain(|key, _| keys.contains(key));
         let mut requests = Vec::new();
+        let mut has_read = false;
         for key in keys {
             let Some(channel) = state.get_channels().get(&key.1) else {
                 continue;
@@ -157,12 +170,7 @@ impl Subscriptions {
                 unread_sequences: channel.first_live_sequence..channel.release.body.sequence + 1,
                 ..Subscription::default()
             });
-            if now >= self.next_read_at
-                && let Some(sequence) = subscription.unread_sequences.next_back()
-            {
-                let package_count = subscription.read_release(state, &key.1, sequence)?;
-                self.next_read_at = now + 1 + Millis::from(package_count / READ_PACKAGES_PER_MS);
-            }
+            has_read = has_read || subscription.read_slice(state, &key.1)?;
             let ids = subscription.request_jobs(now, state, (key.0, key.2), fleet, jobs)?;
             requests.extend(ids.iter().map(|id| (*id, key.0)));
         }
@@ -171,27 +179,34 @@ impl Subscriptions {
 }
 
 impl Subscription {
-    /// Returns the number of packages that it read.
-    fn read_release(
-        &mut self,
-        state: &State<impl Store>,
-        channel: &ChannelName,
-        sequence: u64,
-    ) -> Result<u32> {
-        if let Some(logged) = state.get_release(channel, Some(sequence))?
-            && logged.has_derivations()
-            && self.last_read_root != Some(logged.release.root)
-            && let Ok(graph) = state.load_graph(&logged.release)?
-        {
-            let is_kept = self.last_read_root.replace(logged.release.root).is_some();
-            for id in graph.compute_derivation_ids() {
-                if !self.attempted_ids.contains(&id) && self.derivations.insert(id) && is_kept {
+    /// Continues to read the releases that preceded the subscription. Returns false if none is left.
+    fn read_slice(&mut self, state: &State<impl Store>, channel: &ChannelName) -> Result<bool> {
+        if self.reader.is_none() {
+            let Some(sequence) = self.unread_sequences.next_back() else {
+                return Ok(false);
+            };
+            if let Some(logged) = state.get_release(channel, Some(sequence))?
+                && logged.has_derivations()
+                && self.last_read_root != Some(logged.release.root)
+            {
+                self.reader = Some(ReleaseReader {
+                    scan: ReleaseScan::new(&state.get_channels()[channel], &logged.release),
+                    is_kept: self.last_read_root.replace(logged.release.root).is_some(),
+                    superseded_ids: BTreeSet::new(),
+                });
+            }
+        }
+        if let Some(reader) = &mut self.reader {
+            for id in reader.scan.read_slice(state)? {
+                let is_needed =
+                    !self.attempted_ids.contains(&id) && !reader.superseded_ids.contains(&id);
+                if is_needed && self.derivations.insert(id) && reader.is_kept {
                     self.kept_ids.insert(id);
                 }
             }
-            return Ok(logged.package_count);
         }
-        Ok(0)
+        self.reader.take_if(|reader| reader.scan.is_finished());
+        Ok(true)
     }
 
     /// Returns the jobs that it adds to `requested_jobs`.

@@ -6,7 +6,9 @@ use std::mem::discriminant;
 use std::sync::Arc;
 
 use hearth_core::{ChannelName, Entry, Package, Platform, SLICED_RELEASE_RULES_VERSION};
-use hearth_state::{Event, MemoryStore, PackageStatus, Progress, ReleaseStage, ReleaseView, State};
+use hearth_state::{
+    Event, MemoryStore, PackageStatus, Progress, ReleaseScan, ReleaseStage, ReleaseView, State,
+};
 use rand::prelude::*;
 
 use crate::model::{append_random_votes, recompute_statuses};
@@ -327,4 +329,30 @@ fn the_view_of_a_superseded_release_releases_the_lock_between_batches() {
     let view = ReleaseView::read(lock_state, &logged.unwrap().unwrap()).unwrap();
     assert_eq!(view.progress.abandoned_count as usize, PACKAGE_COUNT);
     assert!(lock_count.get() > PACKAGE_COUNT / 200);
+}
+
+#[test]
+fn a_scan_lists_the_derivations_of_an_earlier_release_in_slices() {
+    let mut network = create_network();
+    for version in [1, 2] {
+        let packages = create_packages(version, PACKAGE_COUNT);
+        network
+            .log
+            .append_release(&network.channel, &packages, true)
+            .unwrap();
+    }
+    let state = &network.log.state;
+    let release = state
+        .get_release(&network.channel, Some(1))
+        .unwrap()
+        .unwrap()
+        .release;
+    let mut scan = ReleaseScan::new(&state.get_channels()[&network.channel], &release);
+    let mut slices = Vec::new();
+    while !scan.is_finished() {
+        slices.push(scan.read_slice(state).unwrap());
+    }
+    assert!(slices.len() > 1);
+    let graph = state.load_graph(&release).unwrap().unwrap();
+    assert_eq!(slices.concat(), graph.compute_derivation_ids());
 }
