@@ -81,15 +81,10 @@ impl<S: Store> State<S> {
     /// Returns a package that a row of the state names.
     pub fn get_package(&self, id: &ObjectId) -> Result<Arc<Package>, StoreError> {
         self.packages
-            .get_or_insert_with(id, || self.read_package(id))
-    }
-
-    /// [`Self::get_package`] for a scan, which would only evict the cache's other packages.
-    pub(crate) fn read_package(&self, id: &ObjectId) -> Result<Arc<Package>, StoreError> {
-        match self.get_object(id)? {
-            Some((_, Object::Package(package))) => Ok(package),
-            _ => Err(StoreError::Corrupt(format!("package {id} is missing"))),
-        }
+            .get_or_insert_with(id, || match self.get_object(id)? {
+                Some((_, Object::Package(package))) => Ok(package),
+                _ => Err(StoreError::Corrupt(format!("package {id} is missing"))),
+            })
     }
 
     pub(crate) fn read_trie<T>(

@@ -7,10 +7,11 @@
 use std::ops::Range;
 
 use foldhash::HashMap;
-use hearth_core::{DerivationId, ObjectId, Package, Release, TrieDifference, TrieLink, TriePath};
+use hearth_core::{DerivationId, ObjectId, Release, TrieDifference, TrieLink, TriePath};
 use hearth_store::{Key, Store, StoreError};
 
 use crate::graph::check_output;
+use crate::members::PackageSummary;
 use crate::slice_budget::{SliceBudget, Step};
 use crate::tables::DependentsKey;
 use crate::{Channel, Derivation, GraphError, State};
@@ -147,14 +148,24 @@ impl ReleasePlan {
     }
 
     /// Returns the member at `ordinal` of a complete plan. Its dependencies have smaller ordinals.
-    pub(crate) fn create_member(&self, release: &Release, ordinal: usize) -> Member {
+    pub(crate) fn create_member(
+        &self,
+        release: &Release,
+        ordinal: usize,
+    ) -> (Member, PackageSummary) {
         let package = &self.packages[self.order[ordinal] as usize];
         let dependencies = self.list_dependency_ids(package);
-        Member {
+        let summary = PackageSummary {
+            recipe: package.recipe,
+            dependencies: self.dependency_paths[package.dependency_range.clone()].to_vec(),
+            has_named_input: package.has_named_input,
+        };
+        let member = Member {
             path: package.path,
             id: self.get_derivation_id(&package.path),
             derivation: Derivation::new(release.format, package.id, package.recipe, dependencies),
-        }
+        };
+        (member, summary)
     }
 
     fn get_derivation_id(&self, path: &TriePath) -> DerivationId {
@@ -179,24 +190,19 @@ impl ReleasePlan {
     fn push_package(
         &mut self,
         (path, id): (TriePath, ObjectId),
-        package: &Package,
-        dependencies: &[TriePath],
+        summary: PackageSummary,
         previous_derivation: Option<DerivationId>,
     ) {
-        let recipe = &package.recipe;
         let start = self.dependency_paths.len();
-        self.dependency_paths.extend(dependencies);
+        self.dependency_paths.extend(summary.dependencies);
         self.paths
             .insert(path, PathState::Affected(self.packages.len() as u32));
         self.packages.push(AffectedPackage {
             path,
             id,
-            recipe: recipe.compute_id(),
+            recipe: summary.recipe,
             dependency_range: start..self.dependency_paths.len(),
-            has_named_input: recipe
-                .dependencies
-                .keys()
-                .any(|input| !input.output.is_default()),
+            has_named_input: summary.has_named_input,
             is_invalidated: true,
             previous_derivation,
             mark: SortMark::Unvisited,
@@ -219,8 +225,8 @@ impl ReleasePlan {
         if !inputs.release.can_hold(&package.recipe) {
             return Err(GraphError::MixedFormats(package.recipe.name.clone()).into());
         }
-        let dependencies = list_dependency_paths(&package);
-        for dependency in &dependencies {
+        let summary = PackageSummary::new(&package);
+        for dependency in &summary.dependencies {
             let index = *self
                 .dependent_indexes
                 .entry(*dependency)
@@ -230,7 +236,7 @@ impl ReleasePlan {
                 });
             self.dependents[index].1.push(leaf.0);
         }
-        self.push_package(leaf, &package, &dependencies, None);
+        self.push_package(leaf, summary, None);
         Ok(())
     }
 
@@ -285,17 +291,14 @@ impl ReleasePlan {
             Some(_) => {}
             None => {
                 budget.charge_step(Step::ReadRow);
-                let state = inputs.state;
-                let Some((id, previous_id)) =
-                    state.read_applied_member(inputs.channel, dependent)?
-                else {
-                    return Ok(());
-                };
-                let package = state.read_package(&id)?;
-                budget.charge_step(Step::DecodePackage(&package));
-                let dependencies = list_dependency_paths(&package);
-                if dependencies.contains(&path) {
-                    self.push_package((dependent, id), &package, &dependencies, Some(previous_id));
+                let member = inputs
+                    .state
+                    .summarize_applied_member(inputs.channel, dependent)?;
+                if let Some(((id, previous_id), summary)) = member
+                    && summary.dependencies.contains(&path)
+                {
+                    budget.charge_step(Step::ReadRow);
+                    self.push_package((dependent, id), summary, Some(previous_id));
                     self.invalidated_paths.push(dependent);
                 }
             }
@@ -423,13 +426,4 @@ impl ReleasePlan {
         }
         Ok(())
     }
-}
-
-fn list_dependency_paths(package: &Package) -> Vec<TriePath> {
-    let recipe = &package.recipe;
-    recipe
-        .dependencies
-        .keys()
-        .map(|input| recipe.compute_dependency_path(&input.package))
-        .collect()
 }

@@ -10,6 +10,7 @@ use hearth_core::{ChannelName, DerivationId, Release, TriePath};
 use hearth_store::{Key, Store, StoreError};
 
 use crate::derivation::Evaluations;
+use crate::members::PackageSummary;
 use crate::release_plan::{Member, PlanError, PlanInputs, ReleasePlan};
 use crate::slice_budget::{SliceBudget, Step};
 use crate::tables::{ChannelIndex, DependentsKey, DerivationKey, ReleaseKey, RemovedKey};
@@ -233,7 +234,7 @@ impl<S: Store> State<S> {
     fn write_member(
         &mut self,
         slice: &mut Slice<'_>,
-        member: Member,
+        (member, summary): (Member, PackageSummary),
         ordinal: u32,
     ) -> Result<(), StoreError> {
         let dependency_count = member.derivation.dependencies.len();
@@ -241,8 +242,11 @@ impl<S: Store> State<S> {
             .budget
             .charge_step(Step::WriteDerivation { dependency_count });
         let package = member.derivation.package;
-        let previous_id =
-            self.replace_member(slice.release, member.path, Some((package, member.id)))?;
+        let previous_id = self.replace_member(
+            slice.release,
+            member.path,
+            Some(((package, member.id), summary)),
+        )?;
         if previous_id == Some(member.id) {
             self.update_current_use(slice.release, &member.id, |usage| usage.package = package)?;
             return Ok(());

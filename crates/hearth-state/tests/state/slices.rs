@@ -72,7 +72,7 @@ fn the_rules_fix_the_derivations_of_each_slice() {
     start_release(&mut network, &create_packages(1, PACKAGE_COUNT));
     assert_eq!(finish_releases(&mut network), [0, 313, 487, 0]);
     start_release(&mut network, &create_packages(2, PACKAGE_COUNT));
-    assert_eq!(finish_releases(&mut network), [0, 330, 556, 556, 158, 0]);
+    assert_eq!(finish_releases(&mut network), [556, 556, 470, 0, 0]);
 }
 
 #[test]
