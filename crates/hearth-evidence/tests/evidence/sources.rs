@@ -287,9 +287,14 @@ async fn a_mirror_follows_the_log_and_rebuilds_damaged_files() {
         2
     );
 
-    std::fs::write(directory.path().join("evidence/hashes/0"), [0; 4096]).unwrap();
-    let error = fetch_package(&log, &sources, "lib").await.unwrap_err();
-    assert!(error.to_string().contains("repairing"), "{error}");
+    let hash_path = directory.path().join("evidence/hashes/0");
+    let original_hashes = std::fs::read(&hash_path).unwrap();
+    std::fs::write(&hash_path, [0; 4096]).unwrap();
+    // The client retries, so the repair may end before its last attempt.
+    match fetch_package(&log, &sources, "lib").await {
+        Ok(_) => assert_eq!(std::fs::read(&hash_path).unwrap(), original_hashes),
+        Err(error) => assert!(error.to_string().contains("repairing"), "{error}"),
+    }
     for _ in 0..2 {
         log.delegate_key(OperatorId(0));
         wait_for_log(&log).await;
