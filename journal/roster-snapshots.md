@@ -29,4 +29,6 @@ Snapshots are log leaves, so a static mirror needs no state. They follow twice t
 A client tried the count clause of every roster after the draw's. Now it tries the roster at each record and binding. That set only grows, so no acceptance is withdrawn, and it has the roster by which the
 log bound. Rosters of the first format are all still tried, for results that clients have already shown.
 
+The first version took the last known roster before each record. A source could then omit the deciding roster, and the log would confirm the refusal, because it lists only votes. A refusal now needs the next change too.
+
 A bundle may skip the change that replaced a root key. The client then checks that the key was the operator's at some time. Replicas are trusted for key validity in any case.

@@ -52,14 +52,18 @@ impl Snapshot {
 
         let mut sequences =
             BTreeSet::from_iter(needs.sequences.iter().map(|sequence| *sequence as usize));
-        if needs.has_records && sequences.first().is_some_and(|first| *first < update_count) {
-            sequences.insert(update_count);
+        // The entry after a roster proves that a later leaf has no other one.
+        if needs.has_records
+            && sequences
+                .first()
+                .is_some_and(|first| *first <= update_count)
+        {
+            sequences.extend([update_count, update_count + 1]);
         }
-        sequences.extend(
-            needed_locations
-                .iter()
-                .map(|needed| locations.partition_point(|location| location < needed)),
-        );
+        for needed in needed_locations {
+            let sequence = locations.partition_point(|location| *location < needed);
+            sequences.extend([sequence, sequence + 1]);
+        }
         sequences.insert(locations.len());
         let known_ranges = Vec::from_iter(
             known_ranges

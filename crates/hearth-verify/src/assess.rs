@@ -106,8 +106,14 @@ impl<'a> Assessor<'a> {
         if needs_later_rules
             || has_finding && resolved.votes.len() > resolved.draw.rule.colluder_count()
         {
-            let latest = Some(self.view.get_roster().sequence);
-            resolved.draw.later_rules = self.list_later_rules(&resolved, target_policy, latest)?;
+            let (mut sequences, _) = self
+                .view
+                .rosters
+                .list_later_sequences(roster_sequence, &entries.leaf_indexes);
+            sequences.extend(
+                Some(self.view.get_roster().sequence).filter(|latest| *latest > roster_sequence),
+            );
+            resolved.draw.later_rules = self.list_rules(&resolved, target_policy, sequences)?;
         }
         Ok(Assessment {
             statuses,
@@ -410,8 +416,8 @@ impl<'a> Assessor<'a> {
         }))
     }
 
-    /// Tries the count clause of later rosters too. The latest one is not among them for being the
-    /// latest, so that a change of the roster never withdraws an acceptance or a dispute proof.
+    /// Also tries the count clause of later rosters. Their set only grows with the log, so a change of
+    /// the roster never withdraws an acceptance or a dispute proof.
     fn check_draw_rule(
         &mut self,
         resolved: &ResolvedAction<'_>,
@@ -432,34 +438,34 @@ impl<'a> Assessor<'a> {
         if resolved.votes.len() <= rule.colluder_count() {
             return Ok(false);
         }
-        let later_rules = self.list_later_rules(resolved, target_policy, None)?;
-        Ok(later_rules
+        let (sequences, is_complete) = self
+            .view
+            .rosters
+            .list_later_sequences(draw.roster_sequence, &resolved.entries.leaf_indexes);
+        let later_rules = self.list_rules(resolved, target_policy, sequences)?;
+        let has_passed = later_rules
             .iter()
-            .any(|later_rule| passes(judge.with_later_rule(later_rule))))
+            .any(|later_rule| passes(judge.with_later_rule(later_rule)));
+        // The log confirms a refusal by the action's votes, and not by its rosters.
+        if !has_passed && !is_complete {
+            return Err(EvidenceError::Malformed(format!(
+                "it lacks a later roster by which action {} may pass",
+                resolved.action
+            )));
+        }
+        Ok(has_passed)
     }
 
-    /// Returns the rules of these rosters after the draw's, newest first: the one at each record and
-    /// binding, `extra_sequence`, and all that an update of the first format gave.
-    fn list_later_rules(
+    /// Returns the rules of the rosters `sequences`, newest first.
+    fn list_rules(
         &mut self,
         resolved: &ResolvedAction<'_>,
         target_policy: DrawPolicy,
-        extra_sequence: Option<u32>,
+        sequences: BTreeSet<u32>,
     ) -> Result<Vec<Arc<DrawRule>>, EvidenceError> {
-        let rosters = &self.view.rosters;
-        let draw = &resolved.draw;
-        let indexes = resolved.entries.leaf_indexes.iter();
-        let sequences: BTreeSet<_> = indexes
-            .map(|index| rosters.find_sequence_at(*index))
-            .chain(extra_sequence)
-            .chain(rosters.list_updates_after(draw.roster_sequence))
-            .filter(|sequence| *sequence > draw.roster_sequence)
-            .collect();
-        sequences
-            .into_iter()
-            .rev()
-            .map(|sequence| self.get_rule(draw.seed, sequence, resolved.recipe, target_policy))
-            .collect()
+        let get_rule =
+            |sequence| self.get_rule(resolved.draw.seed, sequence, resolved.recipe, target_policy);
+        sequences.into_iter().rev().map(get_rule).collect()
     }
 }
 

@@ -1,7 +1,7 @@
 //! The rosters that a client has verified. They are runs of consecutive rosters, each from the empty
 //! one or from a snapshot, so their size does not depend on the history between the runs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -65,27 +65,42 @@ impl KnownRosters {
             })
     }
 
-    /// Returns the last known roster before leaf `index`, with its history.
+    /// Returns the roster at leaf `index`, with its history. Returns `None` if an unknown change may
+    /// precede that leaf.
     fn find_roster_at(&self, index: u64) -> Option<(u32, &RosterHistory)> {
         let mut histories = self.0.values().rev();
-        histories.find_map(|history| Some((history.find_sequence_at(index)?, &**history)))
+        let (sequence, history) =
+            histories.find_map(|history| Some((history.find_sequence_at(index)?, &**history)))?;
+        let is_latest = sequence == self.get_latest_roster().sequence;
+        (is_latest || self.find_history(sequence + 1).is_some()).then_some((sequence, history))
     }
 
-    pub(crate) fn find_sequence_at(&self, index: u64) -> u32 {
-        self.find_roster_at(index)
-            .map_or(0, |(sequence, _)| sequence)
-    }
-
-    /// Returns the known rosters after `sequence` that an update of the first format gave.
-    pub(crate) fn list_updates_after(&self, sequence: u32) -> impl Iterator<Item = u32> {
-        (sequence..u32::MAX)
-            .map(|sequence| sequence + 1)
-            .take_while(|sequence| {
-                let history = self.find_history(*sequence);
-                history
-                    .and_then(|history| history.get_version(*sequence))
-                    .is_some_and(|version| version.is_update)
-            })
+    /// Returns these rosters after `sequence`: the one at each of `leaf_indexes`, and all that an update
+    /// of the first format gave. Also returns whether none of them is unknown.
+    pub(crate) fn list_later_sequences(
+        &self,
+        sequence: u32,
+        leaf_indexes: &[u64],
+    ) -> (BTreeSet<u32>, bool) {
+        let mut sequences = BTreeSet::new();
+        let mut is_complete = true;
+        for index in leaf_indexes {
+            let roster = self.find_roster_at(*index);
+            is_complete &= roster.is_some();
+            sequences.extend(roster.map(|(sequence, _)| sequence));
+        }
+        for next in sequence..=self.get_latest_roster().sequence {
+            let version = self
+                .find_history(next)
+                .and_then(|history| history.get_version(next));
+            is_complete &= version.is_some();
+            if !version.is_some_and(|version| version.is_update || next == 0) {
+                break;
+            }
+            sequences.insert(next);
+        }
+        sequences.retain(|later| *later > sequence);
+        (sequences, is_complete)
     }
 
     /// Whether `key` was the root key of `operator` at leaf `index`. Between two histories, the
@@ -99,12 +114,8 @@ impl KnownRosters {
             return true;
         }
         match self.find_roster_at(index) {
-            Some((sequence, history))
-                if sequence == latest.sequence || sequence < history.get_roster().sequence =>
-            {
-                history.find_root_key(sequence, operator) == Some(*key)
-            }
-            _ => latest.root_key_owners.get(key) == Some(&operator),
+            Some((sequence, history)) => history.find_root_key(sequence, operator) == Some(*key),
+            None => latest.root_key_owners.get(key) == Some(&operator),
         }
     }
 

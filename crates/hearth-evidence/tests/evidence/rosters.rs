@@ -56,7 +56,11 @@ fn a_bundle_does_not_grow_with_the_history_of_the_roster() {
         fetch_package(&log, &mut ClientState::default(), "app").1
     });
     assert_eq!(byte_counts[0], byte_counts[1]);
-    assert!(byte_counts[0] < 10_000, "{byte_counts:?}");
+    // The first roster and its successor, a snapshot and the change that certifies it.
+    assert!(
+        byte_counts[0] < 5 * log.roster.to_snapshot().len(),
+        "{byte_counts:?}"
+    );
 }
 
 #[test]
@@ -240,6 +244,44 @@ fn an_acceptance_by_later_operators_outlasts_their_suspension() {
         }
         append_until_snapshot(&mut log, 0..4);
         log.change_weights(4..8, 0);
+    }
+}
+
+/// The source answers as if the client had stored a range of rosters.
+#[test]
+fn a_source_that_omits_a_later_roster_causes_no_refusal() {
+    let (mut log, [recipe, _]) = publish_pair(4, DrawPolicy::DEFAULT);
+    let action = log.schedule_recipe(&recipe);
+    append_until_snapshot(&mut log, 0..4);
+    let first = log.roster.sequence;
+    log.change_weights(4..7, 1);
+    for id in 4..7 {
+        let key = log.delegate_key(OperatorId(id));
+        log.add_record(key, action, Some(0));
+    }
+    log.change_weights(4..7, 0);
+    append_until_snapshot(&mut log, 0..4);
+    let directory = tempfile::tempdir().unwrap();
+    log.write_mirror(directory.path());
+    let verifier = create_default_verifier(&log, "lib");
+    for (omitted_ranges, is_valid) in [(vec![], true), (vec![(first, first + 2)], false)] {
+        let mut request = verifier.create_request();
+        request.known_rosters = omitted_ranges;
+        let bundle = Snapshot::open(directory.path())
+            .unwrap()
+            .assemble_bundle(&request)
+            .unwrap();
+        match verifier.verify_bundle(&bundle) {
+            Ok(graph) => assert!(
+                is_valid && graph.to_closure().is_ok(),
+                "{:?}",
+                graph.packages[0].status
+            ),
+            Err(error) => assert!(
+                !is_valid && error.to_string().contains("later roster"),
+                "{error}"
+            ),
+        }
     }
 }
 
