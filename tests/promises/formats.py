@@ -11,6 +11,7 @@ from pathlib import Path
 from primitives import compute_blake3, verify_signature
 
 DELEGATION, RELEASE, SEED, RECORD, SCHEDULE, BINDING, RULES = 3, 7, 9, 10, 13, 14, 16
+ROSTER_UPDATE, ROSTER_CHANGE, ROSTER_SNAPSHOT = 2, 19, 20
 RECORD_SUBMISSION = 8
 BASE, SERIAL = 0, 1
 # The first byte of an encoded content, and the number of bytes that follow it.

@@ -27,10 +27,13 @@ from installs import Client
 from network import Network, Node, send_request, wait_until
 from partitions import Links
 from repairs import check_connection_cuts, check_mirror_repair, check_scheduler_failover
+from rosters import Curator, check_rosters
 from sources import MODES, BadSource
 from workload import CHANNELS, LogWorkload, Publisher
 
 CLIENT_COUNT = 6
+# Enough for a certified snapshot.
+INITIAL_ROSTER_CHANGE_COUNT = 7
 PREVIOUS_BUILD_SECONDS = 15
 MAX_PRINTED_VIOLATION_COUNT = 5
 Operation = Callable[[random.Random], object]
@@ -110,6 +113,10 @@ class Run:
     def apply_load_and_faults(self, duration: float) -> None:
         stop_load, stop_faults = threading.Event(), threading.Event()
         load_threads = self.start_load("load", stop_load)
+        curator = Curator(self.network)
+        for index in range(INITIAL_ROSTER_CHANGE_COUNT):
+            curator.reweight_volunteers(random.Random(index))
+        load_threads.append(self.start_thread("curator", curator.reweight_volunteers, 1, stop_load))
         fault_threads = [
             self.start_thread(
                 role, partial(faults.inject_faults, self.network, self.history, role, stop=stop_faults), 0, stop_faults
@@ -234,6 +241,7 @@ class Run:
         print(f"answers: {dict(sorted(Counter(each.origin + ' ' + each.status for each in history.answers).items()))}")
         print(f"slowest catch-up: {max(history.catch_up_seconds.values()):.1f} s")
         violations = {promise: list(check(history, log)) for promise, check in CHECKS.items()}
+        violations["rosters"] = list(check_rosters(history, log))
         violations["answers"] = [*check_answers(history, log), *check_release_counts(self.network, log)]
         return violations | repair_violations | {"other": history.errors}
 
