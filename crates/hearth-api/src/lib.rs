@@ -34,5 +34,5 @@ pub use hearth_io::Backoff;
 pub use log_client::{LogClient, LogError};
 pub use regressions::list_regressions;
 pub use release_report::{UnknownName, report_lost, report_package, report_release};
-pub use trust_file::{format_trust_file, read_trust_file};
+pub use trust_file::{format_trust_file, parse_trust_file, read_trust_file};
 pub use url_overrides::{UrlOverrides, list_node_urls, parse_node_url};

@@ -4,7 +4,7 @@
 use std::path::Path;
 
 use hearth_core::Charter;
-use hearth_io::{Diagnostic, load_toml};
+use hearth_io::{Diagnostic, TomlFile};
 use serde::{Deserialize, Serialize};
 
 const TRUST_FILE_VERSION: u32 = 1;
@@ -18,7 +18,12 @@ struct TrustFile {
 
 /// Reads and validates the genesis charter in `path`.
 pub fn read_trust_file(path: &Path) -> Result<Charter, Diagnostic> {
-    let TrustFile { version, genesis } = load_toml(path)?;
+    parse_trust_file(&TomlFile::read(path)?)
+}
+
+pub fn parse_trust_file(file: &TomlFile) -> Result<Charter, Diagnostic> {
+    let path = &file.path;
+    let TrustFile { version, genesis } = file.parse()?;
     if version != TRUST_FILE_VERSION {
         let message = format!("trust file version {version} is not {TRUST_FILE_VERSION}");
         return Err(Diagnostic::new(path, message).with_hint("upgrade hearth"));

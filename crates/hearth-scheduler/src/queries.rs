@@ -12,8 +12,8 @@ use bytes::Bytes;
 use hearth_api::UnknownName;
 use hearth_api::build_times::{BUILD_TIMES_PATH, MAX_BUILD_TIME_COUNT};
 use hearth_api::status::{
-    LoggedStatus, MACHINES_PATH, NODE_STATUS_PATH, NodeStatus, RELEASES_PATH, ReleaseQuery,
-    ReleaseStatus, StatusClient,
+    CAPACITIES_PATH, LoggedStatus, MACHINES_PATH, NODE_STATUS_PATH, NodeStatus, RELEASES_PATH,
+    ReleaseQuery, ReleaseStatus, StatusClient,
 };
 use hearth_core::{ChannelName, PackageName, TrustDomain, hash_in_domain};
 use hearth_io::load::{Report, ReportCache};
@@ -37,6 +37,7 @@ type ReleaseCache = Arc<ReportCache<Result<ReleaseStatus, UnknownName>>>;
 
 struct Queries {
     machines: Arc<ReportCache<Bytes>>,
+    capacities: Arc<ReportCache<Bytes>>,
     build_times: Arc<ReportCache<Bytes>>,
     node_status: tokio::sync::Mutex<()>,
     /// By channel and by whether they serve watchers.
@@ -61,9 +62,11 @@ pub(crate) fn create_router() -> Router<Arc<Node>> {
             get(get_release_status),
         )
         .route(MACHINES_PATH, get(list_machines))
+        .route(CAPACITIES_PATH, get(list_capacities))
         .route(BUILD_TIMES_PATH, post(list_build_times))
         .layer(Extension(Arc::new(Queries {
             machines: ReportCache::new(WATCHER_CHARGE_FACTOR),
+            capacities: ReportCache::new(WATCHER_CHARGE_FACTOR),
             build_times: ReportCache::new(WATCHER_CHARGE_FACTOR),
             node_status: Default::default(),
             release_caches: Default::default(),
@@ -86,6 +89,20 @@ async fn list_machines(
     let compute = async move { node.poll_server.call(encode_machines).await };
     let report = queries
         .machines
+        .get_report(Vec::new(), Report::is_recent, compute);
+    Ok(report.await?.value.clone())
+}
+
+async fn list_capacities(
+    State(node): State<Arc<Node>>,
+    Extension(queries): Extension<Arc<Queries>>,
+) -> Result<Bytes, HttpError> {
+    let encode_capacities = |server: &mut PollServer| {
+        Report::compute(|| Ok(encode(&Vec::from_iter(server.dispatcher.list_capacities())).into()))
+    };
+    let compute = async move { node.poll_server.call(encode_capacities).await };
+    let report = queries
+        .capacities
         .get_report(Vec::new(), Report::is_recent, compute);
     Ok(report.await?.value.clone())
 }

@@ -26,6 +26,7 @@ mod reserved_threads;
 mod sample;
 mod selection;
 mod shutdown;
+mod trust_source;
 
 use std::ffi::OsString;
 use std::io::IsTerminal;

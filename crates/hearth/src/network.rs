@@ -85,6 +85,14 @@ impl NetworkArguments {
             .with_policy(charter.services.target_policy.into()))
     }
 
+    /// Unlike [`Self::connect`], this also takes a pinned URL. Call it outside of an async runtime.
+    pub(crate) fn load_genesis(&self, context: &Context) -> anyhow::Result<Charter> {
+        match &self.trust_file {
+            Some(source) => crate::trust_source::load_genesis(source, context),
+            None => Ok(self.connect(context)?.genesis),
+        }
+    }
+
     pub(crate) fn is_configured(&self, context: &Context) -> bool {
         self.trust_file.is_some()
             || context

@@ -28,6 +28,8 @@ pub const NODE_STATUS_PATH: &str = "/v1/status";
 /// `GET`: `Vec<(KeyIndex, u64)>`, with the milliseconds since each builder key last polled this node.
 /// It covers the time since the node started.
 pub const MACHINES_PATH: &str = "/v1/machines";
+/// `GET`: a `Vec<MachineCapacity>` of the machines that poll this node and accept runs.
+pub const CAPACITIES_PATH: &str = "/v1/capacities";
 /// The maximum length of a list of packages in a [`ReleaseStatus`], unless it has a limit below.
 pub const MAX_LISTED_PACKAGE_COUNT: usize = 50;
 pub const MAX_LISTED_BLOCKER_COUNT: usize = 1000;
@@ -38,6 +40,15 @@ pub const MAX_LISTED_REGRESSION_COUNT: usize = 1000;
 pub const MAX_POLL_DELAY: Duration = Duration::from_secs(60);
 /// The maximum size of a response.
 pub const MAX_STATUS_BYTES: usize = 64 << 20;
+
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct MachineCapacity {
+    pub key: hearth_core::KeyIndex,
+    pub operator: hearth_core::OperatorId,
+    pub platform: Platform,
+    /// The slots times the speed that the planner has measured, relative to the median machine.
+    pub capacity: f32,
+}
 
 #[derive(
     Debug,

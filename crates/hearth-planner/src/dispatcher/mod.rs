@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use hearth_api::scheduler::{LeaseId, Poll, PollResponse, RunPhase};
+use hearth_api::status::MachineCapacity;
 use hearth_core::{KeyIndex, OperatorId};
 
 use self::failures::{FAILURE_LIFETIME_MS, Failures};
@@ -422,6 +423,20 @@ impl Dispatcher {
         state.leased_jobs.insert(job, key);
         self.dirty_machines.push(key);
         Some(())
+    }
+
+    /// Returns the slots times the measured speed of each online machine that accepts runs.
+    pub fn list_capacities(&self) -> impl Iterator<Item = MachineCapacity> {
+        let machines = self
+            .machines
+            .iter()
+            .filter(|(_, machine)| machine.offer.is_accepting_runs);
+        machines.map(|(key, machine)| MachineCapacity {
+            key: *key,
+            operator: machine.operator,
+            platform: machine.offer.platform.clone(),
+            capacity: machine.offer.slot_count as f32 * machine.speed,
+        })
     }
 
     /// Returns the number of leases granted since the last call.

@@ -1,6 +1,7 @@
 //! Founding and governing a network: node directories, the roster file, and proposals that
 //! several parties sign offline.
 
+mod capacity_samples;
 mod curator_key;
 mod founding;
 mod join_request;
@@ -9,6 +10,7 @@ mod proposal;
 mod roster_edit;
 mod roster_file;
 
+pub(crate) use capacity_samples::CapacitySamples;
 pub(crate) use curator_key::CuratorKey;
 pub(crate) use founding::{
     Founding, FoundingReport, NodeRequest, format_replica_keys, parse_replica,

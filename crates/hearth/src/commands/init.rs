@@ -1,6 +1,5 @@
 use std::path::PathBuf;
 
-use hearth_api::read_trust_file;
 use hearth_client::{Client, Directories, Settings};
 use hearth_core::{ChannelName, NetworkId};
 use hearth_verify::Policy;
@@ -10,16 +9,17 @@ use crate::client::convert_client_error;
 use crate::context::Context;
 use crate::network::require_channel;
 use crate::selection::SourceArguments;
+use crate::trust_source::load_genesis;
 
 /// The channel that a client follows by default, if the network has it.
 const DEFAULT_CHANNEL: &str = "stable";
 
 /// Trust a network, and choose a channel, a policy and sources.
 ///
-/// It uses no network connection. Running it again changes only the settings that it names.
+/// It connects only to download a trust file. Running it again changes only the settings that it names.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// The network's trust file. Get it from a source that you trust: it decides what is installed.
+    /// The network's trust file, or its `URL#NETWORK_ID`. Get it from a source that you trust: it decides what is installed.
     #[arg(long, value_name = "FILE")]
     trust_file: PathBuf,
     /// The channel to install from [default: `stable`, or the network's only channel].
@@ -52,7 +52,7 @@ pub(super) fn initialize_client(
     directories: &Directories,
     context: &Context,
 ) -> anyhow::Result<ChannelName> {
-    let genesis = read_trust_file(&arguments.trust_file)?;
+    let genesis = load_genesis(&arguments.trust_file, context)?;
     // Existing settings are kept, and invalid ones are an error: a fresh start could weaken the policy.
     let has_settings = !arguments.force && Settings::get_path(directories).exists();
     let mut settings = match (has_settings, arguments.channel.clone()) {

@@ -34,7 +34,7 @@ pub(crate) struct Arguments {
 enum Command {
     /// Write a builder's directory, and a signed request that the curators can admit.
     ///
-    /// It generates the root key if that file does not exist, and uses no network connection.
+    /// It generates the root key if that file does not exist. `--trust-file` may be `URL#NETWORK_ID`.
     Apply(ApplyArguments),
     /// Wait for the admission, delegate to the key of a directory from `apply`, and run its builder.
     Join {

@@ -75,7 +75,7 @@ pub(super) fn apply_for_admission(
         capacity,
         output,
     } = arguments;
-    let genesis = network.connect(context)?.genesis;
+    let genesis = network.load_genesis(context)?;
     let mut node = NodeDirectory::new(directory.clone());
     let has_config = directory.join(CONFIG_FILE_NAME).exists();
     if has_config && hearth_api::read_trust_file(&directory.join(TRUST_FILE_NAME))? != genesis {

@@ -1,19 +1,29 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use anyhow::Context as _;
 use hearth_core::{Format, OperatorName, Platform, PublicKey, Roster, RosterHistory};
+use hearth_io::{ClientOptions, build_client};
 use hearth_verify::DrawRule;
 use hearth_verify::weights::{WEIGHT_PER_CAPACITY, select_weight_cap};
 use serde::Serialize;
 use serde_json::json;
 
 use super::proposal::save_proposal;
-use crate::admin::{JoinRequests, Proposal, RosterEdit, RosterFile, format_roster_file};
+use crate::admin::{
+    CapacitySamples, JoinRequests, Proposal, RosterEdit, RosterFile, format_roster_file,
+};
 use crate::context::Context;
 use crate::exit::{ExitStatus, WithExitStatus};
 use crate::format::format_table;
 use crate::governance::NetworkState;
 use crate::network::NetworkArguments;
+
+/// `measure` takes at least this many samples, and at least one a minute.
+const MIN_SAMPLE_COUNT: u32 = 10;
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
+const MAX_DURATION: Duration = Duration::from_secs(90 * 86_400);
 
 /// Show the operators, or propose to admit, reweight or suspend some.
 #[derive(clap::Args)]
@@ -47,6 +57,25 @@ enum Command {
         #[arg(long, short, value_name = "FILE")]
         output: PathBuf,
     },
+    /// Watch the fleet, and write a proposal that sets each weight to the capacity that was delivered.
+    ///
+    /// That is the mean of slots times measured speed over the machines that accept runs. It at most
+    /// doubles a weight, and suspends nobody.
+    Measure {
+        /// How long to watch. It should cover the volunteers' daily cycle, and a rebuild.
+        #[arg(long, default_value = "24h", value_parser = parse_duration)]
+        duration: Duration,
+        /// The proposal file to write.
+        #[arg(long, short, value_name = "FILE")]
+        output: PathBuf,
+    },
+}
+
+fn parse_duration(text: &str) -> Result<Duration, String> {
+    let duration = humantime::parse_duration(text.trim()).ok();
+    duration
+        .filter(|duration| (Duration::from_secs(1)..=MAX_DURATION).contains(duration))
+        .ok_or_else(|| "expected a duration from `1s` to `90d`, such as `24h`".to_owned())
 }
 
 #[derive(Serialize)]
@@ -77,6 +106,26 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             let edit = roster_file.create_edit(history.get_roster())?;
             propose_edit(edit, history, &network, output, context)
         }
+        Command::Measure { duration, output } => {
+            // A mistyped path would otherwise show only after the measurement.
+            tempfile::tempfile_in(std::path::absolute(output)?.with_file_name(""))
+                .with_context(|| format!("cannot write {}", output.display()))
+                .with_exit_status(ExitStatus::InvalidInput)?;
+            let (first, network) = fetch_network()?;
+            let samples = context.block_on(async {
+                sample_capacities(&network, *duration, context)
+                    .await
+                    .with_exit_status(ExitStatus::Unavailable)
+            })?;
+            let (history, network) = fetch_network()?;
+            let edit = samples.create_edit(first.get_roster(), history.get_roster());
+            if edit.is_empty() {
+                return context.print_report(&json!(null), |_| {
+                    "The weights already match the measurement".into()
+                });
+            }
+            propose_edit(edit, history, &network, output, context)
+        }
         Command::Admit { requests, output } => {
             let (history, network) = fetch_network()?;
             let edit =
@@ -89,6 +138,40 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             propose_edit(edit, history, &network, output, context)
         }
     }
+}
+
+async fn sample_capacities(
+    network: &NetworkState,
+    duration: Duration,
+    context: &Context,
+) -> anyhow::Result<CapacitySamples> {
+    let http = build_client(&ClientOptions::default())?;
+    let schedulers = &network.charter.services.schedulers;
+    let attempt_count =
+        (duration.div_duration_f64(MAX_SAMPLE_INTERVAL).ceil() as u32).max(MIN_SAMPLE_COUNT);
+    let mut samples = CapacitySamples::default();
+    samples.fetch_sample(&http, schedulers).await?;
+    context.print_progress(format_args!(
+        "Watching the fleet for {}",
+        humantime::format_duration(duration)
+    ));
+    for _ in 0..attempt_count {
+        tokio::time::sleep(duration / attempt_count).await;
+        if let Err(error) = samples.fetch_sample(&http, schedulers).await {
+            context.print_warning(format_args!("skipping a sample: {error:#}"));
+        }
+    }
+    let sample_count = samples.count_samples();
+    anyhow::ensure!(
+        2 * sample_count > attempt_count,
+        "all schedulers answered only {sample_count} of {} times",
+        attempt_count + 1
+    );
+    anyhow::ensure!(
+        samples.has_capacity(),
+        "the schedulers report no machine that accepts runs"
+    );
+    Ok(samples)
 }
 
 /// Returns every operator's capped weight on each platform.

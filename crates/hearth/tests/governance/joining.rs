@@ -1,5 +1,6 @@
 //! Volunteers apply, and curators admit them.
 
+use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
@@ -137,4 +138,87 @@ fn curators_admit_many_requests_in_one_proposal_while_another_is_pending() {
         assert!(error.contains(expected), "{error}");
     }
     assert!(!workspace.get_path("none.json").exists());
+}
+
+#[test]
+fn measured_weights_lower_an_operator_without_machines() {
+    let workspace = Workspace::new();
+    let directory = workspace.get_path("network");
+    let _guard = DevnetGuard(&directory);
+    workspace.run("devnet up --directory network --operators 3");
+    workspace.run("operator apply builder --name absent --capacity 50 --root-key root.key");
+    workspace.run("roster admit absent.json --output proposal.json");
+    submit_proposal(&workspace, "proposal.json");
+    workspace.run_expecting(2, "roster measure --output missing/proposal.json");
+    workspace.run("roster measure --duration 1s --output proposal.json");
+    submit_proposal(&workspace, "proposal.json");
+    let get_capacity = |operator: &Value| {
+        operator["capacity"][Platform::get_host().to_string()]
+            .as_f64()
+            .unwrap()
+    };
+    let capacities = Vec::from_iter(list_operators(&workspace).iter().map(get_capacity));
+    assert!(
+        capacities[..3].iter().all(|capacity| *capacity > 0.01),
+        "{capacities:?}"
+    );
+    assert_eq!(capacities[3], 0.01);
+}
+
+/// Serves `body` on loopback for `request_count` requests. Returns the URL.
+fn serve_file(body: String, request_count: usize) -> String {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}/trust.toml", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().take(request_count).flatten() {
+            let mut lines = BufReader::new(&stream).lines();
+            lines.find(|line| line.as_ref().unwrap().is_empty());
+            write!(
+                stream,
+                "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{body}",
+                body.len()
+            )
+            .unwrap();
+        }
+    });
+    url
+}
+
+#[test]
+fn a_downloaded_trust_file_must_have_the_pinned_network_id() {
+    let workspace = Workspace::new();
+    let nodes = "--log http://127.0.0.1:1 --log http://127.0.0.1:2 --log http://127.0.0.1:3 --scheduler http://127.0.0.1:4 --mirror http://127.0.0.1:5";
+    let report = workspace.run(&format!(
+        "network create --origin example.org/log --directory network {nodes}"
+    ));
+    let path = workspace.get_path("network/trust.toml");
+    let id = hearth_api::read_trust_file(&path)
+        .unwrap()
+        .compute_network_id();
+    assert!(report.contains(&id.to_string()), "{report}");
+    let url = serve_file(std::fs::read_to_string(path).unwrap(), 3);
+    for (fragment, status, expected) in [
+        (String::new(), 2, "pins no network id"),
+        (format!("#{id:.16}"), 2, "64 hexadecimal digits"),
+        (
+            format!("#{}", NetworkId([1; 32])),
+            3,
+            "has the trust file of network",
+        ),
+    ] {
+        let error = workspace.run_expecting(status, &format!("init --trust-file {url}{fragment}"));
+        assert!(error.contains(expected), "{error}");
+    }
+    assert!(!workspace.get_path("home").exists());
+    let source = format!("{url}#{}", id.to_string().to_uppercase());
+    assert!(
+        workspace
+            .run(&format!("init --trust-file {source}"))
+            .contains("Trusting example.org/log")
+    );
+    workspace.run(&format!(
+        "operator apply builder --name north --root-key root.key --trust-file {source}"
+    ));
+    let stored = hearth_api::read_trust_file(&workspace.get_path("builder/trust.toml"));
+    assert_eq!(stored.unwrap().compute_network_id(), id);
 }
