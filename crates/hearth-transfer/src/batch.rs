@@ -7,6 +7,7 @@ use std::fmt::Write;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use hearth_blob::{
@@ -15,6 +16,7 @@ use hearth_blob::{
 use hearth_core::BlobRef;
 use tokio::time::Instant;
 
+use crate::congestion::compute_packet_time;
 use crate::fetcher::Engine;
 use crate::planner::{Group, Job, Outcome};
 use crate::progress::{Progress, ProgressCheck};
@@ -31,6 +33,10 @@ pub const MAX_BATCH_LENGTH: usize = 96;
 /// The most NAR bytes in a batch.
 pub(crate) const MAX_BATCH_BYTES: u64 = 2 << 20;
 pub(crate) const MAX_BATCHED_BLOB_BYTES: u64 = FRAME_BYTES as u64;
+/// A batch from a congested mirror is interrupted at 29 kB/s or less, if deltas can replace more than the
+/// bytes in flight.
+const MIN_INTERRUPTED_PACKET_TIME: Duration = Duration::from_millis(50);
+const MIN_INTERRUPTED_BYTES: u64 = 32 << 10;
 
 pub fn format_batch_query(blobs: impl IntoIterator<Item = BlobRef>) -> String {
     let mut query = String::new();
@@ -121,14 +127,14 @@ pub(crate) async fn fetch_batch(
     let source = lease.state.clone();
     let refused_since = group.refused_since.take().unwrap_or_else(Instant::now);
     match result {
-        // Single requests would only add to the load of a full mirror.
+        // Single requests would only add to the load of a full source.
         Err(Failure::Busy)
-            if source.is_mirror()
-                && group.asked_indexes.is_empty()
+            if group.asked_indexes.is_empty()
                 && refused_since.elapsed() < engine.options.pending_window / 2 =>
         {
             group.refused_since = Some(refused_since);
         }
+        Ok(()) if entries.len() < group.jobs.len() => group.is_unbatched = true,
         Ok(()) => group.asked_indexes.push(lease.index),
         // An ordinary file server. The same source may still serve the blobs singly.
         Err(Failure::Missing) => source.lacks_batches.store(true, Relaxed),
@@ -182,7 +188,16 @@ pub(crate) async fn fetch_batch(
         .await
 }
 
-/// Appends one entry for each job. `Missing` means that the source does not serve batches.
+/// Returns whether `jobs`, the rest of a batch, arrive sooner as deltas at this `packet_time`.
+fn are_deltas_faster(jobs: &[Job], packet_time: Duration) -> bool {
+    let total_size: u64 = jobs.iter().map(|job| job.blob.size).sum();
+    let delta_jobs = jobs.iter().filter(|job| job.needs_delta_if_slow());
+    let delta_size: u64 = delta_jobs.map(|job| job.blob.size).sum();
+    packet_time >= MIN_INTERRUPTED_PACKET_TIME
+        && delta_size >= MIN_INTERRUPTED_BYTES.max(total_size / 2)
+}
+
+/// Appends one entry for each job, or fewer if [`are_deltas_faster`]. `Missing` means that the source does not serve batches.
 async fn receive_entries(
     context: RequestContext,
     lease: &SourceLease,
@@ -211,6 +226,8 @@ async fn receive_entries(
         .map(|job| 4 + get_max_stored_size(job.blob.size))
         .sum();
     let engine = context.engine.clone();
+    let tolerates_congestion = context.tolerates_congestion;
+    let requested_at = Instant::now();
     let response = context.send(&lease.state, request).await?;
     let content_type = response.headers().get(reqwest::header::CONTENT_TYPE);
     if !response.status().is_server_error()
@@ -229,6 +246,10 @@ async fn receive_entries(
         entries.push(Bytes::copy_from_slice(
             &stream.read_exact(size as usize).await?,
         ));
+        let packet_time = compute_packet_time(stream.offset, requested_at.elapsed());
+        if tolerates_congestion && are_deltas_faster(&jobs[entries.len()..], packet_time) {
+            break;
+        }
     }
     engine.record_transfer(&lease.state, stream.offset as usize, started_at.elapsed());
     Ok(())

@@ -36,7 +36,7 @@ const MIN_TRANSFER_FACTOR: u64 = 16;
 const FAILED_PROBE_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_PROBE_BYTES: u64 = 16 << 10;
 
-fn compute_packet_time(byte_count: u64, elapsed: Duration) -> Duration {
+pub(crate) fn compute_packet_time(byte_count: u64, elapsed: Duration) -> Duration {
     elapsed.mul_f64(PACKET_BYTES as f64 / byte_count.max(PACKET_BYTES) as f64)
 }
 

@@ -41,6 +41,13 @@ pub(crate) struct Job {
     pub(crate) base: Option<DeltaBase>,
 }
 
+impl Job {
+    /// Returns whether a slow mirror delivers the blob sooner as a delta than in a batch.
+    pub(crate) fn needs_delta_if_slow(&self) -> bool {
+        self.base.is_some() && self.blob.size >= MIN_SLOW_DELTA_BYTES
+    }
+}
+
 /// Small blobs that the same sources have failed to deliver in a batch.
 #[derive(Default)]
 pub(crate) struct Group {
@@ -49,7 +56,7 @@ pub(crate) struct Group {
     pub(crate) asked_indexes: Vec<usize>,
     /// Whether the blobs must be requested singly from now on.
     pub(crate) is_unbatched: bool,
-    /// Set while full mirrors refuse the batch.
+    /// Set while full sources refuse the batch.
     pub(crate) refused_since: Option<Instant>,
 }
 
@@ -119,9 +126,9 @@ pub(crate) async fn fetch_jobs(
     jobs.sort_by_key(|job| Reverse(job.blob.size));
     let are_mirrors_slow = engine.get_sources().has_only_slow_mirrors();
     let small_jobs = jobs.extract_if(.., |job| {
-        let has_base = job.base.is_some();
-        let needs_delta = are_mirrors_slow && has_base && job.blob.size >= MIN_SLOW_DELTA_BYTES;
-        engine.options.uses_batches && is_batchable(job.blob, has_base) && !needs_delta
+        engine.options.uses_batches
+            && is_batchable(job.blob, job.base.is_some())
+            && !(are_mirrors_slow && job.needs_delta_if_slow())
     });
     let mut group = Group {
         jobs: small_jobs.collect(),

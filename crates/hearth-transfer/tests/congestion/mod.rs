@@ -1,5 +1,6 @@
 //! Background fetchers on congested mirrors, and frames that take several requests.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -11,11 +12,13 @@ use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use hearth_blob::FRAME_BYTES;
+use hearth_blob::{FRAME_BYTES, Tree};
 use hearth_core::BlobRef;
 use hearth_io::{CancellationToken, Listener};
 use hearth_transfer::server::BlobServer;
-use hearth_transfer::{Destination, FetchError, FetchOptions, Fetcher, Source, SourceRole};
+use hearth_transfer::{
+    DeltaBase, Destination, FetchError, FetchOptions, Fetcher, Source, SourceRole,
+};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::common::{CONNECTION_BYTES, Fault, Fixture, create_fetcher, create_http_client};
@@ -23,18 +26,26 @@ use crate::{BAD_FAULTS, get_unhedged_options, install_blobs};
 
 const PACKET_BYTES: usize = 1460;
 const RESPONSE_HEAD_BYTES: usize = 250;
-const LINK_BYTES_PER_SECOND: f64 = 60e3;
 
 /// Sends one packet of each response in turn.
 struct Link {
+    bytes_per_second: f64,
     idle_at: parking_lot::Mutex<Instant>,
     sent_bytes: AtomicUsize,
 }
 
 impl Link {
+    fn new(bytes_per_second: f64) -> Arc<Self> {
+        Arc::new(Self {
+            bytes_per_second,
+            idle_at: Instant::now().into(),
+            sent_bytes: AtomicUsize::new(0),
+        })
+    }
+
     async fn send_bytes(&self, size: usize) {
         self.sent_bytes.fetch_add(size, Relaxed);
-        let duration = Duration::from_secs_f64(size as f64 / LINK_BYTES_PER_SECOND);
+        let duration = Duration::from_secs_f64(size as f64 / self.bytes_per_second);
         let sent_at = {
             let mut idle_at = self.idle_at.lock();
             *idle_at = Instant::now().max(*idle_at) + duration;
@@ -92,10 +103,7 @@ async fn discard_blobs(fetcher: &Fetcher, blobs: &[BlobRef]) -> Result<(), Fetch
 async fn congested_mirrors_send_each_byte_once() {
     let fixture = Fixture::new();
     let blobs = [30_000, 14_000, 16_000].map(|size| fixture.insert_blob(size));
-    let link = Arc::new(Link {
-        idle_at: Instant::now().into(),
-        sent_bytes: AtomicUsize::new(0),
-    });
+    let link = Link::new(60e3);
     let router = create_router(&fixture).layer(from_fn_with_state(link.clone(), delay_response));
     let urls = [(); 3].map(|()| start_server(router.clone()));
     // Each request gets a packet every second, which is below the minimum rate and beyond the timeout.
@@ -116,6 +124,36 @@ async fn congested_mirrors_send_each_byte_once() {
         needed_bytes * 100 >= sent_bytes * 90,
         "{sent_bytes} bytes were sent for {needed_bytes}"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_batch_continues_as_deltas() {
+    let fixture = Fixture::new();
+    let local_source = Source::parse(fixture.directory.get_root().to_str().unwrap());
+    let local_fetcher = Fetcher::new(create_http_client(), vec![local_source]);
+    let mut bases = HashMap::new();
+    for index in 0..12 {
+        let [base, blob] = [0, 1].map(|version| {
+            let mut contents = vec![0; 12_000];
+            let mut hasher = blake3::Hasher::new();
+            hasher.update(&[index]).finalize_xof().fill(&mut contents);
+            contents[0] = version;
+            let nar = Tree::from_contents(contents).to_nar();
+            fixture.directory.insert_nar(&nar).unwrap()
+        });
+        let path = fixture.root.path().join(format!("base-{index}"));
+        local_fetcher.fetch_to_path(base, &path).await.unwrap();
+        bases.insert(blob, DeltaBase { blob: base, path });
+    }
+    let link = Link::new(15e3);
+    let router =
+        BlobServer::with_deltas(fixture.directory.clone(), 0, Arc::new(())).create_router();
+    let url = start_server(router.layer(from_fn_with_state(link.clone(), delay_response)));
+    let jobs = Vec::from_iter(bases.keys().map(|&blob| (blob, Destination::Discard)));
+    let fetcher = create_background_fetcher(&[url], get_unhedged_options());
+    let fetch = fetcher.fetch_many_with_bases(jobs, bases, drop);
+    fetch.await.unwrap();
+    assert!(fetcher.take_received_bytes() < 36_000);
 }
 
 #[tokio::test(flavor = "multi_thread")]
