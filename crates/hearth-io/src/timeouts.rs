@@ -11,39 +11,38 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep};
 
-use crate::SendQueue;
+use crate::{ProgressMonitor, SendQueue};
 
 /// Slowest transfer that a connection may sustain.
 const MIN_BYTES_PER_SECOND: f64 = 1024.0;
 
-/// A token bucket of time: waiting for the peer drains it, and transferred bytes refill it.
+/// Applies a [`ProgressMonitor`] to a transfer that is polled.
 struct StallTimer {
-    capacity: Duration,
-    remaining: Duration,
+    monitor: ProgressMonitor,
     sleep: Option<Pin<Box<Sleep>>>,
 }
 
 impl StallTimer {
-    fn new(capacity: Duration) -> Self {
+    fn new(timeout: Duration) -> Self {
         Self {
-            capacity,
-            remaining: capacity,
+            monitor: ProgressMonitor::new(timeout),
             sleep: None,
         }
     }
 
     fn record_progress(&mut self, byte_count: usize) {
-        if let Some(sleep) = self.sleep.take() {
-            self.remaining = sleep.deadline().saturating_duration_since(Instant::now());
-        }
-        let credit = Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
-        self.remaining = self.capacity.min(self.remaining + credit);
+        let elapsed = self.sleep.take().map_or(Duration::ZERO, |sleep| {
+            let remaining = sleep.deadline().saturating_duration_since(Instant::now());
+            self.monitor.get_timeout().saturating_sub(remaining)
+        });
+        self.monitor
+            .record_progress(byte_count, elapsed, MIN_BYTES_PER_SECOND);
     }
 
     fn poll_timeout(&mut self, context: &mut Context<'_>) -> Poll<io::Error> {
         let sleep = self
             .sleep
-            .get_or_insert_with(|| Box::pin(tokio::time::sleep(self.remaining)));
+            .get_or_insert_with(|| Box::pin(tokio::time::sleep(self.monitor.get_timeout())));
         ready!(sleep.as_mut().poll(context));
         let message =
             format!("transfer stalled or fell below {MIN_BYTES_PER_SECOND} bytes per second");

@@ -246,7 +246,7 @@ impl FrameReader {
         }
         let delta = self.stream.read_exact(size).await?;
         self.next_frame_index += 1;
-        self.stream.reset_stall_allowance();
+        self.stream.restart_stall_timeout();
         // The source is ranked by the stored bytes that it replaced. That is no rate of the link, so
         // it stays out of the typical speed, which decides hedges.
         let Range { start, end } = self.index.get_stored_range(frame_index);

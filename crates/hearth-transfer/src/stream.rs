@@ -12,7 +12,7 @@ use bytes::{Buf, Bytes};
 use hearth_blob::{FRAME_BYTES, FrameBuffer, get_blob_path, get_max_stored_size};
 use hearth_core::BlobRef;
 use hearth_io::wire::describe_redirect;
-use hearth_io::{HttpUrl, Redirects, RequestBuilder, SourceLocation};
+use hearth_io::{HttpUrl, ProgressMonitor, Redirects, RequestBuilder, SourceLocation};
 use parking_lot::Mutex;
 use reqwest::{Response, StatusCode, header};
 use tokio::time::Instant;
@@ -180,8 +180,7 @@ pub(crate) struct ByteStream {
     pub(crate) is_partial: bool,
     /// Whether the body has deltas instead of stored frames.
     pub(crate) has_deltas: bool,
-    /// How long the source may still send nothing. Received bytes extend it.
-    stall_allowance: Duration,
+    monitor: ProgressMonitor,
 }
 
 impl ByteStream {
@@ -261,7 +260,7 @@ impl ByteStream {
     pub(crate) async fn wait_for_start(mut self, stall_timeout: Duration) -> Result<Self, Failure> {
         self.receive_optional_chunk(0).await?;
         self.context.stall_timeout = stall_timeout;
-        self.reset_stall_allowance();
+        self.restart_stall_timeout();
         Ok(self)
     }
 
@@ -294,7 +293,7 @@ impl ByteStream {
 
     fn new(context: RequestContext, body: Body, is_partial: bool) -> Self {
         Self {
-            stall_allowance: context.stall_timeout,
+            monitor: ProgressMonitor::new(context.stall_timeout),
             context,
             body,
             pending: Bytes::new(),
@@ -313,8 +312,8 @@ impl ByteStream {
     }
 
     /// Restarts the stall timeout. A delta of a few bytes is as much progress as its whole frame.
-    pub(crate) fn reset_stall_allowance(&mut self) {
-        self.stall_allowance = self.context.stall_timeout;
+    pub(crate) fn restart_stall_timeout(&mut self) {
+        self.monitor = ProgressMonitor::new(self.context.stall_timeout);
     }
 
     pub(crate) async fn read_exact(&mut self, size: usize) -> Result<Bytes, Failure> {
@@ -388,7 +387,7 @@ impl ByteStream {
         let read = self.body.read_chunk(missing_size);
         let (chunk, elapsed) = self
             .context
-            .apply_timeout(self.stall_allowance, read)
+            .apply_timeout(self.monitor.get_timeout(), read)
             .await?;
         self.pending = chunk?;
         let size = self.pending.len() as u64;
@@ -400,9 +399,8 @@ impl ByteStream {
             .map_or(MIN_BYTES_PER_SECOND, |options| {
                 options.get_min_bytes_per_second()
             });
-        let credit = Duration::from_secs_f64(size as f64 / min_rate);
-        self.stall_allowance =
-            (self.stall_allowance.saturating_sub(elapsed) + credit).min(self.context.stall_timeout);
+        self.monitor
+            .record_progress(self.pending.len(), elapsed, min_rate);
         self.context.record_chunk(size);
         Ok(())
     }
