@@ -1,0 +1,22 @@
+# The memory and the requests of a benchmark's builders
+
+**Problem.** `deep` at scale 1 needed 35 MB for each builder, and each run sent about 14 requests to caches.
+
+**Method.** A temporary sampling allocator in one host of `deep --scale 0.1 --cache-share 0.3`, during the setup. It held 384 MB for 62 builders.
+
+| Share | Use | Change |
+|---|---|---|
+| 28% | two buffers for each connection through the links' proxies | allocated only while bytes pass |
+| 14% | the HTTP client's and server's buffers | fewer connections: inputs of up to 4 KiB come from a mirror in one batch |
+| 13% | kept outputs, 1 MiB for each machine | none |
+| 11% | the table of inputs, which grows with the scale | no path and no name for each input: about 270 bytes for 700 (computed) |
+| 9% | closure nodes, which grow with the scale | the builders of one process share them |
+
+With all changes, the four hosts had 400 to 570 MB each in the rebuild, against 540 to 720 MB (one run each, not concurrent). They were not measured one by one. Scale 1, the
+requests and the CPU time for each run were not measured afterwards: an alternating comparison did not finish its setup at a load of 270.
+
+**Profile.** At the start, hosts and mirrors each spent about 45% in the kernel and libc, 10% in the allocator and 10% in tokio, and no function of Hearth took over 1%.
+Creating connection pools was not among the hosts' 70 most sampled functions, so discarded pools are no large cost. The profile had no call graphs, and the mirrors were not changed.
+
+**Not built.** Giving each builder one cache for all small blobs would spare the mirrors, but each cache would then fill every small blob singly.
+At the real size distribution, blobs of up to 4 KiB are a negligible share of the bytes. At a size factor of 0.01 they are about 3% (computed).
