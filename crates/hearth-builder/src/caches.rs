@@ -28,6 +28,17 @@ pub(crate) struct ListOffer {
     pub(crate) version: u64,
 }
 
+/// It runs beside the announcements, so that a slow disk does not keep the cache off the list.
+async fn save_usage_forever(cache: &Arc<VolunteerCache>) {
+    loop {
+        let cache = cache.clone();
+        if let Err(error) = run_blocking(move || cache.save_usage()).await {
+            tracing::warn!(%error, "cannot save the cache's monthly usage");
+        }
+        tokio::time::sleep(ANNOUNCEMENT_INTERVAL).await;
+    }
+}
+
 impl Builder {
     pub fn count_listed_caches(&self) -> usize {
         self.volunteers.count_entries()
@@ -52,7 +63,8 @@ impl Builder {
     pub async fn announce_cache(&self, cache: &Arc<VolunteerCache>, port: u16) {
         tokio::join!(
             self.run_announcements(cache, port),
-            self.follow_suspensions(cache)
+            self.follow_suspensions(cache),
+            save_usage_forever(cache)
         );
     }
 
@@ -79,10 +91,6 @@ impl Builder {
         let mut was_listed = None;
         loop {
             ticks.tick().await;
-            let saved_cache = cache.clone();
-            if let Err(error) = run_blocking(move || saved_cache.save_usage()).await {
-                tracing::warn!(%error, "cannot save the cache's monthly usage");
-            }
             let result = if cache.is_within_monthly_limit() {
                 self.send_announcements(port).await
             } else {

@@ -60,7 +60,7 @@ impl Node {
         self.directory.join("node.key")
     }
 
-    fn get_log_path(&self) -> PathBuf {
+    pub fn get_log_path(&self) -> PathBuf {
         self.directory.join(LOG_FILE_NAME)
     }
 

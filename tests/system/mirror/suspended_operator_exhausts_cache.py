@@ -33,7 +33,7 @@ def fetch_authorization(network, key):
 
 
 def request_probe(authorization):
-    return send_request(urllib.request.Request(CACHE_URL + "/v1/probe", headers={"Authorization": authorization}))[0]
+    return send_request(CACHE_URL + "/v1/probe", headers={"Authorization": authorization})[0]
 
 
 def check_case(network):

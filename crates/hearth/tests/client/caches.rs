@@ -28,7 +28,13 @@ fn one_setting_makes_a_builder_serve_the_fleet_and_its_loss_stops_no_build() {
     let deadline = Instant::now() + TIMEOUT;
     let mut version = 0;
     while served.list_ids().unwrap_or_default().is_empty() {
-        assert!(Instant::now() < deadline, "no input reached the cache");
+        let node = &mut network.devnet.nodes[index];
+        node.check_running().unwrap();
+        assert!(
+            Instant::now() < deadline,
+            "no input reached the cache in {version} releases; its log:\n{}",
+            std::fs::read_to_string(node.get_log_path()).unwrap()
+        );
         std::thread::sleep(Duration::from_secs(2));
         version += 1;
         publish_version(&network, &version.to_string());
