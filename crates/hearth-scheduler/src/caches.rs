@@ -333,16 +333,24 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_length_and_the_rate_of_changes_are_bounded() {
         let mut registry = CacheRegistry::default();
-        for index in 0..200 * MAX_CACHES_PER_OPERATOR as u32 {
-            registry.announce_cache(create_entry(index % 200, index), 1);
-        }
+        let operator_count = MAX_CACHE_COUNT as u32 / 5;
+        let announce_caches = |registry: &mut CacheRegistry, sequence| {
+            for index in 0..operator_count * MAX_CACHES_PER_OPERATOR as u32 {
+                registry.announce_cache(create_entry(index % operator_count, index), sequence);
+            }
+        };
+        announce_caches(&mut registry, 1);
         assert!(registry.record_announcement(create_entry(0, 1), 1).is_err());
         advance(WARM_UP_DURATION).await;
         let version = registry.get_version();
-        let late_entry = create_entry(200, 0);
+        let late_entry = create_entry(operator_count, 0);
         registry.announce_cache(late_entry, 1);
         let interval = LIST_INTERVAL_PER_CACHE * MAX_CACHE_COUNT as u32;
-        advance(interval - MIN_LIST_INTERVAL).await;
+        // The interval is longer than `LISTING_TIMEOUT`.
+        advance(interval / 2).await;
+        announce_caches(&mut registry, 2);
+        registry.announce_cache(late_entry, 2);
+        advance(interval / 2 - MIN_LIST_INTERVAL).await;
         assert_eq!(registry.get_version(), version);
         advance(MIN_LIST_INTERVAL).await;
         let entries = registry.list_entries();
