@@ -84,6 +84,29 @@ impl Summary {
         })
     }
 
+    pub(crate) fn get_name(&self) -> String {
+        let first_index = self.get_first_index();
+        format!(
+            "{first_index:020}-{}-{:08x}",
+            self.end.index, self.content_checksum
+        )
+    }
+
+    fn encode_trailer(&self) -> Vec<u8> {
+        let mut trailer = encode_checksummed(0, &(VERSION, self));
+        trailer.extend((trailer.len() as u32).to_le_bytes());
+        trailer
+    }
+
+    /// Whether `content` is the whole file of this archive.
+    pub(crate) fn matches_content(&self, content: &[u8]) -> bool {
+        content
+            .split_at_checked(self.end.offset as usize)
+            .is_some_and(|(blocks, trailer)| {
+                crc32fast::hash(blocks) == self.content_checksum && trailer == self.encode_trailer()
+            })
+    }
+
     /// Whether both describe the same entries, however those were compressed.
     pub(crate) fn has_same_entries(&self, other: &Self) -> bool {
         self.leader_starts == other.leader_starts
@@ -118,16 +141,8 @@ impl Summary {
 
     /// Reads the whole file at `path`, and returns whether it exists and is this archive.
     pub(crate) fn matches_file(&self, path: &Path) -> io::Result<bool> {
-        if ignore_not_found(Self::read(path))?.flatten().as_ref() != Some(self) {
-            return Ok(false);
-        }
-        let mut content = File::open(path)?.take(self.end.offset);
-        let mut hasher = crc32fast::Hasher::new();
-        let mut buffer = vec![0; 1 << 20];
-        while let length @ 1.. = content.read(&mut buffer)? {
-            hasher.update(&buffer[..length]);
-        }
-        Ok(hasher.finalize() == self.content_checksum)
+        let content = ignore_not_found(fs_err::read(path))?;
+        Ok(content.is_some_and(|content| self.matches_content(&content)))
     }
 
     /// Returns the entries of `file` from `start` on. The caller stops at the first error.
@@ -203,9 +218,7 @@ pub(crate) fn write_archive(
         }
     }
     summary.content_checksum = content_hasher.finalize();
-    let trailer = encode_checksummed(0, &(VERSION, &summary));
-    file.write_all(&trailer)?;
-    file.write_all(&(trailer.len() as u32).to_le_bytes())?;
+    file.write_all(&summary.encode_trailer())?;
     let file = file.into_inner()?;
     file.as_file().sync_all()?;
     rustix::fs::fadvise(file.as_file(), 0, None, rustix::fs::Advice::DontNeed)?;

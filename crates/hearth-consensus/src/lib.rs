@@ -14,6 +14,7 @@ mod commit_file;
 mod comparison;
 mod durable_count;
 mod election_backoff;
+mod export;
 mod founder;
 mod frame;
 mod handover;
@@ -36,6 +37,7 @@ mod types;
 mod vote_file;
 
 pub use apply::{Command, StateMachine};
+pub use export::{ExportedArchive, LogExport, LogImport};
 pub use founder::create_founder_directory;
 pub use node::{Config, Consensus, Role, Status};
 pub use recovery::{Recovered, RestartReason};

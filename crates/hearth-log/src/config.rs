@@ -25,7 +25,7 @@ pub struct Config {
     pub options: Options,
 }
 
-/// Settings that have a default. They apply while this replica leads, so give every replica the same.
+/// Settings that have a default. Most apply while this replica leads, so give every replica the same.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Options {
@@ -43,6 +43,12 @@ pub struct Options {
     pub cosigner_wait_ms: u64,
     /// A starting replica replays up to this many entries, and may copy a snapshot if it lacks more.
     pub min_snapshot_lag: u64,
+    /// `s3://BUCKET/PREFIX` or a directory, to which this replica moves its oldest blobs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub blob_store: Option<String>,
+    /// The blobs that stay on the replica's disk if it has a `blob_store`.
+    #[serde(deserialize_with = "hearth_io::deserialize_size")]
+    pub max_local_blob_bytes: u64,
 }
 
 impl Default for Options {
@@ -67,6 +73,8 @@ impl Default for Options {
             cosigners: Vec::new(),
             cosigner_wait_ms: 1_000,
             min_snapshot_lag: hearth_api::snapshot::DEFAULT_MIN_SNAPSHOT_LAG,
+            blob_store: None,
+            max_local_blob_bytes: 8 << 30,
         }
     }
 }

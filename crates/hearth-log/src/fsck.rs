@@ -158,7 +158,9 @@ fn check_blobs(
 ) -> std::io::Result<()> {
     let blobs = BlobDirectory::open(data_directory, Durability::Synced)?;
     report.blob_count = blobs.list_ids()?.len();
-    let missing = required.iter().filter(|blob| !blobs.contains(blob.id));
+    let stubs = crate::offload::open_stubs(data_directory);
+    let is_missing = |blob: &&BlobRef| !blobs.contains(blob.id) && !stubs.contains(blob.id);
+    let missing = required.iter().filter(is_missing);
     report
         .problems
         .extend(missing.map(|blob| format!("blob {} is missing", blob.id)));

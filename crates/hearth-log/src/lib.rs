@@ -4,12 +4,15 @@
 //! [`run`] puts it behind Raft and HTTP.
 
 mod audit;
+mod backup;
 mod config;
 mod epoch;
 mod fsck;
 mod keys;
 mod layout;
 mod node;
+mod object_storage;
+mod offload;
 mod operation;
 mod recovery_request;
 mod seed;
@@ -17,6 +20,7 @@ mod state;
 mod storage;
 
 pub use audit::{AuditError, Auditor, Dissenter, LogAudit, audit_log};
+pub use backup::{BackupReport, create_backup, restore_backup};
 pub use config::{Config, CosignerConfig, Options, Quota};
 pub use epoch::{Base, Epoch, SignerState};
 pub use fsck::{FsckReport, check_directory};

@@ -16,7 +16,7 @@ use hearth_core::{
     hash_in_domain,
 };
 use serde::{Deserialize, Serialize};
-pub(crate) use store::{EpochStore, read_certificate};
+pub(crate) use store::{CERTIFICATE_FILE_NAME, EpochStore, read_certificate};
 
 /// What the curators and the replicas sign to continue the log after a loss.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

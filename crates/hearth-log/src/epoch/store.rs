@@ -24,7 +24,7 @@ use super::{CertifiedEpoch, Epoch, SignerState};
 use crate::layout::{self, Layout};
 use crate::storage::ExpectedRoot;
 
-const CERTIFICATE_FILE_NAME: &str = "certificate";
+pub(crate) const CERTIFICATE_FILE_NAME: &str = "certificate";
 const PROMISE_FILE_NAME: &str = "promise";
 const OUTAGE_FILE_NAME: &str = "outage-id";
 const NEXT_DIRECTORY: &str = "raft.next";

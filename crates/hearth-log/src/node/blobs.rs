@@ -15,7 +15,7 @@ use hearth_blob::{BlobDirectory, BlobError, Durability, MAX_BLOB_BYTES};
 use hearth_core::{BlobId, BlobRef, Object, PublicKey, Submission, hash_in_domain};
 use hearth_io::{Borsh, HttpError};
 use hearth_transfer::server::{
-    BLOB_ROUTE, BlobPath, BlobReceiver, BlobServer, discard_body, receive_blob,
+    BLOB_ROUTE, BlobPath, BlobReceiver, BlobServer, ServerHooks, discard_body, receive_blob,
 };
 use hearth_transfer::{
     ChunkRequest, ChunkResponse, Destination, Fetcher, Source, UploadAuthorization,
@@ -26,6 +26,7 @@ use super::decode_command;
 use super::peer::PeerRequest;
 use super::{Node, NodeError};
 use crate::Operation;
+use crate::offload::{list_stub_ids, open_stubs};
 
 const UNREADABLE_DIRECTORY: &str = "unreadable";
 const BLOB_CACHE_BYTES: u64 = 32 << 20;
@@ -74,7 +75,11 @@ struct UploadState {
 }
 
 pub(super) fn create_router(node: Arc<Node>) -> Router {
-    let server = BlobServer::new(node.blobs.clone(), BLOB_CACHE_BYTES, Arc::new(()));
+    let hooks: Arc<dyn ServerHooks> = match &node.offloader {
+        Some(offloader) => Arc::new(offloader.clone()),
+        None => Arc::new(()),
+    };
+    let server = BlobServer::new(node.blobs.clone(), BLOB_CACHE_BYTES, hooks);
     let reads = server.create_router();
     let receiver = BlobReceiver::new(node.blobs.clone());
     let writes = Router::new().route(BLOB_ROUTE, put(put_blob).patch(patch_blob));
@@ -242,10 +247,13 @@ impl Node {
         ids: Vec<BlobId>,
     ) -> Result<Vec<Option<BlobRef>>, NodeError> {
         self.run_blocking(move |node| {
-            Ok(ids
-                .iter()
-                .map(|id| node.blobs.read_blob_ref(*id).ok())
-                .collect())
+            let directories = [node.blobs.clone(), open_stubs(node.blobs.get_root())];
+            let describe = |id: &BlobId| {
+                directories
+                    .iter()
+                    .find_map(|directory| directory.read_blob_ref(*id).ok())
+            };
+            Ok(ids.iter().map(describe).collect())
         })
         .await
     }
@@ -253,10 +261,13 @@ impl Node {
     /// Returns the sorted ids and their hash. A failure to list does not stop the replica.
     async fn list_own_blobs(self: &Arc<Self>) -> Result<(Vec<BlobId>, [u8; 32]), NodeError> {
         let list = |node: &Node| {
-            Ok(list_blob_ids(&node.blobs).map(|mut ids| {
+            Ok(list_blob_ids(&node.blobs).and_then(|mut ids| {
+                // An eviction writes the stub before it removes the file.
+                ids.extend(list_stub_ids(node.blobs.get_root())?);
                 ids.sort_unstable();
+                ids.dedup();
                 let digest = hash_in_domain("blob-list", &ids);
-                (ids, digest)
+                Ok((ids, digest))
             }))
         };
         self.run_blocking(list)
@@ -284,9 +295,10 @@ impl Node {
         blobs: &[BlobRef],
         sources: Vec<Source>,
     ) -> Result<(), NodeError> {
+        let stubs = open_stubs(self.blobs.get_root());
         let jobs = blobs
             .iter()
-            .filter(|blob| !self.blobs.contains(blob.id))
+            .filter(|blob| !self.blobs.contains(blob.id) && !stubs.contains(blob.id))
             .map(|blob| (*blob, Destination::Directory(directory.clone())))
             .collect();
         let count_blob = |_| _ = self.metrics.repaired_blobs.inc();

@@ -27,6 +27,7 @@ use super::{
 };
 use crate::epoch::{CertifiedEpoch, EpochStore};
 use crate::layout::{self, Layout};
+use crate::offload::Offloader;
 use crate::storage::ExpectedRoot;
 use crate::{Config, DiskLogStore, LogMachine, LogStore, ReplicaKeys, StoreError};
 
@@ -164,6 +165,9 @@ async fn run_once(process: &mut Process, stop: CancellationToken) -> anyhow::Res
         node.clone(),
         discovery.clone(),
     ));
+    if let Some(offloader) = node.offloader.clone() {
+        node.spawn(offloader.run_eviction());
+    }
     let listen_deadline = Instant::now() + *listen_duration;
     let router = create_router(&node, discovery.clone(), listen_deadline)
         .merge(discovery.create_router())
@@ -298,6 +302,12 @@ async fn open_node(
         consensus,
         http,
         url_overrides: config.url_overrides.clone(),
+        offloader: Offloader::open(
+            &blobs,
+            &config.options,
+            genesis.compute_network_id(),
+            stop.clone(),
+        )?,
         allowances: super::allowances::Allowances::new(blobs.clone())?,
         blobs,
         commit_statements: CommitStatements::read(&config.data_directory, &epoch.group_id),
@@ -456,6 +466,16 @@ async fn recover(
     listen_deadline: Instant,
 ) -> anyhow::Result<Recovered> {
     let mut has_tried_snapshot = false;
+    // An empty replica would otherwise copy the objects of its own blob store through its peers.
+    if let Some(offloader) = node
+        .offloader
+        .as_ref()
+        .filter(|_| node.applied_index.load(Relaxed) == 0)
+    {
+        node.consensus
+            .set_waiting_for("the check of the blob store's objects".to_owned());
+        let _ = offloader.reconcile_stubs().await;
+    }
     'recovery: loop {
         let expected_index = node
             .expected_root

@@ -81,6 +81,8 @@ struct Node {
     http: HttpClient,
     url_overrides: hearth_api::UrlOverrides,
     blobs: BlobDirectory,
+    /// Present if the replica has a blob store.
+    offloader: Option<crate::offload::Offloader>,
     allowances: allowances::Allowances,
     commit_statements: commit_statements::CommitStatements,
     /// Written only on `state_thread`, and never held across an await.

@@ -79,7 +79,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
 
 /// Makes the files that root creates on this thread, and on those that it spawns, belong to the owner
 /// of `directory`, so that the node can use them. Root keeps its capabilities.
-fn act_as_owner(directory: &Path) -> anyhow::Result<()> {
+pub(super) fn act_as_owner(directory: &Path) -> anyhow::Result<()> {
     if let Ok(metadata) = directory.metadata()
         && geteuid().is_root()
         && metadata.uid() != 0

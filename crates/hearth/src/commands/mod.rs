@@ -2,6 +2,7 @@
 //! and `fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>`.
 
 mod audit;
+mod backup;
 mod build;
 mod challenge;
 mod completions;

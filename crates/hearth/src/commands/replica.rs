@@ -8,7 +8,7 @@ use hearth_io::wire::fetch_bytes;
 use serde::Serialize;
 
 use super::proposal::save_proposal;
-use super::recovery;
+use super::{backup, recovery};
 use crate::admin::{Proposal, parse_replica};
 use crate::context::Context;
 use crate::exit::{ExitStatus, WithExitStatus};
@@ -18,7 +18,7 @@ use crate::network::{Network, NetworkArguments};
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const CHARTER_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Inspect the log's replicas, replace one, or unblock a recovery.
+/// Inspect the log's replicas, replace or back up one, or unblock a recovery.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(subcommand)]
@@ -45,6 +45,15 @@ enum Command {
         #[command(flatten)]
         network: NetworkArguments,
     },
+    /// Copy a replica's committed log and its sources. The replica may be running.
+    ///
+    /// A later backup to the same location copies only what is new. The replica's key file is not copied.
+    Backup(backup::Arguments),
+    /// Fill a replica's empty data directory from the newest backup.
+    ///
+    /// The replica then counts as a lost disk, and copies the later entries from the others. If a majority
+    /// is restored, the log resumes only after `declare-lost --accept-data-loss`.
+    Restore(backup::Arguments),
     /// Let the log resume without replicas that do not answer after an outage.
     ///
     /// Run it once, on any replica that waits. It lasts across restarts, and ends when the declared
@@ -121,6 +130,8 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             );
             save_proposal(&proposal, &authority, &output, context)
         }
+        Command::Backup(arguments) => backup::create_backup(&arguments, context),
+        Command::Restore(arguments) => backup::restore_backup(&arguments, context),
         Command::DeclareLost(arguments) => recovery::declare_lost(arguments, context),
         Command::StartEpoch {
             file,

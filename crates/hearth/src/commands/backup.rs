@@ -1,0 +1,104 @@
+//! `hearth replica backup` and `hearth replica restore`.
+
+use std::path::PathBuf;
+
+use anyhow::Context as _;
+use hearth_api::read_trust_file;
+use hearth_core::Charter;
+use hearth_io::load_toml;
+use hearth_log::{BackupReport, Config};
+
+use super::fsck::act_as_owner;
+use crate::context::Context;
+use crate::format::format_count;
+
+#[derive(clap::Args)]
+pub(super) struct Arguments {
+    /// An existing directory, or `s3://BUCKET/PREFIX` with the credentials in `AWS_ACCESS_KEY_ID` and
+    /// `AWS_SECRET_ACCESS_KEY` and the server in `AWS_ENDPOINT_URL`.
+    location: String,
+    /// The replica's TOML configuration.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+impl Arguments {
+    /// Resolves the configuration's paths as the replica does.
+    fn load_config(&self) -> anyhow::Result<(Config, Charter)> {
+        let mut config: Config = load_toml(&self.config)?;
+        let base = self.config.with_file_name("");
+        config.data_directory = base.join(config.data_directory);
+        if let Some(location) = &mut config.options.blob_store
+            && !location.contains("://")
+        {
+            *location = base.join(&location).to_string_lossy().into_owned();
+        }
+        let genesis = read_trust_file(&base.join(&config.trust_file))?;
+        Ok((config, genesis))
+    }
+
+    fn describe_location(&self) -> String {
+        hearth_io::redact_credentials(&self.location).to_string()
+    }
+}
+
+fn describe_content(report: &BackupReport) -> String {
+    format!(
+        "Raft entries 0 to {} of epoch {} and {}; copied {}",
+        report.raft_entry_count - 1,
+        report.epoch,
+        format_count(report.blob_count, "blob"),
+        format_count(report.copied_count, "file")
+    )
+}
+
+/// The copy blocks worker threads, so it needs a runtime with several.
+fn run_copy(
+    copy: impl Future<Output = anyhow::Result<BackupReport>>,
+) -> anyhow::Result<BackupReport> {
+    tokio::runtime::Runtime::new()?.block_on(copy)
+}
+
+pub(super) fn create_backup(arguments: &Arguments, context: &Context) -> anyhow::Result<()> {
+    let (config, genesis) = arguments.load_config()?;
+    let report = run_copy(hearth_log::create_backup(
+        &config,
+        &genesis,
+        &arguments.location,
+    ))
+    .with_context(|| {
+        format!(
+            "cannot back up the replica to {}",
+            arguments.describe_location()
+        )
+    })?;
+    context.print_report(&report, |report| {
+        let content = describe_content(report);
+        match report.omitted_entry_count {
+            0 => format!("Backed up {content}"),
+            count => format!("Backed up {content}\nOmitted the last {count}, which the replica does not know to be committed"),
+        }
+    })
+}
+
+pub(super) fn restore_backup(arguments: &Arguments, context: &Context) -> anyhow::Result<()> {
+    let (config, genesis) = arguments.load_config()?;
+    act_as_owner(&config.data_directory)?;
+    let report = run_copy(hearth_log::restore_backup(
+        &config,
+        &genesis,
+        &arguments.location,
+    ))
+    .with_context(|| {
+        format!(
+            "cannot restore the replica from {}",
+            arguments.describe_location()
+        )
+    })?;
+    context.print_report(&report, |report| {
+        format!(
+            "Restored {}\nStart the replica. It counts as a lost disk until it has recovered from the others",
+            describe_content(report)
+        )
+    })
+}
