@@ -1,4 +1,4 @@
-//! The one writer of the log's state.
+//! The writers of the log's state.
 
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -8,7 +8,8 @@ use hearth_store::StoreError;
 use hearth_transfer::Source;
 use tokio::task::block_in_place;
 
-use crate::activity::{ReadTime, record_event};
+use crate::LogState;
+use crate::activity::{ReadTime, count_covered_entries, record_entries};
 use crate::server::Dashboard;
 
 /// Entries applied under one hold of the write lock.
@@ -42,6 +43,31 @@ pub(crate) async fn follow_log(dashboard: &Dashboard) -> Result<(), StoreError> 
     }
 }
 
+/// Reads the entries that a snapshot has skipped, for the operators' lists of records. It returns only
+/// if the state cannot be stored.
+pub(crate) async fn backfill_activity(dashboard: &Dashboard) -> Result<(), StoreError> {
+    let read_time = ReadTime {
+        unix_seconds: UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+        is_append_time: false,
+    };
+    let find_gap = |state: &LogState| {
+        let start = count_covered_entries(state)?;
+        Ok::<_, StoreError>((start < state.get_size()).then_some(start))
+    };
+    while let Some(mut start) = dashboard.read_state(find_gap)? {
+        let mut follower = LogFollower::new(dashboard.log.clone(), &dashboard.get_charter(), start);
+        let page = follower.fetch_page().await;
+        block_in_place(|| {
+            for entries in page.entries.chunks(ENTRIES_PER_LOCK) {
+                record_entries(&mut dashboard.state.write(), start, entries, read_time)?;
+                start += entries.len() as u64;
+            }
+            dashboard.state.write().save().flush()
+        })?;
+    }
+    std::future::pending().await
+}
+
 fn apply_entries(
     dashboard: &Dashboard,
     entries: &[Entry],
@@ -49,10 +75,9 @@ fn apply_entries(
     read_time: ReadTime,
 ) -> Result<(), StoreError> {
     let mut state = dashboard.state.write();
+    let start = state.get_size();
     for entry in entries {
-        for event in state.apply_entry(entry)? {
-            record_event(&mut state, &event, read_time)?;
-        }
+        state.apply_entry(entry)?;
         if let Entry::Amendment(_) = entry {
             dashboard.fetcher.set_sources(Source::list_nodes(
                 state.get_registry().get_charter(),
@@ -60,6 +85,7 @@ fn apply_entries(
             ));
         }
     }
+    record_entries(&mut state, start, entries, read_time)?;
     hearth_api::record_applied_leaves(&mut state, leaves)?;
     dashboard.applied_size.send_replace(state.get_size());
     Ok(())

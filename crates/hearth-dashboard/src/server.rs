@@ -5,8 +5,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
-use hearth_api::LogClient;
+use hearth_api::snapshot::DEFAULT_MIN_SNAPSHOT_LAG;
 use hearth_api::status::StatusClient;
+use hearth_api::{LogClient, import_newer_snapshot};
 use hearth_core::{ChannelName, Charter};
 use hearth_io::{
     CancellationToken, ClientOptions, HttpClient, Listener, Registry, build_client,
@@ -22,7 +23,7 @@ use crate::LogState;
 use crate::activity::open_dashboard_state;
 use crate::catalog::{Catalog, Catalogs};
 use crate::cluster::{NodeHealth, Role, poll_nodes};
-use crate::follower::follow_log;
+use crate::follower::{backfill_activity, follow_log};
 use crate::reports::{ReportKey, Reports};
 use crate::snapshot::Snapshot;
 use crate::timeline::{Timeline, sample_progress};
@@ -87,6 +88,14 @@ pub async fn serve_dashboard(
 ) -> anyhow::Result<()> {
     let genesis = log.get_genesis();
     let http = build_client(&ClientOptions::default())?;
+    let import = import_newer_snapshot(&log, state_path, DEFAULT_MIN_SNAPSHOT_LAG);
+    match shutdown.run_until_cancelled(import).await {
+        None => return Ok(()),
+        Some(Ok(())) => {}
+        Some(Err(error)) => {
+            tracing::warn!(%error, "cannot copy a snapshot, so the log will be replayed")
+        }
+    }
     let state = open_dashboard_state(state_path, genesis)
         .with_context(|| format!("cannot open the dashboard's state {}", state_path.display()))?;
     let sources = Source::list_nodes(state.get_registry().get_charter(), str::to_owned);
@@ -104,7 +113,7 @@ pub async fn serve_dashboard(
         downloads: Semaphore::new(MAX_DOWNLOAD_COUNT),
         http,
     });
-    let [monitored, followed, sampled, polled] = [(); 4].map(|()| dashboard.clone());
+    let [monitored, followed, backfilled, sampled, polled] = [(); 5].map(|()| dashboard.clone());
     let check_health = move || {
         monitored
             .log
@@ -124,6 +133,7 @@ pub async fn serve_dashboard(
     // Separate tasks, so that the blocking work of one delays no other.
     let mut tasks = JoinSet::new();
     tasks.spawn(async move { follow_log(&followed).await });
+    tasks.spawn(async move { backfill_activity(&backfilled).await });
     tasks.spawn(async move { sample_progress(&sampled).await });
     tasks.spawn(async move { match poll_nodes(&polled).await {} });
     tokio::select! {

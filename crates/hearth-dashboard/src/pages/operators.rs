@@ -16,7 +16,7 @@ use super::table::{Pager, render_table};
 use super::widgets::{format_duration, render_badge, render_operator_link};
 use super::{PageQuery, State};
 use crate::LogState;
-use crate::activity::{MachineKey, ReadTime, RecordKey, RecordList};
+use crate::activity::{MachineKey, ReadTime, RecordKey, RecordList, count_covered_entries};
 use crate::reports::Machines;
 
 const DISSENT_NOTE: &str = "A contradicted result differs from the accepted output. Nondeterministic builds cause some for honest operators too.";
@@ -42,6 +42,16 @@ fn is_online(machines: &Machines, key: &BuilderKey) -> bool {
     machines
         .get(&key.index)
         .is_some_and(|machine| machine.is_online)
+}
+
+/// Warns while the records before a snapshot are still being read.
+fn render_coverage(state: &LogState) -> PageResult<Markup> {
+    let covered_count = count_covered_entries(state)?;
+    Ok(html! {
+        @if covered_count < state.get_size() {
+            p.warning { "The records and counts below cover only the first " (covered_count) " of " (state.get_size()) " entries so far." }
+        }
+    })
 }
 
 pub(super) async fn show_operators(dashboard: State, Query(query): Query<PageQuery>) -> PageResult {
@@ -70,7 +80,7 @@ pub(super) async fn show_operators(dashboard: State, Query(query): Query<PageQue
                 html! { (dissent_count) },
             ])
         })?;
-        Ok(Page::new("Operators", html! { @if machines.is_none() { p.warning { (NO_SCHEDULER_WARNING) } } p.muted { (DISSENT_NOTE) } (table) }))
+        Ok(Page::new("Operators", html! { (render_coverage(state)?) @if machines.is_none() { p.warning { (NO_SCHEDULER_WARNING) } } p.muted { (DISSENT_NOTE) } (table) }))
     })
 }
 
@@ -96,6 +106,7 @@ pub(super) async fn show_operator(
                     dt { "Builds all of" } dd { @for channel in &subscription.channels { (channel) " " } }
                 }
             }
+            (render_coverage(state)?)
             h2 { "Machines" }
             @if machines.is_none() { p.warning { (NO_SCHEDULER_WARNING) } }
             (render_table(headings, keys, pager, |key| render_machine(state, key, machines.as_deref()))?)
