@@ -12,6 +12,9 @@ install_dependencies() {
     pkgconf shellcheck skopeo socat strace tinyproxy-bin umoci xfsprogs xz-utils zstd >/dev/null
   python3 -m venv "$python_directory"
   "$python_directory/bin/pip" install --quiet blake3 cryptography mypy pynacl ruff uv zstandard
+  # An S3 server, for the tests of backups and of the blob store.
+  [ -d target/seaweedfs ] || micromamba create --quiet --yes --no-deps --prefix "$PWD/target/seaweedfs" --channel conda-forge seaweedfs >/dev/null
+  ln -sf "$PWD/target/seaweedfs/bin/weed" "$python_directory/bin/weed"
 }
 
 # Runs tests/system/run with the arguments "$@" on copies of the release binaries.

@@ -551,6 +551,7 @@ mod tests {
 
     use super::*;
     use crate::types::Ballot;
+    use crate::{LogExport, LogImport};
 
     #[tokio::test]
     async fn a_prefix_checksum_depends_only_on_the_entries_of_the_prefix() {
@@ -690,6 +691,53 @@ mod tests {
         let store = open_store(directory.path());
         assert_eq!(store.lock_state().positions.last.index, 12);
         assert_eq!(store.lock_state().vote_file.disk_state, DiskState::Intact);
+    }
+
+    #[tokio::test]
+    async fn an_export_holds_the_committed_entries_and_imports_as_a_lost_disk() {
+        // The saved position can precede the end of an archive, and be anywhere in a segment.
+        for (committed_index, expected_index) in [(5, 12), (24, 24), (30, 30), (37, 37)] {
+            let [source, scratch, copy] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+            let store = create_long_log(source.path()).await;
+            store.reader.archive_first_segment(12).unwrap();
+            let committed = create_entry(committed_index).position;
+            crate::commit_file::write_committed(source.path(), committed).unwrap();
+            let open_export =
+                |byte| LogExport::open(source.path(), NetworkId([byte; 32]), scratch.path());
+            assert!(open_export(1).is_err());
+            let mut export = open_export(0).unwrap();
+            let mut import = LogImport::new(copy.path());
+            while let Some(archive) = export.export_archive().unwrap() {
+                let content = archive.read_content().unwrap();
+                import
+                    .import_archive(&archive.get_name(), &content)
+                    .unwrap();
+            }
+            import.finish(expected_index).unwrap();
+            let restored = open_store(copy.path());
+            assert_eq!(restored.lock_state().vote_file.disk_state, DiskState::Empty);
+            let last = restored.lock_state().positions.last;
+            assert_eq!(last, create_entry(expected_index).position);
+            assert_eq!(
+                restored.compute_prefix_checksum(last).await.unwrap(),
+                store.compute_prefix_checksum(last).await.unwrap()
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn an_export_fails_at_a_corrupt_committed_entry() {
+        let [source, scratch] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        create_long_log(source.path()).await;
+        crate::commit_file::write_committed(source.path(), create_entry(37).position).unwrap();
+        let path = source.path().join(format!("{:020}.segment", 0));
+        let mut bytes = fs_err::read(&path).unwrap();
+        bytes[3 << 20] ^= 1;
+        fs_err::write(&path, bytes).unwrap();
+        let mut export =
+            LogExport::open(source.path(), NetworkId([0; 32]), scratch.path()).unwrap();
+        export.export_archive().unwrap();
+        assert!(export.export_archive().is_err());
     }
 
     #[tokio::test]
