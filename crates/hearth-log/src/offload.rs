@@ -85,12 +85,19 @@ impl Offloader {
         Ok(Some(Self {
             storage,
             blobs: blobs.clone(),
-            stubs: BlobDirectory::open(blobs.get_root().join(STUB_DIRECTORY), Durability::Synced)?,
+            stubs: BlobDirectory::open_without_cleanup(
+                blobs.get_root().join(STUB_DIRECTORY),
+                Durability::Synced,
+            )?,
             max_local_bytes: options.max_local_blob_bytes,
             download_ids: Arc::default(),
             pass_lock: Arc::default(),
             stop,
         }))
+    }
+
+    pub(crate) fn get_stubs(&self) -> &BlobDirectory {
+        &self.stubs
     }
 
     /// Writes the stub if the object is intact, and returns whether it is.

@@ -26,7 +26,7 @@ use super::decode_command;
 use super::peer::PeerRequest;
 use super::{Node, NodeError};
 use crate::Operation;
-use crate::offload::{list_stub_ids, open_stubs};
+use crate::offload::open_stubs;
 
 const UNREADABLE_DIRECTORY: &str = "unreadable";
 const BLOB_CACHE_BYTES: u64 = 32 << 20;
@@ -52,17 +52,19 @@ pub(super) fn compute_reserved_bytes(data_directory: &Path) -> std::io::Result<u
 
 pub(super) fn open_blob_directory(data_directory: &Path) -> std::io::Result<BlobDirectory> {
     let reserved_bytes = compute_reserved_bytes(data_directory)?;
-    Ok(BlobDirectory::open(data_directory, Durability::Synced)?.with_reserve(reserved_bytes))
+    Ok(
+        BlobDirectory::open_without_cleanup(data_directory, Durability::Synced)?
+            .with_reserve(reserved_bytes),
+    )
 }
 
 /// Creates `blobs/` again if it has been deleted, so that [`run_repair`] refills it.
-fn list_blob_ids(blobs: &BlobDirectory) -> std::io::Result<Vec<BlobId>> {
-    match blobs.list_ids() {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound && blobs.get_root().exists() => {
-            BlobDirectory::open_without_cleanup(blobs.get_root(), Durability::Synced)?.list_ids()
-        }
-        result => result,
+fn restore_blob_directory(blobs: &BlobDirectory) -> std::io::Result<()> {
+    fs_err::metadata(blobs.get_root())?;
+    if !blobs.get_root().join("blobs").try_exists()? {
+        BlobDirectory::open_without_cleanup(blobs.get_root(), Durability::Synced)?;
     }
+    Ok(())
 }
 
 #[derive(Clone)]
@@ -210,7 +212,9 @@ pub(crate) fn find_damaged_blobs(
     blobs: &BlobDirectory,
     is_cancelled: impl Fn() -> bool,
 ) -> std::io::Result<Vec<(BlobId, BlobError)>> {
-    let ids = list_blob_ids(blobs)?
+    restore_blob_directory(blobs)?;
+    let ids = blobs
+        .list_ids()?
         .into_iter()
         .take_while(|_| !is_cancelled());
     Ok(ids
@@ -261,10 +265,13 @@ impl Node {
     /// Returns the sorted ids and their hash. A failure to list does not stop the replica.
     async fn list_own_blobs(self: &Arc<Self>) -> Result<(Vec<BlobId>, [u8; 32]), NodeError> {
         let list = |node: &Node| {
-            Ok(list_blob_ids(&node.blobs).and_then(|mut ids| {
-                // An eviction writes the stub before it removes the file.
-                ids.extend(list_stub_ids(node.blobs.get_root())?);
-                ids.sort_unstable();
+            Ok(restore_blob_directory(&node.blobs).and_then(|()| {
+                let mut ids = Vec::new();
+                for list in &node.blob_lists {
+                    ids.extend(list.list_ids()?);
+                }
+                // The stable sort merges sorted lists in linear time.
+                ids.sort();
                 ids.dedup();
                 let digest = hash_in_domain("blob-list", &ids);
                 Ok((ids, digest))

@@ -19,6 +19,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::sleep;
 
 use super::applier::Applier;
+use super::blob_list::BlobList;
 use super::commit_statements::{CommitStatements, run_statement_fetcher};
 use super::discovery::{Discovery, MIN_LISTEN_DURATION, run_discovery};
 use super::{
@@ -290,6 +291,15 @@ async fn open_node(
     metrics.log_size.set(size as i64);
     let blobs = blobs::open_blob_directory(&config.data_directory)
         .context("cannot open the blob directory")?;
+    let offloader = Offloader::open(
+        &blobs,
+        &config.options,
+        genesis.compute_network_id(),
+        stop.clone(),
+    )?;
+    let directories = [&blobs]
+        .into_iter()
+        .chain(offloader.as_ref().map(Offloader::get_stubs));
     Ok(Arc::new(Node {
         id,
         network: genesis.compute_network_id(),
@@ -302,12 +312,8 @@ async fn open_node(
         consensus,
         http,
         url_overrides: config.url_overrides.clone(),
-        offloader: Offloader::open(
-            &blobs,
-            &config.options,
-            genesis.compute_network_id(),
-            stop.clone(),
-        )?,
+        blob_lists: directories.cloned().map(BlobList::new).collect(),
+        offloader,
         allowances: super::allowances::Allowances::new(blobs.clone())?,
         blobs,
         commit_statements: CommitStatements::read(&config.data_directory, &epoch.group_id),

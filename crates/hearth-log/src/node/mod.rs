@@ -6,6 +6,7 @@ mod appends;
 mod applier;
 mod attestations;
 mod base_selection;
+mod blob_list;
 mod blob_quorum;
 mod blobs;
 mod certificates;
@@ -81,6 +82,8 @@ struct Node {
     http: HttpClient,
     url_overrides: hearth_api::UrlOverrides,
     blobs: BlobDirectory,
+    /// That of `blobs`, and then that of any stubs: an eviction writes a stub before it removes the file.
+    blob_lists: Vec<blob_list::BlobList>,
     /// Present if the replica has a blob store.
     offloader: Option<crate::offload::Offloader>,
     allowances: allowances::Allowances,
