@@ -1,0 +1,54 @@
+# A log that is never read as a whole
+
+## Problem
+
+At 6 million records a replica took 883 bytes for each (Raft 205, leaves 264, hashes and offsets 49, rows 365), and a cold restart 16.5 s,
+because it verified every Raft segment and every page of redb. Both were linear. Each snapshot of the rows rewrote a page for every changed
+key, so the bytes written for a record rose from 2.8 to 6.5 kB.
+
+## Decision
+
+`raft/` stays the only source of truth, and stays whole. Everything old becomes immutable and compressed, is checked when it is read, and is
+scrubbed daily.
+
+| Change | Bytes for each record, before | After | At a start |
+|---|---|---|---|
+| A committed segment becomes an archive with a summary | 205 | RAFT | only the summaries, and the last segment |
+| redb keeps 16 MiB of rows, and the others move to sorted runs | 365 | 134 | redb, and each run's list of partitions |
+| Leaves in compressed blocks of 64 | 264 | 210 | the last tile |
+| No offset for each leaf, and no stored hashes of level 0 | 49 | 0.3 | |
+
+The rows and leaves are from one replica at 6 million records (`hearth-bench log --batch-length 64`, tmpfs). The benchmark shuffles records within 50,000,
+so those of one action are not adjacent. The runs alone cut the bytes written in the second million records from 4.9 to 1.2 kB for each, at the same CPU
+time (75 s a million). In the sixth million it was still 1.2 kB and 69 s.
+
+An archive's compression depends on the hash table, not on the level. On one segment of 64 MiB:
+
+| Zstandard | Blocks of 4 MiB | 8 MiB | 16 MiB | MB/s, under load |
+|---|---|---|---|---|
+| Level 3 | 1.59 | 1.62 | 1.63 | 135 |
+| Level 1 with 2^22 hash slots (chosen, at 8 MiB) | 1.92 | 2.09 | 2.19 | 60 to 90 |
+| Level 5 with as many | 1.92 | 2.09 | 2.19 | 30 |
+
+A read decodes from the start of a block, which is why the blocks are not larger.
+
+## Why a lazy check is safe
+
+Only committed entries are archived, and a start still checks each archive's length and summary, so a missing or truncated one counts as a lost disk as before.
+A replica with an unnoticed flipped bit can vote and lead. It cannot send a wrong entry, because every frame has its checksum, and no election overwrites a committed one.
+That was already the state of a replica whose disk decayed after its start, and then nothing looked until the next one.
+
+A damaged archive is copied from a peer in place. Truncating there, as for a segment, would copy years of log for one bit, and flips in different
+archives of three replicas would be a lost majority. The first version still truncated if no peer answered at that moment. It now waits, and truncates only if all say that they lack it.
+
+## Options that were rejected
+
+| Option | Why not |
+|---|---|
+| Drop the Raft segments that the leaves cover | It saves the archives' quarter. The leaves would become a second source of truth, with a second form of recovery, of an epoch's base, of `fsck` and of each index rebuild, and a lagging follower would need openraft's snapshots. Compression reaches the target without any of them |
+| Store a leaf as a reference into the Raft log | Every tile would decode 8 MiB blocks, and the auditor has no Raft log |
+| Runs only, without redb | Operators delete `state.redb`, and old files must open. redb is also a ready commit point for the list of runs, and absorbs the small commits of an idle log |
+| Archives in an object store | Every reader of the Raft log would gain a remote state, for a quarter of the bytes. Backups put them there |
+| Leaves in blocks of 256 KiB | 1.30 against 1.26 at 16 KiB, for 16 times the work of reading one leaf |
+
+A tombstone is dropped as soon as no older run holds its key. Otherwise listing the open actions at a start would read one for every action since the last full merge.

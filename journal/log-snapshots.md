@@ -1,0 +1,38 @@
+# Snapshots, backups and the blob store
+
+## Problem
+
+An empty scheduler took 179 s at 6 million records and a replica's index 226 s, because both replayed the log. A backup was a copy of the directory,
+which looks like an intact disk when it is restored. Every replica held every source.
+
+## Snapshots
+
+The rows are a function of the applied commands, which `fsck` already relies on, but each replica's files differ. So a snapshot is the sorted sequence of
+rows after one command, and knows nothing of their content. An empty command, which every release accepts, marks that point. Runs are immutable, so freezing them copies only the recent rows.
+
+| Option | Why not |
+|---|---|
+| A snapshot every 2^20 leaves, on disk | It keeps merged runs for good, up to twice the rows, and hashes them although nobody joins |
+| The joining node names a future size | Concurrent nodes would compete for the replicas' memory, and an idle log never reaches it |
+| An incremental hash of the rows | Every write would first read the old row |
+| Copy the runs' files | A false filter or block list would pass a hash of the rows. The receiver writes its own |
+| Only the unfinished work | Which finished rows a scheduler needs later depends on future releases, so it would need attested reads of single rows |
+
+The last is what a join in 60 s at 100 million records needs: the copy is linear in the rows, at about 130 stored bytes for each record.
+
+A replica votes only with the whole Raft log, as before, so the recovery rules and their models are unchanged. A mirror still replays, because which blobs it
+retains derives from the state at each entry. A dashboard's own rows need only the final state of each action, so it fills them behind the snapshot.
+
+RESULTS
+
+## Backups
+
+A backup has archives, blobs and the certificate, and no vote. The existing rule for an empty disk then applies to a restored one, so a restored majority waits for a
+new epoch instead of silently forking. Only committed entries are exported, because a running replica can replace the others during the read.
+
+## The blob store
+
+A stub with the blob's header stands for an object, so the lists and confirmations that appends and recoveries need never wait for the store. Uploading at the append would have put
+the store on that path. An object is read back before each removal of its file, also if it was verified earlier, so no state records what is verified.
+
+`object_store`'s own client would have enabled HTTP/2 in `reqwest` for every role, so it sends through `HttpClient`.
