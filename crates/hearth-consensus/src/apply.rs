@@ -37,6 +37,11 @@ pub trait StateMachine: Send + 'static {
 
     /// The replicas that the applied commands call for. The group's membership converges to them.
     fn get_members(&self) -> Vec<Member>;
+
+    /// False while a program that cannot read archives could still run the applied commands.
+    fn allows_archives(&self) -> bool {
+        true
+    }
 }
 
 /// How far the state machine has come.
@@ -44,6 +49,7 @@ pub trait StateMachine: Send + 'static {
 pub(crate) struct Progress {
     pub applied_index: u64,
     pub desired_members: Vec<Member>,
+    pub allows_archives: bool,
 }
 
 /// Emptied at shutdown, which releases the state machine's files whatever tasks remain.
@@ -87,6 +93,7 @@ impl Applier {
             progress.send_replace(Progress {
                 applied_index: last_index,
                 desired_members: state_machine.get_members(),
+                allows_archives: state_machine.allows_archives(),
             });
             for (responder, output) in batch.responders.into_iter().zip(outputs) {
                 if let Some(responder) = responder {

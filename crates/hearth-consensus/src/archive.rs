@@ -18,7 +18,7 @@ use zstd::zstd_safe::CParameter;
 
 use crate::frame::{FrameReader, append_frame, encode_checksummed, strip_checksum};
 use crate::segments::FrameStart;
-use crate::types::{Entry, Membership, Payload, Position};
+use crate::types::{Entry, EntryDigest, Membership, Payload, Position};
 
 pub(crate) const ARCHIVE_EXTENSION: &str = "archive";
 const VERSION: u8 = 1;
@@ -105,6 +105,14 @@ impl Summary {
             .is_some_and(|(blocks, trailer)| {
                 crc32fast::hash(blocks) == self.content_checksum && trailer == self.encode_trailer()
             })
+    }
+
+    /// Whether `entries` are exactly those of this archive.
+    pub(crate) fn matches_entries(&self, entries: &[(Entry, EntryDigest)]) -> bool {
+        let covered_entries = entries.iter().filter(|(entry, _)| entry.position.index > 0);
+        let checksum = covered_entries.fold(0, |checksum, (_, digest)| extend_checksum(checksum, digest.checksum));
+        entries.last().map(|(entry, _)| entry.position) == Some(self.get_last_position())
+            && self.blocks.last().map(|(_, checksum)| *checksum) == Some(checksum)
     }
 
     /// Whether both describe the same entries, however those were compressed.

@@ -25,6 +25,13 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(10);
 impl Consensus {
     pub(crate) async fn archive_segments(&self) -> Infallible {
         let store = &self.0.store;
+        while !self.0.progress.borrow().allows_archives {
+            sleep(POLL_INTERVAL).await;
+        }
+        if store.prepare_archives().await.is_err() {
+            // The store has failed, which ends the run.
+            return std::future::pending().await;
+        }
         loop {
             // Raft never truncates an applied entry.
             let applied_index = self.get_applied_index();

@@ -139,6 +139,7 @@ impl Consensus {
         let progress = watch::Sender::new(Progress {
             applied_index: 0,
             desired_members: config.known_members.clone(),
+            allows_archives: false,
         });
         let status = Status {
             role: Role::Recovering,
@@ -185,6 +186,7 @@ impl Consensus {
         self.0.progress.send_replace(Progress {
             applied_index: state_machine.get_applied_index(),
             desired_members: state_machine.get_members(),
+            allows_archives: state_machine.allows_archives(),
         });
         let state_machine: SharedStateMachine = Arc::new(Mutex::new(Some(Box::new(state_machine))));
         let result = Box::pin(self.run_raft(&recovered, state_machine.clone(), shutdown)).await;

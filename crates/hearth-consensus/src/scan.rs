@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use hearth_core::PublicKey;
-use hearth_io::fs::{DirectoryLock, sync_directory};
+use hearth_io::fs::{DirectoryLock, create_directory, sync_directory};
 use rustix::io::Errno;
 
 use crate::Command;
@@ -15,7 +15,7 @@ use crate::commit_file::read_committed;
 use crate::durable_count::read_durable_count;
 use crate::frame::{self, FrameReader, SEGMENT_HEADER_BYTES};
 use crate::recovery_rule::DiskState;
-use crate::segments::{SEGMENT_EXTENSION, Segment};
+use crate::segments::{SEGMENT_EXTENSION, Segment, create_abandoned_path};
 use crate::types::{Entry, EntryDigest, Payload};
 use crate::vote_file::VoteFile;
 
@@ -58,14 +58,27 @@ pub(crate) fn list_segments(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>>
     Ok(files)
 }
 
-/// Removes each archive whose segment a crash has left. It would outlast a truncation of that segment.
-pub(crate) fn remove_redundant_archives(directory: &Path) -> io::Result<()> {
-    for pair in list_files(directory)?.windows(2) {
-        if pair[0].0 == pair[1].0 {
-            fs_err::remove_file(&pair[1].1)?;
+/// Leaves one file where a segment and an archive start at the same entry, as after a crash. The archive
+/// would otherwise outlast a truncation of the segment. It is removed only if the segment holds all its
+/// entries, and otherwise the segment is moved aside.
+pub(crate) fn resolve_duplicate_files(directory: &Path) -> anyhow::Result<()> {
+    for [(first_index, segment_path), (next_index, archive_path)] in list_files(directory)?.array_windows() {
+        if first_index != next_index {
+            continue;
+        }
+        let content = read_segment(*first_index, segment_path, CommandContent::Discard)?;
+        let entries = content.map(|content| content.entries).unwrap_or_default();
+        if Summary::read(archive_path)?.is_some_and(|summary| summary.matches_entries(&entries)) {
+            fs_err::remove_file(archive_path)?;
+        } else {
+            let abandoned_directory = create_abandoned_path(directory);
+            create_directory(&abandoned_directory)?;
+            let name = segment_path.file_name().unwrap_or_default();
+            fs_err::rename(segment_path, abandoned_directory.join(name))?;
+            sync_directory(&abandoned_directory)?;
         }
     }
-    sync_directory(directory)
+    Ok(sync_directory(directory)?)
 }
 
 /// A part of the valid prefix.

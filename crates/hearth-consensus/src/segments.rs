@@ -25,7 +25,7 @@ const SEGMENT_BYTES: u64 = 64 << 20;
 /// Holds the segments from the first damaged one on, until a recovery has replaced them.
 const QUARANTINE_DIRECTORY: &str = "damaged";
 
-fn create_abandoned_path(directory: &Path) -> PathBuf {
+pub(crate) fn create_abandoned_path(directory: &Path) -> PathBuf {
     directory.join(format!("abandoned-{:016x}", rand::random::<u64>()))
 }
 
@@ -264,7 +264,7 @@ impl SegmentReader {
         {
             *listed = Segment::from_archive(path, summary);
         }
-        // A start removes an archive whose segment exists, so a crash before this loses nothing.
+        // A start keeps one of the two files, so a crash before this loses nothing.
         fs_err::remove_file(&segment.path)?;
         sync_directory(directory)?;
         Ok(true)

@@ -18,7 +18,7 @@ use tokio::sync::{Notify, SetOnce, oneshot, watch};
 use crate::archive::{Summary, extend_checksum};
 use crate::recovery_rule::DiskState;
 use crate::scan::{
-    CommandContent, ScanItem, evict_last_segment, remove_redundant_archives, scan_directory,
+    CommandContent, ScanItem, evict_last_segment, resolve_duplicate_files, scan_directory,
 };
 use crate::segments::{SegmentReader, SegmentWriter};
 use crate::transport::Transport;
@@ -53,6 +53,8 @@ enum Operation {
     Append(Vec<Entry>),
     Truncate { entry_count: u64 },
     SaveVote(VoteFile),
+    /// Rewrites the vote file in the version that precedes every archive.
+    PrepareArchives,
 }
 
 pub(crate) struct LogState {
@@ -165,7 +167,7 @@ impl Store {
     ) -> anyhow::Result<Self> {
         let lock = DirectoryLock::acquire(directory)?;
         remove_temporary_files(directory)?;
-        remove_redundant_archives(directory)?;
+        resolve_duplicate_files(directory)?;
         evict_last_segment(directory)?;
         let vote_file = VoteFile::read(directory)?.unwrap_or_else(|disk_state| VoteFile {
             group_id,
@@ -197,6 +199,7 @@ impl Store {
             Ok(())
         })?;
         let entry_count = scan.entry_count;
+        let has_archives = scan.segments.iter().any(|segment| segment.summary.is_some());
         if scan.damage.is_some() || (entry_count == 0 && vote_file.disk_state == DiskState::Intact)
         {
             tracing::error!(
@@ -206,7 +209,7 @@ impl Store {
             );
             // Recorded before the repair removes the evidence.
             state.vote_file.disk_state = DiskState::Damaged;
-            state.vote_file.write(directory)?;
+            state.vote_file.write(directory, has_archives)?;
         }
         let (mut segments, reader) = SegmentWriter::open(directory, scan)?;
         if entry_count == 0 {
@@ -218,7 +221,7 @@ impl Store {
         if has_founding_marker(directory)? {
             if state.vote_file.disk_state == DiskState::Empty && entry_count <= 1 {
                 state.vote_file.disk_state = DiskState::Intact;
-                state.vote_file.write(directory)?;
+                state.vote_file.write(directory, has_archives)?;
             }
             fs_err::remove_file(directory.join(FOUNDING_MARKER_NAME))?;
             sync_directory(directory)?;
@@ -229,6 +232,7 @@ impl Store {
         let writer = Writer {
             directory: directory.to_owned(),
             segments,
+            has_archives,
             state: state.clone(),
             failure: failure.clone(),
         };
@@ -445,6 +449,12 @@ impl Store {
         Ok(())
     }
 
+    /// Makes a program that knows no archives refuse the directory. Unlike the other mutating calls, it
+    /// may overlap any.
+    pub(crate) async fn prepare_archives(&self) -> io::Result<()> {
+        self.execute(Operation::PrepareArchives).await
+    }
+
     /// Returns a prefix of the entries in `start..end`, which is empty only if the log has none.
     pub(crate) async fn read_entries(&self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
         let durable_end = {
@@ -488,6 +498,7 @@ fn create_completion() -> (Callback, impl Future<Output = io::Result<()>>) {
 struct Writer {
     directory: PathBuf,
     segments: SegmentWriter,
+    has_archives: bool,
     state: Arc<Mutex<LogState>>,
     failure: Arc<SetOnce<String>>,
 }
@@ -540,7 +551,14 @@ impl Writer {
                 Ok(())
             }
             Operation::Truncate { entry_count } => self.segments.truncate(entry_count),
-            Operation::SaveVote(vote_file) => vote_file.write(&self.directory),
+            Operation::SaveVote(vote_file) => vote_file.write(&self.directory, self.has_archives),
+            Operation::PrepareArchives => {
+                self.has_archives = true;
+                let vote_file = VoteFile::read(&self.directory)?;
+                vote_file
+                    .map_err(|_| io::Error::other("the vote file is missing or corrupt"))?
+                    .write(&self.directory, true)
+            }
         }
     }
 }
@@ -738,6 +756,25 @@ mod tests {
             LogExport::open(source.path(), NetworkId([0; 32]), scratch.path()).unwrap();
         export.export_archive().unwrap();
         assert!(export.export_archive().is_err());
+    }
+
+    #[tokio::test]
+    async fn a_segment_that_lacks_its_entries_replaces_no_archive() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = create_long_log(directory.path()).await;
+        let read_vote_version = || fs_err::read(directory.path().join("vote")).unwrap()[0];
+        assert_eq!(read_vote_version(), 1);
+        store.prepare_archives().await.unwrap();
+        assert_eq!(read_vote_version(), 2);
+        while store.reader.archive_first_segment(36).unwrap() {}
+        drop(store);
+        let mut bytes = crate::frame::encode_segment_header(0);
+        crate::frame::append_frame(&mut bytes, 0, &create_entry(0), 0).unwrap();
+        fs_err::write(directory.path().join(format!("{:020}.segment", 0)), bytes).unwrap();
+        let store = open_store(directory.path());
+        assert_eq!(store.lock_state().positions.last.index, 37);
+        store.save_vote(Vote::default()).await.unwrap();
+        assert_eq!(read_vote_version(), 2);
     }
 
     #[tokio::test]

@@ -13,6 +13,9 @@ use crate::types::Vote;
 
 pub(crate) const FILE_NAME: &str = "vote";
 const VERSION: u8 = 1;
+/// The same content, in a directory with archives. A program that knows none refuses this version
+/// before it would take them for missing segments.
+const ARCHIVE_VERSION: u8 = 2;
 const MAX_FILE_BYTES: u64 = 1 << 20;
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -32,18 +35,19 @@ impl VoteFile {
             return Ok(Err(DiskState::Empty));
         };
         match strip_checksum(0, &bytes).and_then(<[u8]>::split_first) {
-            Some((&VERSION, content)) => borsh::from_slice(content).map(Ok),
+            Some((&(VERSION | ARCHIVE_VERSION), content)) => borsh::from_slice(content).map(Ok),
             Some((version, _)) => Err(io::Error::other(format!(
-                "unsupported vote file version {version}: this program reads version {VERSION}"
+                "unsupported vote file version {version}: this program reads versions {VERSION} and {ARCHIVE_VERSION}"
             ))),
             None => Ok(Err(DiskState::Damaged)),
         }
     }
 
-    pub(crate) fn write(&self, directory: &Path) -> io::Result<()> {
+    pub(crate) fn write(&self, directory: &Path, has_archives: bool) -> io::Result<()> {
+        let version = if has_archives { ARCHIVE_VERSION } else { VERSION };
         write_durable(
             &directory.join(FILE_NAME),
-            &encode_checksummed(0, &(VERSION, self)),
+            &encode_checksummed(0, &(version, self)),
         )
     }
 }

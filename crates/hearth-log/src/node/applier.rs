@@ -14,6 +14,8 @@ use hearth_core::NetworkId;
 use super::{Node, NodeError};
 use crate::{LogMachine, LogStore, Operation, StoreError, verify_operations};
 
+/// Every program that implements this version of the rules reads archives.
+const FIRST_ARCHIVE_RULES_VERSION: u32 = 3;
 /// Consecutive commands of this size are verified together: about 256 records.
 const CHUNK_BYTES: usize = 40 << 10;
 
@@ -123,6 +125,11 @@ impl StateMachine for Applier {
             Ok(())
         })?;
         Ok(outputs)
+    }
+
+    /// Until that leaf, the previous release can take over the directory again.
+    fn allows_archives(&self) -> bool {
+        self.0.rules_version.load(Relaxed) >= FIRST_ARCHIVE_RULES_VERSION
     }
 
     fn get_members(&self) -> Vec<Member> {
