@@ -110,7 +110,9 @@ impl Summary {
     /// Whether `entries` are exactly those of this archive.
     pub(crate) fn matches_entries(&self, entries: &[(Entry, EntryDigest)]) -> bool {
         let covered_entries = entries.iter().filter(|(entry, _)| entry.position.index > 0);
-        let checksum = covered_entries.fold(0, |checksum, (_, digest)| extend_checksum(checksum, digest.checksum));
+        let checksum = covered_entries.fold(0, |checksum, (_, digest)| {
+            extend_checksum(checksum, digest.checksum)
+        });
         entries.last().map(|(entry, _)| entry.position) == Some(self.get_last_position())
             && self.blocks.last().map(|(_, checksum)| *checksum) == Some(checksum)
     }

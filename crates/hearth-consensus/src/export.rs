@@ -11,8 +11,9 @@ use crate::archive::{Summary, get_archive_path, write_archive};
 use crate::commit_file::{read_committed, write_committed};
 use crate::durable_count::read_durable_count;
 use crate::frame::{FrameReader, SEGMENT_HEADER_BYTES, decode_segment_header};
+use crate::recovery_rule::DiskState;
 use crate::segments::SEGMENT_EXTENSION;
-use crate::types::Position;
+use crate::types::{Position, Vote};
 use crate::vote_file::VoteFile;
 
 pub struct ExportedArchive {
@@ -161,13 +162,19 @@ impl LogImport {
     }
 
     /// Fails unless the archives end at `expected_index`.
-    pub fn finish(self, expected_index: u64) -> io::Result<()> {
+    pub fn finish(self, group_id: NetworkId, expected_index: u64) -> io::Result<()> {
         let last = self
             .last
             .filter(|last| last.index == expected_index)
             .ok_or_else(|| {
                 io::Error::other(format!("the archives do not end at entry {expected_index}"))
             })?;
-        write_committed(&self.directory, last)
+        write_committed(&self.directory, last)?;
+        let vote_file = VoteFile {
+            group_id,
+            vote: Vote::default(),
+            disk_state: DiskState::Empty,
+        };
+        vote_file.write(&self.directory, true)
     }
 }

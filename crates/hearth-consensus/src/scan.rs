@@ -62,7 +62,9 @@ pub(crate) fn list_segments(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>>
 /// would otherwise outlast a truncation of the segment. It is removed only if the segment holds all its
 /// entries, and otherwise the segment is moved aside.
 pub(crate) fn resolve_duplicate_files(directory: &Path) -> anyhow::Result<()> {
-    for [(first_index, segment_path), (next_index, archive_path)] in list_files(directory)?.array_windows() {
+    for [(first_index, segment_path), (next_index, archive_path)] in
+        list_files(directory)?.array_windows()
+    {
         if first_index != next_index {
             continue;
         }

@@ -51,7 +51,9 @@ type Job = (Operation, Callback);
 
 enum Operation {
     Append(Vec<Entry>),
-    Truncate { entry_count: u64 },
+    Truncate {
+        entry_count: u64,
+    },
     SaveVote(VoteFile),
     /// Rewrites the vote file in the version that precedes every archive.
     PrepareArchives,
@@ -199,7 +201,10 @@ impl Store {
             Ok(())
         })?;
         let entry_count = scan.entry_count;
-        let has_archives = scan.segments.iter().any(|segment| segment.summary.is_some());
+        let has_archives = scan
+            .segments
+            .iter()
+            .any(|segment| segment.summary.is_some());
         if scan.damage.is_some() || (entry_count == 0 && vote_file.disk_state == DiskState::Intact)
         {
             tracing::error!(
@@ -731,7 +736,7 @@ mod tests {
                     .import_archive(&archive.get_name(), &content)
                     .unwrap();
             }
-            import.finish(expected_index).unwrap();
+            import.finish(NetworkId([0; 32]), expected_index).unwrap();
             let restored = open_store(copy.path());
             assert_eq!(restored.lock_state().vote_file.disk_state, DiskState::Empty);
             let last = restored.lock_state().positions.last;

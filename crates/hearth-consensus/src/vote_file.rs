@@ -44,7 +44,11 @@ impl VoteFile {
     }
 
     pub(crate) fn write(&self, directory: &Path, has_archives: bool) -> io::Result<()> {
-        let version = if has_archives { ARCHIVE_VERSION } else { VERSION };
+        let version = if has_archives {
+            ARCHIVE_VERSION
+        } else {
+            VERSION
+        };
         write_durable(
             &directory.join(FILE_NAME),
             &encode_checksummed(0, &(version, self)),

@@ -241,7 +241,6 @@ pub async fn restore_backup(
         let content = storage.read_object(&format!("archives/{name}")).await?;
         tokio::task::block_in_place(|| import.import_archive(name, &content))?;
     }
-    import.finish(manifest.last_index)?;
     if !manifest.certificate.is_empty() {
         write_durable(
             &staging_directory.join(CERTIFICATE_FILE_NAME),
@@ -249,6 +248,7 @@ pub async fn restore_backup(
         )?;
     }
     let (epoch, _) = read_certificate(&staging_directory, genesis)?;
+    import.finish(epoch.group_id, manifest.last_index)?;
     fs_err::rename(staging_directory, layout.raft_directory)?;
     sync_directory(data_directory)?;
     Ok(BackupReport {
