@@ -72,7 +72,7 @@ def check_replicas(devnet, server):
     network_id, damaged_id = log.Publisher(devnet).network_id.hex(), min(blob_ids, key=lambda blob_id: len(expected[blob_id]))
     damaged_path = devnet.work_directory / "damaged"
     damaged_path.write_bytes(expected[damaged_id])
-    log.flip_bit(damaged_path, 500)
+    log.flip_bit(damaged_path, len(expected[damaged_id]) - 10)
     result = send_s3_request("PUT", f"replica-1/{network_id}/blobs/{damaged_id[:2]}/{damaged_id}", "--upload-file", damaged_path)
     log.require(result.returncode == 0, "cannot replace an object")
     if not serves_blobs(first):
