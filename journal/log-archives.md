@@ -13,7 +13,7 @@ scrubbed daily.
 
 | Change | Bytes for each record, before | After | At a start |
 |---|---|---|---|
-| A committed segment becomes an archive with a summary | 205 | RAFT | only the summaries, and the last segment |
+| A committed segment becomes an archive with a summary | 205 | about 98, from the ratio below; 130 was measured with level 3 | only the summaries, and the last segment |
 | redb keeps 16 MiB of rows, and the others move to sorted runs | 365 | 134 | redb, and each run's list of partitions |
 | Leaves in compressed blocks of 64 | 264 | 210 | the last tile |
 | No offset for each leaf, and no stored hashes of level 0 | 49 | 0.3 | |
