@@ -25,3 +25,9 @@ reads the binding. So an entry with any second draw has the second draw's diviso
 | **Wait only for replicas that responded in time, with shares or an error** | Chosen. A refused connection costs no wait, and a paused or slow replica costs one grace period. |
 
 The grace period follows the majority's own time, so distant sites still give unanimous seeds, and the wait at most doubles one of a seed's three round trips, or adds 50 ms.
+
+## What an outage costs
+
+A site's outage now also takes its replica's share, so the draws during it need one more vote than the others. On 90 operators, a 45 s outage of a third of the fleet delays a simulated
+rebuild by 6.0 to 30.001 s over eight runs, against a limit of 30 s, which is an expected failure. Against a rebuild that loses only the replica, the delay is 9 to 20 s. Giving the
+remaining four replicas a preferred seed would remove that cost, and is the unsound first option above.

@@ -617,18 +617,23 @@ fn idle_operators_soon_replace_stalled_runs_of_an_action_without_an_answer() {
 }
 
 #[test]
-fn the_outage_of_a_site_costs_little_more_than_its_capacity() {
-    let mut workload = create_plain_workload(Shape::Flat, 90, 1);
-    for package in &mut workload.packages {
-        package.cpu_ms = 10_000.0;
-    }
+fn the_outage_of_a_site_costs_little_more_than_its_capacity_and_its_replica() {
     // The site's replica is absent from both runs, so that their draws need equally many votes.
     let replica_fault = EventKind::NodeFault {
         role: FaultRole::Storage,
         kind: FaultKind::Partition,
         duration_ms: 45_000.0,
     };
-    add_events(&mut workload, [(45_000.0, replica_fault)]);
+    check_site_outage_delay(Some(replica_fault), 25_000.0);
+}
+
+/// Compares runs with and without the outage of a site. Both have `common_fault` at the same time.
+pub(crate) fn check_site_outage_delay(common_fault: Option<EventKind>, max_delay_ms: f64) {
+    let mut workload = create_plain_workload(Shape::Flat, 90, 1);
+    for package in &mut workload.packages {
+        package.cpu_ms = 10_000.0;
+    }
+    add_events(&mut workload, common_fault.map(|fault| (45_000.0, fault)));
     for (seed, exact_durations) in (1..=4).flat_map(|seed| [(seed, true), (seed, false)]) {
         let [undisturbed_ms, disturbed_ms] = [None, Some(45_000)].map(|site_outage_at_ms| {
             let options = SimulateOptions {
@@ -642,8 +647,8 @@ fn the_outage_of_a_site_costs_little_more_than_its_capacity() {
         let delay_ms = disturbed_ms - undisturbed_ms;
         // A third of the fleet for 45 s is 15 s of the whole.
         assert!(
-            (5_000.0..30_000.0).contains(&delay_ms),
-            "seed {seed}: {delay_ms}"
+            (5_000.0..max_delay_ms).contains(&delay_ms),
+            "seed {seed}: the outage delays the rebuild by {delay_ms} ms"
         );
     }
 }

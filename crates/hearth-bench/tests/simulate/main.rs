@@ -23,6 +23,18 @@ mod latest_rules {
 }
 
 #[test]
+fn the_outage_of_a_site_costs_little_more_than_its_capacity() {
+    version_0::cases::check_site_outage_delay(None, 30_000.0);
+}
+
+/// An expected failure: a draw during the outage has no unanimous seed, and takes one more vote.
+#[test]
+#[should_panic(expected = "the outage delays the rebuild by 300")]
+fn the_outage_of_a_site_costs_little_more_than_its_capacity_with_five_replicas() {
+    latest_rules::cases::check_site_outage_delay(None, 30_000.0);
+}
+
+#[test]
 fn a_hopeless_action_takes_at_most_22_runs_with_five_replicas() {
     for (operator_count, exact_durations) in [(400, true), (400, false), (100, false)] {
         let run_count = latest_rules::cases::count_hopeless_runs(operator_count, exact_durations);
