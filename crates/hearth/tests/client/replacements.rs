@@ -202,6 +202,12 @@ fn promotion_ahead_of_the_rebuild_keeps_every_package_installable() {
         "run --profile plain dynamic",
     ]);
 
+    fixture.run("yank lib 1 --channel stable --message vulnerable");
+    fixture.wait_for_mirror();
+    fixture.run("install dynamic --channel stable --profile new");
+    fixture.assert_answer("--profile new dynamic", "lib 2");
+    fixture.run("yank lib 1 --channel stable --undo");
+
     // A release on the target channel keeps the fix, and cannot drop it by accident.
     fixture.write_library("1", "");
     fixture.write_dependents("description = 'changed'");

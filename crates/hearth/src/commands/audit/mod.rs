@@ -294,11 +294,10 @@ async fn audit_manifest(
     });
     findings.dedup_by_key(|finding| (finding.action, finding.output_name.clone()));
 
-    for graph in graphs[..plain_graph_count]
-        .iter()
-        .filter(|_| is_checked_against_log)
-    {
-        if let Err(error) = replacements.add_plain_graph(client, graph).await {
+    let channels = graphs[..plain_graph_count]
+        .chunk_by(|left, right| left.release.channel == right.release.channel);
+    for graphs in channels.filter(|_| is_checked_against_log) {
+        if let Err(error) = replacements.add_plain_graphs(client, graphs).await {
             tracing::info!(%error, "cannot verify the replacement of the latest release");
         }
     }

@@ -117,20 +117,23 @@ impl ReplacementAudit {
         messages
     }
 
-    /// Adds the builds of `graph`, which has plain closures, with a library that the latest release
-    /// of its channel replaces.
-    pub(super) async fn add_plain_graph(
+    /// Adds the builds of the plain closures in `graphs`, which are of one channel, that have a library
+    /// which its latest release replaces.
+    pub(super) async fn add_plain_graphs(
         &mut self,
         client: &Client,
-        graph: &VerifiedGraph,
+        graphs: &[VerifiedGraph],
     ) -> Result<(), ClientError> {
-        let query = Query::new(graph.release.channel.clone(), []);
+        let query = Query::new(graphs[0].release.channel.clone(), []);
         let latest = client.fetch_graph(query.clone()).await?.release;
         if let Some(trailer) = ReplacementTrailer::from_release(&latest)
             && let Some(check) = client.fetch_check(&query, &latest, &trailer).await?
-            && let Ok(composed) = ComposedGraph::new(graph.clone(), check.replacement)
         {
-            self.embedders.extend(composed.list_embedders(&graph.roots));
+            for graph in graphs {
+                if let Ok(composed) = ComposedGraph::new(graph.clone(), check.replacement.clone()) {
+                    self.embedders.extend(composed.list_embedders(&graph.roots));
+                }
+            }
         }
         Ok(())
     }
