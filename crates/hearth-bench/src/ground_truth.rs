@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
+use hearth_verify::CHECK_NAME;
 
 use crate::behaviour::hash_to_fraction;
+use crate::replacement::find_check;
 use crate::workload::{BASE_REVISION, EventKind, Phase, Workload};
 
 /// The share of the invalidated packages whose build time the scheduler has never measured.
@@ -35,7 +37,7 @@ pub struct GroundTruth {
     pub is_invalidated: Vec<bool>,
     /// Per package: whether it, or an action in its build graph, never agrees.
     pub is_blocked: Vec<bool>,
-    /// Per package: invalidated, deterministic and not blocked.
+    /// Per package: invalidated, deterministic, not blocked, and not the check of a replacement.
     pub is_scored: Vec<bool>,
 }
 
@@ -86,7 +88,10 @@ impl GroundTruth {
         let is_scored = packages
             .enumerate()
             .map(|(index, package)| {
-                is_invalidated[index] && package.is_deterministic() && !is_blocked[index]
+                is_invalidated[index]
+                    && package.is_deterministic()
+                    && !is_blocked[index]
+                    && package.name != CHECK_NAME
             })
             .collect();
         Self {
@@ -142,6 +147,16 @@ fn select_renamed_packages(workload: &Workload, revision: &Revision) -> Vec<usiz
         if let EventKind::DefineProfiles { profiles } = &event.kind {
             roots.extend(profiles.iter().flat_map(|profile| &profile.roots));
         }
+    }
+    // A replacement finds the check and the replaced set by name.
+    if let Some(check) = find_check(workload) {
+        let replaced_set = workload.compute_runtime_closure(&workload.dependencies[check]);
+        roots.extend(
+            replaced_set
+                .into_iter()
+                .chain([check])
+                .map(|index| &workload.packages[index].name),
+        );
     }
     let is_invalidated = revision.mark_invalidated(workload);
     workload

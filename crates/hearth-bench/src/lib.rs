@@ -21,6 +21,7 @@ pub mod progress;
 pub mod propagation;
 mod recipes;
 pub mod remote;
+mod replacement;
 pub mod report;
 pub mod rollout;
 pub mod roster;

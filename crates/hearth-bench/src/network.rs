@@ -64,7 +64,8 @@ pub(crate) fn create_builder(
         key,
         platform,
         slot_count,
-        profiles: Vec::new(),
+        // The check of a replacement is a command, which a scripted executor runs like any other job.
+        profiles: vec![hearth_core::SandboxProfile::ISOLATED],
         url_overrides,
         capacity: Default::default(),
         cache_urls: Vec::new(),

@@ -11,6 +11,7 @@ use hearth_core::{
     ActionId, ActionSpec, DependencyKind, DerivationId, Job, Package, PackageName, Recipe,
     SyntheticJob,
 };
+use hearth_verify::CHECK_NAME;
 
 use crate::ground_truth::Revision;
 use crate::workload::{NondeterminismCause, RENAME_SUFFIX, Workload};
@@ -52,6 +53,23 @@ pub(crate) fn apply_revision(
     let mut packages = base_packages.to_vec();
     for (&index, version) in &revision.versions {
         get_recipe_mut(&mut packages[index]).version = version.to_string();
+    }
+    // The check of a replacement compares only the libraries that have changed.
+    let is_check = |package: &&mut Arc<Package>| package.recipe.name.as_str() == CHECK_NAME;
+    if let Some(check) = packages
+        .iter_mut()
+        .find(is_check)
+        .filter(|_| !revision.versions.is_empty())
+    {
+        let is_changed = |name: &PackageName| {
+            revision
+                .versions
+                .keys()
+                .any(|&index| base_packages[index].recipe.name == *name)
+        };
+        get_recipe_mut(check)
+            .dependencies
+            .retain(|input, _| is_changed(&input.package));
     }
     let mut new_names = HashMap::<_, PackageName>::new();
     for &index in &revision.renamed_packages {

@@ -6,6 +6,7 @@ use crate::bound::LowerBound;
 use crate::ground_truth::GroundTruth;
 use crate::installability::{Installability, OutputBinding};
 use crate::propagation::Propagation;
+use crate::replacement::FixReport;
 use crate::report::{Violations, select_quantile, select_weighted_quantile};
 use crate::workload::Workload;
 
@@ -98,6 +99,9 @@ pub struct RolloutReport {
     /// Invalidated actions that never agree, or are downstream of one that does not.
     pub blocked_count: usize,
     pub blocked_share: Option<f64>,
+    /// Present if the workload has a run-time replacement.
+    #[serde(flatten)]
+    pub fix: Option<FixReport>,
     #[serde(flatten)]
     pub installability: Installability,
     #[serde(flatten)]
@@ -196,6 +200,11 @@ impl RolloutReport {
                 .count(),
             blocked_count,
             blocked_share: compute_ratio(blocked_count as f64, invalidated_count as f64),
+            fix: FixReport::new(
+                workload,
+                ground_truth,
+                &measurements.installable_with_local_builds_ms,
+            ),
             installability: Installability::new(workload, &measurements.bindings),
             violations: measurements.violations,
         }

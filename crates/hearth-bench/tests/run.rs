@@ -6,7 +6,7 @@ use std::process::{Command, Output};
 use hearth_bench::generate::{GenerateOptions, Shape, generate_workload};
 use hearth_bench::workload::{
     Behaviour, Event, EventKind, FaultKind, FaultRole, NondeterminismCause, NondeterminismKind,
-    Phase, SourceBehaviour, Workload,
+    Phase, Profile, SourceBehaviour, Workload,
 };
 use serde_json::Value;
 
@@ -74,6 +74,43 @@ fn a_rollout_with_a_colluder_a_crash_and_bad_sources_breaks_no_promise() {
     }
     assert!(report["builds_per_accepted_action"].as_f64().unwrap() >= 2.0);
     assert_eq!(report["node_faults"][0]["role"], "storage");
+}
+
+#[test]
+#[ignore = "takes over a minute, and needs an install to end within one 30 s build"]
+fn a_second_fix_is_installed_before_the_rebuild_of_its_dependent() {
+    let options = GenerateOptions {
+        chain_length: 8,
+        operator_count: Some(4),
+        replace: true,
+        second_fix: true,
+        unlimited_links: true,
+        ..GenerateOptions::new(Shape::Chain, 0.004)
+    };
+    let mut workload = generate_workload(&options).unwrap();
+    // The second library is at level 6, so this is its only dependent. An install names it.
+    workload.packages[7].cpu_ms = 30_000.0;
+    let profile = Profile {
+        name: "dependent".to_owned(),
+        roots: vec![workload.packages[7].name.clone()],
+        expected_result: None,
+    };
+    workload.events.insert(
+        0,
+        Event {
+            phase: Phase::Setup,
+            at_ms: 0.0,
+            kind: EventKind::DefineProfiles {
+                profiles: vec![profile],
+            },
+        },
+    );
+    let (status, report) = run_workload(&workload);
+    assert_eq!(status, Some(0), "{report:#}");
+    for (field, expected) in [("fix_package_count", 2), ("replaced_install_count", 1)] {
+        assert_eq!(report[field], expected, "{field}: {report:#}");
+    }
+    assert!(report["fix_p99_ms"].as_f64().unwrap() < report["p100_ms"].as_f64().unwrap());
 }
 
 #[test]

@@ -12,8 +12,8 @@ use crate::workload::{
     Workload,
 };
 
-const MAINTAINER: &str = "maintainer";
-const CHANGE_REVISION: &str = "core-change";
+pub(super) const MAINTAINER: &str = "maintainer";
+pub(super) const CHANGE_REVISION: &str = "core-change";
 const FIX_REVISION: &str = "core-change-fix";
 const MIN_BACKGROUND_INTERVAL_MS: f64 = 200.0;
 /// Churn and background jobs last for this multiple of the lower bound.
@@ -22,7 +22,7 @@ const MIN_HORIZON_MS: f64 = 60_000.0;
 const FAULT_DURATION_MS: f64 = 15_000.0;
 const INSTALL_INTERVAL_MS: f64 = 250.0;
 
-fn create_event(phase: Phase, at_ms: f64, kind: EventKind) -> Event {
+pub(super) fn create_event(phase: Phase, at_ms: f64, kind: EventKind) -> Event {
     Event {
         phase,
         at_ms: at_ms.round(),
@@ -50,6 +50,10 @@ pub(super) fn generate_submissions(changed: Vec<String>) -> Vec<Event> {
     ]
 }
 
+pub(super) fn compute_peak_ms(bound_ms: f64) -> f64 {
+    (bound_ms / 3.0).max(2_000.0)
+}
+
 /// Returns the remaining events and the name of the final revision.
 pub(super) fn generate_activity(
     options: &GenerateOptions,
@@ -59,7 +63,7 @@ pub(super) fn generate_activity(
     rng: &mut impl Rng,
 ) -> (Vec<Event>, &'static str) {
     let horizon_ms = (HORIZON_BOUND_RATIO * bound_ms).max(MIN_HORIZON_MS);
-    let peak_ms = (bound_ms / 3.0).max(2_000.0);
+    let peak_ms = compute_peak_ms(bound_ms);
     let mut events = generate_churn(&workload.fleet, horizon_ms, rng);
     add_cache_losses(options, &workload.fleet, peak_ms, &mut events);
     events.extend(generate_background_jobs(options, horizon_ms, rng));

@@ -16,7 +16,6 @@ const MAX_NONDETERMINISTIC_DEPENDENTS: usize = 60;
 const MAX_DIRECT_DEPENDENCIES: usize = 300;
 const MAX_BUILD_MS: f64 = 6.0 * 3_600_000.0;
 const MAX_OUTPUT_BYTES: f64 = 1.5e9;
-const EMBEDDED_EDGE_SHARE: f64 = 0.05;
 const MAX_DEMAND: f64 = 1e6;
 const NOOP_OUTPUT_BYTES: u64 = 256;
 
@@ -99,12 +98,13 @@ pub(super) fn assign_causes(packages: &mut [Package], rng: &mut impl Rng) {
     }
 }
 
-pub(super) fn select_embedded_dependencies(packages: &mut [Package], rng: &mut impl Rng) {
+pub(super) fn select_embedded_dependencies(
+    packages: &mut [Package],
+    edge_share: f64,
+    rng: &mut impl Rng,
+) {
     for package in packages {
-        let embedded = package
-            .deps
-            .iter()
-            .filter(|_| rng.random_bool(EMBEDDED_EDGE_SHARE));
+        let embedded = package.deps.iter().filter(|_| rng.random_bool(edge_share));
         package.embedded_deps = Some(embedded.cloned().collect());
     }
 }

@@ -3,6 +3,7 @@
 mod events;
 mod fleet;
 mod graph;
+mod replacement;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -134,9 +135,18 @@ pub struct GenerateOptions {
     /// Make every cause of nondeterminism `irreducible`, as it is in the shapes other than `uniform`.
     #[arg(long)]
     pub irreducible: bool,
-    /// Let a difference in any dependency reach its dependents' outputs, not only on 5% of the edges.
+    /// Let a difference in any dependency reach its dependents' outputs, not only on --embedded-share of the edges.
     #[arg(long)]
     pub embed_all: bool,
+    /// The share of the edges on which a dependency's bytes reach its dependent's output.
+    #[arg(long, default_value_t = 0.05, conflicts_with = "embed_all")]
+    pub embedded_share: f64,
+    /// Publish the change as a run-time replacement of the core package, with a check.
+    #[arg(long)]
+    pub replace: bool,
+    /// Also replace a library at dependency level 6, at the peak of the rebuild.
+    #[arg(long, requires = "replace", conflicts_with = "supersede")]
+    pub second_fix: bool,
     /// Override the number of operators that the scale gives.
     #[arg(long)]
     pub operator_count: Option<usize>,
@@ -226,6 +236,7 @@ impl GenerateOptions {
         for (name, share) in [
             ("--cache-share", self.get_cache_share()),
             ("--lost-cache-share", self.lost_cache_share),
+            ("--embedded-share", self.embedded_share),
         ] {
             ensure!(
                 (0.0..=1.0).contains(&share),
@@ -284,7 +295,11 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<Workload> {
         graph::assign_causes(&mut packages, &mut cause_rng);
     }
     if !options.embed_all {
-        graph::select_embedded_dependencies(&mut packages, &mut embedding_rng);
+        graph::select_embedded_dependencies(
+            &mut packages,
+            options.embedded_share,
+            &mut embedding_rng,
+        );
     }
     let mut fleet = fleet::generate_fleet(options, &mut fleet_rng);
     if !options.unlimited_links {
@@ -323,7 +338,17 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<Workload> {
         size_factor: Some(options.size_factor),
     };
     let events = [draft.events, activity].concat();
-    Workload::new(draft.packages, draft.fleet, events, metadata)
+    let workload = Workload::new(draft.packages, draft.fleet, events, metadata)?;
+    if options.replace {
+        replacement::add_replacement(
+            options,
+            workload,
+            &ground_truth,
+            events::compute_peak_ms(bound_ms),
+        )
+    } else {
+        Ok(workload)
+    }
 }
 
 fn sample_log_normal(median: f64, sigma: f64, rng: &mut impl Rng) -> f64 {

@@ -39,6 +39,10 @@ pub(super) struct InstallFigures {
     failed_install_count: usize,
     /// The installs of [`Installer::install_local_sample`] that succeeded.
     local_install_count: usize,
+    /// The installs during the rebuild that got a replaced closure, and the time from the publication
+    /// of the fix until the last one had ended.
+    replaced_install_count: usize,
+    fix_install_ms: Option<f64>,
     install_p50_ms: Option<f64>,
     install_p99_ms: Option<f64>,
     /// Responses that a scripted source corrupted, withheld or delayed.
@@ -57,12 +61,13 @@ struct Outcomes {
     refused_count: usize,
     failed_count: usize,
     local_count: usize,
+    fix_times_ms: Vec<f64>,
     violations: Vec<String>,
 }
 
 pub(super) struct Installer {
     policy: PolicyName,
-    directory: PathBuf,
+    pub(super) directory: PathBuf,
     sources: Vec<ScriptedSource>,
     /// Whether no scripted source is a mirror, so that clients need the charter's.
     use_mirrors: bool,
@@ -247,7 +252,17 @@ impl Installer {
         Ok(())
     }
 
-    fn open_client(
+    pub(super) fn record_fix_installs(
+        &self,
+        times_ms: Vec<f64>,
+        violations: impl Iterator<Item = String>,
+    ) {
+        let mut outcomes = self.outcomes.lock();
+        outcomes.fix_times_ms = times_ms;
+        outcomes.violations.extend(violations);
+    }
+
+    pub(super) fn open_client(
         &self,
         genesis: &Charter,
         directories: &Directories,
@@ -279,6 +294,8 @@ impl Installer {
             refused_install_count: outcomes.refused_count,
             failed_install_count: outcomes.failed_count,
             local_install_count: outcomes.local_count,
+            replaced_install_count: outcomes.fix_times_ms.len(),
+            fix_install_ms: select_quantile(&mut outcomes.fix_times_ms, 1.0),
             install_p50_ms: select_quantile(&mut outcomes.durations_ms, 0.5),
             install_p99_ms: select_quantile(&mut outcomes.durations_ms, 0.99),
             source_fault_count: self
@@ -301,7 +318,7 @@ fn is_installable(driver: &Driver, revision: usize, roots: &[usize]) -> bool {
 }
 
 /// Whether the log has bound the build graphs of `roots`, and a mirror serves them.
-fn is_fetchable(driver: &Driver, revision: usize, roots: &[usize]) -> bool {
+pub(super) fn is_fetchable(driver: &Driver, revision: usize, roots: &[usize]) -> bool {
     let packages = driver.workload.compute_build_graph(roots);
     let observations = driver.observer.observations.lock();
     observations

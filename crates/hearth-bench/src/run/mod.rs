@@ -13,6 +13,7 @@ mod installs;
 mod network;
 mod observer;
 mod phases;
+mod replacement;
 mod saved_setup;
 mod submitter;
 mod timings;

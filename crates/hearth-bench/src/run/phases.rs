@@ -14,9 +14,10 @@ use super::observer::Observations;
 use super::submitter::BASE_CHANNEL;
 use crate::ground_truth::GroundTruth;
 use crate::installability::OutputBinding;
+use crate::replacement::find_check;
 use crate::workload::{EventKind, Phase};
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// A phase has stalled when nothing advances for this long, plus [`STALL_BUILD_COUNT`] times the
 /// longest open build, with its own local inputs, on the slowest machine.
@@ -221,8 +222,12 @@ impl Driver {
             tokio::time::sleep(CHECK_INTERVAL).await;
         }
         let final_revision = self.ground_truth.final_revision;
+        self.prepare_checks().await?;
         self.observe_revision(final_revision)?;
         self.submitter.prepare_revision(final_revision.min(1))?;
+        if find_check(&self.workload).is_some() {
+            self.submitter.prepare_revision(final_revision)?;
+        }
         self.observer.observations.lock().is_probing = true;
         self.fleet
             .update_state(|state| state.is_setup_complete = true);
@@ -245,7 +250,10 @@ impl Driver {
     pub(super) async fn run_rebuild(self: &Arc<Self>, start: Instant) -> Result<()> {
         tracing::info!("the rebuild phase starts");
         let play = async {
-            self.play_phase(Phase::Rebuild, start).await?;
+            tokio::try_join!(
+                self.play_phase(Phase::Rebuild, start),
+                self.install_fix_sample(start)
+            )?;
             std::future::pending().await
         };
         let result = tokio::select! {

@@ -11,6 +11,7 @@ use hearth_transfer::run_blocking;
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
+use super::replacement::PreparedCheck;
 use crate::ground_truth::GroundTruth;
 use crate::recipes::{apply_revision, resolve_leaf_recipe};
 use crate::workload::{EventKind, Workload};
@@ -65,6 +66,8 @@ pub(super) struct Submitter {
     ground_truth: Arc<GroundTruth>,
     base_recipes: Vec<Arc<Package>>,
     prepared_collections: Mutex<HashMap<usize, Collection>>,
+    /// By revision.
+    checks: Mutex<HashMap<usize, PreparedCheck>>,
     /// Publications on one channel wait for each other, in order.
     channel_locks: Mutex<HashMap<ChannelName, Arc<tokio::sync::Mutex<()>>>>,
 }
@@ -80,12 +83,22 @@ impl Submitter {
             ground_truth,
             base_recipes,
             prepared_collections: Mutex::default(),
+            checks: Mutex::default(),
             channel_locks: Mutex::default(),
         }
     }
 
     pub(super) fn list_recipes(&self, revision: usize) -> Result<Vec<Arc<Package>>> {
-        apply_revision(&self.base_recipes, &self.ground_truth.revisions[revision])
+        let mut packages =
+            apply_revision(&self.base_recipes, &self.ground_truth.revisions[revision])?;
+        if let Some(check) = self.checks.lock().get(&revision) {
+            packages[check.index] = check.package.clone();
+        }
+        Ok(packages)
+    }
+
+    pub(super) fn set_check(&self, revision: usize, check: PreparedCheck) {
+        self.checks.lock().insert(revision, check);
     }
 
     /// Hashes the revision's recipes now, which a maintainer does before publishing starts.
@@ -104,15 +117,23 @@ impl Submitter {
     ) -> Result<()> {
         let _guard = self.lock_channel(&channel).await;
         let prepared = self.prepared_collections.lock().remove(&revision);
-        let collection = match prepared {
+        let mut collection = match prepared {
             Some(collection) => collection,
             None => {
                 let recipes = self.list_recipes(revision)?;
                 run_blocking(|| Collection::from_packages(recipes)).await?
             }
         };
-        self.publish_with_retry(&collection, &PublishOptions::new(channel))
-            .await
+        let mut options = PublishOptions::new(channel);
+        let check = self.checks.lock().get(&revision).cloned();
+        if let Some(check) = check {
+            check
+                .sources
+                .into_iter()
+                .for_each(|source| collection.add_source(source));
+            options.trailer = Some(check.trailer);
+        }
+        self.publish_with_retry(&collection, &options).await
     }
 
     /// Publishes a release of one package that supersedes nothing, and returns its action.
