@@ -246,6 +246,24 @@ class Run:
         return violations | repair_violations | {"other": history.errors}
 
 
+def report_violations(run: Run, violations: dict[str, list[str]]) -> int:
+    """Returns the exit status. The run's directory is kept if there is a violation."""
+    network, directory = run.network, run.network.directory
+    for promise, messages in violations.items():
+        print(f"{promise}: {len(messages)} violations")
+        for message in messages[:MAX_PRINTED_VIOLATION_COUNT]:
+            print(f"  {message[:1500]}")
+    if any(violations.values()):
+        run.history.write_json(directory / "history.json")
+        (directory / "violations.json").write_text(json.dumps(violations, indent=1))
+        print(f"history.json, violations.json and the nodes' logs are in {directory}")
+        return 1
+    for node in network.nodes:
+        node.has_exited(timeout=10)
+    shutil.rmtree(directory)
+    return 0
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--hearth", type=Path, required=True, help="the release binary")
@@ -270,19 +288,7 @@ def main() -> int:
         dashboard.wait()
         for node in network.nodes:
             node.send_signal(signal.SIGKILL)
-    for promise, messages in violations.items():
-        print(f"{promise}: {len(messages)} violations")
-        for message in messages[:MAX_PRINTED_VIOLATION_COUNT]:
-            print(f"  {message[:1500]}")
-    if any(violations.values()):
-        run.history.write_json(directory / "history.json")
-        (directory / "violations.json").write_text(json.dumps(violations, indent=1))
-        print(f"history.json, violations.json and the nodes' logs are in {directory}")
-        return 1
-    for node in network.nodes:
-        node.has_exited(timeout=10)
-    shutil.rmtree(directory)
-    return 0
+    return report_violations(run, violations)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,39 @@
+# Run-time replacements
+
+A fix to a core library reached most users only after the whole rebuild. A replacement needs the library's build and one check.
+
+## Promotion
+
+A client that predates replacements must not get `pending` on `stable` for the length of a rebuild.
+
+| Option | Result |
+|---|---|
+| `promote` counts replaced packages as installable | Rejected: it does exactly that to old clients. It remains as `--allow-regressions`. |
+| `promote` waits for the rebuild, with an option to go early | Rejected: by default `stable` gets no fix sooner. |
+| **The target keeps its packages, and names the source's check** | Chosen. The c4c34014 client installs, upgrades and syncs as before. It needs no second quorum. |
+
+## Where a release names its bases
+
+| Option | Result |
+|---|---|
+| In the check's recipe, with its channel | Rejected. A release that accepts every package would need a query for an absent check in each install, and the log must confirm an absence. Each channel needs its own check. |
+| A release field | Rejected: every node must upgrade. |
+| **The last line of the signed message** | Chosen. Every bundle has it, so a release without one costs nothing. The check then states only which contents it compared, and holds on any channel of the domain. |
+
+The check's version is a digest of the new libraries and their declarations, without the bases. With a sequence number two channels would collide, and with the
+bases an unrelated release would withdraw the fix for a quorum whenever a base accepted another tested package.
+
+## What a comparison cannot see
+
+- The sandbox merges a package's outputs, so the check misses a file that moves to another output. The client therefore requires equal `outputs`.
+- A dependent may use a package that only the old library brought. The client refuses a library that drops one.
+- Two swapped fields of `z_stream` pass every comparison of symbols. The earlier build of a dependent, as a test, fails on them.
+- `/pkg` is read-only in a build, so tested programs run from `/src`. Giving them their own paths needs a new sandbox profile.
+
+`review` at first exited 0 for a check that had failed in the previous release too, as for any package. The test with upstream zlib showed that.
+
+## Measurements
+
+docs/performance.md has the figures, from a planner that gives the check no priority. Over five simulated seeds, the mean scored p99 was 54.4 s without a
+replacement and 51.6 s with one; the seeds differ by more than that. A second fix at level 6 took 2.3 times its builds, against a target of twice the idle time.
+No real run had an idle machine, so that target and the rebuild's 2% are not measured on real processes.
