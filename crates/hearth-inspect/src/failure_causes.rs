@@ -34,14 +34,14 @@ static SECONDARY_LINE: LazyLock<Regex> = LazyLock::new(|| {
         r"(?x) ^$ | ^hearth:\ .*\ exited\ with\ code | (returned|with)\ (non-zero\ )?exit\ (code|status)
         | ^g?make(\[\d+\])?:\ (\*\*\*\ (\[|Waiting)|Leaving|Entering) | ^collect2: | ^ninja:\ build\ stopped
         | ^compilation\ terminated | ^error:\ (could\ not\ compile|aborting\ due) | ^E:\ pybuild
-        | ^Errors\ were\ encountered | ^Execution\ halted | compilation\ aborted\ at | ^Compilation\ failed\ in
+        | ^tar:\ Exiting | ^Errors\ were\ encountered | ^Execution\ halted | compilation\ aborted\ at | ^Compilation\ failed\ in
         | (?i:warning:) | ^\d*\ *\| | ^\d+\ errors?\ generated",
     )
 });
 static ERROR_LINE: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(
         r"(?x) ^hearth: | ^E: | (^|\ )(?i:error|fatal)([:\[]|\ at\ |\ TS\d) | (Error|Exception): | \[ERROR\] | \*\*\*\ \w
-        | undefined\ reference | not\ found$ | No\ such\ file | Can't\ locate | \bFAIL(ED)?\b | Segmentation\ fault",
+        | undefined\ reference | not\ found$ | No\ such\ file | Can't\ locate | :\ [Cc]annot\ | \bFAIL(ED)?\b | Segmentation\ fault",
     )
 });
 static ESCAPE_SEQUENCE: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"\x1b\[[0-9;]*[mK]"));
