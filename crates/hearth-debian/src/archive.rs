@@ -220,6 +220,16 @@ fn format_public_url(mirror_url: &HttpUrl) -> String {
         .to_owned()
 }
 
+/// Returns the hexadecimal SHA-256 of all that `reader` yields.
+pub(crate) fn hash_reader(mut reader: impl std::io::Read) -> std::io::Result<String> {
+    let mut hasher = Sha256::new();
+    let mut buffer = vec![0; 1 << 16];
+    while let length @ 1.. = reader.read(&mut buffer)? {
+        hasher.update(&buffer[..length]);
+    }
+    Ok(hex::encode(hasher.finalize()))
+}
+
 pub(crate) fn compute_sha256(bytes: &[u8]) -> String {
     hex::encode(Sha256::digest(bytes))
 }

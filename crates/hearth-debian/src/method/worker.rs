@@ -8,7 +8,7 @@
 //! | `foreign_BINARY:ARCHITECTURE_ARCHIVE-VERSION_FILE` | a file from the archive that dpkg accepts beside `FILE`; the parent process serves it |
 
 use std::collections::HashMap;
-use std::io::{BufRead, BufReader, BufWriter, Read, Write};
+use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, anyhow, bail};
@@ -17,7 +17,6 @@ use hearth_core::{ChannelName, OutputRef};
 use hearth_io::fs::ignore_not_found;
 use hearth_transfer::Fetcher;
 use hearth_verify::{Query, VerifiedGraph};
-use sha2::{Digest, Sha256};
 
 use super::Uri;
 use super::history::{HistoryFile, compute_release_date, read_previous_release};
@@ -25,7 +24,7 @@ use super::message::Message;
 use super::packages_file::PackagesGenerator;
 use super::privileges::{drop_privileges, open_client};
 use crate::ARCHITECTURE;
-use crate::archive::compute_sha256;
+use crate::archive::{compute_sha256, hash_reader};
 use crate::deb::replace_deb_version;
 use crate::extract::fetch_output_file;
 use crate::installed::InstalledBinaries;
@@ -299,11 +298,5 @@ fn format_release(channel: &ChannelName, date: &str, packages: &str) -> String {
 }
 
 pub(super) fn hash_file(path: &Path) -> anyhow::Result<String> {
-    let mut file = fs_err::File::open(path)?;
-    let mut hasher = Sha256::new();
-    let mut buffer = vec![0; 1 << 16];
-    while let length @ 1.. = file.read(&mut buffer)? {
-        hasher.update(&buffer[..length]);
-    }
-    Ok(hex::encode(hasher.finalize()))
+    Ok(hash_reader(fs_err::File::open(path)?)?)
 }

@@ -1,3 +1,5 @@
+mod export;
+
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
@@ -19,7 +21,7 @@ use crate::format::{format_count, format_table};
 use crate::freshness::print_graph_freshness;
 use crate::selection::QueryArguments;
 
-/// Use a channel of Debian packages: install from it with apt, compare it with the archive, or keep it current.
+/// Use a channel of Debian packages: install from it with apt, compare it with the archive, export it, or keep it current.
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     #[command(subcommand)]
@@ -34,6 +36,7 @@ enum Command {
     /// and method. It replaces the source and the pin of an earlier setup.
     SetupApt(Box<super::init::Arguments>),
     Compare(Box<CompareArguments>),
+    ExportRepository(Box<export::Arguments>),
     Follow(Box<debian_follow::Arguments>),
     /// Speak apt's method protocol on stdin and stdout.
     ///
@@ -67,6 +70,9 @@ struct CompareArguments {
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     match arguments.command {
         Command::Compare(arguments) => context.block_on(compare_binaries(*arguments, context)),
+        Command::ExportRepository(arguments) => {
+            context.block_on(export::export_channel(*arguments, context))
+        }
         Command::Follow(arguments) => {
             context.block_on(debian_follow::follow_archive(*arguments, context))
         }
