@@ -6,8 +6,8 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use hearth_core::{
-    ChannelName, DerivationId, Object, ObjectId, ObjectSource, OutputName, PackageName, Platform,
-    Release, find_package, list_packages,
+    ChannelName, DerivationId, Object, ObjectId, ObjectSource, OutputName, PROMOTION_CHECK_SUFFIX,
+    PackageName, Platform, Release, find_package, list_packages,
 };
 use hearth_state::{
     Derivation, LoggedRelease, PackageGraph, PackageStatus, ReleaseView, State, Store, StoreError,
@@ -50,6 +50,7 @@ pub fn list_regressions<S: Store, G: Deref<Target = State<S>>>(
     if let Some(baseline) = &baseline {
         statuses.extend(reader.compare_outputs(&logged, baseline)?);
     }
+    statuses.extend(reader.list_open_checks(&logged, baseline.as_ref())?);
     // Nobody installs the check of a replacement.
     statuses.retain(|(name, _), _| name.as_str() != hearth_verify::CHECK_NAME);
     let mut packages = Vec::from_iter(
@@ -100,6 +101,26 @@ impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> StateReader<F> {
             rows.insert((recipe.name.clone(), recipe.platform.clone()), derivation);
         }
         Ok(rows)
+    }
+
+    /// Returns the promotion checks of `logged` that are not accepted, unless `baseline` has the same one open.
+    fn list_open_checks(
+        &self,
+        logged: &LoggedRelease,
+        baseline: Option<&LoggedRelease>,
+    ) -> Result<PackageMap<PackageStatus>, StoreError> {
+        let mut checks = self.list_unfinished(logged)?;
+        checks.retain(|(name, _), row| {
+            name.as_str().ends_with(PROMOTION_CHECK_SUFFIX) && !row.status.is_accepted()
+        });
+        if let Some(baseline) = baseline.filter(|_| !checks.is_empty()) {
+            let old_rows = self.list_unfinished(baseline)?;
+            checks.retain(|key, row| old_rows.get(key) != Some(row));
+        }
+        Ok(checks
+            .into_iter()
+            .map(|(key, row)| (key, row.status))
+            .collect())
     }
 
     /// Returns the packages of `logged` with an output that is accepted only in `baseline`.

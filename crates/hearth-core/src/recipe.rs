@@ -82,6 +82,9 @@ pub struct CommandJob {
     pub profile: SandboxProfile,
 }
 
+/// Ends the name of a package that must be accepted before its release is promoted.
+pub const PROMOTION_CHECK_SUFFIX: &str = "_promotion_check";
+
 /// Separates an unpack script from the root script that follows it. No script contains it.
 const UNPACK_SCRIPT_TERMINATOR: char = '\0';
 

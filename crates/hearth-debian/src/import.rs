@@ -64,9 +64,11 @@ pub(crate) async fn import_indexes(
     let requested_suites = directory
         .list_requested_suites()
         .chain(selection.list_requested_suites());
-    let index = Index::parse(suites, &requested_suites.collect())?;
+    let overrides = Overrides::read(&directory.output_directory)?;
+    let recorded_binaries = overrides.list_recorded_binaries().collect();
+    let index = Index::parse(suites, &requested_suites.collect(), &recorded_binaries)?;
     let resolver = Resolver::new(&index);
-    let plan = Plan::new(&resolver, selection, directory)?;
+    let plan = Plan::new(&resolver, selection, directory, overrides)?;
     let formatter = Formatter::new(&resolver, &plan);
     let sources = directory.format_sources(&formatter)?;
     ensure!(

@@ -1,7 +1,7 @@
 //! The archive's `Packages` and `Sources` indexes.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -171,6 +171,9 @@ impl SuitePriority {
 
 /// The suite that was named for a source, by the source's name.
 pub(crate) type RequestedSuites<'a> = HashMap<&'a str, &'a str>;
+
+/// The name and the version of each binary that the index keeps even if a higher version exists.
+pub(crate) type RecordedBinaries<'a> = HashSet<(&'a str, &'a str)>;
 
 pub(crate) struct Binary {
     pub name: String,
@@ -403,6 +406,7 @@ impl Index {
     pub(crate) fn parse(
         suites: Vec<SuiteIndex<'_>>,
         requested_suites: &RequestedSuites<'_>,
+        recorded_binaries: &RecordedBinaries<'_>,
     ) -> anyhow::Result<Self> {
         let mut binaries = Vec::new();
         let mut sources = Vec::new();
@@ -418,7 +422,7 @@ impl Index {
                     .flatten(),
             );
         }
-        let binaries = select_binary_versions(binaries);
+        let binaries = select_binary_versions(binaries, recorded_binaries);
         sources.sort_by(|left, right| {
             (&left.name, right.priority, &right.version).cmp(&(
                 &right.name,
@@ -525,7 +529,10 @@ impl Index {
 }
 
 /// Returns the versions of each binary that a root may have, by name and then in order of preference.
-fn select_binary_versions(mut binaries: Vec<Binary>) -> Vec<Binary> {
+fn select_binary_versions(
+    mut binaries: Vec<Binary>,
+    recorded_binaries: &RecordedBinaries<'_>,
+) -> Vec<Binary> {
     binaries.sort_by(|left, right| {
         (&left.name, right.get_priority(), &right.version).cmp(&(
             &right.name,
@@ -547,6 +554,15 @@ fn select_binary_versions(mut binaries: Vec<Binary>) -> Vec<Binary> {
                 || other.version > binary.version && other.suite_priority >= binary.suite_priority
         });
         if !is_superseded {
+            selected.push(binary);
+        } else if recorded_binaries.contains(&(&*binary.name, &*binary.version.to_string()))
+            && preferred_versions
+                .clone()
+                .all(|other| other.version != binary.version)
+        {
+            // The resolver then takes it only as a last resort.
+            binary.suite_priority = SuitePriority::NotAutomatic;
+            binary.is_requested = false;
             selected.push(binary);
         }
     }

@@ -5,6 +5,7 @@
 mod archive;
 mod bootstrap;
 mod build_history;
+mod buildinfo;
 mod channel;
 mod compare;
 mod control;
@@ -37,6 +38,7 @@ mod resolve;
 mod shared_layer;
 mod siblings;
 mod template;
+mod test_suite;
 #[cfg(test)]
 mod tests;
 mod version;
@@ -56,6 +58,7 @@ pub use method::{
 pub use plan::Selection;
 pub use rebuild::RebuildPolicy;
 pub use recipe::is_generated_input;
+pub use test_suite::list_test_suites;
 pub use yank_targets::{AmbiguousVersion, UnacceptedBinaries, YankTarget, list_yank_targets};
 
 /// The sandbox runs only on x86-64.

@@ -55,6 +55,17 @@ pub(crate) struct SourceLayers {
 }
 
 impl SourceLayers {
+    /// Makes the final build take exactly the archive's binaries `root`.
+    pub(crate) fn use_archive(&mut self, root: &BTreeSet<usize>) {
+        self.final_build.retain_mut(|layer| {
+            layer.inputs.retain(|binary, origin| {
+                *origin = Origin::Archive;
+                root.contains(binary)
+            });
+            !layer.inputs.is_empty()
+        });
+    }
+
     pub(crate) fn list_inputs(&self) -> impl Iterator<Item = (usize, Origin)> {
         let layers = self.stage1.iter().flatten().chain(&self.final_build);
         let inputs = layers.flat_map(|layer| &layer.inputs);

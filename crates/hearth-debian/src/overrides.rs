@@ -1,7 +1,7 @@
 //! The maintainer's settings for single sources, `overrides.toml`. No import changes that file.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use hearth_core::MAX_CPU_COUNT;
@@ -10,6 +10,7 @@ use hearth_io::toml_file::TomlFile;
 use serde::{Deserialize, Serialize};
 
 use crate::archive::compute_sha256;
+use crate::buildinfo::BuildInfo;
 use crate::index::{Alternatives, parse_relations};
 
 const FILE_NAME: &str = "overrides.toml";
@@ -27,9 +28,15 @@ pub(crate) struct SourceOverrides {
     pub use_archive: bool,
     extra_dependencies: Vec<String>,
     #[serde(skip)]
-    extra_relations: Vec<Alternatives>,
+    pub extra_relations: Vec<Alternatives>,
     /// The words of `DEB_BUILD_OPTIONS` besides `parallel`.
     pub build_options: Option<Vec<String>>,
+    /// Whether a separate action runs the test suite. The default is to do so if the source has a patch.
+    check: Option<bool>,
+    /// The path of a `.buildinfo` file, relative to the collection.
+    buildinfo: Option<PathBuf>,
+    #[serde(skip_deserializing)]
+    pub recorded_build: Option<BuildInfo>,
     pub profile: Profile,
     pub cpu_count: Option<u32>,
     /// The recipe's key of this name, which the collection's loader validates.
@@ -45,7 +52,20 @@ pub(crate) enum Profile {
 }
 
 impl SourceOverrides {
-    fn parse_fields(&mut self) -> anyhow::Result<()> {
+    /// `directory` is that of the collection.
+    fn parse_fields(&mut self, directory: &Path) -> anyhow::Result<()> {
+        if let Some(path) = &self.buildinfo {
+            ensure!(
+                self.extra_dependencies.is_empty() && self.build_options.is_none(),
+                "buildinfo sets the root and the build options, so the table can set neither"
+            );
+            let text = fs_err::read_to_string(directory.join(path))?;
+            let build =
+                BuildInfo::parse(&text).with_context(|| format!("cannot use {}", path.display()));
+            self.recorded_build = Some(build?);
+            // The build may make only some of the source's binaries.
+            self.use_archive = true;
+        }
         self.extra_relations = parse_relations(self.extra_dependencies.iter().map(String::as_str))?;
         for option in self.build_options.iter().flatten() {
             ensure!(
@@ -66,9 +86,23 @@ impl SourceOverrides {
         Ok(())
     }
 
-    /// Returns a text that differs exactly if a setting does.
+    /// Returns a text that differs exactly if a setting of the source's own build does.
     pub(crate) fn format_fields(&self) -> String {
-        serde_json::to_string(self).expect("every key is a string")
+        let mut fields = serde_json::to_value(self).expect("every key is a string");
+        fields["check"].take();
+        fields.to_string()
+    }
+
+    /// Returns the build options of the test suite's package, if the source needs one.
+    pub(crate) fn format_check_options(&self, is_patched: bool) -> Option<String> {
+        let is_check_option = |option: &&str| *option != "nocheck";
+        let options = self.build_options.iter().flatten().map(String::as_str);
+        let is_checked_by_build = self.recorded_build.is_some()
+            || self.build_options.is_some()
+                && options.clone().all(|option| is_check_option(&option));
+        self.check
+            .unwrap_or(is_patched && !is_checked_by_build)
+            .then(|| Vec::from_iter(options.filter(is_check_option)).join(" "))
     }
 }
 
@@ -82,7 +116,7 @@ impl Overrides {
         let mut sources: BTreeMap<String, SourceOverrides> = TomlFile::read(&path)?.parse()?;
         for (name, overrides) in &mut sources {
             overrides
-                .parse_fields()
+                .parse_fields(directory)
                 .with_context(|| format!("invalid table [{name}] in {}", path.display()))?;
         }
         Ok(Self {
@@ -97,6 +131,16 @@ impl Overrides {
 
     pub(crate) fn get_extra_dependencies(&self, name: &str) -> &[Alternatives] {
         &self.get_source(name).extra_relations
+    }
+
+    /// Returns the name and the version of each binary in the root of a `.buildinfo`.
+    pub(crate) fn list_recorded_binaries(&self) -> impl Iterator<Item = (&str, &str)> {
+        let builds = self
+            .sources
+            .values()
+            .flat_map(|source| &source.recorded_build);
+        let binaries = builds.flat_map(|build| &build.installed_versions);
+        binaries.map(|(name, version)| (&**name, &**version))
     }
 
     /// Fails for a table that would have no effect.

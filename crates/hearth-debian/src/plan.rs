@@ -9,9 +9,9 @@ use rayon::prelude::*;
 
 use crate::ARCHITECTURE;
 use crate::fallback::{BuildResults, Fallbacks};
-use crate::index::{Alternatives, Index, Source};
+use crate::index::{Index, Source};
 use crate::link::{SourceLayers, link_sources};
-use crate::overrides::Overrides;
+use crate::overrides::{Overrides, SourceOverrides};
 use crate::patch::{Patch, read_patches};
 use crate::rebuild::RebuildPolicy;
 use crate::recipe_directory::RecipeDirectory;
@@ -71,10 +71,10 @@ impl Plan {
         resolver: &Resolver<'_>,
         selection: &Selection,
         directory: &RecipeDirectory,
+        overrides: Overrides,
     ) -> anyhow::Result<Self> {
         let index = resolver.index;
         let policy = selection.rebuild_policy.unwrap_or(directory.policy);
-        let overrides = Overrides::read(&directory.output_directory)?;
         let is_essential = |binary: &usize| {
             index.binaries[*binary].is_essential && index.binaries[*binary].is_default
         };
@@ -99,12 +99,10 @@ impl Plan {
             }
         }
         let resolve_root = |source: usize| {
-            let extra_dependencies = overrides.get_extra_dependencies(&index.sources[source].name);
+            let overrides = overrides.get_source(&index.sources[source].name);
             let root = directory
                 .check_priority(&index.sources[source])
-                .and_then(|()| {
-                    resolve_source(resolver, &index.sources[source], extra_dependencies, &base)
-                });
+                .and_then(|()| resolve_source(resolver, &index.sources[source], overrides, &base));
             (source, root)
         };
         let results: Vec<_> = sources.into_par_iter().map(resolve_root).collect();
@@ -135,6 +133,15 @@ impl Plan {
             RebuildPolicy::Changed | RebuildPolicy::Direct => &patched_producers,
         };
         let mut layers = link_sources(resolver, &base, &roots, producers, &patched_producers);
+        for (source, source_layers) in &mut layers {
+            if overrides
+                .get_source(get_name(source))
+                .recorded_build
+                .is_some()
+            {
+                source_layers.use_archive(&roots[source]);
+            }
+        }
         let mut fallbacks = Fallbacks::read(&directory.output_directory)?;
         let patch_suffixes = patches.iter().map(|(source, patch)| {
             let imported_suffix = directory.find_patch_suffix(source);
@@ -247,7 +254,7 @@ fn select_sources(
 fn resolve_source(
     resolver: &Resolver<'_>,
     source: &Source,
-    extra_dependencies: &[Alternatives],
+    overrides: &SourceOverrides,
     base: &BTreeSet<usize>,
 ) -> anyhow::Result<BTreeSet<usize>> {
     let binary_count = source.binaries.len();
@@ -276,5 +283,8 @@ fn resolve_source(
         MAX_OUTPUT_COUNT - 1
     );
     crate::recipe_size::check_size(resolver.index, source, base)?;
-    resolver.resolve_root(source, extra_dependencies, base)
+    match &overrides.recorded_build {
+        Some(build) => build.resolve_root(resolver.index, source, base),
+        None => resolver.resolve_root(source, &overrides.extra_relations, base),
+    }
 }

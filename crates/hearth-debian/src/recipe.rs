@@ -13,6 +13,7 @@ use crate::plan::Plan;
 use crate::recipe_size::{can_list_inputs, group_inputs};
 use crate::resolve::Resolver;
 use crate::template::{PATCH_SCRIPT, format_install_command, format_template};
+use crate::test_suite::remove_test_suite;
 use crate::version_order::Version;
 
 /// Debian's names have no `_`, so generated names cannot collide with a source's.
@@ -24,6 +25,7 @@ pub(crate) const STAGE1_SUFFIX: &str = "_stage1";
 pub(crate) const PREVIOUS_PATCH_SUFFIX: &str = "_previous";
 /// Ends the name of a copy of an earlier import's package, which a retained source needs.
 pub(crate) const FROZEN_SUFFIX: &str = "_frozen";
+pub(crate) const PACKAGE_HEADER: &str = "[[package]]\n";
 const PATCH_PATH_KEY: &str = "sources.versionless_patch.path";
 /// The number of omitted inputs that a description names.
 const MAX_OMITTED_NAME_COUNT: usize = 8;
@@ -249,12 +251,11 @@ impl<'a> Formatter<'a> {
             patch.map(|patch| &patch.version_suffix)
         };
         let overrides = self.plan.overrides.get_source(&source.name);
-        let binaries = Vec::from_iter(
-            source
-                .binaries
-                .iter()
-                .map(|binary| self.get_binary(*binary)),
-        );
+        let outputs = match &overrides.recorded_build {
+            Some(build) => build.list_binaries(self.resolver.index, source),
+            None => source.binaries.clone(),
+        };
+        let binaries = Vec::from_iter(outputs.iter().map(|binary| self.get_binary(*binary)));
         let rebuild = find_rebuild(&binaries);
         let archive_version = match rebuild {
             Some((number, _)) => format!("{}+b{number}", source.version),
@@ -306,18 +307,25 @@ impl<'a> Formatter<'a> {
                 "any"
             }
         };
+        let mut directory = format!("{}-{}", source.name, source.version.parts.upstream_version);
+        if let Some(build) = &overrides.recorded_build {
+            // JSON's escapes keep the value on one line.
+            let variables = serde_json::Value::from(build.variables.join("\n") + "\n");
+            text += &format!("arguments.buildinfo_variables = {variables}\n");
+            if let Some((parent, name)) = &build.build_path {
+                text += &format!("arguments.parent_directory = {}\n", quote_text(parent));
+                directory.clone_from(name);
+            }
+        }
         let (file_prefix, file_suffixes) = source.split_file_names();
         let build_types = Vec::from_iter(BTreeSet::from_iter(binaries.iter().map(get_build_type)));
         text += &format!(
             "arguments.binaries = \"{}\"\narguments.build_types = \"{}\"\n\
              arguments.directory = {}\narguments.file_prefix = {}\narguments.files = {}\n",
-            self.resolver.index.join_names(&source.binaries),
+            self.resolver.index.join_names(&outputs),
             // A binary-only rebuild leaves the version of `all` unchanged, so that is a separate build.
             build_types.join(if rebuild.is_some() { " " } else { "," }),
-            quote_text(format!(
-                "{}-{}",
-                source.name, source.version.parts.upstream_version
-            )),
+            quote_text(directory),
             quote_text(file_prefix),
             quote_text(file_suffixes.join(" ")),
         );
@@ -395,7 +403,8 @@ impl<'a> Formatter<'a> {
 /// Returns the lines of the generated file `text` that its action depends on, each split at its URL.
 pub(crate) fn list_recipe_fields(text: &str) -> impl Iterator<Item = (&str, &str)> {
     let ignored_prefixes = ["#", "description = ", "homepage = ", "resources = "];
-    text.lines()
+    remove_test_suite(text)
+        .lines()
         .filter(move |line| {
             !ignored_prefixes
                 .iter()

@@ -65,7 +65,7 @@ pub(crate) fn format_template(
     );
     format!(
         "[template.{name}]\nroot = \"{BOOTSTRAP_NAME}\"\n\
-         parameters = {{ binaries = \"\", build_options = \"nocheck\", build_types = \"\", directory = \"\", file_prefix = \"\", files = \"\", rebuild_version = \"\" }}\n\
+         parameters = {{ binaries = \"\", build_options = \"nocheck\", build_types = \"\", directory = \"\", file_prefix = \"\", files = \"\", parent_directory = \"/build/reproducible-path\", rebuild_version = \"\", buildinfo_variables = \"\" }}\n\
          script = {}\n\n\
          [[template.{name}.root_layers]]\nscript = {}\nunpack_script = {}\ndependencies = {}\n",
         quote_text(&*BUILD_SCRIPT),

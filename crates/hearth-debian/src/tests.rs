@@ -1,6 +1,7 @@
 //! Imports small archives from index text. `tests/interop/debian.sh` covers the real one, and apt.
 
 mod backports;
+mod buildinfo;
 mod fallbacks;
 mod overrides;
 mod rebuild_policies;

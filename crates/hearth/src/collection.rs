@@ -89,7 +89,7 @@ pub(crate) async fn load_next_release(
     context: &Context,
 ) -> anyhow::Result<Collection> {
     let selection = Selection {
-        names: names.to_vec(),
+        names: [names, &hearth_debian::list_test_suites(directory, names)].concat(),
         platform: None,
     };
     let domain = state.derive_domains(&network.genesis).get_domain(channel);

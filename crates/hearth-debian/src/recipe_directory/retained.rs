@@ -9,16 +9,15 @@ use anyhow::Context;
 
 use super::{CurrentFile, RecipeDirectory, TEMPLATE_FILE, get_package_name, get_private_file_name};
 use crate::recipe::{
-    FROZEN_SUFFIX, INPUT_GROUP_INFIX, PINNED_SUFFIX, PREVIOUS_PATCH_SUFFIX, STAGE1_BOOTSTRAP_NAME,
-    TEMPLATE_NAME, compute_short_digest, find_patch_suffix, find_value, format_patch_sources,
-    quote_text, split_reference, use_patch_copy,
+    FROZEN_SUFFIX, INPUT_GROUP_INFIX, PACKAGE_HEADER, PINNED_SUFFIX, PREVIOUS_PATCH_SUFFIX,
+    STAGE1_BOOTSTRAP_NAME, TEMPLATE_NAME, compute_short_digest, find_patch_suffix, find_value,
+    format_patch_sources, quote_text, split_reference, use_patch_copy,
 };
-
-const PACKAGE_HEADER: &str = "[[package]]\n";
+use crate::test_suite::remove_test_suite;
 
 /// Returns the text of each package in the generated file `text`.
 fn split_packages(text: &str) -> impl Iterator<Item = String> {
-    let tables = text.split(PACKAGE_HEADER).skip(1);
+    let tables = remove_test_suite(text).split(PACKAGE_HEADER).skip(1);
     tables.map(|table| [PACKAGE_HEADER, table.trim_end(), "\n"].concat())
 }
 

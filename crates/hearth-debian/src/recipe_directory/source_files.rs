@@ -13,11 +13,13 @@ use super::{
 };
 use crate::index::Source;
 use crate::link::{Origin, SourceLayers};
+use crate::plan::Plan;
 use crate::rebuild::{compute_rebuild_key, is_same_key};
 use crate::recipe::{
     Formatter, PINNED_SUFFIX, PREVIOUS_PATCH_SUFFIX, compute_recipe_digest, find_value,
     list_references, parse_archive_version,
 };
+use crate::test_suite::{format_test_suite, remove_test_suite};
 use crate::version::strip_recipe_suffixes;
 
 const UNAVAILABLE_TEXT: &str =
@@ -80,7 +82,25 @@ impl RecipeDirectory {
             });
         }
         files.inputs.append(&mut freezer.files);
+        for file in files.planned.iter_mut().chain(&mut files.retained) {
+            self.update_test_suite(file, plan)?;
+        }
         Ok(files)
+    }
+
+    /// Adds, replaces or removes the package that runs the test suite of the source `file`.
+    fn update_test_suite(&self, file: &mut CurrentFile, plan: &Plan) -> anyhow::Result<()> {
+        let text = remove_test_suite(&file.text);
+        let source = find_value(text, "name").unwrap_or_default();
+        let overrides = plan.overrides.get_source(source);
+        let options = overrides.format_check_options(plan.patches.contains_key(source));
+        let suite_text = options.and_then(|options| format_test_suite(text, &options));
+        if suite_text.is_some() || text != file.text {
+            file.text = [text, &suite_text.unwrap_or_default()].concat();
+            file.is_changed = !self.existing_files.contains_key(&file.name)
+                || self.keep_file(file.name.clone())?.text != file.text;
+        }
+        Ok(())
     }
 
     /// Returns a file for each of `Plan::layers`. One that is kept may have inputs from `retained_sources`.

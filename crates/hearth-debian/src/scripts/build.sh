@@ -4,6 +4,14 @@ export DEB_BUILD_OPTIONS="parallel=$JOBS${build_options:+ $build_options}" LC_AL
 export PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin:/usr/games
 unset out script JOBS SOURCE_DATE_EPOCH LDFLAGS LD_RUN_PATH CPATH LIBRARY_PATH PKG_CONFIG_PATH CMAKE_PREFIX_PATH
 
+# Those of a .buildinfo, one on each line.
+if [ "$buildinfo_variables" ]; then
+  unset DEB_BUILD_OPTIONS LC_ALL LANG
+  while read -r line; do [ -z "$line" ] || export "${line?}"; done <<END
+$buildinfo_variables
+END
+fi
+
 # shellcheck source=/dev/null
 if [ -f /src/functions ]; then . /src/functions; fi
 
@@ -29,14 +37,14 @@ print_rebuild_entry() {
   echo
 }
 
-mkdir /build/files /build/reproducible-path
+mkdir -p /build/files "$parent_directory"
 index=0
 for name in $files; do
   ln -s "/src/file$index" "/build/files/$file_prefix$name"
   index=$((index + 1))
 done
 for build_type in $build_types; do
-  cd /build/reproducible-path
+  cd "$parent_directory"
   if [ -d "$directory" ]; then mv "$directory" /build/previous; fi
   dpkg-source --no-check --no-copy --extract /build/files/*.dsc "$directory"
   cd "$directory"
@@ -53,7 +61,7 @@ done
 cd "$output_directory"
 for name in $binaries; do
   mkdir "$name"
-  cp /build/reproducible-path/"$name"_*.deb "$name"
+  cp "$parent_directory/$name"_*.deb "$name"
   set -- "$name"/*.deb
   printf '%s\nFilename: %s\nSize: %s\nSHA256: %.64s\n\n' \
     "$(dpkg-deb --field "$1")" "$1" "$(stat -c %s "$1")" "$(sha256sum "$1")" >"$name/Packages"

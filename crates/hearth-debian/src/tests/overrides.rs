@@ -1,6 +1,7 @@
 //! `overrides.toml`.
 
 use super::*;
+use crate::RebuildPolicy;
 
 fn create_fixture() -> Fixture {
     let mut fixture = Fixture::new();
@@ -69,5 +70,32 @@ fn invalid_override_is_an_error_that_changes_nothing() {
         let error = format!("{:#}", fixture.import_sources(&[]).unwrap_err());
         assert!(error.contains(expected), "{error}");
         assert_eq!(fixture.read_generated_files(), files);
+    }
+}
+
+#[test]
+fn test_suite_is_a_package_that_changes_no_other() {
+    for policy in RebuildPolicy::ALL {
+        let mut fixture = rebuild_policies::create_fixture(policy);
+        assert!(fixture.find_package("library_promotion_check").is_none());
+        fixture.write_patch("library");
+        fixture.follow_archive(&[], &[]);
+        let library = fixture.read_package("library");
+        let suite = fixture.find_package("library_promotion_check").unwrap();
+        assert_eq!(suite["command"]["arguments"]["build_options"], "".into());
+        assert_eq!(suite["command"]["sources"], library["command"]["sources"]);
+        assert!(suite.get("outputs").is_none());
+        assert_eq!(fixture.follow_archive(&[], &[]).written_file_count, 0);
+        let names = crate::list_test_suites(fixture.directory.path(), &["app".parse().unwrap()]);
+        assert_eq!(names, ["library_promotion_check".parse().unwrap()]);
+        fixture.release_seconds += 1;
+        fixture.write_file(
+            "overrides.toml",
+            "library.check = false\nwrapper.check = true",
+        );
+        assert_eq!(fixture.follow_archive(&[], &[]).updated_source_count, 2);
+        assert_eq!(fixture.read_package("library"), library);
+        assert!(fixture.find_package("library_promotion_check").is_none());
+        assert!(fixture.find_package("wrapper_promotion_check").is_some());
     }
 }

@@ -115,7 +115,8 @@ fn random_dependencies_are_resolved_exactly_if_they_have_a_solution() {
                 &format!("Depends: {}\nConflicts: {conflicts}", depends.join(", ")),
             );
         }
-        let index = Index::parse(fixture.list_suites(), &HashMap::new()).unwrap();
+        let index =
+            Index::parse(fixture.list_suites(), &HashMap::new(), &Default::default()).unwrap();
         let root = Resolver::new(&index).resolve_closure(&BTreeSet::new(), &["b0"]);
         assert_eq!(
             root.is_ok(),
