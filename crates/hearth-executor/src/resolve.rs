@@ -199,7 +199,9 @@ pub(crate) fn resolve_build(
                 profile,
                 mounts: resolve_mounts(inputs, closures)?,
             };
-            if let Some(unpack_script) = unpack_script {
+            // The key of an unpacked input does not cover the rules of an earlier format.
+            if let Some(unpack_script) = unpack_script.filter(|_| recipe.get_format() >= Format::V3)
+            {
                 layer.unpacked_inputs =
                     layer.list_unpack_runs(&job.root, unpack_script, max_unpacked_count);
                 max_unpacked_count -= layer.unpacked_inputs.len();
