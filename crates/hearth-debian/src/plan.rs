@@ -14,6 +14,7 @@ use crate::link::{SourceLayers, link_sources};
 use crate::overrides::{Overrides, SourceOverrides};
 use crate::patch::{Patch, read_patches};
 use crate::rebuild::RebuildPolicy;
+use crate::recipe::format_archive_version;
 use crate::recipe_directory::RecipeDirectory;
 use crate::resolve::Resolver;
 
@@ -59,6 +60,7 @@ pub(crate) struct Plan {
     pub refreshed_sources: BTreeSet<usize>,
     pub released_versions: Option<HashMap<String, String>>,
     pub build_results: Option<BuildResults>,
+    pub is_repeated: bool,
     pub fallbacks: Fallbacks,
     pub patches: BTreeMap<String, Patch>,
     pub overrides: Overrides,
@@ -103,6 +105,17 @@ impl Plan {
             let root = directory
                 .check_priority(&index.sources[source])
                 .and_then(|()| resolve_source(resolver, &index.sources[source], overrides, &base));
+            // Unless it follows the archive, an import fails for a lower version.
+            let root = root.and_then(|root| {
+                if selection.build_results.is_some() {
+                    let source = &index.sources[source];
+                    directory.check_source_version(
+                        source,
+                        &format_archive_version(index, source, &source.binaries),
+                    )?;
+                }
+                Ok(root)
+            });
             (source, root)
         };
         let results: Vec<_> = sources.into_par_iter().map(resolve_root).collect();
@@ -163,6 +176,7 @@ impl Plan {
         }
         Ok(Self {
             layers,
+            is_repeated: selection.is_repeated,
             fallbacks,
             policy,
             essential,

@@ -257,10 +257,7 @@ impl<'a> Formatter<'a> {
         };
         let binaries = Vec::from_iter(outputs.iter().map(|binary| self.get_binary(*binary)));
         let rebuild = find_rebuild(&binaries);
-        let archive_version = match rebuild {
-            Some((number, _)) => format!("{}+b{number}", source.version),
-            None => source.version.to_string(),
-        };
+        let archive_version = format_archive_version(self.resolver.index, source, &outputs);
         let version = archive_version.clone() + patch_suffix.map_or("", String::as_str);
         let main_binary = binaries
             .iter()
@@ -475,6 +472,15 @@ pub(crate) fn parse_archive_version(text: &str) -> Option<Version> {
     let version = find_value(text, "version")?;
     let suffix = find_patch_suffix(text).unwrap_or_default();
     version.strip_suffix(suffix)?.parse().ok()
+}
+
+/// Returns the version of `source`, with the number of a binary-only rebuild of its `binaries`.
+pub(crate) fn format_archive_version(index: &Index, source: &Source, binaries: &[usize]) -> String {
+    let binaries = Vec::from_iter(binaries.iter().map(|binary| &index.binaries[*binary]));
+    match find_rebuild(&binaries) {
+        Some((number, _)) => format!("{}+b{number}", source.version),
+        None => source.version.to_string(),
+    }
 }
 
 /// Returns the number of a binary-only rebuild (`+bN`), and a binary that should have its changelog

@@ -1,6 +1,6 @@
 //! Writes a channel's verified binaries as an ordinary apt repository, for machines without Hearth.
 //!
-//! The export takes the place of one machine that has installed every binary, so it assigns the
+//! The export acts as one machine that has installed every binary, so it assigns the
 //! revisions that the apt method would assign there.
 
 mod pool;

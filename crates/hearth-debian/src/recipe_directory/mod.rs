@@ -220,6 +220,18 @@ impl RecipeDirectory {
         Ok(())
     }
 
+    /// Fails if the archive's binaries of `source` have a lower version than its recipe.
+    pub(crate) fn check_source_version(
+        &self,
+        source: &Source,
+        version: &str,
+    ) -> anyhow::Result<()> {
+        self.check_version(
+            &get_source_file_name(&source.name),
+            version.parse().ok().as_ref(),
+        )
+    }
+
     /// Writes `sources` and the files that they refer to, and removes all others. `bootstrap_name` is
     /// a directory in `sources`.
     pub(crate) fn write_recipes(
@@ -408,7 +420,9 @@ impl RecipeDirectory {
                 let max_version = versions
                     .map(|version| &index.binaries[version].version)
                     .max();
-                for name in self.list_default_pins(&index.binaries[*binary].name) {
+                // A repeated import has the suites of the first, so the archive has withdrawn the version.
+                let names = self.list_default_pins(&index.binaries[*binary].name);
+                for name in names.filter(|_| !formatter.plan.is_repeated) {
                     self.check_version(name, max_version)?;
                 }
                 Ok(file)

@@ -105,6 +105,27 @@ fn half_built_patched_source_supplies_the_recipes_that_are_kept() {
 }
 
 #[test]
+fn follow_keeps_a_source_whose_update_the_archive_has_withdrawn() {
+    let mut fixture = create_fixture(RebuildPolicy::Changed);
+    let old_indexes = (fixture.sources.clone(), fixture.binaries.clone());
+    upload_source(&mut fixture, "library");
+    fixture.import_all();
+    (fixture.sources, fixture.binaries) = old_indexes;
+    upload_source(&mut fixture, "app");
+    assert!(fixture.import_sources(&[]).is_err());
+    let selection = Selection {
+        is_repeated: true,
+        build_results: Some(BuildResults::default()),
+        ..Selection::default()
+    };
+    let report = fixture.import_selection(&selection).unwrap();
+    assert_eq!(Vec::from_iter(report.outdated.keys()), ["library"]);
+    for name in ["app", "library"] {
+        assert_eq!(fixture.read_package(name)["version"], "2".into());
+    }
+}
+
+#[test]
 fn follow_keeps_a_removed_source_under_the_transitive_policy() {
     let mut fixture = create_fixture(RebuildPolicy::Transitive);
     remove_source(&mut fixture, "app");
