@@ -1,7 +1,7 @@
 #!/bin/bash
 # CI: required
 # Promise: `hearth debian export-repository` serves a channel to an apt without Hearth, incrementally (docs/debian.md).
-# Trigger: a patch is published and exported, and is then yanked.
+# Trigger: a patch is published and exported, and is then yanked and removed.
 # Expected: apt installs each state, only the changed file is written, and each file has a valid statement and a status.
 # CONTROL=1 stops after the first export.
 . "$(dirname "$0")/../lib/debian.sh"
@@ -60,6 +60,11 @@ export_channel 1
 check_content patched
 hearth -q yank app "$(get_installed_version app)" --channel staging --message faulty >yank.log 2>&1 || report_setup_error "$(cat yank.log)"
 export_channel 1
+[ -f archive/export/pool/app/app_1.0-1+~r1_amd64.deb ] || report_failure "after the yank, the pool has $(ls archive/export/pool/app)"
+rm collection/patches/app.patch
+import_sources
+publish_collection
+export_channel 1
 check_content original
 export_channel 0
-report_pass "apt has followed the export through a patch and its yank, to app $(get_installed_version app)"
+report_pass "apt has followed the export through a patch, its yank and its removal, to app $(get_installed_version app)"
