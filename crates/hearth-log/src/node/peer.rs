@@ -50,6 +50,8 @@ pub(super) enum PeerRequest {
     /// To `(u64, Vec<MultiSigned<Amendment>>)`: the clock epoch and the chain of the best received summary.
     GetSummarizedAmendments,
     Epoch(super::acceptance::EpochRequest),
+    /// A Raft index to `bool`, from [`Node::can_attest_snapshot`].
+    HasSnapshot(u64),
 }
 
 impl Node {
@@ -113,6 +115,7 @@ pub(super) async fn handle_peer_request(
             tokio::time::sleep_until(listen_deadline.into()).await;
             discovery.encode_summarized_amendments()
         }
+        PeerRequest::HasSnapshot(raft_index) => encode(&node.can_attest_snapshot(raft_index)),
         PeerRequest::Epoch(request) => node.answer_epoch_request(request).await?,
         PeerRequest::Append { address, body } => {
             encode(&node.accept_forwarded_append(address, body).await?)

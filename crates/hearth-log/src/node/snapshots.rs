@@ -7,15 +7,18 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use axum::extract::{Path, State};
 use axum::routing::{get, post};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use hearth_api::snapshot::{
     KEY_BEFORE_ROWS, ROW_PAGE_BYTES, RowHasher, SNAPSHOTS_PATH, SnapshotDescription,
 };
 use hearth_consensus::Role;
-use hearth_io::{Borsh, HttpError};
+use hearth_io::{Borsh, CancellationToken, HttpError};
 use hearth_store::{LiveRow, RowKey, RowView};
 use hearth_tlog::Hash;
 use parking_lot::Mutex;
 
+use super::peer::PeerRequest;
 use super::reads::limit_unsent_bytes;
 use super::{Node, NodeError};
 use crate::StoreError;
@@ -24,12 +27,13 @@ use crate::StoreError;
 /// it for the first half of that, which bounds the work that they can cause.
 const MIN_LIFETIME: Duration = Duration::from_secs(600);
 const MIN_BYTES_PER_SECOND: u64 = 2_000_000;
-/// One leader causes at most three at a time.
+/// One leader causes at most three at a time, unless replicas restart. A further one ends the oldest.
 const MAX_SNAPSHOT_COUNT: usize = 4;
 
 struct Snapshot {
     raft_index: u64,
     start_time: Instant,
+    eviction: CancellationToken,
     /// Set once the rows are hashed.
     content: OnceLock<(SnapshotDescription, RowView)>,
 }
@@ -112,19 +116,56 @@ fn hash_rows(node: &Node, view: &RowView) -> Result<(u64, Hash), StoreError> {
 }
 
 impl Node {
+    /// Whether this replica holds the snapshot at `raft_index`, or will take it.
+    pub(super) fn can_attest_snapshot(&self, raft_index: u64) -> bool {
+        // Read first, because the snapshot is listed before its command counts as applied.
+        let is_pending = self.consensus.get_applied_index() < raft_index;
+        self.check_recovered().is_ok() && is_pending
+            || self.snapshots.find_snapshot(raft_index).is_ok()
+    }
+
+    /// Whether a majority can attest a recent snapshot. A restart of a replica ends its snapshots.
+    async fn has_usable_snapshot(&self) -> bool {
+        let Some(raft_index) = self.snapshots.find_recent_index() else {
+            return false;
+        };
+        let charter = self.get_charter();
+        let request = PeerRequest::HasSnapshot(raft_index);
+        let mut calls = FuturesUnordered::new();
+        for replica in charter
+            .replicas
+            .iter()
+            .filter(|replica| replica.id != self.id)
+        {
+            calls.push(self.call_peer::<bool>(replica.id, &request));
+        }
+        let mut holder_count = 1;
+        while holder_count < charter.get_majority()
+            && let Some(result) = calls.next().await
+        {
+            holder_count += usize::from(matches!(result, Ok(true)));
+        }
+        holder_count >= charter.get_majority()
+    }
+
     /// Call it directly after the empty command at `raft_index` is applied. A replay takes none.
     pub(super) fn start_snapshot(self: &Arc<Self>, raft_index: u64) {
-        if self.check_recovered().is_err() || self.snapshots.list.lock().len() == MAX_SNAPSHOT_COUNT
-        {
+        if self.check_recovered().is_err() {
             return;
         }
         let (tree, create_view) = self.machine.write().save().prepare_view();
         let snapshot = Arc::new(Snapshot {
             raft_index,
             start_time: Instant::now(),
+            eviction: CancellationToken::new(),
             content: OnceLock::new(),
         });
-        self.snapshots.list.lock().push(snapshot.clone());
+        let mut list = self.snapshots.list.lock();
+        if list.len() == MAX_SNAPSHOT_COUNT {
+            list.remove(0).eviction.cancel();
+        }
+        list.push(snapshot.clone());
+        drop(list);
         let describe = move |node: &Node| {
             let view = create_view()?;
             let description = SnapshotDescription {
@@ -140,7 +181,8 @@ impl Node {
         self.spawn(async move {
             if let Ok(content) = node.run_blocking(describe).await {
                 let (_, view) = snapshot.content.get_or_init(|| content);
-                tokio::time::sleep(compute_lifetime(view)).await;
+                let expiry = tokio::time::sleep(compute_lifetime(view));
+                snapshot.eviction.run_until_cancelled(expiry).await;
             }
             let mut list = node.snapshots.list.lock();
             list.retain(|listed| listed.raft_index != raft_index);
@@ -167,13 +209,11 @@ async fn request_snapshot(State(node): State<Arc<Node>>) -> Result<Borsh<u64>, N
     // The task outlives a request that its client abandons, so that no second proposal follows.
     let task = node.clone().spawn(async move {
         let _proposal_lock = node.snapshots.proposal_lock.lock().await;
-        if node.snapshots.find_recent_index().is_none()
-            && node.snapshots.list.lock().len() < MAX_SNAPSHOT_COUNT
-        {
+        if !node.has_usable_snapshot().await {
             node.propose_operations(&[]).await?;
         }
         let raft_index = node.snapshots.find_recent_index();
-        raft_index.ok_or_else(|| NodeError::unavailable("this replica holds too many snapshots"))
+        raft_index.ok_or_else(|| NodeError::unavailable("this replica has taken no snapshot"))
     });
     let result = task.await.ok().flatten();
     Ok(Borsh(result.ok_or_else(|| {

@@ -178,3 +178,17 @@ async fn a_snapshot_replaces_an_outdated_index_only_if_it_extends_its_root() {
     );
     cluster.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_that_are_replaced_in_turn_each_get_a_snapshot() {
+    let mut cluster = start_cluster().await;
+    let leader_index = cluster.find_leader().await;
+    for index in [1, 2].map(|offset| (leader_index + offset) % 3) {
+        cluster.stop_replica(index).await;
+        hearth_io::remove_tree(&cluster.get_data_directory(index)).unwrap();
+        cluster.start_replica(index);
+        cluster.wait_for_verdict(index, 59, "accepted").await;
+        assert!(cluster.has_copied_index(index));
+    }
+    cluster.stop().await;
+}
