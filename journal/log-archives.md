@@ -13,7 +13,7 @@ scrubbed daily.
 
 | Change | Bytes for each record, before | After | At a start |
 |---|---|---|---|
-| A committed segment becomes an archive with a summary | 205 | about 98, from the ratio below; 130 was measured with level 3 | only the summaries, and the last segment |
+| A committed segment becomes an archive with a summary | 205 | 99 at 2 million; 130 with level 3 | only the summaries, and the last segment |
 | redb keeps 16 MiB of rows, and the others move to sorted runs | 365 | 134 | redb, and each run's list of partitions |
 | Leaves in compressed blocks of 64 | 264 | 210 | the last tile |
 | No offset for each leaf, and no stored hashes of level 0 | 49 | 0.3 | |
@@ -40,6 +40,12 @@ That was already the state of a replica whose disk decayed after its start, and 
 
 A damaged archive is copied from a peer in place. Truncating there, as for a segment, would copy years of log for one bit, and flips in different
 archives of three replicas would be a lost majority. The first version still truncated if no peer answered at that moment. It now waits, and truncates only if all say that they lack it.
+
+The first version also archived at once after an upgrade, and removed any archive that had a segment beside it. A rollback to the previous release then created an
+empty segment, and the next upgrade deleted the only copy. Now nothing is archived before the rules' version 3, the vote file's version stops that release, and both files are compared.
+
+With the index's files evicted from the page cache every second, on a disk and at a load of 140 to 350, runs sustained 11,400 and then 9,400 records/s in the first two millions.
+redb alone gave 9,400 in the first, and timed out in the second. That load leaves the rate beyond memory unmeasured.
 
 ## Options that were rejected
 

@@ -23,6 +23,9 @@ The last is what a join in 60 s at 100 million records needs: the copy is linear
 A replica votes only with the whole Raft log, as before, so the recovery rules and their models are unchanged. A mirror still replays, because which blobs it
 retains derives from the state at each entry. A dashboard's own rows need only the final state of each action, so it fills them behind the snapshot.
 
+At 2 million records an empty scheduler took 2.2 s and a replica 6.4 s, while a dashboard that still replayed took 57 s. The leader first shared its recent snapshot
+without asking whether a majority still held it, so the second of two replaced replicas replayed.
+
 ## Backups
 
 A backup has archives, blobs and the certificate, and no vote. The existing rule for an empty disk then applies to a restored one, so a restored majority waits for a
