@@ -236,15 +236,18 @@ impl Admission {
 
     /// Moves the job to one of its flows, and notes whether that may put more runs ahead of the queues.
     pub(super) fn assign_flow(&mut self, job: &mut Job, priority: &Priority, fleet: &Fleet) {
-        if !priority.flows.contains(job.get_flow()) {
+        let is_moved = !priority.flows.contains(job.get_flow());
+        if is_moved {
             self.charge_flow(job, priority.flows.first().cloned());
-            job.is_within_share = false;
         }
         let slot_count = fleet.platforms[job.platform].slot_count;
         job.can_overtake = self
             .0
             .get(&job.platform)
             .is_none_or(|queue| queue.can_overtake(job.get_flow(), slot_count));
+        if is_moved {
+            job.is_within_share = priority.is_expedited && job.can_overtake;
+        }
     }
 
     /// Returns whether the job is admitted. If not, it waits for [`Self::admit_job`].

@@ -48,6 +48,7 @@ impl Planner {
                     .estimates
                     .get_prior(&package.recipe, &derivation.recipe),
                 demand: 0.0,
+                is_expedited: package.recipe.name.as_str() == hearth_verify::CHECK_NAME,
                 dependencies,
                 dependents: Vec::new(),
                 action: None,

@@ -48,6 +48,8 @@ pub(super) struct Vertex {
     pub platform: PlatformIndex,
     pub prior: Prior,
     pub demand: f32,
+    /// Whether it is the check of a run-time replacement, for which the whole release's users wait.
+    pub is_expedited: bool,
     /// Indexes into [`Graph::vertices`].
     pub dependencies: Vec<u32>,
     pub dependents: Vec<u32>,

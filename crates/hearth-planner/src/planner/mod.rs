@@ -428,7 +428,7 @@ impl Planner {
             self.forecaster.update_forecast(
                 now,
                 &mut self.graph,
-                &self.jobs,
+                &mut self.jobs,
                 &self.fleet,
                 &self.estimates,
             );

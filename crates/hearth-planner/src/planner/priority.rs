@@ -31,6 +31,8 @@ pub(super) struct VertexForecast {
     finish_ms: f32,
     /// Its own demand, and an equal part of each dependent's.
     pub demand: f32,
+    /// Whether it is in the build graph of an expedited vertex, which counts as a small release.
+    is_expedited: bool,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -38,6 +40,7 @@ pub(super) struct Priority {
     /// The flows that may admit the job. There is at least one.
     pub flows: Vec<Flow>,
     pub is_small: bool,
+    pub is_expedited: bool,
     pub is_urgent: bool,
     /// When it becomes urgent.
     pub latest_start_at: Millis,
@@ -99,7 +102,7 @@ impl Forecaster {
         &mut self,
         now: Millis,
         graph: &mut Graph,
-        jobs: &JobTable,
+        jobs: &mut JobTable,
         fleet: &Fleet,
         estimates: &Estimates,
     ) {
@@ -136,6 +139,7 @@ impl Forecaster {
                 finish_ms,
                 due_at: Millis::MAX,
                 demand: vertex.demand,
+                is_expedited: vertex.is_expedited,
             };
         }
         graph
@@ -161,18 +165,23 @@ impl Forecaster {
             };
             let own = &mut forecasts[index];
             let releases = graph.list_releases(&vertex.releases);
-            let release_due_at = releases.map(|each| each.due_at).min().unwrap_or(now);
+            let due_times = releases
+                .filter(|_| !vertex.is_expedited)
+                .map(|each| each.due_at);
+            let release_due_at = due_times.min().unwrap_or(now);
             let own_due_at = release_due_at.max(now.saturating_add(own.finish_ms as Millis));
             if own_due_at < get_start(own.due_at, own.chain_ms) {
                 own.due_at = own_due_at;
                 own.chain_ms = 0.0;
             }
             let due_at = own.due_at;
+            let is_expedited = own.is_expedited;
             let chain_ms = own.chain_ms + own.duration_ms;
             let demand = own.demand / graph.list_vertices(&vertex.dependencies).count() as f32;
             for &dependency in &vertex.dependencies {
                 let other = &mut forecasts[dependency as usize];
                 other.demand += demand;
+                other.is_expedited |= is_expedited;
                 if get_start(due_at, chain_ms) < get_start(other.due_at, other.chain_ms) {
                     other.due_at = due_at;
                     other.chain_ms = chain_ms;
@@ -181,6 +190,11 @@ impl Forecaster {
         }
         for (vertex, forecast) in graph.vertices.iter_mut().zip(forecasts) {
             if let Some(vertex) = vertex {
+                if forecast.is_expedited != vertex.forecast.is_expedited
+                    && let Some(action) = vertex.action
+                {
+                    jobs.reselect_action(action);
+                }
                 vertex.forecast = forecast;
             }
         }
@@ -242,7 +256,7 @@ impl Priority {
             .saturating_sub((URGENCY_FACTOR * height_ms) as Millis);
         let release_ms = (now - release.opened_at + GRACE_MS) as f32 + due_ms;
         let channels = releases.clone().map(|each| {
-            if each.is_small() {
+            if each.is_small() || forecast.is_expedited {
                 Flow::Express(each.channel.clone())
             } else {
                 Flow::Channel(each.channel.clone())
@@ -254,7 +268,8 @@ impl Priority {
             } else {
                 channels.collect()
             },
-            is_small: releases.clone().any(OpenRelease::is_small),
+            is_small: forecast.is_expedited || releases.clone().any(OpenRelease::is_small),
+            is_expedited: forecast.is_expedited,
             is_urgent: latest_start_at <= now,
             latest_start_at,
             demand_per_ms: demand_per_ms

@@ -109,3 +109,42 @@ fn the_build_times_of_another_trust_domain_set_no_timeout() {
         network.wait_for_status("stable", name, Installable, 30_000);
     }
 }
+
+/// Publishes `check_name` during a rebuild of 480 s, and returns the time until it is installable.
+/// Its build graph takes 9 s on an idle network.
+fn measure_check_ms(check_name: &str) -> u64 {
+    let mut network = Network::new(5, |_, task| match get_name(task) {
+        name if name.starts_with("bulk") => Script::with_build_ms(8_000),
+        _ => Script::QUICK,
+    });
+    let create_rebuild = |version: u32| {
+        (0..100).map(move |index| {
+            let mut package = create_package(&format!("bulk-{index}"), &[]);
+            Arc::make_mut(&mut package.recipe).version = version.to_string();
+            package
+        })
+    };
+    network.publish("stable", create_rebuild(1));
+    network.wait_until_idle(1_000_000);
+    network.publish("stable", create_rebuild(2));
+    network.advance(20_000);
+    let fix = [
+        create_package("library", &["bulk-99"]),
+        create_package(check_name, &["library"]),
+    ];
+    let dependents =
+        (0..40).map(|index| create_package(&format!("bulk-user-{index}"), &["library"]));
+    network.publish("stable", create_rebuild(2).chain(fix).chain(dependents));
+    let published_at = network.now;
+    network.wait_for_status("stable", check_name, Installable, 1_000_000);
+    network.now - published_at
+}
+
+#[test]
+fn the_build_graph_of_a_replacement_check_overtakes_a_running_rebuild() {
+    let [check_ms, ordinary_ms] = [hearth_verify::CHECK_NAME, "program"].map(measure_check_ms);
+    assert!(
+        check_ms <= 27_000 && ordinary_ms > 60_000,
+        "check_ms {check_ms}, ordinary_ms {ordinary_ms}"
+    );
+}
