@@ -28,6 +28,14 @@ impl JobId {
     pub fn new(action: ActionId, level: Level) -> Self {
         Self { action, level }
     }
+
+    pub(crate) fn with_other_level(self) -> Self {
+        let level = match self.level {
+            Level::Base => Level::Serial,
+            Level::Serial => Level::Base,
+        };
+        Self { level, ..self }
+    }
 }
 
 /// What a machine must offer to take a run.

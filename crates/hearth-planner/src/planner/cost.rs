@@ -7,8 +7,8 @@ use hearth_state::{Action, Draw};
 
 use super::constants::{
     ABSENT_RUN_COST, CONGESTION_COST, CONGESTION_SMOOTHING, DRAW_WINDOW_FACTOR,
-    HEDGES_PER_DOUBLING, OVERDUE_FACTOR, QUEUE_DELAY_PER_FAILURE_MS, QUEUED_RUNS_PER_SLOT,
-    URGENCY_FACTOR,
+    HEDGES_PER_DOUBLING, OVERDUE_FACTOR, PROBE_SPARE_COUNT, QUEUE_DELAY_PER_FAILURE_MS,
+    QUEUED_RUNS_PER_SLOT, URGENCY_FACTOR,
 };
 use super::demand::Purpose;
 use super::estimates::Estimates;
@@ -17,7 +17,7 @@ use super::hedging::compute_loss_margin;
 use super::job::Job;
 use super::pool::{Request, Timing};
 use super::priority::Priority;
-use super::run::RunState;
+use super::run::{Run, RunState};
 use super::selection::{Candidate, Goal, Quorum, select_quorum};
 use super::tally::{Tally, list_operators, list_votes};
 use crate::Millis;
@@ -185,20 +185,35 @@ impl Selector<'_> {
         timing.finish_ms += (local.wait_ms - timing.wait_ms).max(0.0);
         Some(timing)
     }
+}
 
-    /// Returns the cheapest quorum, or without `tally` the cheapest few operators.
-    pub(super) fn choose_quorum(
-        &self,
+/// Prices the runs of one job at one time.
+pub(super) struct CostModel<'a> {
+    selector: Selector<'a>,
+    now: Millis,
+    job: &'a Job,
+    priority: &'a Priority,
+    class: Class,
+    /// The class whose queue sets the price. An urgent run delays the bulk runs behind it.
+    queue_class: Class,
+    typical_wait_ms: f32,
+    /// What a run costs more behind a queue of `typical_wait_ms`.
+    congestion_cost: f32,
+    /// Whether the job may count on operators that left in an outage.
+    can_wait: bool,
+}
+
+impl<'a> CostModel<'a> {
+    pub(super) fn new(
+        selector: Selector<'a>,
         now: Millis,
-        job: &Job,
-        draw: &Draw,
-        tally: Option<&Tally>,
-        priority: &Priority,
-    ) -> Quorum {
+        job: &'a Job,
+        priority: &'a Priority,
+    ) -> Self {
+        let Selector { fleet, estimates } = selector;
         let class = job.choose_run_class(priority);
-        // A run delays what is queued behind it, which matters where the queue is long.
-        let fleet = &self.fleet.platforms[job.platform];
-        let mean_work_ms = self.estimates.get_mean_work() + self.estimates.get_overhead_ms();
+        let fleet = &fleet.platforms[job.platform];
+        let mean_work_ms = estimates.get_mean_work() + estimates.get_overhead_ms();
         let queue_class = match class {
             Class::Urgent => Class::Bulk,
             _ => class,
@@ -206,69 +221,124 @@ impl Selector<'_> {
         let typical_wait_ms = fleet.backlog.sum_through(queue_class).1 / fleet.slot_count.max(1.0)
             + mean_work_ms / QUEUED_RUNS_PER_SLOT;
         let congestion_cost = CONGESTION_COST * (job.get_total_work() / mean_work_ms).sqrt();
-        // Skipping an absent operator takes further builds, which a saturated fleet cannot spare.
-        let can_wait = class == Class::Bulk
-            && !priority.is_small
-            && !priority.is_urgent
-            && fleet.get_queue_fill(class) > 0.5;
-        let evaluate_operator = |operator| {
-            let run = job.find_run(operator);
-            match tally.and_then(|tally| tally.classify_vote(operator)) {
-                Some(true) => return Some(Candidate::Agreed),
-                None if run.is_none_or(|run| {
-                    run.is_pending() || run.get_state() == RunState::Unassigned
-                }) => {}
-                _ => return None,
+        Self {
+            selector,
+            now,
+            job,
+            priority,
+            class,
+            queue_class,
+            typical_wait_ms,
+            congestion_cost,
+            // Skipping an absent operator takes further builds, which a saturated fleet cannot spare.
+            can_wait: class == Class::Bulk
+                && !priority.is_small
+                && !priority.is_urgent
+                && fleet.get_queue_fill(class) > 0.5,
+        }
+    }
+
+    /// Returns the cost of the run of an operator that has not voted, unless it can have none.
+    fn price_run(&self, operator: OperatorId) -> Option<Candidate> {
+        let Self { now, job, .. } = *self;
+        let Selector { fleet, estimates } = self.selector;
+        let run = job.find_run(operator);
+        if run.is_some_and(|run| !run.is_pending() && run.get_state() != RunState::Unassigned) {
+            return None;
+        }
+        if self.can_wait
+            && fleet.get_pool(job.platform, operator).is_none()
+            && let Some(wait_ms) = fleet.get_outage_wait_ms(now, operator)
+        {
+            return Some(Candidate::Available {
+                cost: ABSENT_RUN_COST,
+                // The action is not urgent, so the wait delays only itself and not its release.
+                finish_ms: (wait_ms as f32 + job.work_ms).min(self.priority.due_ms),
+            });
+        }
+        let estimate_run = |class| self.selector.estimate_run(now, job, operator, class);
+        let Timing {
+            mut wait_ms,
+            finish_ms,
+            ..
+        } = estimate_run(self.class)?;
+        if run.is_some_and(Run::is_started) {
+            return Some(Candidate::Available {
+                cost: 0.0,
+                finish_ms,
+            });
+        }
+        if self.queue_class != self.class {
+            wait_ms = estimate_run(self.queue_class)?.wait_ms;
+        }
+        if self.queue_class == Class::Bulk {
+            let mean_ms = fleet.get_pool(job.platform, operator)?.mean_queue_ms;
+            wait_ms += CONGESTION_SMOOTHING * (mean_ms - wait_ms);
+        }
+        // A failed run is noticed when it is overdue. It takes one typical run to replace, and
+        // about one more build to make up for the skipped operator.
+        let failure_count = estimates.get_failure_odds(operator)
+            + run.map_or(0.0, |run| {
+                run.failure_count as f32 + (run.queue_delay_ms / QUEUE_DELAY_PER_FAILURE_MS) as f32
+            });
+        Some(Candidate::Available {
+            cost: 1.0
+                + self.congestion_cost * wait_ms / self.typical_wait_ms
+                + failure_count * (2.0 + self.congestion_cost),
+            finish_ms: finish_ms
+                + OVERDUE_FACTOR * job.work_ms * failure_count / (1.0 + failure_count),
+        })
+    }
+
+    fn get_lateness_cost(&self) -> f32 {
+        f32::from(!self.job.is_stalled()) * self.priority.lateness_cost
+    }
+
+    /// Returns the cheapest `run_count` of the first trusted operators that have no vote in `tally`.
+    /// Only [`PROBE_SPARE_COUNT`] are passed over, so colluders gain little by idle machines.
+    pub(super) fn choose_probes(
+        &self,
+        draw: &Draw,
+        tally: &Tally,
+        run_count: usize,
+    ) -> Option<Quorum> {
+        let operators = list_operators(draw).filter(|&operator| {
+            self.selector.estimates.is_trusted(operator) && tally.classify_vote(operator).is_none()
+        });
+        let probes = operators.filter_map(|operator| match self.price_run(operator)? {
+            Candidate::Available { cost, finish_ms } => {
+                let lateness_ms = (finish_ms - self.priority.due_ms).max(0.0);
+                let cost = cost + self.get_lateness_cost() * lateness_ms;
+                Some((cost, (operator, finish_ms)))
             }
-            if can_wait && let Some(wait_ms) = self.fleet.get_outage_wait_ms(now, operator) {
-                return Some(Candidate::Available {
-                    cost: ABSENT_RUN_COST,
-                    // The action is not urgent, so the wait delays only itself and not its release.
-                    finish_ms: (wait_ms as f32 + job.work_ms).min(priority.due_ms),
-                });
-            }
-            let timing = self.estimate_run(now, job, operator, class)?;
-            let finish_ms = timing.finish_ms;
-            if run.is_some_and(|run| run.is_started()) {
-                return Some(Candidate::Available {
-                    cost: 0.0,
-                    finish_ms,
-                });
-            }
-            let mut wait_ms = timing.wait_ms;
-            if queue_class != class {
-                wait_ms = self.estimate_run(now, job, operator, queue_class)?.wait_ms;
-            }
-            if queue_class == Class::Bulk {
-                let mean_ms = self.fleet.get_pool(job.platform, operator)?.mean_queue_ms;
-                wait_ms += CONGESTION_SMOOTHING * (mean_ms - wait_ms);
-            }
-            // A failed run is noticed when it is overdue. It takes one typical run to replace, and
-            // about one more build to make up for the skipped operator.
-            let failure_count = self.estimates.get_failure_odds(operator)
-                + run.map_or(0.0, |run| {
-                    run.failure_count as f32
-                        + (run.queue_delay_ms / QUEUE_DELAY_PER_FAILURE_MS) as f32
-                });
-            let cost = 1.0
-                + congestion_cost * wait_ms / typical_wait_ms
-                + failure_count * (2.0 + congestion_cost);
-            Some(Candidate::Available {
-                cost,
-                finish_ms: finish_ms
-                    + OVERDUE_FACTOR * job.work_ms * failure_count / (1.0 + failure_count),
-            })
+            _ => None,
+        });
+        let mut probes = Vec::from_iter(probes.take(run_count + PROBE_SPARE_COUNT));
+        probes.sort_by(|left, right| left.0.total_cmp(&right.0));
+        let members = probes.get(..run_count)?.iter().map(|(_, member)| *member);
+        Some(Quorum::from_members(members.collect()))
+    }
+
+    /// Returns the cheapest quorum, or without `tally` the cheapest few operators.
+    pub(super) fn choose_quorum(&self, draw: &Draw, tally: Option<&Tally>) -> Quorum {
+        let Self { job, priority, .. } = *self;
+        let get_candidate = |operator| {
+            let candidate = match tally.and_then(|tally| tally.classify_vote(operator)) {
+                Some(is_helpful) => is_helpful.then_some(Candidate::Agreed),
+                None => self.price_run(operator),
+            };
+            (operator, candidate.unwrap_or(Candidate::Unusable))
         };
-        let get_candidate = |id| (id, evaluate_operator(id).unwrap_or(Candidate::Unusable));
         let list_candidates = || list_operators(draw).map(get_candidate);
         let quorum_size = draw.rule.quorum_size() as usize;
-        let build_ms = job.get_total_work() / fleet.quorum_speed;
-        let exposure_ms = build_ms - job.get_build_age_ms(now);
-        let is_critical = class != Class::Idle && priority.due_ms < URGENCY_FACTOR * build_ms;
+        let build_ms =
+            job.get_total_work() / self.selector.fleet.platforms[job.platform].quorum_speed;
+        let exposure_ms = build_ms - job.get_build_age_ms(self.now);
+        let is_critical = self.class != Class::Idle && priority.due_ms < URGENCY_FACTOR * build_ms;
         let margin = if is_critical {
             compute_loss_margin(
                 quorum_size,
-                self.estimates.get_loss_probability(exposure_ms),
+                self.selector.estimates.get_loss_probability(exposure_ms),
             )
         } else {
             0
@@ -280,7 +350,7 @@ impl Selector<'_> {
                 draw.rule.count_threshold()
             }),
             due_ms: priority.due_ms,
-            lateness_cost: f32::from(!job.is_stalled()) * priority.lateness_cost,
+            lateness_cost: self.get_lateness_cost(),
         };
         let mut quorum = select_quorum(list_candidates(), &goal);
         // Without time for another round, the expected dissenters are replaced in advance.

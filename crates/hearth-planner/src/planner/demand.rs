@@ -5,10 +5,10 @@ use std::cell::LazyCell;
 use hearth_core::Level;
 use hearth_state::{Action, ActionStatus, Draw};
 
-use super::constants::DRAW_WINDOW_FACTOR;
+use super::constants::{DRAW_WINDOW_FACTOR, PROBE_RUN_COUNT};
 use super::estimates::{Agreement, Estimates};
 use super::job::Job;
-use super::tally::{Tally, has_too_few_votes, list_operators};
+use super::tally::{Tally, has_only_differing_runs, has_too_few_votes, list_operators, list_votes};
 
 #[derive(Debug)]
 pub(super) enum Demand {
@@ -18,6 +18,10 @@ pub(super) enum Demand {
         max_run_count: usize,
         confirms_outputs: bool,
     },
+    /// `run_count` serial runs, which test whether a package that was local still differs.
+    Probes { tally: Tally, run_count: usize },
+    /// No run, because the serial level is ahead of the base level's dispute proof.
+    BaseProof,
     /// No run, because the serial level has shown that the runs differ. It is abandoned.
     Abandonment,
     /// See [`Draw::needs_repeats`].
@@ -54,13 +58,14 @@ pub(super) struct DemandInput<'a> {
     pub estimates: &'a Estimates,
     /// [`crate::Limits::dispute_budget`].
     pub dispute_budget: usize,
-    pub has_serial_job: bool,
+    /// The job of the action's other level.
+    pub other_job: Option<&'a Job>,
 }
 
 impl Demand {
     pub(super) fn get_tally(&self) -> Option<&Tally> {
         match self {
-            Self::Votes { tally, .. } => Some(tally),
+            Self::Votes { tally, .. } | Self::Probes { tally, .. } => Some(tally),
             _ => None,
         }
     }
@@ -71,7 +76,9 @@ impl Demand {
                 confirms_outputs: true,
                 ..
             } => Purpose::ConfirmedVote,
-            Self::Votes { .. } | Self::Abandonment => Purpose::Vote,
+            Self::Votes { .. } | Self::Probes { .. } | Self::BaseProof | Self::Abandonment => {
+                Purpose::Vote
+            }
             Self::Repeats => Purpose::Repeat,
             Self::Restoration | Self::ExtraRuns => Purpose::Rebuild,
         }
@@ -85,10 +92,11 @@ impl DemandInput<'_> {
         }
         let demand = match (self.action.status, self.job.id.level) {
             (ActionStatus::Building(Level::Base), Level::Base) => Some(Demand::Votes {
-                tally: self.count_votes(false),
+                tally: self.count_votes(Level::Base, false),
                 max_run_count: usize::MAX,
                 confirms_outputs: false,
             }),
+            (ActionStatus::Building(Level::Base), Level::Serial) => self.compute_early_demand(),
             (ActionStatus::Building(Level::Serial), Level::Base) => self.compute_disputed_demand(),
             (ActionStatus::Building(Level::Serial), Level::Serial) => {
                 Some(self.compute_serial_demand())
@@ -101,7 +109,32 @@ impl DemandInput<'_> {
         })
     }
 
-    fn count_votes(&self, is_disputed: bool) -> Tally {
+    /// Whether the job, of the base level, may start the serial level before its dispute proof: no two
+    /// runs agree, and that level would not go on after the proof.
+    pub(super) fn expects_dispute(&self) -> bool {
+        let has_evidence = self.has_disputed_history() || self.action.outcomes.len() > 2;
+        if !has_evidence
+            || self.job.id.level != Level::Base
+            || self.action.status != ActionStatus::Building(Level::Base)
+            || self.job.releases.is_empty()
+            || self.job.is_over_budget
+            || self.job.recipe.skips_serial
+            || has_too_few_votes(self.draw)
+        {
+            return false;
+        }
+        let tally = self.count_votes(Level::Base, true);
+        tally.get_leader_support() <= 1 && self.count_further_base_runs(&tally) == 0
+    }
+
+    fn has_disputed_history(&self) -> bool {
+        matches!(
+            self.job.prior.agreement,
+            Agreement::Escalated | Agreement::Unreproducible
+        )
+    }
+
+    fn count_votes(&self, level: Level, is_disputed: bool) -> Tally {
         let Self { job, estimates, .. } = *self;
         let window_length = DRAW_WINDOW_FACTOR * self.draw.rule.quorum_size() as usize;
         let window =
@@ -112,43 +145,76 @@ impl DemandInput<'_> {
                     || (job.is_inherited && estimates.is_trusted(operator))
                     || window.contains(&operator))
         };
-        Tally::new(
-            self.action,
-            self.draw,
-            job.id.level,
-            is_disputed,
-            is_credible,
-        )
+        Tally::new(self.action, self.draw, level, is_disputed, is_credible)
     }
 
     /// A few unlucky runs can dispute a package that mostly reproduces, so the base level goes on
     /// while an output can still win. Earlier actions of the recipe may have settled that.
-    fn compute_disputed_demand(&self) -> Option<Demand> {
-        let tally = self.count_votes(true);
-        let is_hopeless = matches!(
-            self.job.prior.agreement,
-            Agreement::Escalated | Agreement::Unreproducible
-        ) && tally.get_leader_support() <= 1;
+    fn count_further_base_runs(&self, tally: &Tally) -> usize {
+        if self.has_disputed_history() && tally.get_leader_support() <= 1 {
+            return 0;
+        }
         // A proof leaves out one voucher, and takes one more to make up for it.
         let proof_size = self.draw.rule.quorum_size() as usize + 2;
-        let max_run_count = tally.count_tolerated_votes(self.dispute_budget, proof_size);
-        (!is_hopeless && !self.has_serial_job && max_run_count > 0).then_some(Demand::Votes {
+        tally.count_tolerated_votes(self.dispute_budget, proof_size)
+    }
+
+    /// The job has the base level of an action with a dispute proof.
+    fn compute_disputed_demand(&self) -> Option<Demand> {
+        let tally = self.count_votes(Level::Base, true);
+        let max_run_count = self.count_further_base_runs(&tally);
+        (self.other_job.is_none() && max_run_count > 0).then_some(Demand::Votes {
             tally,
             max_run_count,
             confirms_outputs: false,
         })
     }
 
+    /// The job has the serial level of an action without a dispute proof, so no vote can end it yet.
+    fn compute_early_demand(&self) -> Option<Demand> {
+        let base = Self {
+            job: self.other_job?,
+            other_job: Some(self.job),
+            ..*self
+        };
+        let demand = base
+            .expects_dispute()
+            .then(|| self.compute_serial_demand())?;
+        Some(match demand {
+            Demand::Abandonment => Demand::BaseProof,
+            Demand::Votes { tally, .. } if tally.is_complete(self.draw) => Demand::BaseProof,
+            _ => demand,
+        })
+    }
+
     fn compute_serial_demand(&self) -> Demand {
-        let tally = self.count_votes(false);
-        if tally.is_exhausted(self.draw) {
-            return Demand::Abandonment;
+        let tally = self.count_votes(Level::Serial, false);
+        match self.count_missing_probes(&tally) {
+            _ if tally.is_exhausted(self.draw) => Demand::Abandonment,
+            Some(0) => Demand::Abandonment,
+            Some(run_count) => Demand::Probes { tally, run_count },
+            None => Demand::Votes {
+                tally,
+                max_run_count: usize::MAX,
+                confirms_outputs: self.job.prior.agreement != Agreement::Unreproducible
+                    && has_too_few_votes(self.draw),
+            },
         }
-        Demand::Votes {
-            tally,
-            max_run_count: usize::MAX,
-            confirms_outputs: self.job.prior.agreement != Agreement::Unreproducible
-                && has_too_few_votes(self.draw),
-        }
+    }
+
+    /// Returns how many more serial runs must differ, if the package was local and no two agree.
+    /// Only runs that this planner assigned and timed count, so colluders cannot volunteer.
+    fn count_missing_probes(&self, tally: &Tally) -> Option<usize> {
+        let probes = list_votes(self.action, Level::Serial).filter(|vote| {
+            let run = self.job.find_run(vote.operator);
+            self.estimates.is_trusted(vote.operator)
+                && run.is_some_and(|run| run.has_ticket && run.is_credible)
+        });
+        let probe_count = probes.clone().count();
+        (self.job.prior.was_local
+            && self.draw.rule.quorum_size() as usize > PROBE_RUN_COUNT
+            && tally.get_leader_support() <= 1
+            && (probe_count < 2 || has_only_differing_runs(self.action, probes)))
+        .then(|| PROBE_RUN_COUNT.saturating_sub(probe_count))
     }
 }

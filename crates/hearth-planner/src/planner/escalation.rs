@@ -28,6 +28,7 @@ impl Planner {
     ) -> Result {
         if let ActionStatus::Building(level) = action.status
             && level != job.id.level
+            && self.jobs.get_job(&JobId { level, ..job.id }).is_none()
         {
             self.open_job(state, JobId::new(job.id.action, level))?;
         }

@@ -9,7 +9,7 @@ use super::*;
 use crate::Limits;
 use crate::planner::admission::{Admission, Flow};
 use crate::planner::constants::REVIEW_INTERVAL_MS;
-use crate::planner::cost::Selector;
+use crate::planner::cost::{CostModel, Selector};
 use crate::planner::estimates::Estimates;
 use crate::planner::fleet::{Fleet, QueueEntry};
 use crate::planner::job_table::JobTable;
@@ -237,7 +237,7 @@ fn a_saturated_fleet_waits_for_an_absent_operator_even_if_the_action_is_due_earl
             lateness_cost: 1.0,
             ..Priority::default()
         };
-        let quorum = selector.choose_quorum(0, &job, &draw, None, &priority);
+        let quorum = CostModel::new(selector, 0, &job, &priority).choose_quorum(&draw, None);
         assert!(
             quorum.contains(absent_operator),
             "due_ms {due_ms}: {quorum:?}"

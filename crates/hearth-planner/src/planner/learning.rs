@@ -113,8 +113,12 @@ impl Job {
         fleet: &mut Fleet,
         graph: &mut Graph,
     ) {
-        let is_accepted = (action.status, self.id.level) == (ActionStatus::Bound, Level::Base)
+        let is_accepted = action.status == ActionStatus::Bound
+            && action.get_bound_level() == Some(Level::Base)
             && !has_local_output(action);
+        if is_accepted && self.id.level == Level::Serial {
+            return;
+        }
         let is_voucher = |vote: &RecordSummary| {
             action
                 .get_outcome(vote)

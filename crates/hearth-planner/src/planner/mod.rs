@@ -258,7 +258,7 @@ impl Planner {
                     && self.jobs.get_job(&id).is_none()
                     && state
                         .get_action(&id.action)?
-                        .is_some_and(|action| action.status == ActionStatus::Building(id.level))
+                        .is_some_and(|action| matches!(action.status, ActionStatus::Building(_)))
                 {
                     self.open_job(state, id)?;
                 }

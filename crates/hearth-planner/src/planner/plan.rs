@@ -6,6 +6,7 @@ use hearth_core::{DerivationId, Level, OperatorId};
 use hearth_state::{Action, ActionStatus, Draw, State, Store};
 
 use super::constants::{GRACE_MS, HEDGES_PER_DOUBLING, MAX_BACKOFF_MS, REVIEW_INTERVAL_MS};
+use super::cost::CostModel;
 use super::demand::{Demand, DemandInput, Purpose};
 use super::job::{Job, Stage};
 use super::priority::Priority;
@@ -100,16 +101,22 @@ impl Planner {
     ) -> Result<bool> {
         let derivations = state.list_action_derivations(&job.id.action);
         self.refresh_job(now, job, action, draw, &derivations);
-        let serial_id = JobId::new(job.id.action, Level::Serial);
-        let demand = DemandInput {
+        let other_id = job.id.with_other_level();
+        let input = DemandInput {
             job,
             action,
             draw,
             estimates: &self.estimates,
             dispute_budget: self.limits.dispute_budget as usize,
-            has_serial_job: self.jobs.get_job(&serial_id).is_some(),
+            other_job: self.jobs.get_job(&other_id),
+        };
+        let demand = input.compute_demand();
+        if (job.id.level, action.status) == (Level::Base, ActionStatus::Building(Level::Base))
+            && job.stage == Stage::Admitted
+            && input.expects_dispute() != input.other_job.is_some()
+        {
+            self.open_job(state, other_id)?;
         }
-        .compute_demand();
         self.change_purpose(now, job, action, draw, demand.get_purpose());
         if !job.purpose.is_vote() {
             self.open_current_level(state, job, action)?;
@@ -121,8 +128,12 @@ impl Planner {
                 job.reselect_at = now + GRACE_MS;
                 return Ok(true);
             }
+            Demand::BaseProof => {
+                job.stop_runs(&mut self.fleet, Run::is_queued);
+                return Ok(true);
+            }
             Demand::Repeats | Demand::Restoration => self.reopen_runs(now, job, draw),
-            Demand::Votes { .. } => {}
+            Demand::Votes { .. } | Demand::Probes { .. } => {}
         }
         if !self.admit_job(now, state, job, action)? {
             return Ok(true);
@@ -252,9 +263,13 @@ impl Planner {
         demand: &Demand,
         priority: &Priority,
     ) -> Quorum {
-        let selector = self.get_selector();
+        let costs = CostModel::new(self.get_selector(), now, job, priority);
         let slot_count = self.fleet.platforms[job.platform].slot_count;
-        let mut quorum = selector.choose_quorum(now, job, draw, demand.get_tally(), priority);
+        let probes = match demand {
+            Demand::Probes { tally, run_count } => costs.choose_probes(draw, tally, *run_count),
+            _ => None,
+        };
+        let mut quorum = probes.unwrap_or_else(|| costs.choose_quorum(draw, demand.get_tally()));
         match *demand {
             Demand::Votes { max_run_count, .. } if max_run_count < quorum.members.len() => {
                 quorum
@@ -305,7 +320,7 @@ impl Planner {
         job.stage = Stage::Starved;
         job.task = None;
         // An escalated action can become local without a further run.
-        if action.status == ActionStatus::Building(Level::Base)
+        if (job.id.level, action.status) == (Level::Base, ActionStatus::Building(Level::Base))
             && self.budget.is_hard
             && self.classify_job(job).is_unbuildable()
         {

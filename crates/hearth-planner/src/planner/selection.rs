@@ -47,6 +47,16 @@ pub(super) struct Quorum {
 }
 
 impl Quorum {
+    /// `members` suffice.
+    pub(super) fn from_members(members: Vec<(OperatorId, f32)>) -> Self {
+        Self {
+            finish_ms: members.iter().map(|member| member.1).fold(0.0, f32::max),
+            members,
+            is_sufficient: true,
+            cost: 0.0,
+        }
+    }
+
     pub(super) fn contains(&self, operator: OperatorId) -> bool {
         self.members.iter().any(|member| member.0 == operator)
     }

@@ -33,9 +33,12 @@ pub(super) fn has_local_output(action: &Action) -> bool {
     action.bound_outputs.values().any(Content::is_local)
 }
 
-/// Whether `level` has several successful votes, and no two agree on any unbound output.
-fn has_only_differing_runs(action: &Action, level: Level) -> bool {
-    let runs = list_votes(action, level).filter_map(|vote| action.get_outcome(vote).get_outputs());
+/// Whether several of `votes` are successful, and no two agree on any unbound output.
+pub(super) fn has_only_differing_runs<'a>(
+    action: &Action,
+    votes: impl Iterator<Item = &'a RecordSummary> + Clone,
+) -> bool {
+    let runs = votes.filter_map(|vote| action.get_outcome(vote).get_outputs());
     let run_count = runs.clone().count();
     run_count > 1
         && action.unbound_outputs.iter().all(|name| {
@@ -134,7 +137,7 @@ impl Tally {
         let run_count = list_votes(action, Level::Base).count() + draw.rule.quorum_size() as usize;
         tally.is_last_quorum = level == Level::Serial
             && run_count >= count_required_votes(1)
-            && has_only_differing_runs(action, level);
+            && has_only_differing_runs(action, list_votes(action, level));
         // The score of a statement with at most a third of the votes does not rise.
         if !is_disputed
             && !tally.is_last_quorum
@@ -213,6 +216,15 @@ impl Tally {
             .filter(|group| group.statement != Statement::Failure);
         let operators = successes.flat_map(|group| group.operators.iter().copied());
         self.is_last_quorum && draw.create_judge().check_vouchers(operators).is_some()
+    }
+
+    /// Whether the votes that help pass the rule.
+    pub(super) fn is_complete(&self, draw: &Draw) -> bool {
+        let voters = self.groups.iter().flat_map(|group| &group.operators);
+        let vouchers = voters.filter(|operator| self.classify_vote(**operator) == Some(true));
+        draw.create_judge()
+            .check_vouchers(vouchers.copied())
+            .is_some()
     }
 
     /// Whether some outputs would pass if every operator without a vote for which `can_vote` holds

@@ -6,6 +6,7 @@ mod channels;
 mod contention;
 mod disputes;
 mod duties;
+mod escalation;
 mod false_reports;
 mod hedging;
 mod history;
