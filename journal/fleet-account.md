@@ -57,8 +57,17 @@ On `uniform`, the last row took 508 s at p99 and 1,273 s at p100, and 516 and 1,
 With every row of the first table, the six variants of `benchmarks/derive_workload.py` other than `debian`, at scale 0.25 on three seeds,
 took 0.92 to 0.97 times the p99 of c4c34014. That includes the gain of unanimous seeds.
 
+## Overlap on evidence was removed
+
+The measured overlap also began after six differing base runs, without a history. In one of 72 simulations with it, a package whose runs agree
+71% of the time became local after 8 base and 10 serial runs. With 40 colluders' unassigned votes, one honest dissenter completes a proof by the
+count clause at either level, so only the base level's continuation protects such a package. That ends if all of about 8 runs differ, which has a
+probability near 1e-3, and the overlap could end it after 6. The trace does not show which did. Only a history starts the overlap now, and that
+form was not measured by itself.
+
 ## What remains
 
+- That probability of 1e-3 beside colluders is far above the 1e-5 that `DISPUTE_DEVIATIONS` aims at. It counts on a serial level that is hard to dispute.
 - Builds of over 64 s take 15 runs instead of 11, mostly because their machines go offline. The planner does not learn which do.
 - A run's own output could serve as its machine's local copy.
 - An operator with one slot cannot overlap the levels, because both use the same order.

@@ -110,10 +110,9 @@ impl DemandInput<'_> {
     }
 
     /// Whether the job, of the base level, may start the serial level before its dispute proof: no two
-    /// runs agree, and that level would not go on after the proof.
+    /// runs agree, and the recipe was disputed last time.
     pub(super) fn expects_dispute(&self) -> bool {
-        let has_evidence = self.has_disputed_history() || self.action.outcomes.len() > 2;
-        if !has_evidence
+        if !self.has_disputed_history()
             || self.job.id.level != Level::Base
             || self.action.status != ActionStatus::Building(Level::Base)
             || self.job.releases.is_empty()
@@ -123,8 +122,7 @@ impl DemandInput<'_> {
         {
             return false;
         }
-        let tally = self.count_votes(Level::Base, true);
-        tally.get_leader_support() <= 1 && self.count_further_base_runs(&tally) == 0
+        self.count_votes(Level::Base, true).get_leader_support() <= 1
     }
 
     fn has_disputed_history(&self) -> bool {
