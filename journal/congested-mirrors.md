@@ -19,7 +19,7 @@ so only the last row shows admission.
 | | Before | After |
 |---|---|---|
 | `congested_mirrors_deliver_nothing` | no vote for 90 s; another run finished in 71 s | 76 s, and 2.34 MB for at most 2.4 MB of inputs |
-| The same with half the rate | no vote for 90 s | the same, before the jitter and the deltas below; not repeated. All downloads advance equally, and the bound is 107 s |
+| The same with half the rate | no vote for 90 s | some votes, but no program within 146 s. All downloads advance equally, and the bound is 107 s |
 | `deep --scale 0.05 --seed 61 --cache-share 0`, mirrors of 3 Mbit/s: p99; egress. The simulator has 236 s; 205 MB | 322 s; 343 MB | 262 s; 234 MB |
 | `full_link_starves_installs`: an install of 2 MB; builders' share of the link | over 200 s; 98% | 6.2 s; 97% |
 
