@@ -59,9 +59,18 @@ impl Planner {
                 has_doubtful_input: false,
                 forecast: Default::default(),
             };
+            // Any other is updated when a dependency gets its output. No job is planned while a
+            // derivation is dirty, so the slices of a large release would otherwise stop all planning.
+            if derivation.get_current_action().is_some()
+                || self
+                    .graph
+                    .list_vertices(&vertex.dependencies)
+                    .all(|dependency| dependency.has_output)
+            {
+                self.dirty_derivations.insert(id);
+            }
             self.graph.add_vertex(vertex);
             self.update_uses(now, state, id)?;
-            self.dirty_derivations.insert(id);
         }
         Ok(())
     }
@@ -299,5 +308,40 @@ impl Planner {
             self.schedule.actions.push((id, candidate.action));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use hearth_core::{DependencyKind, DrawPolicy, Job, Recipe, SyntheticJob};
+    use hearth_state::fixture::UnsignedLog;
+
+    use super::super::constants::MAX_BATCH_LENGTH;
+    use super::*;
+
+    #[test]
+    fn derivations_that_wait_for_a_dependency_delay_no_planning() {
+        let mut log = UnsignedLog::new(&[1; 3], [], DrawPolicy::DEFAULT).unwrap();
+        let mut planner =
+            Planner::new(0, &log.state, Default::default(), Default::default()).unwrap();
+        let create_package = |index: usize| {
+            let name = format!("package-{index}").parse().unwrap();
+            let mut recipe = Recipe::new(name, "1", Job::Synthetic(SyntheticJob::default()));
+            let dependency = ("package-0".parse().unwrap(), DependencyKind::Build);
+            recipe
+                .dependencies
+                .extend((index > 0).then_some(dependency));
+            Arc::new(recipe.into())
+        };
+        let packages = Vec::from_iter((0..3 * MAX_BATCH_LENGTH).map(create_package));
+        let events = log.append_release(&"stable".parse().unwrap(), &packages, true);
+        for event in events.unwrap() {
+            planner.handle_event(0, &log.state, &event).unwrap();
+        }
+        let effects = planner.flush(0, &log.state).unwrap();
+        assert!(!effects.has_more_work);
+        assert_eq!(effects.schedule.actions.len(), 1);
     }
 }
