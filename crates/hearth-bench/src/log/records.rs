@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use hearth_api::LogClient;
+use hearth_api::status::{ReleaseQuery, StatusClient};
 use hearth_collection::{Collection, PublishOptions, Publisher};
 use hearth_core::{
     ActionId, BlobId, BlobRef, Delegation, DrawPolicy, Format, MultiSigned, NetworkId, Operator,
@@ -27,6 +28,7 @@ const SHUFFLE_WINDOW: usize = 50_000;
 
 pub(super) struct RecordGenerator {
     log: LogClient,
+    status: StatusClient,
     publisher: Publisher,
     seed: u64,
     network: NetworkId,
@@ -98,6 +100,11 @@ impl RecordGenerator {
         let rule = DrawRule::new(weights, &policy, Format::LATEST);
         Ok(Self {
             log: cluster.log.clone(),
+            status: StatusClient::new(
+                hearth_io::build_client(&Default::default())?,
+                &cluster.genesis,
+                &cluster.genesis,
+            ),
             publisher: cluster.create_publisher(seed)?,
             seed,
             network,
@@ -109,6 +116,19 @@ impl RecordGenerator {
 
     pub(super) fn get_action(&self, index: u64) -> Result<ActionId> {
         Ok(resolve_leaf_recipe(&create_action_recipe(index)?).1)
+    }
+
+    /// A `Schedule` item has no effect before the slice that opens its derivation.
+    async fn wait_until_applied(&self) -> Result<()> {
+        let channel = CHANNEL.parse()?;
+        let query = ReleaseQuery::default();
+        loop {
+            let logged = self.status.fetch_logged_status(&channel, &query).await?;
+            if !logged.map_err(anyhow::Error::msg)?.status.is_pending {
+                return Ok(());
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
     }
 
     /// Publishes the next `count` packages, and returns the schedules of their actions.
@@ -123,6 +143,7 @@ impl RecordGenerator {
         self.publisher
             .publish_collection(&collection, &PublishOptions::new(CHANNEL.parse()?))
             .await?;
+        self.wait_until_applied().await?;
         let key = derive_key(self.seed, "scheduler", 0);
         let sign_schedule = |actions: &[_]| {
             Signed::new(
