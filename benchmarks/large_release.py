@@ -18,7 +18,9 @@ import threading
 import time
 import tomllib
 import urllib.request
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 PROGRAM, WORKLOAD, WORK_DIRECTORY, *RUN_OPTIONS = sys.argv[1:]
 SCHEDULERS, REPLICAS = ([f"{role}-{index}" for index in range(3)] for role in ("scheduler", "log"))
@@ -28,38 +30,38 @@ STEP_TIMEOUT_SECONDS = 200
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def fetch_body(node, path, body=None, timeout_seconds=1):
+def fetch_body(node: str, path: str, body: bytes | None = None, timeout_seconds: float = 1) -> bytes | None:
     """Returns None after an error."""
     try:
         address = tomllib.loads(Path(WORK_DIRECTORY, "network/nodes", node, "config.toml").read_text())["listen"]
-        return OPENER.open(f"http://{address}{path}", body, timeout_seconds).read()
+        return bytes(OPENER.open(f"http://{address}{path}", body, timeout_seconds).read())
     except (OSError, KeyError):
         return None
 
 
-def fetch_json(node, path):
+def fetch_json(node: str, path: str) -> Any:
     return json.loads(fetch_body(node, path) or "{}")
 
 
-def read_metric(node, name):
+def read_metric(node: str, name: str) -> float:
     lines = (fetch_body(node, "/metrics") or b"").decode().splitlines()
     return sum(float(line.split()[-1]) for line in lines if line.startswith(name))
 
 
-def count_started_runs(nodes):
+def count_started_runs(nodes: list[str]) -> float:
     return sum(read_metric(node, "hearth_scheduler_started_runs") for node in nodes)
 
 
-def encode_string(text):
+def encode_string(text: str) -> bytes:
     return len(text).to_bytes(4, "little") + text.encode()
 
 
-def find_process_id(node):
+def find_process_id(node: str) -> int:
     pattern = f"{WORK_DIRECTORY}/network/nodes/{node}/"
     return next(int(path.parent.name) for path in Path("/proc").glob("[0-9]*/cmdline") if pattern in path.read_text())
 
 
-def wait_until(predicate, interval_seconds=0.02):
+def wait_until(predicate: Callable[[], object], interval_seconds: float = 0.02) -> float:
     """Returns the seconds until `predicate` holds."""
     start_time = time.monotonic()
     while not predicate():
@@ -69,7 +71,7 @@ def wait_until(predicate, interval_seconds=0.02):
     return round(time.monotonic() - start_time, 3)
 
 
-def fetch_core_status(sequence):
+def fetch_core_status(sequence: int) -> Any:
     """Returns the report on the package `core`, or None before the release."""
     query = b"\1" + sequence.to_bytes(8, "little") + b"\1" + encode_string("core") + b"\0"
     body = fetch_body(REPLICAS[0], "/v1/release-status", os.urandom(16) + encode_string(CHANNEL) + query + b"\0", 60) or b""
@@ -77,32 +79,32 @@ def fetch_core_status(sequence):
     return json.JSONDecoder().raw_decode(body[start:].decode(errors="replace"))[0]["Ok"]["status"] if start >= 0 else None
 
 
-def wait_for_status(sequence, predicate):
+def wait_for_status(sequence: int, predicate: Callable[[Any], object]) -> float:
     return wait_until(lambda: (status := fetch_core_status(sequence)) and predicate(status), 0.2)
 
 
-def request_confirmation(node):
+def request_confirmation(node: str) -> bytes | None:
     body = os.urandom(16) + b"\0" + encode_string(CHANNEL) + b"\0" + encode_string("x86_64-linux") + bytes(8)
     return fetch_body(node, "/v1/confirm", body, 60)
 
 
-def sample_delays(send_request, node, delays, stop_event):
+def sample_delays(send_request: Callable[[str], bytes | None], node: str, delays: list[float], stop_event: threading.Event) -> None:
     """Appends the time until each successful `send_request`."""
     while not stop_event.wait(0.01):
         delays.append(wait_until(lambda: send_request(node) is not None or stop_event.is_set()))
 
 
-def summarize_delays(delays):
+def summarize_delays(delays: list[float]) -> dict[str, float]:
     delays = sorted(delays) or [0]
     return {"count": len(delays), "p50": delays[len(delays) // 2], "p99": delays[len(delays) * 99 // 100], "max": delays[-1]}
 
 
-def measure_release(sequence, report):
+def measure_release(sequence: int, report: dict[str, Any]) -> None:
     wait_until(lambda: all(request_confirmation(node) for node in REPLICAS) and all(fetch_body(node, "/health") for node in SCHEDULERS))
     stop_event = threading.Event()
     # The list of machines is answered by the thread that answers polls.
     probes = {"confirmation": (request_confirmation, REPLICAS), "poll": (lambda node: fetch_body(node, "/v1/machines", None, 60), SCHEDULERS)}
-    delays = {name: [] for name in probes}
+    delays: dict[str, list[float]] = {name: [] for name in probes}
     for name, (send_request, nodes) in probes.items():
         for node in nodes:
             threading.Thread(target=sample_delays, args=(send_request, node, delays[name], stop_event), daemon=True).start()
@@ -122,7 +124,7 @@ def measure_release(sequence, report):
         report[name] = summarize_delays(delays[name])
 
 
-def measure_peak(report):
+def measure_peak(report: dict[str, Any]) -> None:
     wait_until(lambda: any(fetch_json(node, "/v1/status").get("open_action_count", 0) > 1_000 for node in SCHEDULERS))
     command = [PROGRAM, "hearth", "status", "--trust-file", f"{WORK_DIRECTORY}/network/trust.toml", "--channel", CHANNEL]
     report["status_seconds"] = [wait_until(lambda: subprocess.run(command, stdout=subprocess.DEVNULL, check=True)) for _ in range(3)]
@@ -147,7 +149,7 @@ def measure_peak(report):
             os.kill(process_id, signal.SIGCONT)
 
 
-def write_workload(directory):
+def write_workload(directory: str) -> None:
     """Copies the workload with its change in the setup phase, and without other events."""
     shutil.copytree(WORKLOAD, directory, dirs_exist_ok=True)
     path = Path(directory, "events.jsonl")
@@ -160,7 +162,7 @@ with tempfile.TemporaryDirectory() as workload_directory:
     write_workload(workload_directory)
     options = ["--policy", "three", "--replica-count", "3", "--work-directory", WORK_DIRECTORY, *RUN_OPTIONS]
     driver = subprocess.Popen([PROGRAM, "run", workload_directory, *options], stdout=subprocess.DEVNULL)
-    result = {"base": {}, "change": {}}
+    result: dict[str, Any] = {"base": {}, "change": {}}
     try:
         measure_release(1, result["base"])
         measure_release(2, result["change"])
