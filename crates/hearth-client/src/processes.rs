@@ -38,6 +38,12 @@ pub(crate) fn find_used_trees(store: &Store) -> io::Result<HashSet<TreeId>> {
     Ok(scanner.used_ids)
 }
 
+/// A zombie has no root directory either.
+fn has_exited(directory: &Path) -> bool {
+    std::fs::read_link(directory.join("root"))
+        .is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+}
+
 /// Its methods take a process's directory. They skip what has exited or is not readable.
 struct Scanner {
     store_directory: PathBuf,
@@ -59,9 +65,11 @@ impl Scanner {
         let Ok(mounts) = std::fs::read(directory.join("mountinfo")) else {
             return;
         };
-        self.scanned_namespaces.extend(namespace);
         for line in String::from_utf8_lossy(&mounts).lines() {
             self.used_ids.extend(self.parse_mount(directory, line));
+        }
+        if !has_exited(directory) {
+            self.scanned_namespaces.extend(namespace);
         }
     }
 
@@ -77,9 +85,14 @@ impl Scanner {
             .find_map(|path| Some((parse_name(path)?, path)))?;
         let relative_path = Path::new(source).strip_prefix(root.parent()?).ok()?;
         // `source` is relative to its file system, so only the inode tells two stores apart.
-        let tree = self.store_directory.join(relative_path).metadata().ok()?;
+        let tree_path = self.store_directory.join(relative_path);
+        let tree = tree_path.metadata().ok()?;
         match directory.join(format!("root{mount_point}")).metadata() {
             Ok(mounted) if (mounted.dev(), mounted.ino()) != (tree.dev(), tree.ino()) => None,
+            // Any other process of the namespace is scanned in its turn.
+            Err(_) if has_exited(directory) => tree_path
+                .ends_with(source.trim_start_matches('/'))
+                .then_some(id),
             _ => Some(id),
         }
     }
@@ -107,5 +120,29 @@ impl Scanner {
         };
         let paths = links.flat_map(std::fs::read_link).chain(mapped_paths);
         self.used_ids.extend(paths.filter_map(parse_id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::BlobId;
+
+    use super::*;
+
+    #[test]
+    fn exited_process_keeps_only_a_tree_of_this_store() {
+        let directory = tempfile::tempdir().unwrap();
+        let id = TreeId::from(BlobId([1; 32]));
+        let scanner = Scanner {
+            store_directory: directory.path().join("own/store"),
+            scanned_namespaces: HashSet::new(),
+            used_ids: HashSet::new(),
+        };
+        fs_err::create_dir_all(scanner.store_directory.join(id.to_string())).unwrap();
+        for (home, expected) in [("own", Some(id)), ("other", None)] {
+            let line = format!("2 1 0:1 /{home}/store/{id} /pkg/tool ro");
+            let process_directory = directory.path().join("exited");
+            assert_eq!(scanner.parse_mount(&process_directory, &line), expected);
+        }
     }
 }
