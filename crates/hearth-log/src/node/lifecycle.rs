@@ -477,6 +477,13 @@ async fn recover(
         .offloader
         .as_ref()
         .filter(|_| node.applied_index.load(Relaxed) == 0)
+        // The index is also empty after a crash before its first snapshot.
+        .filter(|offloader| {
+            offloader
+                .get_stubs()
+                .list_ids()
+                .is_ok_and(|ids| ids.is_empty())
+        })
     {
         node.consensus
             .set_waiting_for("the check of the blob store's objects".to_owned());
