@@ -23,7 +23,7 @@ class Curator:
     def __init__(self, network: Network) -> None:
         self.network = network
         self.volunteer_keys = [SigningKey(bytes([index]) * 32).public_key for index in range(VOLUNTEER_COUNT)]
-        self.founders = json.loads(self.run_command("roster", "export")[1])
+        self.founders = json.loads(self.run_command("roster", "export")[1]).partition("\n\n")[2]  # Without `sequence`, which would become stale.
 
     def run_command(self, *arguments: object) -> tuple[int, str]:
         return self.network.run_command(*arguments, "--trust-file", self.network.trust_file, home="curator")
@@ -65,14 +65,14 @@ class Roster:
 
     def __init__(self) -> None:
         self.hashes = [bytes(32)]
-        # The sequence of the last change, and the encoding.
-        self.operators: dict[int, tuple[int, bytes]] = {}
+        # The sequence of the last change, whether that was the admission, and the encoding.
+        self.operators: dict[int, tuple[int, bool, bytes]] = {}
         self.weight_cap, self.weight_cap_revision = b"\0", 0
         self.unsnapshotted_bytes = 0
         self.snapshot_sequences, self.certified_sequence = [0], 0
 
     def write_operators(self, operators: dict[int, bytes], body: bytes) -> None:
-        self.operators |= {index: (len(self.hashes), operator) for index, operator in operators.items()}
+        self.operators |= {index: (len(self.hashes), index not in self.operators, operator) for index, operator in operators.items()}
         self.unsnapshotted_bytes += len(body) + ENTRY_OVERHEAD_BYTES
 
     def apply_update(self, reader: Reader) -> None:
@@ -102,13 +102,13 @@ class Roster:
         self.certified_sequence = max(self.certified_sequence, *certified)
         if reader.data[-8:] != struct.pack("<II", sequence, self.certified_sequence):
             raise ValueError(f"expected sequence {sequence} and snapshot {self.certified_sequence}")
-        operator_bytes = sum(len(operator) for _, operator in self.operators.values())
+        operator_bytes = sum(len(operator) for _, _, operator in self.operators.values())
         if self.unsnapshotted_bytes < max(MIN_BYTES_BETWEEN_SNAPSHOTS, 2 * operator_bytes):
             self.hashes.append(hash_in_domain("roster-change", self.hashes[-1] + body))
             return b""
         snapshot = b"\1" + struct.pack("<I", sequence) + weight_cap
         snapshot += struct.pack("<II", self.weight_cap_revision, len(self.operators))
-        snapshot += b"".join(struct.pack("<I", revision) + operator for revision, operator in self.operators.values())
+        snapshot += b"".join(struct.pack("<I", 2 * last + is_admission) + operator for last, is_admission, operator in self.operators.values())
         snapshot += bytes(4)
         self.hashes.append(hash_in_domain("roster-snapshot", struct.pack("<I", len(snapshot)) + snapshot))
         self.snapshot_sequences.append(sequence)

@@ -50,7 +50,8 @@ pub struct RosterChange {
     pub base_sequence: u32,
     pub base_hash: RosterHash,
     pub weight_cap: WeightCap,
-    /// Each gets the next id, unless the roster has an operator with its name and key.
+    /// Each gets the next id, unless the roster has an operator with its name and key. A suspended one
+    /// cancels that operator's admission, whichever of the two is logged first.
     pub admissions: Vec<Operator>,
     pub replacements: BTreeMap<OperatorId, Operator>,
 }
@@ -69,13 +70,31 @@ pub struct Roster {
     /// Every root key that an operator has or had. A key never moves to another operator.
     pub root_key_owners: BTreeMap<PublicKey, OperatorId>,
     pub weight_cap: WeightCap,
-    /// The sequence at which each operator last changed.
-    revisions: Vec<u32>,
+    /// Indexed by [`OperatorId`].
+    revisions: Vec<Revision>,
     weight_cap_revision: u32,
     ids_by_name: BTreeMap<OperatorName, OperatorId>,
     active_count: u32,
     operator_bytes: u64,
     bytes_since_snapshot: u64,
+}
+
+/// The last change of an operator: twice its sequence, plus 1 if it was the admission.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Revision(u32);
+
+impl Revision {
+    fn new(sequence: u32, is_admission: bool) -> Self {
+        Self(sequence.min(u32::MAX >> 1) << 1 | u32::from(is_admission))
+    }
+
+    fn get_sequence(self) -> u32 {
+        self.0 >> 1
+    }
+
+    fn is_admission(self) -> bool {
+        self.0 & 1 == 1
+    }
 }
 
 /// The fields of a [`Roster`] from which the others follow.
@@ -84,8 +103,7 @@ struct Snapshot {
     sequence: u32,
     weight_cap: WeightCap,
     weight_cap_revision: u32,
-    /// Each with its revision.
-    operators: Vec<(u32, Operator)>,
+    operators: Vec<(Revision, Operator)>,
     former_root_keys: BTreeMap<PublicKey, OperatorId>,
 }
 
@@ -187,33 +205,57 @@ impl Roster {
         change: &RosterChange,
     ) -> Result<OperatorChanges, RosterError> {
         for (id, operator) in &change.replacements {
-            match self.revisions.get(id.0 as usize) {
-                None => return Err(RosterError::InvalidId(operator.name.clone())),
-                Some(revision) if *revision > change.base_sequence => {
-                    return Err(RosterError::StaleOperator(operator.name.clone()));
-                }
-                Some(_) => {}
+            if self.get_operator(*id).is_none() {
+                return Err(RosterError::InvalidId(operator.name.clone()));
+            } else if self.has_changed_since(*id, change.base_sequence) {
+                return Err(RosterError::StaleOperator(operator.name.clone()));
             }
         }
         let changes_cap = change.weight_cap != self.weight_cap;
         if changes_cap && self.weight_cap_revision > change.base_sequence {
             return Err(RosterError::StaleWeightCap);
         }
-        let admissions = change.admissions.iter().filter(|operator| {
-            let owner = self.root_key_owners.get(&operator.root_key);
-            owner.is_none() || owner != self.ids_by_name.get(&operator.name)
-        });
         let mut changes = change.replacements.clone();
-        changes.extend(
-            (self.operators.len() as u32..)
-                .map(OperatorId)
-                .zip(admissions.cloned()),
-        );
+        let mut next_id = self.operators.len() as u32;
+        for operator in &change.admissions {
+            let owner = self.root_key_owners.get(&operator.root_key).copied();
+            let id = match owner.filter(|id| self.find_operator(&operator.name) == Some(*id)) {
+                Some(id) if self.resolve_repeated_admission(id, operator)? => id,
+                Some(_) => continue,
+                None => {
+                    next_id += 1;
+                    OperatorId(next_id - 1)
+                }
+            };
+            if changes.insert(id, operator.clone()).is_some() {
+                return Err(RosterError::DuplicateName(operator.name.clone()));
+            }
+        }
         if changes.is_empty() && !changes_cap {
             return Err(RosterError::NoEffect);
         }
         self.check_operators(&changes)?;
         Ok(changes)
+    }
+
+    /// Returns whether `admitted` replaces operator `id`, which has its name and its key. A suspension
+    /// or a replacement supersedes an admission. A cancellation applies only to an operator that no
+    /// entry has replaced, so its replay cannot undo a reinstatement.
+    fn resolve_repeated_admission(
+        &self,
+        id: OperatorId,
+        admitted: &Operator,
+    ) -> Result<bool, RosterError> {
+        let index = id.0 as usize;
+        let listed = &self.operators[index];
+        if listed == admitted || !listed.is_active() {
+            return Ok(false);
+        }
+        match (admitted.is_active(), self.revisions[index].is_admission()) {
+            (false, true) => Ok(true),
+            (true, false) => Ok(false),
+            _ => Err(RosterError::StaleOperator(admitted.name.clone())),
+        }
     }
 
     fn check_operators(&self, changes: &OperatorChanges) -> Result<(), RosterError> {
@@ -278,7 +320,8 @@ impl Roster {
         changes
             .into_iter()
             .filter_map(|(id, operator)| {
-                Some((id, self.write_operator(id, self.sequence, operator)?))
+                let revision = Revision::new(self.sequence, self.get_operator(id).is_none());
+                Some((id, self.write_operator(id, revision, operator)?))
             })
             .collect()
     }
@@ -287,7 +330,7 @@ impl Roster {
     fn write_operator(
         &mut self,
         id: OperatorId,
-        revision: u32,
+        revision: Revision,
         operator: Operator,
     ) -> Option<Operator> {
         let index = id.0 as usize;
@@ -351,6 +394,12 @@ impl Roster {
 
     pub fn get_operator(&self, id: OperatorId) -> Option<&Operator> {
         self.operators.get(id.0 as usize)
+    }
+
+    /// Whether an entry after roster `sequence` has admitted or replaced operator `id`.
+    pub fn has_changed_since(&self, id: OperatorId, sequence: u32) -> bool {
+        let revision = self.revisions.get(id.0 as usize);
+        revision.is_some_and(|revision| revision.get_sequence() > sequence)
     }
 
     pub fn find_operator(&self, name: &OperatorName) -> Option<OperatorId> {

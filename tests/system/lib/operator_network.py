@@ -155,7 +155,10 @@ class Network:
         return self.run("proposal", "submit", "proposal.json", check=check)
 
     def submit_roster(self):
-        Path("roster.toml").write_text(format_toml({"operator": self.operators}))
+        # Only a file with `sequence` reinstates an operator. The released binaries refuse that key.
+        may_reinstate = any(operator.get("suspended") is False for operator in self.operators)
+        header = self.run("roster", "export").stdout.partition("\n")[0] + "\n" if may_reinstate else ""
+        Path("roster.toml").write_text(header + format_toml({"operator": self.operators}))
         self.run("roster", "propose", "roster.toml", "--output", "proposal.json")
         self.submit_proposal()
 

@@ -43,8 +43,8 @@ submit_proposal() {
 }
 # Makes the first $1 operators of the roster active, and suspends the others.
 set_active_operator_count() {
-  hearth --json roster show | jq -r --argjson count "$1" '.operators | to_entries[] |
-    "[[operator]]\nname = \"\(.value.name)\"\nroot_key = \"\(.value.root_key)\"\ncapacity = { x86_64-linux = 4 }\nsuspended = \(.key >= $count)"' >"$WORK/roster.toml"
+  hearth --json roster show | jq -r --argjson count "$1" '"sequence = \(.sequence)", (.operators | to_entries[] |
+    "[[operator]]\nname = \"\(.value.name)\"\nroot_key = \"\(.value.root_key)\"\ncapacity = { x86_64-linux = 4 }\nsuspended = \(.key >= $count)")' >"$WORK/roster.toml"
   hearth -q roster propose "$WORK/roster.toml" --output "$WORK/proposal.json" >/dev/null || fail_setup "roster propose"
   submit_proposal
 }

@@ -90,11 +90,64 @@ fn pending_admissions_apply_in_any_order_and_take_about_200_bytes() {
         let index = log.submit_change(change).unwrap().index;
         assert!(log.machine.get_store().read_leaf(index).unwrap().len() < 240);
     }
-    let overlapping = create_change(&base, [create_operator(7, 1), create_operator(400, 1)], []);
+    let overlapping = create_change(
+        &base,
+        [create_operator(7, 107), create_operator(400, 1)],
+        [],
+    );
     log.submit_change(overlapping).unwrap();
     let roster = log.get_roster();
     assert_eq!(roster.operators.len(), 401);
     assert_eq!(roster.operators[392], create_operator(7, 107));
+}
+
+#[test]
+fn a_cancelled_admission_is_suspended_in_either_order() {
+    for weights in [[5, 0], [0, 5]] {
+        let mut log = Log::open(MemoryLogStore::default());
+        let base = log.get_roster();
+        // The second admission gives each change an effect.
+        let admit = |weight, other| {
+            let admissions = [create_operator(0, weight), create_operator(other, 1)];
+            create_change(&base, admissions, [])
+        };
+        for weight in weights {
+            log.submit_change(admit(weight, 1 + weight)).unwrap();
+        }
+        let roster = log.get_roster();
+        assert_eq!(roster.operators[0], create_operator(0, 0), "{weights:?}");
+
+        let reinstatement = create_change(&roster, [], [(0, create_operator(0, 5))]);
+        log.submit_change(reinstatement).unwrap();
+        let result = log.submit_change(admit(0, 9));
+        assert!(matches!(result, Err(Rejection::Conflict(_))), "{result:?}");
+    }
+}
+
+#[test]
+fn two_admissions_with_different_weights_conflict_after_a_snapshot() {
+    let mut log = Log::open(MemoryLogStore::default());
+    let base = log.get_roster();
+    let admit = |weight, other| {
+        let admissions = [create_operator(0, weight), create_operator(other, 1)];
+        create_change(&base, admissions, [])
+    };
+    log.submit_change(admit(5, 1)).unwrap();
+    let reweighting = create_change(&log.get_roster(), [], [(1, create_operator(1, 3))]);
+    log.submit_change(reweighting).unwrap();
+    let roster = Roster::from_snapshot(&log.get_roster().to_snapshot()).unwrap();
+    let history = RosterHistory::new(0, roster);
+    let name = create_operator(0, 6).name;
+    assert_eq!(
+        history.check_change(&admit(6, 2)),
+        Err(RosterError::StaleOperator(name))
+    );
+    assert!(history.check_change(&admit(0, 2)).is_ok());
+    // The reweighting of operator 1 supersedes its admission.
+    assert_eq!(
+        history.check_change(&admit(5, 1)),
+        Err(RosterError::NoEffect)
+    );
 }
 
 #[test]

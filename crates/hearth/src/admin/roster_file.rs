@@ -11,9 +11,12 @@ use toml::Spanned;
 
 use super::RosterEdit;
 
+const EXPORT_HINT: &str = "edit a new copy from `hearth roster export`";
+
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Contents {
+    sequence: Option<Spanned<u32>>,
     #[serde(default)]
     operator: Vec<OperatorEntry>,
 }
@@ -32,6 +35,8 @@ struct OperatorEntry {
 #[derive(Debug)]
 pub(crate) struct RosterFile {
     file: TomlFile,
+    /// The sequence of the roster from which the file was exported.
+    base_sequence: Option<Spanned<u32>>,
     entries: Vec<OperatorEntry>,
 }
 
@@ -39,7 +44,8 @@ impl RosterFile {
     /// Reads `path` and checks everything that does not depend on the log.
     pub(crate) fn read(path: &Path) -> Result<Self, Diagnostic> {
         let file = TomlFile::read(path)?;
-        let entries = file.parse::<Contents>()?.operator;
+        let contents = file.parse::<Contents>()?;
+        let entries = contents.operator;
         let mut names = BTreeSet::new();
         let mut keys = BTreeSet::new();
         for entry in &entries {
@@ -76,18 +82,68 @@ impl RosterFile {
                     "has a capacity that is not a positive number",
                     hint,
                 )
+            } else if entry.capacity.is_empty() && !entry.suspended {
+                let hint =
+                    "state one, as in `capacity = { x86_64-linux = 8 }`, or set `suspended = true`";
+                (entry.name.span(), "has no capacity", hint)
             } else {
                 continue;
             };
             let message = format!("operator {name} {problem}");
             return Err(file.create_diagnostic(span, message).with_hint(hint));
         }
-        Ok(Self { file, entries })
+        Ok(Self {
+            file,
+            base_sequence: contents.sequence,
+            entries,
+        })
+    }
+
+    /// Whether `roster` has admitted or replaced operator `id` since this file was exported.
+    fn is_stale(&self, roster: &Roster, id: OperatorId) -> bool {
+        let base_sequence = self.base_sequence.as_ref();
+        base_sequence.is_some_and(|sequence| roster.has_changed_since(id, *sequence.get_ref()))
+    }
+
+    /// Returns why replacing operator `id` by `operator` may revert a change that the author has not seen.
+    fn find_reversion(
+        &self,
+        roster: &Roster,
+        id: OperatorId,
+        operator: &Operator,
+    ) -> Option<&'static str> {
+        let listed = roster
+            .get_operator(id)
+            .filter(|listed| *listed != operator)?;
+        if self.base_sequence.is_some() {
+            self.is_stale(roster, id)
+                .then_some("has changed since this file was exported")
+        } else if operator.is_active() && !listed.is_active() {
+            Some("is suspended, and a file without `sequence` cannot reinstate it")
+        } else {
+            let is_former_key = operator.root_key != listed.root_key
+                && roster.root_key_owners.contains_key(&operator.root_key);
+            is_former_key.then_some(
+                "has replaced this root key, and a file without `sequence` cannot restore it",
+            )
+        }
     }
 
     /// Returns the edit from `roster` to this file. An entry matches an operator by name or by key,
     /// so either one can change.
     pub(crate) fn create_edit(&self, roster: &Roster) -> Result<RosterEdit, Diagnostic> {
+        if let Some(sequence) = &self.base_sequence
+            && *sequence.get_ref() > roster.sequence
+        {
+            let message = format!(
+                "the file is based on roster {sequence}, but the network is at roster {}",
+                roster.sequence
+            );
+            return Err(self
+                .file
+                .create_diagnostic(sequence.span(), message)
+                .with_hint(EXPORT_HINT));
+        }
         let mut edit = RosterEdit::default();
         for entry in &self.entries {
             let capacities = entry.capacity.iter().filter(|_| !entry.suspended);
@@ -109,17 +165,24 @@ impl RosterFile {
                 "operator {} has a root key that another operator has used",
                 operator.name
             );
+            let reversion = self.find_reversion(roster, id, &operator);
             if key_owner.is_some_and(|owner| owner != id)
                 || edit.replacements.insert(id, operator).is_some()
             {
                 let diagnostic = self.file.create_diagnostic(entry.root_key.span(), message);
                 return Err(diagnostic.with_hint("generate a new key with `hearth key generate`"));
+            } else if let Some(problem) = reversion {
+                let message = format!("operator {} {problem}", entry.name.get_ref());
+                let diagnostic = self.file.create_diagnostic(entry.name.span(), message);
+                return Err(diagnostic.with_hint(EXPORT_HINT));
             }
         }
         let mut operators = (0..).map(OperatorId).zip(&roster.operators);
-        if let Some((_, omitted)) = operators
-            .find(|(id, operator)| operator.is_active() && !edit.replacements.contains_key(id))
-        {
+        if let Some((_, omitted)) = operators.find(|(id, operator)| {
+            operator.is_active()
+                && !edit.replacements.contains_key(id)
+                && !self.is_stale(roster, *id)
+        }) {
             let message = format!(
                 "operator {} is in the roster but not in this file",
                 omitted.name
@@ -156,5 +219,7 @@ pub(crate) fn format_roster_file(roster: &Roster) -> String {
             }
         )
     };
-    Vec::from_iter(roster.operators.iter().map(format_entry)).join("\n")
+    let mut sections = vec![format!("sequence = {}\n", roster.sequence)];
+    sections.extend(roster.operators.iter().map(format_entry));
+    sections.join("\n")
 }

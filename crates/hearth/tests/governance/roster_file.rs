@@ -1,4 +1,56 @@
+use crate::devnet::DevnetGuard;
 use crate::workspace::Workspace;
+
+#[test]
+fn a_stale_roster_file_reverts_no_later_change() {
+    let workspace = Workspace::new();
+    let directory = workspace.get_path("network");
+    let _guard = DevnetGuard(&directory);
+    workspace.run("devnet up --directory network --operators 4");
+    let submit_proposal = || {
+        workspace.run("proposal sign proposal.json --key network/keys/curator.key");
+        workspace.run("proposal submit proposal.json");
+    };
+    let propose = "roster propose roster.toml --output proposal.json";
+    let submit_file = |text: &str| {
+        workspace.write_file("roster.toml", text);
+        workspace.run(propose);
+        submit_proposal();
+    };
+    let old_key = workspace.run("key show network/keys/operator-2.key");
+    let new_key = workspace.run("key generate new.key");
+    for (old_text, new_text, name) in [
+        ("capacity", "suspended = true\ncapacity", "operator-0"),
+        (old_key.as_str(), new_key.as_str(), "operator-2"),
+    ] {
+        let stale_file = workspace.run("roster export");
+        submit_file(&stale_file.replacen(old_text, new_text, 1));
+        let entries = &stale_file[stale_file.find("[[operator]]").unwrap()..];
+        for text in [&stale_file, entries] {
+            workspace.write_file("roster.toml", text);
+            let error = workspace.run_expecting(2, propose);
+            assert!(error.contains(&format!("operator {name} ")), "{error}");
+            assert!(error.contains("`hearth roster export`"), "{error}");
+        }
+    }
+
+    // A later admission neither invalidates the file nor is undone by it.
+    let stale_file = workspace.run("roster export");
+    workspace.run("operator apply builder --name north --root-key root.key");
+    workspace.run("roster admit north.json --output proposal.json");
+    submit_proposal();
+    let reinstating_file = stale_file.replace("suspended = true", "");
+    workspace.write_file("roster.toml", &reinstating_file);
+    assert!(workspace.run_expecting(2, propose).contains("no capacity"));
+    submit_file(&reinstating_file.replace("{}", "{ x86_64-linux = 1 }"));
+    let roster = workspace.run("roster show");
+    assert!(roster.contains("north") && !roster.contains("suspended"));
+
+    let later_file = stale_file.replacen("sequence = ", "sequence = 99", 1);
+    workspace.write_file("roster.toml", &later_file);
+    let error = workspace.run_expecting(2, propose);
+    assert!(error.contains("the network is at roster"), "{error}");
+}
 
 #[test]
 fn bad_roster_names_the_line_and_writes_no_proposal() {
