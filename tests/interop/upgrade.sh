@@ -80,6 +80,10 @@ check_v3_rules2() {
     report_failure "the replicas lost their membership"
 }
 
+check_v3_rules3() {
+  check_v3_rules2
+}
+
 read_action_id() {
   "$HEARTH" --home "$1" --json why hello | jq -er .action
 }
@@ -108,7 +112,7 @@ publish_again() {
 }
 
 declare -A yanked_counts=([v2]=1)
-for fixture in v1 v2 v3 v3-rules2; do
+for fixture in v1 v2 v3 v3-rules2 v3-rules3; do
   mkdir "$HEARTH_TEST_DIRECTORY/$fixture"
   cd "$HEARTH_TEST_DIRECTORY/$fixture"
   open_fixture "$fixture" "${yanked_counts[$fixture]:-0}"

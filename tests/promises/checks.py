@@ -219,9 +219,9 @@ def is_unknown_package(install: Install) -> bool:
 
 def check_seeds(_: History, log: FinalLog) -> Iterator[str]:
     """Follows "Recomputing a seed" in docs/formats.md. No run changes the set of replicas."""
-    rules_leaf = bytes([1, formats.RULES]) + (3).to_bytes(4, "little")
+    rules_leaf = bytes([1, formats.RULES]) + (4).to_bytes(4, "little")
     if rules_leaf not in log.leaves:
-        yield "no leaf selects version 3 of the rules"
+        yield "no leaf selects version 4 of the rules"
         return
     rules_index = log.leaves.index(rules_leaf)
     majority = len(log.replica_keys) // 2 + 1

@@ -15,12 +15,14 @@ use crate::{
 /// The maximum size of a leaf, set by the tlog-tiles entry bundle format.
 pub const MAX_ENTRY_BYTES: usize = 65_535;
 /// The highest [`Entry::Rules`] that this program implements.
-pub const LATEST_RULES_VERSION: u32 = 3;
+pub const LATEST_RULES_VERSION: u32 = 4;
 /// The first version of the rules in which a seed's input covers the tree's root, and a seed states
 /// its [`crate::RiskDivisor`].
 pub const ROOTED_SEED_RULES_VERSION: u32 = 3;
 /// The first version of the rules in which a release is applied in slices.
-pub const SLICED_RELEASE_RULES_VERSION: u32 = 3;
+pub const SLICED_RELEASE_RULES_VERSION: u32 = 4;
+/// The first version of the rules that has all of [`crate::RiskDivisors`].
+pub const UNANIMOUS_SEED_RULES_VERSION: u32 = 4;
 
 define_bytes!(
     /// An ECVRF-RISTRETTO255-SHA512 proof.

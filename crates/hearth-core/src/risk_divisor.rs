@@ -52,7 +52,7 @@ impl RiskDivisor {
     }
 }
 
-/// The divisors of one set of replicas under version 3 of the rules.
+/// The divisors of one set of replicas under version 4 of the rules.
 ///
 /// With `m` majorities, the founders' seeds carry these shares of a build's risk: 1/2 for the
 /// unanimous seed, `1 / (4 m)` for each majority's, and `1 / (20 m)` for each seed of a second draw.
@@ -91,6 +91,18 @@ impl RiskDivisors {
             unanimous: has_odds_rule.then_some(RiskDivisor::new(set_divisor)),
             majority: RiskDivisor::new(2.0 * majority_count * set_divisor),
             second_draw: RiskDivisor::new(10.0 * majority_count * set_divisor),
+        }
+    }
+
+    /// Returns the divisors of the same replicas under version 3 of the rules, which gave each
+    /// majority's seed `4 / (5 m)` of the risk, and no other seed any.
+    #[must_use]
+    pub fn to_version_3(self) -> Self {
+        let divisor = RiskDivisor::new(self.majority.to_f64() * 0.625);
+        Self {
+            unanimous: None,
+            majority: divisor,
+            second_draw: divisor,
         }
     }
 

@@ -8,7 +8,7 @@ use foldhash::{HashMap, HashMapExt};
 use hearth_core::{
     Amendment, Charter, Entry, Format, KeyIndex, LATEST_RULES_VERSION, MultiSigned, OperatorId,
     Platform, PublicKey, ROOTED_SEED_RULES_VERSION, RiskDivisor, RiskDivisors, Roster,
-    RosterHistory, Signed, Subscription, TrustDomains,
+    RosterHistory, Signed, Subscription, TrustDomains, UNANIMOUS_SEED_RULES_VERSION,
 };
 use hearth_store::StoreError;
 use hearth_verify::DrawRule;
@@ -120,12 +120,14 @@ impl Registry {
             .unwrap_or_default()
     }
 
-    /// Returns the index of the leaf from which on a seed's input covers the tree's root.
+    /// Returns the index of the `Rules` leaf that the root in every seed's input covers: the first of the
+    /// latest version that changed the divisors. A share is then invalid in a history with other ones.
     pub fn find_rooted_seed_index(&self) -> Option<u64> {
-        self.rules_versions
-            .iter()
-            .find(|(_, version)| *version >= ROOTED_SEED_RULES_VERSION)
-            .map(|(index, _)| *index)
+        let find_index = |min_version| {
+            let mut leaves = self.rules_versions.iter();
+            leaves.find_map(|(index, version)| (*version >= min_version).then_some(*index))
+        };
+        find_index(UNANIMOUS_SEED_RULES_VERSION).or_else(|| find_index(ROOTED_SEED_RULES_VERSION))
     }
 
     /// Returns every builder key, indexed by [`KeyIndex`].
@@ -168,8 +170,12 @@ impl Registry {
     /// Returns the divisors for a `Schedule` entry at index `log_size`, or `None` before version 3
     /// of the rules.
     pub fn get_risk_divisors_at(&self, log_size: u64) -> Option<RiskDivisors> {
-        (self.get_rules_version_at(log_size).1 >= ROOTED_SEED_RULES_VERSION)
-            .then(|| self.risk_divisors[self.find_charter_index(log_size)])
+        let divisors = self.risk_divisors[self.find_charter_index(log_size)];
+        match self.get_rules_version_at(log_size).1 {
+            ..ROOTED_SEED_RULES_VERSION => None,
+            ROOTED_SEED_RULES_VERSION => Some(divisors.to_version_3()),
+            UNANIMOUS_SEED_RULES_VERSION.. => Some(divisors),
+        }
     }
 
     /// Returns the divisor of `action` under `charter`. A policy that weighs votes otherwise is a

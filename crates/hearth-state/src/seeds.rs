@@ -54,10 +54,12 @@ impl<S: Store> State<S> {
         share_count: usize,
     ) -> Result<RiskDivisor, StoreError> {
         let replicas = &self.registry.get_charter().replicas;
-        if !have_same_seeds(
-            &self.registry.get_charter_at(schedule_index).replicas,
-            replicas,
-        ) {
+        if self.registry.find_rooted_seed_index() > Some(schedule_index)
+            || !have_same_seeds(
+                &self.registry.get_charter_at(schedule_index).replicas,
+                replicas,
+            )
+        {
             return Ok(RiskDivisor::INFINITE);
         }
         Ok(match self.registry.get_risk_divisors_at(schedule_index) {
@@ -66,7 +68,6 @@ impl<S: Store> State<S> {
                 .unanimous
                 .filter(|_| share_count == replicas.len())
                 .unwrap_or(divisors.majority),
-            None if self.registry.find_rooted_seed_index().is_some() => RiskDivisor::INFINITE,
             None => RiskDivisor::count_majorities(replicas.len()),
         })
     }

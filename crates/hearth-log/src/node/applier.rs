@@ -15,7 +15,7 @@ use super::{Node, NodeError};
 use crate::{LogMachine, LogStore, Operation, StoreError, verify_operations};
 
 /// Every program that implements this version of the rules reads archives.
-const FIRST_ARCHIVE_RULES_VERSION: u32 = 3;
+const FIRST_ARCHIVE_RULES_VERSION: u32 = 4;
 /// Consecutive commands of this size are verified together: about 256 records.
 const CHUNK_BYTES: usize = 40 << 10;
 

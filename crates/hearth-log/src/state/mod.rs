@@ -221,7 +221,7 @@ impl<S: LogStore> LogMachine<S> {
             .try_for_each(|index| self.request_seed(index))
     }
 
-    /// The input of an entry that precedes version 3 of the rules covers that version's leaf too.
+    /// The input of an entry that precedes a change of the seeds' rules covers that `Rules` leaf too.
     fn request_seed(&mut self, schedule_index: u64) -> Result<(), StoreError> {
         let network = self.state.get_network();
         let store = self.get_store();

@@ -96,12 +96,20 @@ fn one_majority_gives_an_action_one_seed_in_all_histories() {
 
 #[test]
 fn a_share_for_an_earlier_schedule_is_invalid_in_a_history_without_the_rules_leaf() {
-    assert_eq!(count_admissible_seeds(2, LATEST_RULES_VERSION), 0);
+    for version in [2, 3] {
+        assert_eq!(count_admissible_seeds(version, LATEST_RULES_VERSION), 0);
+    }
 }
 
 #[test]
 fn the_rules_version_at_the_schedule_decides_the_risk_across_a_restart() {
-    for (schedule_version, expected_divisor) in [(2, f64::INFINITY), (3, 20.0)] {
+    for (schedule_version, seed_version, expected_divisor) in [
+        (2, 3, f64::INFINITY),
+        (3, 3, 12.5),
+        (2, 4, f64::INFINITY),
+        (3, 4, f64::INFINITY),
+        (4, 4, 20.0),
+    ] {
         let network = create_network();
         let directory = tempfile::tempdir().unwrap();
         let open_store = || DiskLogStore::open(directory.path()).unwrap();
@@ -109,7 +117,7 @@ fn the_rules_version_at_the_schedule_decides_the_risk_across_a_restart() {
         let schedule = Operation::Submit(network.create_schedule([0]));
         let index = apply_operation(&mut machine, schedule).unwrap();
         let first_seed = create_seed(&network, &machine, index);
-        apply_operation(&mut machine, Operation::Rules(3)).unwrap();
+        apply_operation(&mut machine, Operation::Rules(seed_version)).unwrap();
         let delegation = Operation::Submit(network.create_delegation(0, 1_000));
         apply_operation(&mut machine, delegation).unwrap();
         let pending_seeds = machine.get_pending_seeds().clone();
@@ -118,13 +126,13 @@ fn the_rules_version_at_the_schedule_decides_the_risk_across_a_restart() {
 
         let mut machine = LogMachine::open(&network.genesis, open_store()).unwrap();
         assert_eq!(*machine.get_pending_seeds(), pending_seeds);
-        if schedule_version == 2 {
+        if schedule_version < 4 {
             let unanimous_seed = create_seed_by(&network, &machine, index, ALL_REPLICAS);
             assert_eq!(apply_operation(&mut machine, unanimous_seed), None);
         }
         let seed = create_seed(&network, &machine, index);
         let is_first_seed_admitted = apply_operation(&mut machine, first_seed).is_some();
-        assert_eq!(is_first_seed_admitted, schedule_version == 3);
+        assert_eq!(is_first_seed_admitted, schedule_version == seed_version);
         apply_operation(&mut machine, seed).unwrap();
         let divisor = get_seed(&machine).unwrap().get_risk_divisor().unwrap();
         assert_eq!(divisor.to_f64(), expected_divisor);
@@ -134,14 +142,16 @@ fn the_rules_version_at_the_schedule_decides_the_risk_across_a_restart() {
 #[test]
 fn a_seed_has_the_shares_of_all_replicas_or_of_exactly_a_majority() {
     let cases = [
-        (3, None, ALL_REPLICAS, Some(1.0)),
-        (3, None, &[1, 3, 4], Some(20.0)),
-        (3, None, &[0, 1, 2, 3], None),
-        (3, None, &[0, 1, 2, 3, 3], None),
-        (3, None, &[0, 1], None),
+        (4, None, ALL_REPLICAS, Some(1.0)),
+        (4, None, &[1, 3, 4], Some(20.0)),
+        (4, None, &[0, 1, 2, 3], None),
+        (4, None, &[0, 1, 2, 3, 3], None),
+        (4, None, &[0, 1], None),
         (2, None, ALL_REPLICAS, None),
-        (3, Some(3), ALL_REPLICAS, None),
-        (3, Some(3), &[0, 1, 2], Some(20.0)),
+        (3, None, ALL_REPLICAS, None),
+        (3, None, &[1, 3, 4], Some(12.5)),
+        (4, Some(3), ALL_REPLICAS, None),
+        (4, Some(3), &[0, 1, 2], Some(20.0)),
     ];
     for (version, threshold, replica_ids, expected_divisor) in cases {
         let network = create_network();
@@ -174,7 +184,8 @@ fn a_seed_has_the_shares_of_all_replicas_or_of_exactly_a_majority() {
 fn a_share_for_one_set_of_replicas_is_invalid_in_a_history_with_an_amendment() {
     let network = create_network();
     let create_history = |submission| {
-        let mut machine = create_common_prefix(&network, 3, MemoryLogStore::default());
+        let mut machine =
+            create_common_prefix(&network, LATEST_RULES_VERSION, MemoryLogStore::default());
         apply_operation(&mut machine, Operation::Submit(submission)).unwrap();
         let schedule = Operation::Submit(network.create_schedule([0]));
         let index = apply_operation(&mut machine, schedule).unwrap();
@@ -199,7 +210,7 @@ fn a_share_for_one_set_of_replicas_is_invalid_in_a_history_with_an_amendment() {
 
 #[test]
 fn a_leader_cannot_choose_the_divisor_of_a_seed() {
-    for (version, expected_divisor) in [(2, None), (3, Some(20.0))] {
+    for (version, expected_divisor) in [(2, None), (3, Some(12.5)), (4, Some(20.0))] {
         let network = create_network();
         let mut machine = create_common_prefix(&network, version, MemoryLogStore::default());
         let schedule = Operation::Submit(network.create_schedule([0]));
@@ -218,7 +229,8 @@ fn a_leader_cannot_choose_the_divisor_of_a_seed() {
 fn the_monitor_refuses_an_altered_seed_and_a_seed_of_another_history() {
     let network = create_network();
     let list_leaves = |padding_key| {
-        let mut machine = create_common_prefix(&network, 3, MemoryLogStore::default());
+        let mut machine =
+            create_common_prefix(&network, LATEST_RULES_VERSION, MemoryLogStore::default());
         let padding = network.create_delegation(0, padding_key);
         apply_operation(&mut machine, Operation::Submit(padding)).unwrap();
         let schedule = Operation::Submit(network.create_schedule([0]));

@@ -323,7 +323,7 @@ fn the_documented_seed_example_of_version_3_is_what_the_log_derives() {
     let root = compute_tree_root(prefix);
     let input = hash_parts("seed-root-input", &[&network_id, &seed_leaf[2..10], &root]);
     let (hash, mut values) = combine_shares(&input, seed_leaf);
-    let divisor: f64 = 2.0 * 3.0;
+    let divisor: f64 = 1.25 * 3.0;
     let seed = [&hash[..16], &divisor.to_le_bytes(), b"divisor1"].concat();
     assert!(seed_leaf.ends_with(&seed));
     values.extend([root, input.to_vec(), seed]);

@@ -113,12 +113,12 @@ fn no_change_of_the_target_policy_gives_colluders_a_second_chance() {
 
 #[test]
 fn a_seed_after_the_rules_leaf_gives_an_earlier_schedule_no_second_draw() {
-    for (seed_version, expected) in [(2, 9), (3, 41)] {
+    for (seed_version, expected) in [(2, 9), (3, 41), (4, 41)] {
         let mut network = create_network(400, 5, 2);
         let (action, index) = append_unseeded_schedule(&mut network, "library");
         network.log.append(Entry::Rules(seed_version)).unwrap();
         network.log.append_seed(index, Seed([1; 32])).unwrap();
-        network.log.append(Entry::Rules(3)).unwrap();
+        network.log.append(Entry::Rules(4)).unwrap();
         assert_eq!(count_required_votes(&mut network, action), expected);
     }
 }
