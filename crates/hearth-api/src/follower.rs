@@ -157,6 +157,8 @@ impl LogFollower {
             let log = self.log.clone();
             let index = self.check_count;
             self.lag_check = Some(tokio::spawn(async move {
+                // A slow replica's page is current when it leaves, so only a later size shows the delay.
+                tokio::time::sleep(MAX_LAG / 5).await;
                 let size = log.fetch_replica_size(index, MAX_LAG).await;
                 tokio::time::sleep(MAX_LAG).await;
                 Some((index, size?))
