@@ -14,7 +14,8 @@
 - A key needs a line of base64 after its header, because parsers quote the header. ELF files are exempt: Debian 12's
   `libgnutls.so.30` embeds the keys of its self-tests, so every toolchain that has it would need `allow`.
 - Base64, compressed files and archives are decoded and searched with the same patterns. Patterns for each encoding of a header would miss
-  binary keys. A container that does not decode is no error, because test data is often damaged on purpose.
+  binary keys. A truncated stream is no error, because test data is often damaged on purpose and nobody can read the rest.
+  The first version ignored every error of a container, and so published the key in a ZIP file that lacked only its last bytes.
 - `hg status` lists Mercurial's ignored files. A parser of `.hgignore` would need Python's regular expressions, and could not tell tracked files.
 - A source with excluded files is hard-linked into the cache, so the upload and the sandbox need no filter.
 

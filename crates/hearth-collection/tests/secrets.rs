@@ -499,10 +499,34 @@ async fn keys_are_found_in_base64_compressed_files_and_archives() {
             fixture.assert_published_whole(fields).await;
         }
         let bytes = encode(format_key("CERTIFICATE", "\n").as_bytes());
-        for length in [bytes.len(), bytes.len() / 2] {
-            let fixture = create_binary_fixture(&bytes[..length]);
-            fixture.assert_published_whole("").await;
-        }
+        create_binary_fixture(&bytes)
+            .assert_published_whole("")
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn damaged_file_is_refused_only_if_a_member_stays_unread() {
+    let key = compress_gzip(format_key("PRIVATE KEY", "\n").as_bytes());
+    let zip = create_zip("a", &key);
+    let mut tar_with_bad_header = create_tar("a", &key);
+    tar_with_bad_header[0] ^= 1;
+    let mut zip_with_other_method = zip.clone();
+    let table_index = zip.windows(4).position(|bytes| bytes == b"PK\x01\x02");
+    // The method 14 is LZMA.
+    zip_with_other_method[table_index.unwrap() + 10] = 14;
+    let truncated_zip = &zip[..zip.len() - 10];
+    for bytes in [truncated_zip, &zip_with_other_method, &tar_with_bad_header] {
+        let fixture = create_binary_fixture(bytes);
+        let expected = "\"data\" cannot be searched for keys: an archive in it is unreadable";
+        fixture.assert_refused("", expected).await;
+        let fields = "allow.private_keys = ['data']";
+        fixture.assert_published_whole(fields).await;
+    }
+    let tar = create_tar("a", format_key("CERTIFICATE", "\n").as_bytes());
+    for bytes in [&tar, &compress_gzip(&tar)] {
+        let fixture = create_binary_fixture(&bytes[..bytes.len() / 2]);
+        fixture.assert_published_whole("").await;
     }
 }
 

@@ -1,6 +1,6 @@
 //! Opens compressed files and archives, so that their members can be searched.
 
-use std::io::{self, Read};
+use std::io::{self, BufRead, Read};
 use std::path::Path;
 
 const TAR_MAGIC_OFFSET: usize = 257;
@@ -32,7 +32,8 @@ impl Container {
         }
     }
 
-    /// Passes the path and the content of each member of the file `path` to `visit`.
+    /// Passes the path and the content of each member of the file `path` to `visit`. An error means
+    /// that the file may have another member.
     pub(super) fn visit_members(
         self,
         path: &Path,
@@ -49,12 +50,10 @@ impl Container {
             ),
             Self::Zstd => visit(plain_name, &mut zstd::Decoder::new(input)?),
             Self::Tar => {
-                let mut archive = tar::Archive::new(input);
-                archive.set_ignore_zeros(true);
-                for entry in archive.entries()? {
-                    let mut entry = entry?;
-                    let member_path = entry.path()?.into_owned();
-                    visit(&member_path, &mut entry);
+                let result = visit_tar_members(input, visit);
+                // No member follows the end of a truncated archive.
+                if input.read_exact(&mut [0]).is_ok() {
+                    return result;
                 }
             }
             Self::Zip => {
@@ -63,14 +62,29 @@ impl Container {
                 io::copy(input, &mut file)?;
                 let mut archive = zip::ZipArchive::new(io::BufReader::new(file))?;
                 for index in 0..archive.len() {
-                    // An encrypted member does not open.
-                    if let Ok(mut member) = archive.by_index(index) {
-                        let member_path = String::from_utf8_lossy(member.name_raw()).into_owned();
-                        visit(Path::new(&member_path), &mut member);
-                    }
+                    let member = archive.by_index(index)?;
+                    let member_path = String::from_utf8_lossy(member.name_raw()).into_owned();
+                    let mut content = io::BufReader::new(member);
+                    // Only the first read reports an unknown compression method.
+                    content.fill_buf()?;
+                    visit(Path::new(&member_path), &mut content);
                 }
             }
         }
         Ok(())
     }
+}
+
+fn visit_tar_members(
+    input: &mut dyn Read,
+    visit: &mut dyn FnMut(&Path, &mut dyn Read),
+) -> io::Result<()> {
+    let mut archive = tar::Archive::new(input);
+    archive.set_ignore_zeros(true);
+    for entry in archive.entries()? {
+        let mut entry = entry?;
+        let member_path = entry.path()?.into_owned();
+        visit(&member_path, &mut entry);
+    }
+    Ok(())
 }

@@ -14,6 +14,8 @@ pub(super) enum Cause {
     PrivateKey,
     Password,
     SearchLimit,
+    /// Holds the error.
+    UnreadableArchive(String),
     /// Holds the pattern and the file that has it.
     Ignored(String),
 }
@@ -22,7 +24,9 @@ impl Cause {
     fn get_recipe_key(&self) -> &'static str {
         match self {
             Self::VersionControl => "`allow.version_control`",
-            Self::PrivateKey | Self::Password | Self::SearchLimit => "`allow.private_keys`",
+            Self::PrivateKey | Self::Password | Self::SearchLimit | Self::UnreadableArchive(_) => {
+                "`allow.private_keys`"
+            }
             Self::Ignored(_) => "`allow.ignored`",
         }
     }
@@ -67,6 +71,10 @@ impl fmt::Display for Findings {
                     formatter,
                     "cannot be searched for keys: it has over {MAX_DEPTH} levels of encoding, or expands to over {} GiB",
                     MAX_DECODED_BYTES >> 30
+                ),
+                Cause::UnreadableArchive(error) => write!(
+                    formatter,
+                    "cannot be searched for keys: an archive in it is unreadable ({error:?})"
                 ),
                 Cause::Ignored(pattern) => write!(formatter, "is ignored by {pattern}"),
             }?;

@@ -270,6 +270,9 @@ impl<'a> SourceScan<'a> {
             if secrets.exceeds_limits {
                 self.check_permission(Cause::SearchLimit, relative_path, false);
             }
+            if let Some(error) = secrets.archive_error {
+                self.check_permission(Cause::UnreadableArchive(error), relative_path, false);
+            }
             if secrets.has_version_control_data {
                 self.check_permission(Cause::VersionControl, relative_path, false);
             }
@@ -281,7 +284,10 @@ impl<'a> SourceScan<'a> {
     fn check_permission(&mut self, cause: Cause, relative_path: &Path, is_directory: bool) -> bool {
         let patterns = match cause {
             Cause::VersionControl => &self.allowed_version_control,
-            Cause::PrivateKey | Cause::Password | Cause::SearchLimit => &self.allowed_private_keys,
+            Cause::PrivateKey
+            | Cause::Password
+            | Cause::SearchLimit
+            | Cause::UnreadableArchive(_) => &self.allowed_private_keys,
             Cause::Ignored(_) => &self.allowed_ignored,
         };
         let is_allowed = patterns.is_match(relative_path, is_directory);

@@ -90,6 +90,8 @@ pub(crate) struct FileSecrets {
     pub(crate) has_version_control_data: bool,
     /// Whether the search ended at [`MAX_DEPTH`] or [`MAX_DECODED_BYTES`].
     pub(crate) exceeds_limits: bool,
+    /// Why a member of an archive was not searched.
+    pub(crate) archive_error: Option<String>,
 }
 
 pub(super) fn is_version_control_path(path: &Path, is_directory: bool) -> bool {
@@ -130,12 +132,14 @@ impl Search {
             return result.map(drop);
         };
         let mut remaining = buffer.chain(&mut *input).take(MAX_DECODED_BYTES);
-        // A file may only start like a container, and test data is often damaged on purpose.
-        let _ = container.visit_members(path, &mut remaining, &mut |member_path, member| {
+        let result = container.visit_members(path, &mut remaining, &mut |member_path, member| {
             self.secrets.has_version_control_data |=
                 member_path.iter().any(is_version_control_name);
             self.scan_nested_stream(member_path, member, depth);
         });
+        if let Err(error) = result {
+            self.secrets.archive_error = Some(error.to_string());
+        }
         self.secrets.exceeds_limits |= remaining.limit() == 0;
         self.scan_plain_stream(path, buffer, input, depth)
     }
