@@ -32,6 +32,17 @@ The proxies now hold each request of at least the amendment's size.
 `scheduler/builder_power_loss_loses_waived_variant` assumed that the builder's record is logged 5 s after the release is decided,
 which other builders can do alone. It now waits for that record. This cause was found by reading; the failure was not reproduced.
 
+## Failures that need a fast machine
+
+Repeating a test under load does not find these. Both were bugs of the product.
+
+`debian/export_serves_plain_apt` exported twice in one second, so the web server answered apt's `If-Modified-Since` with 304.
+An export now gives `InRelease` a later modification time than its predecessor's. The script sets that time, and fails without the fix.
+
+`a_follower_leaves_a_replica_that_answers_but_is_late` took over 60 s once. The follower asked another replica for its size
+directly after a page, so it noticed a slow replica only if an entry arrived in that millisecond. Of 40 runs under load, 11 missed
+one or two such checks and took 5 to 7 s. The follower now asks 100 ms later, and 40 of 40 took under 3.8 s.
+
 ## Unoptimized simulations
 
 `tests/simulate` of `hearth-bench` took 147 s of the Rust tier, and `tests/workload` 41 s. With `opt-level = 1` for five crates in the

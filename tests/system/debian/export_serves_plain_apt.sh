@@ -61,6 +61,8 @@ check_content patched
 hearth -q yank app "$(get_installed_version app)" --channel staging --message faulty >yank.log 2>&1 || report_setup_error "$(cat yank.log)"
 export_channel 1
 [ -f archive/export/pool/app/app_1.0-1+~r1_amd64.deb ] || report_failure "after the yank, the pool has $(ls archive/export/pool/app)"
+# The next export must replace apt's copy even if the clock has not passed that copy's modification time.
+touch -d '+10 minutes' archive/export/dists/staging/InRelease "$apt_root"/var/lib/apt/lists/*_InRelease
 rm collection/patches/app.patch
 import_sources
 publish_collection

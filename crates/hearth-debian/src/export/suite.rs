@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -56,13 +57,25 @@ pub(super) fn write_suite(
     write_durable(&hash_directory.join(&compressed_sha256), &compressed_bytes)?;
     let index_path = suite_directory.join(index_directory).join("Packages.gz");
     write_durable(&index_path, &compressed_bytes)?;
-    write_durable(&release_path, &signed_bytes)?;
+    write_with_later_mtime(&release_path, &signed_bytes)?;
     for entry in fs_err::read_dir(hash_directory)? {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();
         if name != compressed_sha256 && !old_text.contains(&name) {
             fs_err::remove_file(entry.path())?;
         }
+    }
+    Ok(())
+}
+
+/// HTTP dates have whole seconds, so a web server answers apt's `If-Modified-Since` with 304
+/// unless the new file is at least a second later than the old one.
+fn write_with_later_mtime(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
+    let old_metadata = ignore_not_found(fs_err::metadata(path))?;
+    write_durable(path, bytes)?;
+    if let Some(old_metadata) = old_metadata {
+        let mtime = SystemTime::now().max(old_metadata.modified()? + Duration::from_secs(1));
+        fs_err::File::open(path)?.set_modified(mtime)?;
     }
     Ok(())
 }
