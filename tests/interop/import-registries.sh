@@ -21,11 +21,11 @@ filter_lock() {
 }
 
 start_registry
-python3 "$library_directory/create_registry.py" "$registry_url"
+start_git_server "$library_directory"
+python3 "$library_directory/create_registry.py" "$registry_url" "$git_url"
 export UV_DEFAULT_INDEX=$registry_url/simple UV_NO_CACHE=1 UV_PYTHON_DOWNLOADS=never
 export npm_config_registry=$registry_url/npm/ npm_config_cache=$PWD/npm-cache npm_config_update_notifier=false
 export npm_config_omit_lockfile_registry_resolved=true
-export GIT_CONFIG_COUNT=1 GIT_CONFIG_KEY_0=url.file://$PWD/repositories/.insteadOf GIT_CONFIG_VALUE_0=${registry_url/http/https}/
 mkdir project
 echo '{"name": "project", "dependencies": {"tool": "1"}}' >project/package.json
 npm install --prefix project --package-lock-only --no-audit --no-fund
@@ -34,7 +34,22 @@ npm install --prefix project --package-lock-only --no-audit --no-fund
 assert_equal "versions imported by name" "1.0 2.0" \
   "$("$HEARTH" import pypi plain@1.0 plain --output-directory collection --json | jq -r '[.packages[].version] | join(" ")')"
 "$HEARTH" import npm tool --output-directory collection
-"$HEARTH" import npm --rebuild --lock project/package-lock.json --output-directory collection
+
+# A package's metadata must not select a repository that only this user or this network can read.
+refuse_private_repository() {
+  expect_status 1 env "$@" "$HEARTH" import npm --rebuild private --public-git-host 127.0.0.1 --output-directory collection >report.txt
+  grep -q 'could not read Username' report.txt
+}
+mkdir netrc-home config-home
+echo 'machine 127.0.0.1 login user password secret' >netrc-home/.netrc
+printf '[url "file://%s/"]\ninsteadOf = %s/\n' "$PWD/repositories" "$git_url" >config-home/.gitconfig
+refuse_private_repository HOME="$PWD/netrc-home"
+refuse_private_repository HOME="$PWD/config-home"
+refuse_private_repository GIT_ASKPASS=/bin/echo GIT_CONFIG_COUNT=1 GIT_CONFIG_KEY_0=http.extraHeader GIT_CONFIG_VALUE_0='Authorization: secret'
+expect_status 1 "$HEARTH" import npm --rebuild helper --output-directory collection >report.txt
+grep -q 'may be private' report.txt
+assert_equal "fetched repositories" "" "$(find collection -name repository.pack)"
+"$HEARTH" import npm --rebuild --lock project/package-lock.json --public-git-host 127.0.0.1 --output-directory collection
 sed 's/sha256:..../sha256:0000/' uv.lock >damaged.lock
 expect_status 1 "$HEARTH" import pypi --lock damaged.lock --output-directory collection >report.txt
 grep -q 'does not have the locked hash' report.txt

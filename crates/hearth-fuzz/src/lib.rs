@@ -5,6 +5,7 @@
 
 mod evidence;
 mod formats;
+mod imports;
 
 /// A function under test, with valid inputs for the fuzzer to start from.
 pub struct Target {
@@ -23,7 +24,7 @@ macro_rules! define_target {
     };
 }
 
-pub const TARGETS: [Target; 11] = [
+pub const TARGETS: [Target; 14] = [
     define_target!("entry", formats::check_entry, formats::create_entry_seeds),
     define_target!("nar", formats::check_nar, formats::create_nar_seeds),
     define_target!("frames", formats::check_frames, formats::create_frame_seeds),
@@ -59,6 +60,9 @@ pub const TARGETS: [Target; 11] = [
         evidence::check_mirror_files,
         evidence::create_mirror_file_seeds
     ),
+    define_target!("lock", imports::check_lock, imports::create_lock_seeds),
+    define_target!("tar", imports::check_tar, imports::create_tar_seeds),
+    define_target!("wheel", imports::check_wheel, imports::create_wheel_seeds),
 ];
 
 pub fn find_target(name: &str) -> Option<&'static Target> {

@@ -19,7 +19,7 @@ mod template;
 mod toolchain;
 mod verify;
 
-pub use archive::FileDifference;
+pub use archive::{Archive, FileDifference, read_tar_gz, read_zip};
 pub use importer::{ImportReport, ImportedPackage, Importer};
 pub use index_server::create_index_router;
 pub use npm::NpmProject;
@@ -38,4 +38,13 @@ fn check_entry_count(entry_count: usize) -> anyhow::Result<()> {
         "the lock file has {entry_count} packages, and the limit is {MAX_LOCK_ENTRY_COUNT}"
     );
     Ok(())
+}
+
+const OUTSIDE_PROJECT_REASON: &str = "it is no registry package and no directory of the project";
+
+/// Whether the `path` of a lock file stays in that file's directory, on Unix and on Windows.
+fn is_inside_project(path: &str) -> bool {
+    !path.starts_with(['/', '~'])
+        && !path.contains([':', '\\'])
+        && !path.split('/').any(|component| component == "..")
 }

@@ -99,6 +99,10 @@ impl HttpUrl {
         self.0.origin()
     }
 
+    pub fn get_host(&self) -> &str {
+        &self.0[Position::BeforeHost..Position::AfterHost]
+    }
+
     pub fn has_credentials(&self) -> bool {
         !self.0.username().is_empty() || self.0.password().is_some()
     }

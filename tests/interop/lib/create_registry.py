@@ -1,4 +1,4 @@
-"""Usage: create_registry.py REGISTRY_URL
+"""Usage: create_registry.py REGISTRY_URL GIT_URL
 
 Writes a PyPI and an npm registry into ./registry, their Git repositories into ./repositories, and ./uv.lock.
 """
@@ -13,7 +13,7 @@ import sys
 import tarfile
 from pathlib import Path
 
-REGISTRY_URL = sys.argv[1]
+REGISTRY_URL, GIT_URL = sys.argv[1:]
 # The sdists' build backend. It also writes the published wheels.
 BACKEND = """\
 import pathlib, zipfile
@@ -81,7 +81,7 @@ def publish_python_package(name: str, version: str, code: str, edit: str = "dict
 
 def publish_node_package(name: str, code: str, fields: dict[str, object], planted_line: str = "") -> None:
     base_name = name.rpartition("/")[2]
-    package = {"name": name, "version": "1.0.0", "repository": f"git+{REGISTRY_URL}/{base_name}", **fields}
+    package = {"name": name, "version": "1.0.0", "repository": f"git+{GIT_URL}/{base_name}", **fields}
     files = {"package.json": json.dumps(package), "index.js": code}
     repository = Path("repositories", base_name)
     write_files(repository, files)
@@ -108,6 +108,7 @@ lock_entries = [
     publish_python_package("planted", "1.0", "VALUE = 4\n", PLANTING_EDIT),
 ]
 Path("uv.lock").write_text("\n".join(["version = 1", *lock_entries]))
+publish_node_package("private", "exports.secret = 1;\n", {})
 publish_node_package("@scope/library", "exports.value = 42;\n", {}, planted_line="// planted\n")
 publish_node_package(
     "helper",

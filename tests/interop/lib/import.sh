@@ -28,6 +28,17 @@ start_registry() {
   registry_url=$(grep -o 'http://[0-9.:]*' registry.log)
 }
 
+# Serves ./repositories over HTTPS, makes git trust the certificate, and sets $git_url. "$1" is this directory.
+start_git_server() {
+  openssl req -x509 -newkey ed25519 -nodes -subj /CN=git -addext subjectAltName=IP:127.0.0.1 -keyout git.key -out git.crt 2>/dev/null
+  cat git.key git.crt >git.pem
+  export GIT_SSL_CAINFO=$PWD/git.crt
+  python3 "$1/serve_git.py" git.pem >git.log &
+  wait_until grep -q https git.log
+  # shellcheck disable=SC2034 # The tests read it.
+  git_url=$(cat git.log)
+}
+
 # Publishes ./collection with the options "$@", after starting a devnet if there is none.
 publish_collection() {
   if [ ! -d network ]; then

@@ -1,19 +1,20 @@
 //! Lists the members of untrusted archives. An archive that two programs could unpack differently is refused.
 
 mod tar;
+mod tar_header;
 pub(crate) mod zip;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::io::Read;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use hearth_core::MIN_EPOCH;
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 
-pub(crate) use self::tar::read_tar_gz;
-pub(crate) use self::zip::read_zip;
+pub use self::tar::read_tar_gz;
+pub use self::zip::read_zip;
 
 /// The maximum size of a compressed archive, which is held in memory.
 pub(crate) const MAX_ARCHIVE_BYTES: u64 = 256 << 20;
@@ -25,10 +26,22 @@ const MAX_SELECTED_BYTES: u64 = 16 << 20;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum MemberKind {
-    File,
-    Executable,
+    File {
+        is_executable: bool,
+        /// Set-user-id, set-group-id and sticky, which npm keeps. Its umask decides the other bits.
+        special_bits: u32,
+    },
     Symlink,
     HardLink,
+}
+
+impl MemberKind {
+    fn from_file_mode(mode: u32) -> Self {
+        Self::File {
+            is_executable: mode & 0o111 != 0,
+            special_bits: mode & 0o7000,
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -38,10 +51,11 @@ struct Member {
     sha256: [u8; 32],
 }
 
-/// The members of an archive, without its directories.
+/// The members of an archive. Its directories are not compared.
 #[derive(Debug, Default)]
-pub(crate) struct Archive {
+pub struct Archive {
     members: BTreeMap<String, Member>,
+    directories: BTreeSet<String>,
     /// The contents of the selected members.
     selected: BTreeMap<String, Vec<u8>>,
     /// Of a ZIP archive, with the date in the upper half.
@@ -141,9 +155,16 @@ impl Archive {
         Ok(())
     }
 
-    /// Fails if one member is below another, which could be a link.
+    /// Fails if a member is below another, which could be a link, or if a directory would replace one.
     fn check_parents(self) -> anyhow::Result<Self> {
-        for path in self.members.keys() {
+        if let Some(path) = self
+            .directories
+            .iter()
+            .find(|path| self.members.contains_key(*path))
+        {
+            bail!("member {path:?} is also a directory");
+        }
+        for path in self.members.keys().chain(&self.directories) {
             for (index, _) in path.match_indices('/') {
                 let parent = &path[..index];
                 ensure!(
@@ -193,7 +214,7 @@ impl Archive {
     }
 
     /// Returns the contents of a member that was selected.
-    pub(crate) fn get_contents(&self, path: &str) -> Option<&[u8]> {
+    pub fn get_contents(&self, path: &str) -> Option<&[u8]> {
         self.selected.get(path).map(Vec::as_slice)
     }
 }

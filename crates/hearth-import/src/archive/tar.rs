@@ -4,69 +4,40 @@ use std::io::Read;
 
 use anyhow::{Context, bail, ensure};
 use flate2::read::MultiGzDecoder;
-use tar::{EntryType, PaxExtensions};
+use tar::EntryType;
 
+use super::tar_header::{Overrides, check_header};
 use super::{Archive, MAX_UNPACKED_BYTES, MemberKind, split_path};
 
 const MAX_EXTENSION_BYTES: u64 = 64 << 10;
-
-/// What the extension entries before a member override.
-#[derive(Default, PartialEq)]
-struct Overrides {
-    path: Option<Vec<u8>>,
-    link_target: Option<Vec<u8>>,
-    size: Option<Vec<u8>>,
-}
-
-fn set_once(field: &mut Option<Vec<u8>>, value: &[u8]) -> anyhow::Result<()> {
-    ensure!(
-        field.replace(value.to_owned()).is_none(),
-        "a member has two extended paths, targets or sizes"
-    );
-    Ok(())
-}
-
-impl Overrides {
-    fn add_extension(&mut self, entry_type: EntryType, data: &[u8]) -> anyhow::Result<()> {
-        let text = data.strip_suffix(b"\0").unwrap_or(data);
-        match entry_type {
-            EntryType::GNULongName => return set_once(&mut self.path, text),
-            EntryType::GNULongLink => return set_once(&mut self.link_target, text),
-            _ => {}
-        }
-        for extension in PaxExtensions::new(data) {
-            let extension = extension?;
-            let field = match extension.key_bytes() {
-                b"path" => &mut self.path,
-                b"linkpath" => &mut self.link_target,
-                b"size" => &mut self.size,
-                key if key.starts_with(b"GNU.sparse") => bail!("the archive has a sparse file"),
-                _ => continue,
-            };
-            ensure!(
-                entry_type == EntryType::XHeader,
-                "a global header sets a path, a target or a size"
-            );
-            set_once(field, extension.value_bytes())?;
-        }
-        Ok(())
-    }
-}
+const BLOCK_BYTES: u64 = 512;
 
 /// Lists the members without their common first directory, and keeps the contents of `selected_paths`.
-/// It reads past an end marker and into further gzip streams, as npm does.
-pub(crate) fn read_tar_gz(bytes: &[u8], selected_paths: &[&str]) -> anyhow::Result<Archive> {
+/// It reads to the end of the last gzip stream, because programs stop at different end markers.
+pub fn read_tar_gz(bytes: &[u8], selected_paths: &[&str]) -> anyhow::Result<Archive> {
     let mut stream = MultiGzDecoder::new(bytes).take(MAX_UNPACKED_BYTES);
     let mut reader = tar::Archive::new(&mut stream);
     reader.set_ignore_zeros(true);
     let mut archive = Archive::default();
     let mut overrides = Overrides::default();
     let mut top_directory = None;
+    let mut next_position = 0;
     for entry in reader.entries()?.raw(true) {
         let mut entry = entry.context("invalid tar.gz archive")?;
         let header = entry.header().clone();
         let entry_type = header.entry_type();
         let size = header.entry_size()?;
+        check_header(&header).with_context(|| {
+            format!(
+                "invalid header {:?}",
+                String::from_utf8_lossy(&header.path_bytes())
+            )
+        })?;
+        ensure!(
+            entry.raw_header_position() == next_position,
+            "a member follows the end marker"
+        );
+        next_position += BLOCK_BYTES + size.next_multiple_of(BLOCK_BYTES);
         if let EntryType::XHeader
         | EntryType::XGlobalHeader
         | EntryType::GNULongName
@@ -97,21 +68,31 @@ pub(crate) fn read_tar_gz(bytes: &[u8], selected_paths: &[&str]) -> anyhow::Resu
             "member {full_path:?} has an ambiguous size"
         );
         let kind = match entry_type {
-            _ if is_file && header.mode()? & 0o111 != 0 => MemberKind::Executable,
-            _ if is_file => MemberKind::File,
-            EntryType::Regular | EntryType::Directory => continue,
-            EntryType::Symlink => MemberKind::Symlink,
-            EntryType::Link => MemberKind::HardLink,
+            _ if is_file => Some(MemberKind::from_file_mode(header.mode()?)),
+            EntryType::Regular | EntryType::Directory => None,
+            EntryType::Symlink => Some(MemberKind::Symlink),
+            EntryType::Link => Some(MemberKind::HardLink),
             _ => bail!("member {full_path:?} has the unsupported type {entry_type:?}"),
         };
+        ensure!(
+            overrides.link_target.is_none() || header.link_name_bytes().is_some(),
+            "member {full_path:?} has an extended target and is no link"
+        );
+        if kind.is_none() && full_path.is_empty() {
+            continue;
+        }
         let (first_component, path) = full_path.split_once('/').unwrap_or((&full_path, ""));
         ensure!(
-            !path.is_empty()
+            (kind.is_none() || !path.is_empty())
                 && !raw_path.starts_with(b"./")
                 && top_directory.get_or_insert_with(|| first_component.to_owned())
                     == first_component,
             "member {full_path:?} is not in the archive's single top directory"
         );
+        let Some(kind) = kind else {
+            archive.directories.insert(path.to_owned());
+            continue;
+        };
         if is_file {
             archive.add_member(path.to_owned(), kind, entry, selected_paths.contains(&path))?;
         } else {
@@ -140,13 +121,28 @@ mod tests {
     use super::*;
 
     fn create_tar_gz(entries: &[(EntryType, &str, &str)]) -> Vec<u8> {
+        create_patched_tar_gz(entries, 0, b"")
+    }
+
+    /// Writes `patch` at `offset` of the first header.
+    fn create_patched_tar_gz(
+        entries: &[(EntryType, &str, &str)],
+        offset: usize,
+        patch: &[u8],
+    ) -> Vec<u8> {
         let mut builder = tar::Builder::new(Vec::new());
-        for (entry_type, path, contents) in entries {
+        for (index, (entry_type, path, contents)) in entries.iter().enumerate() {
             let mut header = tar::Header::new_ustar();
             header.as_old_mut().name[..path.len()].copy_from_slice(path.as_bytes());
             header.set_entry_type(*entry_type);
             header.set_size(contents.len() as u64);
-            header.set_mode(0o644);
+            header.set_mode(0o755);
+            if entry_type.is_symlink() {
+                header.set_link_name("target").unwrap();
+            }
+            if index == 0 {
+                header.as_mut_bytes()[offset..][..patch.len()].copy_from_slice(patch);
+            }
             header.set_cksum();
             builder.append(&header, contents.as_bytes()).unwrap();
         }
@@ -171,11 +167,120 @@ mod tests {
     }
 
     #[test]
-    fn members_after_the_end_marker_are_listed() {
+    fn a_member_after_the_end_marker_is_refused() {
         let bytes = ["p/a", "p/b"]
             .map(|path| create_tar_gz(&[(FILE, path, "")]))
             .concat();
-        assert_eq!(read_tar_gz(&bytes, &[]).unwrap().members.len(), 2);
+        let error = read_tar_gz(&bytes, &[]).unwrap_err().to_string();
+        assert!(error.contains("end marker"), "{error}");
+    }
+
+    /// npm skips a header that it finds invalid, and reads the contents as further headers.
+    #[test]
+    fn headers_that_npm_reads_differently_are_refused() {
+        const PAX: EntryType = EntryType::XHeader;
+        const LONG_LINK: EntryType = EntryType::GNULongLink;
+        let cases: [(&str, _, usize, &[u8]); 18] = [
+            (
+                "K header with a link name",
+                (LONG_LINK, "k", "hidden"),
+                157,
+                b"x",
+            ),
+            ("K header before a file", (LONG_LINK, "k", "hidden"), 0, b""),
+            ("file with a link name", (FILE, "p/c", "hidden"), 157, b"x"),
+            (
+                "link without a target",
+                (EntryType::Symlink, "p/c", ""),
+                157,
+                &[0; 6],
+            ),
+            (
+                "extension without a name",
+                (PAX, "", "12 path=p/b\n"),
+                0,
+                b"",
+            ),
+            ("text after a name's NUL", (FILE, "p/c\0\nd", ""), 0, b""),
+            ("text after an empty prefix", (FILE, "p/c", ""), 475, b"x"),
+            (
+                "prefix of another version",
+                (FILE, "p/c", ""),
+                263,
+                &[b'1'; 83],
+            ),
+            (
+                "invalid base-256 uid",
+                (FILE, "p/c", "hidden"),
+                108,
+                b"\x81",
+            ),
+            (
+                "oversized base-256 time",
+                (FILE, "p/c", "hidden"),
+                136,
+                b"\x80\x01",
+            ),
+            (
+                "oversized base-256 size",
+                (FILE, "p/c", ""),
+                124,
+                b"\x80\x01\0\0\0\0\0\0\0\0\0\0",
+            ),
+            ("invalid access time", (FILE, "p/c", "hidden"), 476, b"\x81"),
+            (
+                "zero-padded record length",
+                (PAX, "x", "014 path=p/bb\n"),
+                0,
+                b"",
+            ),
+            (
+                "record within a value",
+                (PAX, "x", "24 comment=\n12 path=p/b\n"),
+                0,
+                b"",
+            ),
+            ("extended mode", (PAX, "x", "13 mode=2541\n"), 0, b""),
+            ("extended type", (PAX, "x", "10 type=5\n"), 0, b""),
+            (
+                "directory in place of a file",
+                (EntryType::Directory, "p/a", ""),
+                0,
+                b"",
+            ),
+            (
+                "directory with another top",
+                (EntryType::Directory, "q/a", ""),
+                0,
+                b"",
+            ),
+        ];
+        let accepted = Vec::from_iter(cases.iter().filter_map(|(label, entry, offset, patch)| {
+            let bytes = create_patched_tar_gz(&[*entry, (FILE, "p/a", "1")], *offset, patch);
+            read_tar_gz(&bytes, &[]).is_ok().then_some(*label)
+        }));
+        assert_eq!(accepted, [""; 0]);
+    }
+
+    #[test]
+    fn set_user_id_is_a_difference_and_a_large_uid_is_none() {
+        let read_patched = |offset, patch| {
+            read_tar_gz(
+                &create_patched_tar_gz(&[(FILE, "p/a", "1")], offset, patch),
+                &[],
+            )
+            .unwrap()
+        };
+        let rebuilt = read_patched(0, b"");
+        assert_eq!(
+            read_patched(108, b"\x80\0\0\0\x7f\0\0\0").list_differences(&rebuilt),
+            []
+        );
+        let differences = read_patched(100, b"0004755").list_differences(&rebuilt);
+        assert_eq!(
+            Vec::from_iter(differences.iter().map(ToString::to_string)),
+            ["a (mode changed)"]
+        );
     }
 
     #[test]

@@ -223,11 +223,11 @@ impl CentralEntry<'_> {
                 reader.read(&mut [0])? == 0,
                 "it is a directory with contents"
             );
+            archive.directories.insert(path);
         } else {
             let kind = match self.mode & 0o170_000 {
                 0o120_000 => MemberKind::Symlink,
-                _ if self.mode & 0o111 != 0 => MemberKind::Executable,
-                _ => MemberKind::File,
+                _ => MemberKind::from_file_mode(self.mode),
             };
             archive.add_member(path.clone(), kind, &mut reader, is_selected(&path))?;
             archive.latest_dos_time = archive.latest_dos_time.max(self.header.dos_time);
@@ -243,10 +243,7 @@ impl CentralEntry<'_> {
 }
 
 /// Lists the members, and keeps the contents of those with `is_selected`.
-pub(crate) fn read_zip(
-    bytes: &[u8],
-    is_selected: impl Fn(&str) -> bool,
-) -> anyhow::Result<Archive> {
+pub fn read_zip(bytes: &[u8], is_selected: impl Fn(&str) -> bool) -> anyhow::Result<Archive> {
     let mut archive = Archive::default();
     let (data, entries) = read_central_directory(bytes, &mut archive)?;
     let mut cursor = Cursor(data);
@@ -329,6 +326,15 @@ pub(crate) mod tests {
         assert_refused(&create_zip(&[("../a", "")]), "`..`");
         assert_refused(&create_zip(&[("./a", "")]), "`.` component");
         assert_refused(&create_zip(&[("a/", "hidden")]), "directory with contents");
+    }
+
+    #[test]
+    fn set_user_id_is_a_difference() {
+        let valid = create_zip(&[("a.py", "1")]);
+        let mut bytes = valid.clone();
+        bytes[find_offsets(&valid, CENTRAL_SIGNATURE)[0] + 41] |= 0o4 << 1;
+        let [published, rebuilt] = [bytes, valid].map(|bytes| read_zip(&bytes, |_| false).unwrap());
+        assert_eq!(published.list_differences(&rebuilt).len(), 1);
     }
 
     #[test]

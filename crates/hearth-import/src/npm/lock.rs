@@ -9,11 +9,19 @@ use hearth_io::{Diagnostic, HttpUrl, TomlFile};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
-use crate::check_entry_count;
 use crate::published::{ArchiveDigest, PublishedArchive, Registry};
 use crate::request::{is_safe_word, is_valid_name};
+use crate::{OUTSIDE_PROJECT_REASON, check_entry_count, is_inside_project};
 
 const MODULE_DIRECTORY: &str = "node_modules/";
+/// npm clones a URL of these hosts, whatever its suffix, and ignores the `integrity`.
+const GIT_HOSTS: [&str; 5] = [
+    "github.com",
+    "gist.github.com",
+    "gitlab.com",
+    "bitbucket.org",
+    "git.sr.ht",
+];
 
 #[derive(Deserialize)]
 struct LockTable {
@@ -33,6 +41,7 @@ struct EntryTable {
     integrity: String,
     link: bool,
     in_bundle: bool,
+    has_shrinkwrap: bool,
     os: serde_json::Value,
     cpu: serde_json::Value,
     libc: serde_json::Value,
@@ -40,6 +49,9 @@ struct EntryTable {
     dependencies: BTreeMap<String, IgnoredAny>,
     dev_dependencies: BTreeMap<String, IgnoredAny>,
     optional_dependencies: BTreeMap<String, IgnoredAny>,
+    /// Without it, serde would also read an array as this struct.
+    #[serde(flatten)]
+    _other_fields: IgnoredAny,
 }
 
 #[derive(Debug)]
@@ -60,6 +72,8 @@ pub(crate) struct LockEntry {
     /// The registry's tarball, or why the entry has none.
     pub archive: Result<PublishedArchive, &'static str>,
     pub is_bundled: bool,
+    /// Whether npm takes its dependencies from a lock file in its tarball.
+    pub has_shrinkwrap: bool,
     pub supports_toolchain: bool,
     /// Its programs, if the project depends on it directly.
     pub programs: Vec<String>,
@@ -79,29 +93,65 @@ fn allows_value(field: &serde_json::Value, value: &str) -> bool {
             || items.iter().all(|item| item.starts_with('!')))
 }
 
+fn is_tarball_url(url: &HttpUrl) -> bool {
+    let host = url.get_host().trim_start_matches("www.");
+    let path = url.get_path();
+    path.ends_with(".tgz")
+        && (!GIT_HOSTS.contains(&host) || host == "gitlab.com" && path.contains("/-/"))
+}
+
+/// Returns the SHA-512 of `integrity`, if npm accepts no other file. It accepts any one of several
+/// hashes of the strongest algorithm, and splits at other spaces than Rust does.
+fn parse_integrity(integrity: &str) -> Option<[u8; 64]> {
+    let mut digests = Vec::new();
+    for hash in integrity.split_ascii_whitespace() {
+        let (algorithm, text) = hash.split_once('-')?;
+        let digest = BASE64_STANDARD.decode(text).ok()?;
+        match algorithm {
+            "sha512" => digests.push(digest),
+            "sha1" | "sha256" | "sha384" => {}
+            _ => return None,
+        }
+    }
+    digests
+        .pop()
+        .filter(|_| digests.is_empty())?
+        .try_into()
+        .ok()
+}
+
 impl EntryTable {
+    /// Whether this is a link to another entry, which is a directory of the project or is listed itself.
+    fn is_internal_link(&self, packages: &BTreeMap<String, Self>) -> bool {
+        let Some(path) = self
+            .resolved
+            .as_ref()
+            .filter(|_| self.link && self.integrity.is_empty())
+        else {
+            return false;
+        };
+        is_inside_project(path)
+            && (path.is_empty()
+                || packages.get(path).is_some_and(|target| {
+                    !target.link
+                        && (path.contains(MODULE_DIRECTORY)
+                            || target.resolved.is_none() && target.integrity.is_empty())
+                }))
+    }
+
     fn describe_archive(&self, name: &str) -> Result<PublishedArchive, &'static str> {
+        if self.link {
+            return Err(OUTSIDE_PROJECT_REASON);
+        }
         let url = self.resolved.as_deref().map(|text| {
-            let url = text
-                .parse::<HttpUrl>()
-                .ok()
-                .filter(|url| url.get_path().ends_with(".tgz"));
+            let url = text.parse::<HttpUrl>().ok().filter(is_tarball_url);
             url.ok_or("it is not from a registry")
         });
         let url = url.transpose()?;
-        // npm accepts a file that has any one of several hashes.
-        let hashes = self
-            .integrity
-            .split_whitespace()
-            .filter_map(|hash| hash.strip_prefix("sha512-"));
-        let digest = match Vec::from_iter(hashes)[..] {
-            [hash] if is_safe_word(&self.version) => BASE64_STANDARD
-                .decode(hash)
-                .ok()
-                .and_then(|bytes| bytes.try_into().ok()),
-            [] if self.in_bundle => return Err("it is bundled in another package"),
-            _ => None,
-        };
+        if self.in_bundle && self.integrity.is_empty() {
+            return Err("it is bundled in another package");
+        }
+        let digest = parse_integrity(&self.integrity).filter(|_| is_safe_word(&self.version));
         Ok(PublishedArchive {
             registry: Registry::Npm,
             name: name.to_owned(),
@@ -140,7 +190,11 @@ fn parse_lock(text: &str) -> anyhow::Result<Lock> {
     let root = packages.remove("").unwrap_or_default();
     check_entry_count(packages.len())?;
     let mut entries = Vec::new();
-    for (path, table) in packages.iter().filter(|(_, table)| !table.link) {
+    for (path, table) in packages
+        .iter()
+        .filter(|(_, table)| !table.is_internal_link(&packages))
+    {
+        ensure!(!path.contains('\\'), "path {path:?} has a backslash");
         let Some((parent, directory_name)) = path.rsplit_once(MODULE_DIRECTORY) else {
             continue;
         };
@@ -169,6 +223,7 @@ fn parse_lock(text: &str) -> anyhow::Result<Lock> {
             version: table.version.clone(),
             archive: table.describe_archive(name),
             is_bundled: table.in_bundle,
+            has_shrinkwrap: table.has_shrinkwrap,
             supports_toolchain: platform
                 .iter()
                 .all(|(field, value)| allows_value(field, value)),
@@ -185,6 +240,14 @@ fn parse_lock(text: &str) -> anyhow::Result<Lock> {
 
 /// `file` supplies the size limit and the normalized text.
 pub(crate) fn parse_lock_file(file: &TomlFile) -> Result<Lock, Diagnostic> {
+    let shrinkwrap_path = file.path.with_file_name("npm-shrinkwrap.json");
+    if file.path.ends_with("package-lock.json") && shrinkwrap_path.exists() {
+        let error = Diagnostic::new(
+            &file.path,
+            "npm ignores this file, because npm-shrinkwrap.json exists",
+        );
+        return Err(error.with_hint(format!("pass {}", shrinkwrap_path.display())));
+    }
     parse_lock(&file.text).map_err(|error| Diagnostic::new(&file.path, format!("{error:#}")))
 }
 

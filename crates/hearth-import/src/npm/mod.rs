@@ -193,10 +193,12 @@ impl Importer<'_> {
         draft.commit(&lock.version, &[table])
     }
 
-    /// Writes recipes that rebuild each tarball of `projects` from the repository that it names.
+    /// Writes recipes that rebuild each tarball of `projects` from the repository that it names,
+    /// if that is on a well-known public host or on one of `public_git_hosts`.
     pub async fn import_npm_rebuilds(
         &self,
         projects: &[NpmProject],
+        public_git_hosts: &[String],
     ) -> anyhow::Result<ImportReport> {
         run_program(Command::new("git").arg("--version")).await?;
         self.add_missing_toolchain(Toolchain::Node).await?;
@@ -208,7 +210,7 @@ impl Importer<'_> {
             match &entry.archive {
                 Ok(archive) => drop(jobs.insert(
                     archive.compute_package_name(),
-                    (label, self.import_npm_rebuild(archive)),
+                    (label, self.import_npm_rebuild(archive, public_git_hosts)),
                 )),
                 Err(reason) => drop(report.skipped.insert(label, (*reason).to_owned())),
             }
@@ -221,6 +223,7 @@ impl Importer<'_> {
     async fn import_npm_rebuild(
         &self,
         archive: &PublishedArchive,
+        public_git_hosts: &[String],
     ) -> anyhow::Result<ImportedPackage> {
         let (contents, members) = self.download_tarball(archive).await?;
         let repository = Repository::parse(
@@ -228,7 +231,7 @@ impl Importer<'_> {
                 .get_contents("package.json")
                 .context("it has no package.json")?,
         )?;
-        let (commit, pack) = repository.fetch_commit(archive).await?;
+        let (commit, pack) = repository.fetch_commit(archive, public_git_hosts).await?;
         let mut draft = archive.create_draft(self)?;
         fs_err::write(draft.add_public_source("repository.pack"), pack)?;
         let environment = json!({"SOURCE_COMMIT": commit, "PACKAGE_PATH": repository.package_path});

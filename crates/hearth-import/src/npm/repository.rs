@@ -13,6 +13,31 @@ use crate::program::run_program;
 use crate::published::PublishedArchive;
 use crate::request::is_safe_word;
 
+/// Hosts whose anonymous repositories are public. Another one may be readable only from this network.
+const PUBLIC_HOSTS: [&str; 5] = [
+    "github.com",
+    "gitlab.com",
+    "bitbucket.org",
+    "codeberg.org",
+    "git.sr.ht",
+];
+/// What git needs to reach a public host. Its other settings can supply credentials, or rewrite a URL to a local path.
+const INHERITED_VARIABLES: [&str; 13] = [
+    "PATH",
+    "GIT_EXEC_PATH",
+    "https_proxy",
+    "HTTPS_PROXY",
+    "all_proxy",
+    "ALL_PROXY",
+    "no_proxy",
+    "NO_PROXY",
+    "GIT_SSL_CAINFO",
+    "GIT_SSL_CAPATH",
+    "SSL_CERT_FILE",
+    "SSL_CERT_DIR",
+    "LD_LIBRARY_PATH",
+];
+
 /// Whether `path` is empty or stays below the directory that it is relative to.
 pub(crate) fn is_package_path(path: &str) -> bool {
     path.is_empty()
@@ -73,14 +98,37 @@ impl Repository {
     }
 
     /// Returns the id of the commit that is tagged with the version of `archive`, and a pack of it without history.
+    ///
+    /// A stranger chose the URL and the pack becomes public, so the request is anonymous, and goes only to
+    /// [`PUBLIC_HOSTS`] and `allowed_hosts`.
     pub(super) async fn fetch_commit(
         &self,
         archive: &PublishedArchive,
+        allowed_hosts: &[String],
     ) -> anyhow::Result<(String, Vec<u8>)> {
+        let host = self.url.get_host();
+        ensure!(
+            PUBLIC_HOSTS.contains(&host.trim_start_matches("www."))
+                || allowed_hosts
+                    .iter()
+                    .any(|allowed| allowed.trim().eq_ignore_ascii_case(host)),
+            "its repository {} may be private; if that host's repositories may be published, pass --public-git-host {host}",
+            self.url
+        );
         let directory = tempfile::tempdir()?;
         let run_git = async |arguments: &[&str]| {
             let mut command = Command::new("git");
             command
+                .env_clear()
+                .envs(
+                    INHERITED_VARIABLES
+                        .into_iter()
+                        .filter_map(|name| Some((name, std::env::var_os(name)?))),
+                )
+                // Without it, curl finds `.netrc` through the user database.
+                .env("HOME", directory.path())
+                .env("GIT_CONFIG_NOSYSTEM", "1")
+                .env("GIT_ALLOW_PROTOCOL", "https")
                 .env("GIT_TERMINAL_PROMPT", "0")
                 .env("GIT_DIR", directory.path());
             command.args([

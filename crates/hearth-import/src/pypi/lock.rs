@@ -1,34 +1,58 @@
-//! Reads `uv.lock` and `pylock.toml`.
+//! Reads `uv.lock` and `pylock.toml`. An installer ignores the fields of the other format, so a mix is refused.
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use hearth_io::{Diagnostic, HttpUrl, TomlFile};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
-use crate::check_entry_count;
 use crate::published::{ArchiveDigest, PublishedArchive, Registry};
 use crate::request::is_safe_word;
+use crate::{OUTSIDE_PROJECT_REASON, check_entry_count, is_inside_project};
+
+type OtherFields = BTreeMap<String, IgnoredAny>;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Format {
+    Uv,
+    Standard,
+}
+
+impl Format {
+    /// Fails if one of `fields`, each with its format and whether it is present, is of the other format.
+    fn check_fields<const N: usize>(self, fields: [(&str, Self, bool); N]) -> anyhow::Result<()> {
+        for (name, format, is_present) in fields {
+            ensure!(
+                format == self || !is_present,
+                "the file has fields of both uv.lock and pylock.toml, such as `{name}`"
+            );
+        }
+        Ok(())
+    }
+}
 
 #[derive(Deserialize)]
 struct LockTable {
-    #[serde(alias = "lock-version")]
-    version: toml::Value,
-    #[serde(default, alias = "packages")]
-    package: Vec<EntryTable>,
+    version: Option<toml::Value>,
+    #[serde(rename = "lock-version")]
+    lock_version: Option<toml::Value>,
+    #[serde(alias = "distribution")]
+    package: Option<Vec<EntryTable>>,
+    packages: Option<Vec<EntryTable>>,
 }
 
 #[derive(Deserialize)]
 struct EntryTable {
     name: String,
     version: Option<String>,
-    #[serde(default)]
-    source: BTreeMap<String, IgnoredAny>,
-    directory: Option<IgnoredAny>,
+    source: Option<toml::Table>,
+    directory: Option<toml::Table>,
     sdist: Option<FileTable>,
     #[serde(default)]
     wheels: Vec<FileTable>,
+    #[serde(flatten)]
+    other_fields: OtherFields,
 }
 
 #[derive(Deserialize)]
@@ -42,6 +66,8 @@ struct FileTable {
     hashes: BTreeMap<String, String>,
     #[serde(rename = "upload-time", alias = "upload_time")]
     upload_time: Option<toml::Value>,
+    #[serde(flatten)]
+    other_fields: OtherFields,
 }
 
 #[derive(Debug, PartialEq)]
@@ -49,6 +75,8 @@ pub(crate) struct LockedFile {
     pub file_name: String,
     pub url: Option<HttpUrl>,
     pub digest: Option<ArchiveDigest>,
+    /// Whether an installer may accept a file by another hash than `digest`.
+    pub has_other_hash: bool,
     pub upload_time: Option<String>,
 }
 
@@ -57,6 +85,7 @@ pub(crate) struct LockedFile {
 pub(crate) struct LockEntry {
     pub name: String,
     pub version: String,
+    pub is_from_registry: bool,
     pub sdist: Option<LockedFile>,
     pub wheels: Vec<LockedFile>,
 }
@@ -68,7 +97,11 @@ pub(crate) fn normalize_name(name: &str) -> String {
 }
 
 impl FileTable {
-    fn into_file(self) -> anyhow::Result<LockedFile> {
+    fn into_file(self, format: Format) -> anyhow::Result<LockedFile> {
+        format.check_fields([
+            ("hash", Format::Uv, self.hash.is_some()),
+            ("hashes", Format::Standard, !self.hashes.is_empty()),
+        ])?;
         let url = self
             .url
             .as_deref()
@@ -85,10 +118,6 @@ impl FileTable {
             .as_deref()
             .and_then(|hash| hash.strip_prefix("sha256:"));
         let standard_hash = self.hashes.get("sha256").map(String::as_str);
-        ensure!(
-            self.hash.is_none() || self.hashes.is_empty(),
-            "{file_name:?} has both `hash` and `hashes`"
-        );
         let parse_digest = |text: &str| {
             let mut bytes = [0; 32];
             hex::decode_to_slice(text.trim(), &mut bytes)
@@ -100,6 +129,7 @@ impl FileTable {
                 .decode_utf8_lossy()
                 .into_owned(),
             digest: uv_hash.or(standard_hash).map(parse_digest).transpose()?,
+            has_other_hash: self.hashes.len() > 1 || self.other_fields.contains_key("zstd"),
             upload_time: self.upload_time.and_then(|time| match time {
                 toml::Value::Datetime(time) => Some(time.to_string()),
                 time => time.as_str().map(str::to_owned),
@@ -110,16 +140,38 @@ impl FileTable {
 }
 
 impl EntryTable {
-    fn is_local_directory(&self) -> bool {
-        let has_local_source = ["virtual", "editable", "directory"]
-            .iter()
-            .any(|key| self.source.contains_key(*key));
-        (self.directory.is_some() || has_local_source && self.source.len() == 1)
-            && self.sdist.is_none()
-            && self.wheels.is_empty()
-    }
-
-    fn into_entry(self) -> anyhow::Result<LockEntry> {
+    /// Returns `None` for a directory of the project.
+    fn into_entry(self, format: Format) -> anyhow::Result<Option<LockEntry>> {
+        format.check_fields([
+            ("source", Format::Uv, self.source.is_some()),
+            ("directory", Format::Standard, self.directory.is_some()),
+        ])?;
+        let mut sources = Vec::from_iter(
+            self.source
+                .iter()
+                .flatten()
+                .map(|(kind, location)| (kind.as_str(), location.as_str())),
+        );
+        sources.extend(
+            self.directory
+                .iter()
+                .map(|table| ("directory", table.get("path").and_then(toml::Value::as_str))),
+        );
+        sources.extend(
+            ["vcs", "archive"]
+                .into_iter()
+                .filter(|kind| self.other_fields.contains_key(*kind))
+                .map(|kind| (kind, None)),
+        );
+        let is_from_registry = match sources[..] {
+            [("virtual" | "editable" | "directory", Some(path))]
+                if is_inside_project(path) && self.sdist.is_none() && self.wheels.is_empty() =>
+            {
+                return Ok(None);
+            }
+            [] | [("registry", _)] => true,
+            _ => false,
+        };
         let version = self.version.unwrap_or_default();
         ensure!(
             is_safe_word(&self.name) && (version.is_empty() || is_safe_word(&version)),
@@ -129,7 +181,7 @@ impl EntryTable {
         let wheels: Vec<_> = self
             .wheels
             .into_iter()
-            .map(FileTable::into_file)
+            .map(|file| file.into_file(format))
             .collect::<Result<_, _>>()?;
         for LockedFile { file_name, .. } in &wheels {
             ensure!(
@@ -137,35 +189,46 @@ impl EntryTable {
                 "invalid wheel name {file_name:?}"
             );
         }
-        Ok(LockEntry {
+        Ok(Some(LockEntry {
             name: normalize_name(&self.name),
             version,
-            sdist: self.sdist.map(FileTable::into_file).transpose()?,
+            is_from_registry,
+            sdist: self.sdist.map(|file| file.into_file(format)).transpose()?,
             wheels,
-        })
+        }))
     }
 }
 
 pub(crate) fn parse_lock(file: &TomlFile) -> Result<Vec<LockEntry>, Diagnostic> {
     let lock: LockTable = file.parse()?;
     let convert_entries = || {
-        let is_supported = lock.version.as_integer() == Some(1)
-            || lock
-                .version
-                .as_str()
-                .is_some_and(|text| text.starts_with("1."));
+        let (format, version) = match (&lock.version, &lock.lock_version) {
+            (Some(version), _) => (Format::Uv, version),
+            (None, Some(version)) => (Format::Standard, version),
+            (None, None) => bail!("missing field `version` or `lock-version`"),
+        };
+        format.check_fields([
+            (
+                "lock-version",
+                Format::Standard,
+                lock.lock_version.is_some(),
+            ),
+            ("package", Format::Uv, lock.package.is_some()),
+            ("packages", Format::Standard, lock.packages.is_some()),
+        ])?;
+        let is_supported = match format {
+            Format::Uv => version.as_integer() == Some(1),
+            Format::Standard => version.as_str().is_some_and(|text| text.starts_with("1.")),
+        };
         ensure!(
             is_supported,
-            "version {} is not that of a supported uv.lock or pylock.toml",
-            lock.version
+            "version {version} is not that of a supported uv.lock or pylock.toml"
         );
-        check_entry_count(lock.package.len())?;
-        let entries = lock
-            .package
-            .into_iter()
-            .filter(|entry| !entry.is_local_directory());
+        let entries = lock.package.or(lock.packages).unwrap_or_default();
+        check_entry_count(entries.len())?;
         entries
-            .map(EntryTable::into_entry)
+            .into_iter()
+            .filter_map(|entry| entry.into_entry(format).transpose())
             .collect::<anyhow::Result<_>>()
     };
     convert_entries().map_err(|error| Diagnostic::new(&file.path, format!("{error:#}")))
@@ -174,6 +237,9 @@ pub(crate) fn parse_lock(file: &TomlFile) -> Result<Vec<LockEntry>, Diagnostic> 
 impl LockEntry {
     /// Returns the sdist and its digest, or why no wheel of the entry can be rebuilt.
     pub(crate) fn find_sdist(&self) -> Result<(&LockedFile, ArchiveDigest), &'static str> {
+        if !self.is_from_registry {
+            return Err(OUTSIDE_PROJECT_REASON);
+        }
         if self.wheels.is_empty() {
             return Err("it has no wheel, so the installer builds it");
         }
@@ -249,7 +315,7 @@ wheels = [{ url = 'http://127.0.0.1/a-1%2Bx.whl', hashes.sha256 = 'HASH', upload
             (
                 "version = 1\r",
                 "version = 1\npackages = []",
-                "duplicate field",
+                "both uv.lock and pylock.toml",
             ),
             ("Some_Name", "../x", "invalid package name"),
             ("a-1%2Bx", "..%2Fa", "invalid wheel name"),

@@ -12,7 +12,7 @@ use crate::pypi::wheel::{is_metadata_file, is_pure_wheel, read_wheel};
 pub enum Verdict {
     /// The same bytes.
     Identical,
-    /// The same members, with the same contents and executable bits.
+    /// The same members, with the same contents and the same executable, set-id and sticky bits.
     Equivalent,
     NotCovered,
     Differs,

@@ -20,6 +20,7 @@ use crate::{npm, pypi};
 type Candidate = Result<(PublishedArchive, Option<ArchiveDigest>), &'static str>;
 
 /// A `uv.lock`, `pylock.toml` or `package-lock.json`, without the project's own directories.
+#[derive(Debug, PartialEq)]
 pub struct LockFile {
     registry: Registry,
     /// By name and version.
@@ -39,12 +40,15 @@ pub struct EntryReport {
 }
 
 impl LockFile {
-    /// The contents decide the format, because a copy can have any name.
     pub fn read(path: &Path) -> Result<Self, Diagnostic> {
-        let file = TomlFile::read(path)?;
+        Self::parse(&TomlFile::read(path)?)
+    }
+
+    /// The contents decide the format, because a copy can have any name.
+    pub fn parse(file: &TomlFile) -> Result<Self, Diagnostic> {
         let mut entries = BTreeMap::<_, BTreeSet<_>>::new();
         if file.text.trim_start().starts_with('{') {
-            for entry in npm::lock::parse_lock_file(&file)?.entries {
+            for entry in npm::lock::parse_lock_file(file)?.entries {
                 let candidate = entry.archive.map(|archive| {
                     (
                         PublishedArchive {
@@ -54,20 +58,31 @@ impl LockFile {
                         None,
                     )
                 });
-                entries
-                    .entry((entry.name, entry.version))
-                    .or_default()
-                    .insert(candidate);
+                let candidates = entries.entry((entry.name, entry.version)).or_default();
+                candidates.insert(candidate);
+                if entry.has_shrinkwrap {
+                    candidates.insert(Err("its npm-shrinkwrap.json selects further packages"));
+                }
             }
             return Ok(Self {
                 registry: Registry::Npm,
                 entries,
             });
         }
-        for entry in pypi::lock::parse_lock(&file)? {
+        for entry in pypi::lock::parse_lock(file)? {
             let candidates = entries
                 .entry((entry.name.clone(), entry.version.clone()))
                 .or_default();
+            if entry
+                .wheels
+                .iter()
+                .chain(&entry.sdist)
+                .any(|file| file.has_other_hash)
+            {
+                candidates.insert(Err(
+                    "a file has a further hash, which could match other contents",
+                ));
+            }
             match entry.find_sdist() {
                 Ok((_, sdist)) => candidates.extend(entry.wheels.iter().map(|wheel| {
                     Ok((
@@ -168,3 +183,6 @@ impl LockFile {
         Ok(self.entries.iter().map(create_report).collect())
     }
 }
+
+#[cfg(test)]
+mod tests;

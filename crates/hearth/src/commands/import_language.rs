@@ -30,6 +30,9 @@ pub(super) enum Command {
         /// repository that each package names.
         #[arg(long)]
         rebuild: bool,
+        /// Also fetch from this host, and so publish what it serves without a password. Repeatable.
+        #[arg(long = "public-git-host", value_name = "HOST", requires = "rebuild")]
+        public_git_hosts: Vec<String>,
         #[command(flatten)]
         registry: RegistryArguments,
     },
@@ -110,7 +113,11 @@ impl Command {
                     None => importer.import_pypi_packages(&registry.packages).await?,
                 };
             }
-            Self::Npm { rebuild, registry } => {
+            Self::Npm {
+                rebuild,
+                public_git_hosts,
+                registry,
+            } => {
                 let mut projects = Vec::new();
                 if let Some(path) = &registry.lock {
                     projects.push(NpmProject::read(path).await?);
@@ -123,7 +130,9 @@ impl Command {
                     );
                 }
                 if *rebuild {
-                    return importer.import_npm_rebuilds(&projects).await;
+                    return importer
+                        .import_npm_rebuilds(&projects, public_git_hosts)
+                        .await;
                 }
                 for project in &projects {
                     report
