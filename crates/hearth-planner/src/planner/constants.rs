@@ -74,7 +74,7 @@ pub(super) const MAX_SCANNED_MACHINE_COUNT: usize = 32;
 /// votes. If all runs differ, that takes 18 over both levels. A package whose runs agree 70% of the
 /// time then becomes local about once in 100,000 actions, or less often.
 pub(super) const DISPUTE_DEVIATIONS: f32 = 3.75;
-/// A package that was local stays so once this many serial runs of trusted operators all differ. If
+/// A recipe that was local stays so once this many serial runs of trusted operators all differ. If
 /// it now reproduces, three of them must collude.
 pub(super) const PROBE_RUN_COUNT: usize = 4;
 /// Those runs go to the cheapest among the first operators of the draw, with this many to spare.

@@ -18,7 +18,7 @@ pub(super) enum Demand {
         max_run_count: usize,
         confirms_outputs: bool,
     },
-    /// `run_count` serial runs, which test whether a package that was local still differs.
+    /// `run_count` serial runs, which test whether a recipe that was local still differs.
     Probes { tally: Tally, run_count: usize },
     /// No run, because the serial level is ahead of the base level's dispute proof.
     BaseProof,
@@ -200,8 +200,10 @@ impl DemandInput<'_> {
         }
     }
 
-    /// Returns how many more serial runs must differ, if the package was local and no two agree.
-    /// Only runs that this planner assigned and timed count, so colluders cannot volunteer.
+    /// Returns how many more serial runs must differ, if this very recipe was local and no two runs of
+    /// either level agree. The probes alone would give up 8% of the packages whose runs agree 70% of
+    /// the time, so the roster must be large enough for the base level to have excluded those.
+    /// Only successes that this planner assigned and timed count, so colluders cannot volunteer.
     fn count_missing_probes(&self, tally: &Tally) -> Option<usize> {
         let probes = list_votes(self.action, Level::Serial).filter(|vote| {
             let run = self.job.find_run(vote.operator);
@@ -209,9 +211,11 @@ impl DemandInput<'_> {
                 && run.is_some_and(|run| run.has_ticket && run.is_credible)
         });
         let probe_count = probes.clone().count();
-        (self.job.prior.was_local
+        (self.job.prior.agreement == Agreement::Unreproducible
             && self.draw.rule.quorum_size() as usize > PROBE_RUN_COUNT
+            && !has_too_few_votes(self.draw)
             && tally.get_leader_support() <= 1
+            && self.count_votes(Level::Base, true).get_leader_support() <= 1
             && (probe_count < 2 || has_only_differing_runs(self.action, probes)))
         .then(|| PROBE_RUN_COUNT.saturating_sub(probe_count))
     }

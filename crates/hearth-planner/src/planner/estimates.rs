@@ -58,8 +58,6 @@ pub(super) struct Prior {
     domain: TrustDomain,
     unscaled_work: Option<f32>,
     pub agreement: Agreement,
-    /// Whether the package's last build became local, also if that was of another recipe.
-    pub was_local: bool,
     /// It is `Some` if the history is of another recipe of the package.
     log_slowdown: Option<f32>,
     /// [`FirstBuilds::get_mean_work`] of the recipe's release.
@@ -280,7 +278,6 @@ impl Estimates {
             } else {
                 history.agreement
             },
-            was_local: history.agreement == Agreement::Unreproducible,
             log_slowdown: is_changed.then_some(0.0),
             release_work_ms: 0.0,
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hearth_core::{DrawPolicy, Level, Package};
 use hearth_state::PackageStatus::{Installable, NeedsLocalBuild};
 
-use crate::network::{Ending, Network, Script, create_package, get_name};
+use crate::network::{Builder, Ending, Network, Script, create_package, get_name};
 
 const BUILD_MS: u64 = 20_000;
 
@@ -21,22 +21,39 @@ fn set_variants(
     network: &mut Network,
     mut choose_variant: impl FnMut(u64, Level) -> u64 + 'static,
 ) {
+    set_scripts(network, move |index, level| {
+        create_script(choose_variant(index, level))
+    });
+}
+
+/// `choose_script` gets the builder's index, from 1, and the level of each run of `library`.
+fn set_scripts(
+    network: &mut Network,
+    mut choose_script: impl FnMut(u64, Level) -> Script + 'static,
+) {
     network.started_runs.clear();
     network.choose_script = Box::new(move |index, task| match get_name(task) {
-        "library" => Script {
-            ending: Ending::Output(choose_variant(index as u64 + 1, task.build.level)),
-            ..Script::with_build_ms(BUILD_MS)
-        },
+        "library" => choose_script(index as u64 + 1, task.build.level),
         _ => Script::QUICK,
     });
 }
 
+fn create_script(variant: u64) -> Script {
+    Script {
+        ending: Ending::Output(variant),
+        ..Script::with_build_ms(BUILD_MS)
+    }
+}
+
 /// Returns 100 trusted operators, on which `library` has become local.
 fn create_network_with_local_library() -> Network {
-    let operators = Vec::from_iter(0..100);
-    let mut network = Network::with_roster(&operators, &[1; 100], DrawPolicy::DEFAULT, |_, _| {
-        Script::QUICK
-    });
+    create_roster_with_local_library(100, DrawPolicy::DEFAULT)
+}
+
+fn create_roster_with_local_library(operator_count: u32, policy: DrawPolicy) -> Network {
+    let operators = Vec::from_iter(0..operator_count);
+    let weights = vec![1; operators.len()];
+    let mut network = Network::with_roster(&operators, &weights, policy, |_, _| Script::QUICK);
     for builder in &mut network.builders {
         builder.poll.slot_count = 2;
     }
@@ -69,13 +86,85 @@ fn a_package_that_was_local_stays_so_after_four_differing_serial_runs() {
 #[test]
 fn two_false_serial_votes_do_not_keep_a_package_local() {
     let mut network = create_network_with_local_library();
-    let mut serial_count = 0;
-    set_variants(&mut network, move |index, level| {
-        serial_count += u32::from(level == Level::Serial);
-        index * u64::from(level == Level::Base || serial_count <= 2)
-    });
+    let_first_serial_runs_differ(&mut network, 2);
     network.publish("stable", create_release(2));
     network.wait_for_status("stable", "library", Installable, 10 * BUILD_MS);
+}
+
+/// The first `differing_count` serial runs differ, and the later ones agree. All base runs differ.
+fn let_first_serial_runs_differ(network: &mut Network, differing_count: u32) {
+    let mut serial_count = 0;
+    set_variants(network, move |index, level| {
+        serial_count += u32::from(level == Level::Serial);
+        index * u64::from(level == Level::Base || serial_count <= differing_count)
+    });
+}
+
+#[test]
+fn four_differing_serial_runs_do_not_keep_a_changed_recipe_local() {
+    let mut network = create_network_with_local_library();
+    let estimates = network.planner.get_estimates().clone();
+    set_variants(&mut network, |index, _| index);
+    let mut packages = create_release(1);
+    Arc::make_mut(&mut packages[1].recipe).version = "2".to_owned();
+    network.publish("stable", packages);
+    while count_serial_runs(&network) == 0 {
+        network.advance(1_000);
+    }
+    // A successor's copy of the estimates can lack what the base level has taught.
+    network.builders.iter_mut().for_each(Builder::drop_runs);
+    network.restart_scheduler_with_estimates(estimates);
+    let_first_serial_runs_differ(&mut network, 4);
+    network.wait_for_status("stable", "library", Installable, 20 * BUILD_MS);
+}
+
+#[test]
+fn four_differing_serial_runs_do_not_keep_a_package_local_if_two_base_runs_agree() {
+    let mut network = create_network_with_local_library();
+    let mut run_counts = [0; 2];
+    set_scripts(&mut network, move |index, level| {
+        let run_count = &mut run_counts[usize::from(level == Level::Serial)];
+        *run_count += 1;
+        match (level, *run_count) {
+            // These start with the base level, and are cancelled once two of its runs agree.
+            (Level::Serial, ..=4) => Script::with_ending(Ending::Hang),
+            (Level::Base, 3..) | (Level::Serial, 5..=8) => create_script(index),
+            _ => create_script(0),
+        }
+    });
+    network.publish("stable", create_release(2));
+    network.wait_for_status("stable", "library", Installable, 20 * BUILD_MS);
+}
+
+#[test]
+fn four_differing_serial_runs_do_not_keep_a_package_local_on_a_small_roster() {
+    let policy = DrawPolicy {
+        min_operators: 5,
+        ..DrawPolicy::DEFAULT
+    };
+    let mut network = create_roster_with_local_library(12, policy);
+    let_first_serial_runs_differ(&mut network, 4);
+    network.publish("stable", create_release(2));
+    network.wait_for_status("stable", "library", Installable, 20 * BUILD_MS);
+}
+
+#[test]
+fn a_failed_serial_run_is_no_probe() {
+    let mut network = create_network_with_local_library();
+    let mut serial_count = 0;
+    set_scripts(&mut network, move |index, level| {
+        serial_count += u32::from(level == Level::Serial);
+        match (level, serial_count) {
+            (Level::Base, _) | (_, 3 | 4) => create_script(index),
+            (_, 1) => Script {
+                ending: Ending::Failure,
+                ..Script::with_build_ms(BUILD_MS)
+            },
+            _ => create_script(0),
+        }
+    });
+    network.publish("stable", create_release(2));
+    network.wait_for_status("stable", "library", Installable, 20 * BUILD_MS);
 }
 
 #[test]
