@@ -4,7 +4,7 @@ import bisect
 import itertools
 import math
 import struct
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 
 import formats
@@ -217,6 +217,33 @@ def is_unknown_package(install: Install) -> bool:
     return not install.uses_mirrors and "has no package" in install.message
 
 
+def classify_schedules(log: FinalLog) -> dict[int, set[bool]]:
+    """Maps the index of each `Schedule` leaf to the possible values of "it has a second draw".
+
+    An item may not apply, so both values are possible until records name the leaves that created the actions.
+    """
+    listed_actions: dict[str, set[str]] = defaultdict(set)
+    drawn_derivations: set[str] = set()
+    possible_values = {}
+    for index, leaf in enumerate(log.leaves):
+        if leaf[1] != formats.SCHEDULE:
+            continue
+        items = formats.decode_schedule_items(leaf)
+        item_counts = Counter(action for _, action in items)
+        values = {False}
+        for derivation, action in items:
+            is_created = any(record.schedule_index == index for record in log.records.get(action, []))
+            if listed_actions[derivation] - {action}:
+                values.add(True)
+            if is_created and item_counts[action] == 1:
+                if derivation in drawn_derivations:
+                    values.discard(False)
+                drawn_derivations.add(derivation)
+            listed_actions[derivation].add(action)
+        possible_values[index] = values
+    return possible_values
+
+
 def check_seeds(_: History, log: FinalLog) -> Iterator[str]:
     """Follows "Recomputing a seed" in docs/formats.md. No run changes the set of replicas."""
     rules_leaf = bytes([1, formats.RULES]) + (4).to_bytes(4, "little")
@@ -226,18 +253,19 @@ def check_seeds(_: History, log: FinalLog) -> Iterator[str]:
     rules_index = log.leaves.index(rules_leaf)
     majority = len(log.replica_keys) // 2 + 1
     majority_count = math.comb(len(log.replica_keys), majority)
+    has_second_draw = classify_schedules(log)
     for index, leaf in enumerate(log.leaves[rules_index:], rules_index):
         if leaf[1] != formats.SEED:
             continue
         schedule_index = formats.Reader(leaf, 2).read_integer(8)
         root = log.tree.compute_root(0, max(schedule_index, rules_index) + 1)
         seed_input = compute_blake3(formats.prefix_domain("seed-root-input", 1, log.network_id + leaf[2:10] + root))
-        # The leaves do not show which draws are second ones without resolving the releases.
-        divisors_by_share_count: dict[int, list[float]] = {majority: [2 * majority_count, 10 * majority_count]}
+        divisors_by_share_count: dict[int, list[float]] = {majority: [math.inf]}
         if schedule_index > rules_index:
-            divisors_by_share_count.setdefault(len(log.replica_keys), []).append(1)
-        else:
-            divisors_by_share_count[majority] = [math.inf]
+            values = has_second_draw[schedule_index]
+            divisors_by_share_count[majority] = [(10 if is_second else 2) * majority_count for is_second in values]
+            if False in values:
+                divisors_by_share_count.setdefault(len(log.replica_keys), []).append(1)
         divisors = divisors_by_share_count.get(formats.Reader(leaf, 10).read_integer(4), [])
         prefix = formats.hash_seed_shares(seed_input, leaf)[:16]
         if leaf[-32:] not in [prefix + struct.pack("<d", divisor) + b"divisor1" for divisor in divisors]:

@@ -38,7 +38,7 @@ class FinalLog:
                 release = Release.decode_leaf(index, leaf)
                 self.releases[release.channel, release.sequence] = release
             elif leaf[1] == formats.SCHEDULE:
-                self.scheduled_actions.update(formats.decode_scheduled_actions(leaf))
+                self.scheduled_actions.update(action for _, action in formats.decode_schedule_items(leaf))
             elif leaf[1] == formats.RECORD:
                 self.records[leaf[2:34].hex()].append(LoggedRecord.decode_leaf(index, leaf))
             elif leaf[1] == formats.BINDING:

@@ -79,12 +79,13 @@ def decode_entry_tile(body: bytes) -> list[bytes]:
     return leaves
 
 
-def decode_scheduled_actions(leaf: bytes) -> list[str]:
+def decode_schedule_items(leaf: bytes) -> list[tuple[str, str]]:
+    """Returns the derivation id and the action id of each request for a draw."""
     reader = Reader(leaf, 10)
     for _ in range(reader.read_integer(4)):
         reader.read_bytes(32)
         reader.read_outputs()
-    return [reader.read_bytes(64)[32:].hex() for _ in range(reader.read_integer(4))]
+    return [(reader.read_bytes(32).hex(), reader.read_bytes(32).hex()) for _ in range(reader.read_integer(4))]
 
 
 @dataclass(frozen=True)
@@ -113,6 +114,7 @@ class LoggedRecord:
     key_index: int
     signature: bytes
     is_vouching: bool
+    schedule_index: int
 
     @classmethod
     def decode_leaf(cls, index: int, leaf: bytes) -> "LoggedRecord":
@@ -124,7 +126,8 @@ class LoggedRecord:
             reader.read_bytes(40)
         body, key_index, signature = leaf[2 : reader.offset], reader.read_integer(4), reader.read_bytes(64)
         reader.read_integer(4)
-        return cls(index, body, level, outputs, key_index, signature, reader.read_integer(1) == 0)
+        is_vouching, schedule_index = reader.read_integer(1) == 0, Reader(leaf[-8:]).read_integer(8)
+        return cls(index, body, level, outputs, key_index, signature, is_vouching, schedule_index)
 
 
 @dataclass(frozen=True)

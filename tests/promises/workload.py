@@ -78,7 +78,7 @@ class LogWorkload:
         for leaf in self.read_leaves(generator.choice(self.replicas), self.followed_count):
             self.followed_count += 1
             if leaf[1] == formats.SCHEDULE:
-                self.actions += formats.decode_scheduled_actions(leaf)
+                self.actions += [action for _, action in formats.decode_schedule_items(leaf)]
             elif leaf[1] == formats.BINDING:
                 self.outputs += formats.Binding.decode_leaf(0, leaf).list_blobs()
 
