@@ -26,6 +26,7 @@ pub(crate) enum Step<'a> {
     },
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct SliceBudget(u64);
 
 impl SliceBudget {
@@ -57,7 +58,13 @@ impl<S> State<S> {
         if self.registry.get_rules_version_at(u64::MAX).1 < SLICED_RELEASE_RULES_VERSION {
             SliceBudget::UNLIMITED
         } else {
-            SliceBudget::LIMITED
+            self.slice_budget
         }
+    }
+
+    /// For simulations, whose small releases then take several slices. Every state of the log needs
+    /// the same `cost`, and none can be opened again while a release is pending.
+    pub fn set_slice_cost(&mut self, cost: u64) {
+        self.slice_budget = SliceBudget(cost);
     }
 }

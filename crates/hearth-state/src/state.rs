@@ -9,6 +9,7 @@ use crate::action_cache::ActionCache;
 use crate::derivation::{FinalRowCache, create_final_row_cache};
 use crate::objects::{PackageCache, create_package_cache};
 use crate::release_plan::ReleasePlan;
+use crate::slice_budget::SliceBudget;
 use crate::tables::{
     ChannelKey, DeferredRangeKey, HeaderKey, OpenActionKey, RegistryEntryKey, TABLES_VERSION,
 };
@@ -26,6 +27,7 @@ pub struct State<S> {
     pub(crate) plans: BTreeMap<ChannelName, ReleasePlan>,
     pub(crate) tracker: Tracker,
     pub(crate) deferred_range: std::ops::Range<u64>,
+    pub(crate) slice_budget: SliceBudget,
     pub(crate) open_actions: BTreeSet<ActionId>,
     pub(crate) actions: ActionCache,
     pub(crate) packages: PackageCache,
@@ -72,6 +74,7 @@ impl<S: Store> State<S> {
             channels,
             plans: BTreeMap::new(),
             deferred_range: DeferredRangeKey().read_row(&store)?.unwrap_or_default(),
+            slice_budget: SliceBudget::LIMITED,
             tracker: Tracker::load(&store)?,
             open_actions: open_actions.into_iter().map(|key| key.0).collect(),
             actions: ActionCache::default(),

@@ -1,11 +1,14 @@
 //! The model of the log: the real state machine, with no signatures or replicas.
 
+use std::sync::Arc;
+
 use anyhow::Result;
-use hearth_core::{KeyIndex, Record, Schedule, Seed};
+use hearth_core::{ChannelName, Entry, KeyIndex, Package, Record, Schedule, Seed};
 use hearth_planner::Millis;
 use hearth_planner::protocol::NodeIndex;
 use hearth_state::Event as LogEvent;
 use rand::RngExt;
+use rand::seq::IteratorRandom;
 
 use super::network::Endpoint;
 use super::world::{Event, World};
@@ -25,6 +28,54 @@ impl World<'_> {
     pub(super) fn fail_log_leader(&mut self, outage_ms: Millis) {
         self.replica_returns_at = self.replica_returns_at.max(self.now + outage_ms);
         self.log_available_at = self.now + LOG_ELECTION_MS;
+    }
+
+    pub(super) fn append_release(
+        &mut self,
+        channel: &ChannelName,
+        packages: &[Arc<Package>],
+        supersedes_previous: bool,
+    ) -> Result<()> {
+        let log = &mut self.log;
+        let events = match self.max_slice_delay_ms {
+            Some(_) => log.start_release(channel, packages, supersedes_previous)?,
+            None => log.append_release(channel, packages, supersedes_previous)?,
+        };
+        self.deliver_log_events(&events)
+    }
+
+    /// Makes each later slice cost at most `slice_cost`, and wait for up to `max_delay_ms`.
+    pub(super) fn delay_slices(&mut self, slice_cost: u64, max_delay_ms: Millis) {
+        self.max_slice_delay_ms = Some(max_delay_ms);
+        self.log.appends_derivation_slices = false;
+        let nodes = self.nodes.iter_mut();
+        let states = nodes.filter_map(|node| node.own_state.as_mut());
+        for state in states.chain([&mut self.log.state]) {
+            state.set_slice_cost(slice_cost);
+        }
+        self.push_event(0, Event::AppendSlice);
+    }
+
+    /// Appends one of the slices that the state needs, if any, and schedules the next call.
+    pub(super) fn append_slice(&mut self) -> Result<()> {
+        let delay_ms = self
+            .rng
+            .random_range(0..=self.max_slice_delay_ms.unwrap_or(0));
+        self.append(delay_ms, Event::AppendSlice);
+        let state = &self.log.state;
+        let entries = state
+            .list_pending_channels()
+            .map(|(channel, _)| Entry::ReleaseSlice(channel.clone()))
+            .chain(
+                state
+                    .has_deferred_updates()
+                    .then_some(Entry::DerivationSlice),
+            );
+        let Some(entry) = entries.choose(&mut self.rng) else {
+            return Ok(());
+        };
+        let events = self.log.append(entry)?;
+        self.deliver_log_events(&events)
     }
 
     pub(super) fn append_seed(&mut self, schedule_index: u64) -> Result<()> {

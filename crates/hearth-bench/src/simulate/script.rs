@@ -171,8 +171,7 @@ impl<'w, 'a> Script<'w, 'a> {
                 let revision = &ground_truth.revisions[index];
                 let recipes = apply_revision(&self.base_recipes, revision)?;
                 let channel = revision.channel.parse()?;
-                let events = world.log.append_release(&channel, &recipes, true)?;
-                world.deliver_log_events(&events)?;
+                world.append_release(&channel, &recipes, true)?;
                 if index == ground_truth.final_revision
                     && world.observer.count_pending_packages().is_none()
                 {
@@ -199,10 +198,7 @@ impl<'w, 'a> Script<'w, 'a> {
                     .submitted_jobs
                     .insert(name.clone(), (world.now, *cpu_ms));
                 let recipes = [Arc::new(create_recipe(name, *output_bytes)?.into())];
-                let events = world
-                    .log
-                    .append_release(&submitter.parse()?, &recipes, false)?;
-                world.deliver_log_events(&events)?;
+                world.append_release(&submitter.parse()?, &recipes, false)?;
             }
             EventKind::MachineOffline { machine } => self.set_online(false, machine, false)?,
             EventKind::MachineOnline { machine } => self.set_online(false, machine, true)?,

@@ -82,6 +82,7 @@ pub(super) enum Event {
     AppendSeed {
         schedule_index: u64,
     },
+    AppendSlice,
     AppendRecord(KeyIndex, Box<Record>, Publication),
     ConfirmBlob(NodeIndex, Box<BlobRef>, Replication),
     Heartbeats(Endpoint, BTreeMap<NodeIndex, Heartbeat>),
@@ -106,6 +107,8 @@ pub(super) struct World<'a> {
     pub log_available_at: Millis,
     /// Until then a replica is absent, and no seed is unanimous.
     pub replica_returns_at: Millis,
+    /// If it is set, each slice waits for up to this long, and other entries lie between slices.
+    pub max_slice_delay_ms: Option<Millis>,
     pub mirrors: Mirrors,
     /// Indexed by direction.
     pub mirror_links: [Link; 2],
@@ -173,6 +176,7 @@ impl<'a> World<'a> {
             encoded_entries: Vec::new(),
             log_available_at: 0,
             replica_returns_at: 0,
+            max_slice_delay_ms: None,
             mirrors: Mirrors::default(),
             mirror_links: [Link::new(None); 2],
             volunteers: Volunteers::default(),
@@ -303,6 +307,7 @@ impl<'a> World<'a> {
             Event::Recover(node) => self.recover_node(node),
             Event::AppendSchedule(schedule) => self.append_schedule(*schedule)?,
             Event::AppendSeed { schedule_index } => self.append_seed(schedule_index)?,
+            Event::AppendSlice => self.append_slice()?,
             Event::AppendRecord(key, record, _publication) => self.append_record(key, *record)?,
             Event::ConfirmBlob(node, blob, replication) => {
                 self.call_planner(node, |planner, _| {

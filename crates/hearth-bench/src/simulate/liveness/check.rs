@@ -12,6 +12,7 @@ use super::Trial;
 use super::scenario::HUNG_MS;
 
 const CHECK_INTERVAL_MS: Millis = 500;
+const HEALED_SLICE_DELAY_MS: Millis = 20;
 /// A planner that cannot do its duties hands over within this time.
 const HANDOVER_LIMIT_MS: Millis = 10_000;
 /// The part of the bound that covers timeouts and backoffs.
@@ -132,6 +133,21 @@ impl Trial<'_> {
             self.world.nodes[usize::from(node)].planner.is_some()
                 && self.world.list_possible_duties(node).len() == Duty::ALL.len()
         })
+    }
+
+    /// Ends the lag of slices, and applies every pending release.
+    pub(super) fn wait_for_releases(&mut self) -> Result<()> {
+        self.world.max_slice_delay_ms =
+            self.world.max_slice_delay_ms.map(|_| HEALED_SLICE_DELAY_MS);
+        let deadline = self.world.now + BASE_BOUND_MS as Millis;
+        while self.world.log.state.list_pending_channels().count() > 0 {
+            ensure!(
+                self.world.now < deadline,
+                "a release is pending after {BASE_BOUND_MS} ms"
+            );
+            self.world.advance_to(self.world.now + CHECK_INTERVAL_MS)?;
+        }
+        Ok(())
     }
 
     /// Returns the time until no work remained, over its bound.

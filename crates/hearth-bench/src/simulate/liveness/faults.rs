@@ -53,6 +53,18 @@ impl Trial<'_> {
         Ok(())
     }
 
+    /// Splits releases, and the consequences of bindings, into slices of a few steps that lag.
+    pub(super) fn delay_slices(&mut self) {
+        let slice_cost = self.rng.random_range(1..=100);
+        let max_delay_ms = *[20, 300, 2_000]
+            .choose(&mut self.rng)
+            .expect("it is not empty");
+        self.trace_step(format_args!(
+            "slices cost {slice_cost}, and wait up to {max_delay_ms} ms"
+        ));
+        self.world.delay_slices(slice_cost, max_delay_ms);
+    }
+
     pub(super) fn draw_machine(&mut self) -> KeyIndex {
         KeyIndex(self.rng.random_range(0..self.world.builders.len() as u32))
     }

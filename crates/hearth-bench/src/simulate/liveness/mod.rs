@@ -128,6 +128,9 @@ fn run_seed(seed: u64, command: &LivenessCommand) -> Result<f64> {
         has_machine_cuts: command.machine_cuts,
     };
     trial.start_network()?;
+    if command.replica_count.is_some() && seed.is_multiple_of(2) {
+        trial.delay_slices();
+    }
     if command.extended_faults {
         trial.start_false_reports();
     }
@@ -144,6 +147,7 @@ fn run_seed(seed: u64, command: &LivenessCommand) -> Result<f64> {
     }
     trial.inject_permanent_faults()?;
     trial.publish_release()?;
+    trial.wait_for_releases()?;
     trial.wait_for_verdicts()
 }
 

@@ -163,19 +163,13 @@ impl Trial<'_> {
             for package in &mut copies {
                 Arc::make_mut(package).metadata.resources.memory_bytes = 1 << 50;
             }
-            let events = self
-                .world
-                .log
+            self.world
                 .append_release(&HOSTILE_CHANNEL.parse()?, &copies, true)?;
-            self.world.deliver_log_events(&events)?;
         }
         self.trace_step(format_args!(
             "{channel} takes channel-{source} and changes {changed:?}, supersedes_previous {supersedes_previous}"
         ));
-        let events = self
-            .world
-            .log
-            .append_release(&channel, &packages, supersedes_previous)?;
-        self.world.deliver_log_events(&events)
+        self.world
+            .append_release(&channel, &packages, supersedes_previous)
     }
 }
