@@ -142,6 +142,9 @@ struct RunReport {
     level_p50_ms: Option<f64>,
     background_slowdown_p50: Option<f64>,
     background_slowdown_p99: Option<f64>,
+    /// The time of the latest fix's libraries and check on the idle network.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fix_idle_ms: Option<f64>,
     node_faults: Vec<FaultCost>,
     replica_count: usize,
     scheduler_count: usize,
@@ -255,7 +258,15 @@ impl RunCommand {
                 slowdowns = driver.compute_job_slowdowns(&driver.repeat_jobs_when_idle().await?);
             }
             driver.finish_work().await?;
-            anyhow::Ok(Some((start - setup_start, start, usage, totals, slowdowns)))
+            let fix_idle_ms = driver.measure_idle_fix_ms().await?;
+            anyhow::Ok(Some((
+                start - setup_start,
+                start,
+                usage,
+                totals,
+                slowdowns,
+                fix_idle_ms,
+            )))
         };
         let result = tokio::select! {
             result = run_phases => result,
@@ -263,7 +274,8 @@ impl RunCommand {
         };
         watchers.shutdown().await;
         driver.network.stop_processes();
-        let Some((setup_duration, start, usage, totals, mut slowdowns)) = result? else {
+        let Some((setup_duration, start, usage, totals, mut slowdowns, fix_idle_ms)) = result?
+        else {
             complete_setup(directory, self.compute_setup_hash(&workload))?;
             return Ok(None);
         };
@@ -315,6 +327,7 @@ impl RunCommand {
             ),
             installs,
             level_p50_ms,
+            fix_idle_ms,
             node_faults,
             background_slowdown_p50: select_quantile(&mut slowdowns, 0.5),
             background_slowdown_p99: select_quantile(&mut slowdowns, 0.99),

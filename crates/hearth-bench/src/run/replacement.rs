@@ -2,22 +2,27 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use hearth_blob::hash_path;
 use hearth_client::{ClientError, Directories, InstallOptions, Profile, Store};
+use hearth_collection::{Collection, PublishOptions};
 use hearth_core::{CommandJob, Content, Job, Package, SandboxProfile};
 use hearth_transfer::{Fetcher, Source};
 use hearth_verify::{CheckScope, ReplacementTrailer};
 
 use super::driver::{Driver, convert_milliseconds, measure_ms};
 use super::phases::CHECK_INTERVAL;
+use super::submitter::BASE_CHANNEL;
 use crate::recipes::get_recipe_mut;
 use crate::replacement::{find_check, find_latest_fix, list_libraries, mark_runtime_dependents};
+use crate::report::select_quantile;
 
 /// The number of packages that are installed as soon as the check is.
 const SAMPLE_SIZE: usize = 4;
+const IDLE_REPETITION_COUNT: u32 = 5;
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// What `hearth publish` would add to one revision.
 #[derive(Clone)]
@@ -134,6 +139,59 @@ impl Driver {
         self.installer
             .record_fix_installs(times.collect(), violations);
         Ok(())
+    }
+
+    /// Repeats the latest fix's libraries and check as new actions, without a dependent, on the idle
+    /// network. Returns the median time from publishing them until a mirror serves the check.
+    pub(super) async fn measure_idle_fix_ms(&self) -> Result<Option<f64>> {
+        let workload = &self.workload;
+        let Some((check, (libraries, _))) =
+            find_check(workload).zip(find_latest_fix(workload, &self.ground_truth))
+        else {
+            return Ok(None);
+        };
+        let mut packages = self
+            .submitter
+            .list_recipes(self.ground_truth.final_revision)?;
+        let build_graph = workload.compute_build_graph(&[check]);
+        let mut times = Vec::new();
+        for retry in 1..=IDLE_REPETITION_COUNT {
+            for &index in libraries.iter().chain([&check]) {
+                get_recipe_mut(&mut packages[index]).retry = retry;
+            }
+            let revision = self.ground_truth.revisions.len() + retry as usize;
+            self.observer
+                .observations
+                .lock()
+                .observe_revision(revision, &packages);
+            let collection = Collection::from_packages(
+                build_graph.iter().map(|&index| packages[index].clone()),
+            )?;
+            let start = Instant::now();
+            let options = PublishOptions::new(BASE_CHANNEL.parse()?);
+            self.submitter
+                .publish_with_retry(&collection, &options)
+                .await?;
+            let find_fetchable_time = || {
+                let observations = self.observer.observations.lock();
+                build_graph.iter().try_fold(start, |latest, &index| {
+                    let action = observations.revisions[&revision].get_action(index)?;
+                    Some(latest.max(observations.get_fetchable_time(&action)?))
+                })
+            };
+            let end = loop {
+                if let Some(time) = find_fetchable_time() {
+                    break time;
+                }
+                ensure!(
+                    start.elapsed() < IDLE_TIMEOUT,
+                    "the idle network has not accepted the check after {IDLE_TIMEOUT:?}"
+                );
+                tokio::time::sleep(CHECK_INTERVAL).await;
+            };
+            times.push(measure_ms(start, end));
+        }
+        Ok(select_quantile(&mut times, 0.5))
     }
 
     /// Returns when `root` was installed, unless its rebuild came first. An error is a violation.

@@ -167,7 +167,7 @@ impl Submitter {
     }
 
     /// Retries while the log is unavailable, as a maintainer would.
-    async fn publish_with_retry(
+    pub(super) async fn publish_with_retry(
         &self,
         collection: &Collection,
         options: &PublishOptions,
