@@ -23,6 +23,16 @@ A client that predates replacements must not get `pending` on `stable` for the l
 The check's version is a digest of the new libraries and their declarations, without the bases. With a sequence number two channels would collide, and with the
 bases an unrelated release would withdraw the fix for a quorum whenever a base accepted another tested package.
 
+## When a fix ends
+
+Each path had its own guard, and reviews found four that lost a fix or revived a withdrawn one. Three rules replace those guards.
+
+| Rule | Rejected |
+|---|---|
+| One function checks the successor of a release for `publish`, `review` and both forms of `promote`: no replaced version is installable again | `--allow-removals` as an override: scripts pass it on every call. Refusing a stale base instead of dropping it: the only way on would be a yank, which also withdraws the other libraries |
+| The client checks the resulting closure against the installed one, whichever branch produced it | A condition in each branch of the plan: that is how the faults arose |
+| A check's version lists its libraries, and a yank covers every superset | Comparing with the previous check when publishing: it forgets after one release, and misses a late yank. Covering any check that shares a library: the yank of a second fix would withdraw the first |
+
 ## What a comparison cannot see
 
 - The sandbox merges a package's outputs, so the check misses a file that moves to another output. The client therefore requires equal `outputs`.

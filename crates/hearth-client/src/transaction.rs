@@ -259,6 +259,7 @@ impl<'a> Transaction<'a> {
         );
         for (source, roots) in &mut sources {
             self.check_roots(*source, roots)?;
+            self.check_reversions(query, *source, roots).await?;
         }
         for (source, roots) in sources {
             self.stage_roots(query, source, roots, prefetch.take())
@@ -305,6 +306,28 @@ impl<'a> Transaction<'a> {
                     .and_then(|()| self.check_root(source, &root))
             {
                 self.skip_roots(roots, [root.package].into(), error)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Skips each of `roots` that would lose a fix, unless the user has selected the release, another
+    /// channel, or a policy without replacements.
+    async fn check_reversions(
+        &mut self,
+        query: &Query,
+        source: ClosureSource<'_>,
+        roots: &mut BTreeSet<OutputRef>,
+    ) -> Result<(), ClientError> {
+        if query.release_sequence.is_some() || !self.client.get_policy().allows_replacements {
+            return Ok(());
+        }
+        for (name, installed) in &self.profile.current.manifest.roots {
+            if installed.channel == query.channel
+                && roots.contains(name)
+                && let Err(error) = self.client.check_reversion(source, name, installed).await
+            {
+                self.skip_roots(roots, [name.package.clone()].into(), error)?;
             }
         }
         Ok(())

@@ -17,7 +17,7 @@ use hearth_core::{
 };
 use hearth_io::HttpClient;
 use hearth_transfer::{UploadAuthorization, UploadError, Uploader};
-use hearth_verify::{MAX_BASE_COUNT, ReplacementTrailer};
+use hearth_verify::ReplacementTrailer;
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -102,7 +102,7 @@ pub enum PublishError {
 pub struct PublishOptions {
     pub channel: ChannelName,
     pub message: String,
-    /// It is appended to `message`. A promotion chooses its own.
+    /// It is appended to `message`.
     pub trailer: Option<ReplacementTrailer>,
     /// `None` stands for [`DEFAULT_LIFETIME`], and keeps an equal release that has over half of that left.
     pub lifetime: Option<Duration>,
@@ -363,22 +363,6 @@ impl Publisher {
                 });
             }
         }
-        let previous = head
-            .state
-            .releases
-            .get(&options.channel)
-            .map(|(_, release)| release);
-        // Clients must not be sent to the packages of a key that may have been stolen.
-        let previous =
-            previous.filter(|release| head.charter.is_publisher(&options.channel, &release.signer));
-        let options = &PublishOptions {
-            trailer: select_promoted_trailer(
-                source,
-                previous.map(|release| &release.body),
-                allows_regressions,
-            ),
-            ..options.clone()
-        };
         head.reference_operator = head.reference_operator.or(source.reference_operator);
         Ok(Publication {
             removed_packages,
@@ -651,27 +635,5 @@ impl Publisher {
             }
             Err(error) => Err(error.into()),
         }
-    }
-}
-
-/// Returns the trailer with which the packages of `source` follow `previous` on another channel.
-fn select_promoted_trailer(
-    source: &Release,
-    previous: Option<&Release>,
-    allows_regressions: bool,
-) -> Option<ReplacementTrailer> {
-    let previous = previous.filter(|release| release.domain == source.domain);
-    let previous_trailer = previous.and_then(ReplacementTrailer::from_release);
-    match ReplacementTrailer::from_release(source) {
-        trailer @ Some(ReplacementTrailer::Check { .. }) => trailer,
-        _ if previous?.root == source.root => previous_trailer,
-        Some(ReplacementTrailer::Bases(_)) if allows_regressions => {
-            let mut sequences = vec![previous?.sequence];
-            if let Some(ReplacementTrailer::Bases(earlier_sequences)) = previous_trailer {
-                sequences.extend(earlier_sequences.into_iter().take(MAX_BASE_COUNT - 1));
-            }
-            Some(ReplacementTrailer::Bases(sequences))
-        }
-        _ => None,
     }
 }

@@ -1,10 +1,14 @@
 //! What the version of an advisory covers. The log stores advisories by that text, and never
 //! interprets it.
 
+use std::collections::BTreeSet;
+
 use crate::{Advisory, BlobId, BlobRef, PackageName};
 
 const FILE_MARKER: &str = "+build.";
 const FILE_DIGIT_COUNT: usize = 16;
+const LIBRARY_MARKER: &str = "+for.";
+const LIBRARY_DIGIT_COUNT: usize = 8;
 const PATCH_MARKER: &str = "+patch.";
 const PATCH_DIGIT_COUNT: usize = 8;
 const SIBLING_MARKER: &str = "+with.";
@@ -28,9 +32,6 @@ pub enum YankScope<'a> {
 
 impl<'a> YankScope<'a> {
     pub fn parse(yanked_version: &'a str) -> Self {
-        let is_hex = |digits: &str, digit_count| {
-            digits.len() == digit_count && digits.bytes().all(|each| each.is_ascii_hexdigit())
-        };
         let split_digits = |text: &'a str, marker, digit_count| {
             text.rsplit_once(marker)
                 .filter(|(_, digits)| is_hex(digits, digit_count))
@@ -88,6 +89,24 @@ pub fn format_patch_suffix(digest: &str) -> String {
     format!("{PATCH_MARKER}{digest:.PATCH_DIGIT_COUNT$}")
 }
 
+/// Returns the end of the version of a replacement's check, with the hexadecimal digest of each of its
+/// libraries. A yank of that version covers every check that has all of them.
+pub fn format_library_suffix(digests: impl Iterator<Item = String>) -> String {
+    let digits = Vec::from_iter(digests.map(|digest| format!("{digest:.LIBRARY_DIGIT_COUNT$}")));
+    format!("{LIBRARY_MARKER}{}", digits.join("."))
+}
+
+fn parse_library_suffix(version: &str) -> Option<BTreeSet<&str>> {
+    let digests = version.rsplit_once(LIBRARY_MARKER)?.1.split('.');
+    digests
+        .map(|digits| is_hex(digits, LIBRARY_DIGIT_COUNT).then_some(digits))
+        .collect()
+}
+
+fn is_hex(digits: &str, digit_count: usize) -> bool {
+    digits.len() == digit_count && digits.bytes().all(|each| each.is_ascii_hexdigit())
+}
+
 /// Whether the yank of `yanked_version` covers the output `blob` of the same package's `version`.
 /// `build` has the known outputs of its build.
 pub fn is_covered_by_yank(
@@ -99,6 +118,9 @@ pub fn is_covered_by_yank(
     let is_blob = |digits| blob.is_some_and(|blob| blob.id.to_string().starts_with(digits));
     let is_in_build = |digits| build.iter().any(|id| id.to_string().starts_with(digits));
     yanked_version == version
+        || parse_library_suffix(yanked_version)
+            .zip(parse_library_suffix(version))
+            .is_some_and(|(yanked_digests, digests)| yanked_digests.is_subset(&digests))
         || match YankScope::parse(yanked_version) {
             YankScope::File(digits) => is_blob(digits),
             YankScope::Combination { file, siblings, .. } => {

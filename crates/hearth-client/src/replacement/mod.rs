@@ -2,10 +2,11 @@
 
 mod embedding;
 mod plan;
+mod reversion;
 
 use std::collections::BTreeSet;
 
-use hearth_core::{ActionId, ChannelName, OutputRef, PackageName};
+use hearth_core::{ActionId, ChannelName, OutputRef, PackageName, is_covered_by_yank};
 use hearth_verify::{
     ClosurePackage, ComposedGraph, PackageReport, ReplacedPackage, Replacement, VerifiedGraph,
     get_check_name,
@@ -28,6 +29,8 @@ pub struct InstalledReplacement {
     pub check_version: String,
     pub check_action: ActionId,
     pub packages: BTreeSet<ReplacedPackage>,
+    /// The packages that declare `replaces`. The others of `packages` are their runtime dependencies.
+    pub libraries: BTreeSet<PackageName>,
 }
 
 /// Requested outputs that come from one base. Each has a composed closure.
@@ -54,6 +57,7 @@ impl ReplacedRoots {
             packages: closure
                 .expect("each root has a composed closure")
                 .replaced_packages,
+            libraries: replacement.get_scope().libraries.clone(),
         }
     }
 
@@ -91,7 +95,10 @@ impl InstalledRoot {
             [&self.channel, &replacement.check_channel].contains(&&yank.channel)
                 && versions
                     .chain([(get_check_name(), &replacement.check_version)])
-                    .any(|version| version == (&yank.package, &yank.version))
+                    .any(|(name, version)| {
+                        *name == yank.package
+                            && is_covered_by_yank(&yank.version, version, None, &[])
+                    })
         })
     }
 }

@@ -197,6 +197,11 @@ impl ReplacementPlan {
             Err(ReplacementError::Refused(refusal)) if !refusal.status.is_known() => {
                 self.add_failure(candidate.package, refusal.into())
             }
+            // The check is in force, so the plain closure would have the unfixed library.
+            Err(error) if candidate.refusal.is_none() => self.add_failure(
+                candidate.package,
+                ClientError::UnusableReplacement(error.to_string()),
+            ),
             Err(error) => self.decline_candidate(candidate, error.to_string()),
         }
         Vec::new()

@@ -5,7 +5,7 @@ use std::fmt::Write;
 
 use hearth_core::{
     BlobRef, CommandJob, DependencyKind, DerivationId, Job, Metadata, OutputRef, Package,
-    PackageName, Platform, Recipe, SandboxProfile, hash_in_domain,
+    PackageName, Platform, Recipe, SandboxProfile, format_library_suffix, hash_in_domain,
 };
 use hearth_state::PackageGraph;
 use hearth_verify::{CheckScope, PackageReport, Status, VerifiedGraph, get_check_name};
@@ -71,8 +71,8 @@ impl<'a> CheckGenerator<'a> {
         serde_json::to_string(&self.libraries).expect("each key is a name")
     }
 
-    /// Returns a digest of the new libraries and of what the collection declares. The bases are left
-    /// out, so that an unrelated release keeps the check.
+    /// Returns a digest of the new libraries and of what the collection declares, and then one of each
+    /// library's name and version. The bases are left out, so that an unrelated release keeps the check.
     pub(super) fn compute_version(&self) -> String {
         let derivation_ids = Vec::from_iter(
             self.libraries
@@ -83,7 +83,11 @@ impl<'a> CheckGenerator<'a> {
             "replacement-check",
             &(derivation_ids, self.format_declarations(), self.template),
         );
-        hex::encode(&hash[..VERSION_DIGIT_COUNT / 2])
+        let library_digests = self.libraries.keys().map(|&name| {
+            let version = self.find_recipe(name).map(|recipe| &recipe.version);
+            hex::encode(hash_in_domain("replacement-library", &(name, version)))
+        });
+        hex::encode(&hash[..VERSION_DIGIT_COUNT / 2]) + &format_library_suffix(library_digests)
     }
 
     /// Returns the outputs that `name` needs at run time, directly or not.

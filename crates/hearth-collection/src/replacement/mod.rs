@@ -77,6 +77,14 @@ impl Declarations {
     }
 }
 
+/// Returns the versions that the generated `check` replaces, for each of its libraries.
+pub fn list_replaced_versions(check: &Recipe) -> BTreeMap<PackageName, BTreeSet<String>> {
+    let declarations = parse_declarations(check).unwrap_or_default().into_iter();
+    declarations
+        .map(|(name, declaration)| (name, declaration.versions))
+        .collect()
+}
+
 fn parse_declarations(check: &Recipe) -> Option<BTreeMap<PackageName, Declaration>> {
     let Job::Command(job) = &check.job else {
         return None;

@@ -7,14 +7,12 @@ use anyhow::Context as _;
 use futures::{StreamExt, TryStreamExt};
 use hearth_api::LogClient;
 use hearth_api::status::{ReleaseQuery, StatusClient};
-use hearth_core::{BlobRef, ChannelName, Package, PackageName, Platform, Release, TrieLink};
+use hearth_core::{BlobRef, ChannelName, Package, Platform, Release, TrieLink};
 use hearth_transfer::Fetcher;
-use hearth_verify::{
-    CheckScope, MAX_BASE_COUNT, Query, ReplacementTrailer, VerifiedGraph, get_check_name,
-};
+use hearth_verify::{MAX_BASE_COUNT, Query, ReplacementTrailer, VerifiedGraph, get_check_name};
 
 use super::check::{BaseGraph, CheckGenerator};
-use super::is_check;
+use super::{is_check, list_replaced_versions};
 use crate::trie_difference::{PackageKey, get_package_key};
 use crate::{Collection, Difference, Source};
 
@@ -37,8 +35,6 @@ pub struct PlannedRelease {
     /// It includes the checks.
     pub collection: Collection,
     pub trailer: Option<ReplacementTrailer>,
-    /// The libraries whose replacement from another channel the release ends, although it keeps their versions.
-    pub reverted_libraries: BTreeSet<PackageName>,
 }
 
 /// An earlier release with a version that the collection replaces.
@@ -54,7 +50,6 @@ impl From<Collection> for PlannedRelease {
         Self {
             collection,
             trailer: None,
-            reverted_libraries: BTreeSet::new(),
         }
     }
 }
@@ -84,38 +79,8 @@ impl<F: AsyncFn(Query) -> anyhow::Result<VerifiedGraph>> ReplacementPlanner<'_, 
         let checks = self.create_checks(&collection, &difference, &bases).await?;
         let mut trailer = (!checks.is_empty())
             .then(|| ReplacementTrailer::Bases(bases.iter().map(|base| base.sequence).collect()));
-        let mut reverted_libraries = BTreeSet::new();
-        if let Some(ReplacementTrailer::Check { channel, sequence }) =
-            ReplacementTrailer::from_release(self.previous)
-        {
-            let libraries = self
-                .list_replaced_libraries(&collection, &channel, sequence)
-                .await?;
-            let invalidated = difference.list_invalidated(&collection);
-            let get_package = |index| &collection.get_graph().get_package(index).package;
-            let mut invalidated_keys = invalidated
-                .iter()
-                .map(|(index, _)| get_package_key(get_package(*index)));
-            if trailer.is_some() || invalidated_keys.any(|key| libraries.contains(&key)) {
-                let has_new_version = |key: &PackageKey| {
-                    let new = collection
-                        .get_graph()
-                        .find_package(&key.0, &key.1)
-                        .map(get_package);
-                    difference.replaced.iter().any(|old| {
-                        get_package_key(old) == *key
-                            && new.is_some_and(|new| new.recipe.version != old.recipe.version)
-                    })
-                };
-                reverted_libraries.extend(
-                    libraries
-                        .into_iter()
-                        .filter(|key| !has_new_version(key))
-                        .map(|(name, _)| name),
-                );
-            } else if !libraries.is_empty() {
-                trailer = Some(ReplacementTrailer::Check { channel, sequence });
-            }
+        if trailer.is_none() {
+            trailer = self.find_kept_trailer(&collection, &difference).await?;
         }
         let published_sources = difference
             .removed
@@ -139,7 +104,6 @@ impl<F: AsyncFn(Query) -> anyhow::Result<VerifiedGraph>> ReplacementPlanner<'_, 
         Ok(PlannedRelease {
             collection,
             trailer,
-            reverted_libraries,
         })
     }
 
@@ -166,9 +130,10 @@ impl<F: AsyncFn(Query) -> anyhow::Result<VerifiedGraph>> ReplacementPlanner<'_, 
             return Ok(bases);
         }
         for sequence in sequences {
-            let difference =
-                Difference::fetch(self.log, collection, self.fetch_trie_root(sequence).await?)
-                    .await?;
+            let root = self
+                .fetch_trie_root(&self.previous.channel, sequence)
+                .await?;
+            let difference = Difference::fetch(self.log, collection, root).await?;
             bases.extend(create_base(sequence, collection, &difference));
         }
         bases.truncate(MAX_BASE_COUNT);
@@ -189,10 +154,14 @@ impl<F: AsyncFn(Query) -> anyhow::Result<VerifiedGraph>> ReplacementPlanner<'_, 
         Ok(progress.is_settled() && progress.abandoned_count == 0)
     }
 
-    async fn fetch_trie_root(&self, sequence: u64) -> anyhow::Result<TrieLink> {
+    async fn fetch_trie_root(
+        &self,
+        channel: &ChannelName,
+        sequence: u64,
+    ) -> anyhow::Result<TrieLink> {
         let query = Query {
             release_sequence: Some(sequence),
-            ..Query::new(self.previous.channel.clone(), [])
+            ..Query::new(channel.clone(), [])
         };
         Ok((self.fetch_graph)(query).await?.release.root)
     }
@@ -238,6 +207,7 @@ impl<F: AsyncFn(Query) -> anyhow::Result<VerifiedGraph>> ReplacementPlanner<'_, 
                 checks.push(check.clone());
                 continue;
             }
+            self.check_yanks(&generator, &version).await?;
             let mut graphs = Vec::new();
             for base in bases {
                 graphs.push(self.fetch_base_graph(&generator, base).await?);
@@ -245,6 +215,30 @@ impl<F: AsyncFn(Query) -> anyhow::Result<VerifiedGraph>> ReplacementPlanner<'_, 
             checks.extend(generator.create_check(&graphs)?.map(Arc::new));
         }
         Ok(checks)
+    }
+
+    /// Fails if a yank of an earlier check covers `version`, so that no client would use the new one.
+    async fn check_yanks(
+        &self,
+        generator: &CheckGenerator<'_>,
+        version: &str,
+    ) -> anyhow::Result<()> {
+        let head = (self.fetch_graph)(Query::new(self.previous.channel.clone(), [])).await?;
+        let Some(yank) = head.find_yank(get_check_name(), version) else {
+            return Ok(());
+        };
+        let names = Vec::from_iter(generator.libraries.keys().map(|name| name.as_str()));
+        let mut declarations = generator.libraries.values();
+        Err(declarations.next().expect("a check has a library").create_error(
+            format!(
+                "the check of {} would have every library of {} {}, which is yanked: {:?}",
+                names.join(", "),
+                yank.package,
+                yank.version,
+                yank.message
+            ),
+            "remove `replaces` from the withdrawn library, give it a new version, or run `hearth yank --undo`",
+        ))
     }
 
     async fn fetch_base_graph(
@@ -276,50 +270,34 @@ impl<F: AsyncFn(Query) -> anyhow::Result<VerifiedGraph>> ReplacementPlanner<'_, 
         Ok(BaseGraph::new(graph))
     }
 
-    /// Returns the libraries of the checks in release `sequence` of `channel` that are not yanked.
-    async fn list_replaced_libraries(
+    /// Returns the previous release's trailer if that names another channel's check, and `collection`
+    /// rebuilds none of its libraries.
+    async fn find_kept_trailer(
         &self,
         collection: &Collection,
-        channel: &ChannelName,
-        sequence: u64,
-    ) -> anyhow::Result<BTreeSet<PackageKey>> {
-        let mut yanks = Vec::new();
-        let mut root = TrieLink::Empty;
-        for (channel, sequence) in [
-            (&self.previous.channel, self.previous.sequence),
-            (channel, sequence),
-        ] {
-            let query = Query {
-                release_sequence: Some(sequence),
-                ..Query::new(channel.clone(), [])
-            };
-            let head = (self.fetch_graph)(query).await?;
-            yanks.extend(head.advisories.into_values());
-            root = head.release.root;
-        }
+        difference: &Difference,
+    ) -> anyhow::Result<Option<ReplacementTrailer>> {
+        let trailer = ReplacementTrailer::from_release(self.previous);
+        let Some(ReplacementTrailer::Check { channel, sequence }) = &trailer else {
+            return Ok(None);
+        };
+        let root = self.fetch_trie_root(channel, *sequence).await?;
+        let packages = Difference::fetch(self.log, collection, root).await?.removed;
         let mut libraries = BTreeSet::new();
-        let difference = Difference::fetch(self.log, collection, root).await?;
-        for check in difference
-            .removed
-            .iter()
-            .filter(|package| is_check(package))
-        {
-            let recipe = &check.recipe;
-            if !yanks
-                .iter()
-                .any(|yank| yank.covers_output(get_check_name(), &recipe.version, None, &[]))
-            {
-                let names = CheckScope::from_recipe(recipe)
-                    .unwrap_or_default()
-                    .libraries;
-                libraries.extend(
-                    names
-                        .into_iter()
-                        .map(|name| (name, recipe.platform.clone())),
-                );
-            }
+        for check in packages.iter().filter(|package| is_check(package)) {
+            let names = list_replaced_versions(&check.recipe).into_keys();
+            libraries.extend(names.map(|name| (name, check.recipe.platform.clone())));
         }
-        Ok(libraries)
+        let is_library = |&(index, _): &(_, u32)| {
+            libraries.contains(&get_package_key(
+                &collection.get_graph().get_package(index).package,
+            ))
+        };
+        let is_rebuilt = difference
+            .list_invalidated(collection)
+            .iter()
+            .any(is_library);
+        Ok(trailer.filter(|_| !is_rebuilt))
     }
 
     async fn fetch_source(&self, blob: BlobRef) -> anyhow::Result<Source> {

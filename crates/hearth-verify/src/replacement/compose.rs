@@ -109,17 +109,22 @@ impl ComposedGraph {
             .to_closure_of(roots)?
             .into_iter()
             .partition(|output| replacement.replaced_set.contains(&output.name));
+        let all_outputs = old_outputs.iter().chain(&retained_outputs);
+        let loaded_outputs =
+            HashSet::<_>::from_iter(all_outputs.flat_map(|output| &output.runtime_dependencies));
         let mut names = Vec::new();
         let mut replaced_packages = BTreeSet::new();
-        for old_output in old_outputs {
+        for old_output in &old_outputs {
             let name = OutputRef {
-                package: old_output.name,
-                output: old_output.output_name,
+                package: old_output.name.clone(),
+                output: old_output.output_name.clone(),
             };
             let [old, new] = self
                 .get_builds(&name.package)
                 .expect("both graphs have the package");
-            if old.action != new.action {
+            // No earlier build uses a further output that is only requested, such as `doc`.
+            let needs_comparison = name.output.is_default() || loaded_outputs.contains(&name);
+            if old.action != new.action && needs_comparison {
                 self.check_substitution(&name, old, new)?;
             }
             if get_closure_id(old, &name) != get_closure_id(new, &name) {

@@ -18,7 +18,7 @@ use crate::exit::ExitStatus;
 use crate::format::{format_count, format_table};
 use crate::network::{Network, NetworkArguments, convert_log_error, require_channel};
 use crate::release_status::{WaitArguments, fetch_status, format_status, require_finished};
-use crate::replacement::{check_reverted_libraries, plan_release};
+use crate::replacement::{RevertedFix, keep_channel_fixes, plan_release};
 
 const SECONDS_PER_DAY: u64 = 24 * 3600;
 const MAX_LISTED_REMOVAL_COUNT: usize = 1000;
@@ -195,8 +195,17 @@ async fn publish_target(
     )
     .await?;
     let networks = (&release.publisher.network, &network);
-    let planned = plan_release(collection, networks, (&charter, &state), &channel, context).await?;
-    check_reverted_libraries(&planned, &channel, release.allow_removals, context)?;
+    let mut planned =
+        plan_release(collection, networks, (&charter, &state), &channel, context).await?;
+    keep_channel_fixes(
+        &mut planned,
+        networks,
+        (&charter, &state),
+        &channel,
+        context,
+    )
+    .await?
+    .map_err(RevertedFix::into_refusal)?;
     let check_versions = planned
         .list_checks()
         .map(|check| (check.recipe.platform.clone(), check.recipe.version.clone()))

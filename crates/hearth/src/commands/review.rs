@@ -19,7 +19,7 @@ use crate::exit::ExitStatus;
 use crate::format::{format_count, format_names};
 use crate::local_build::{BuildError, GraphArguments, GraphBuild};
 use crate::network::convert_log_error;
-use crate::replacement::{check_reverted_libraries, plan_release};
+use crate::replacement::{keep_channel_fixes, plan_release};
 
 /// Show what publishing a directory of recipes would rebuild, and what would newly fail.
 ///
@@ -107,8 +107,18 @@ async fn review_collection(arguments: &Arguments, context: &Context) -> anyhow::
     )
     .await?;
     let networks = (&arguments.build.network, &network);
-    let planned = plan_release(collection, networks, (&charter, &state), &channel, context).await?;
-    check_reverted_libraries(&planned, &channel, true, context)?;
+    let mut planned =
+        plan_release(collection, networks, (&charter, &state), &channel, context).await?;
+    let result = keep_channel_fixes(
+        &mut planned,
+        networks,
+        (&charter, &state),
+        &channel,
+        context,
+    );
+    if let Err(reverted) = result.await? {
+        context.print_warning(reverted);
+    }
     let collection = planned.collection;
     let release = state
         .releases

@@ -122,6 +122,37 @@ impl Fixture {
         self.publish_check()
     }
 
+    /// Writes a second library, and the program `both`, which reads the files of the two.
+    fn write_second_library(&self, version: &str, fields: &str, program_fields: &str) {
+        let program = format_program(
+            "both",
+            &format!("runtime_dependencies = ['lib', 'second']\n{program_fields}"),
+            "cat /pkg/lib/answer /pkg/second/answer",
+        );
+        self.write_file(
+            "recipes/second.toml",
+            format_library("second", version, fields) + &program,
+        );
+    }
+
+    /// Both channels get release 2, with `second` 1.
+    fn add_second_library(&self) {
+        self.write_second_library("1", "", "");
+        self.publish_and_wait();
+        self.run_and_wait("promote staging stable");
+    }
+
+    fn run_and_wait(&self, line: &str) {
+        self.run(line);
+        self.wait_for_mirror();
+    }
+
+    fn yank_check(&self, version: &str, options: &str) {
+        self.run_and_wait(&format!(
+            "yank hearth-replacement {version} --message broken {options}"
+        ));
+    }
+
     fn finish_rebuild(&self) {
         self.write_dependents("");
         self.publish_and_wait();
@@ -214,9 +245,9 @@ fn promotion_ahead_of_the_rebuild_keeps_every_package_installable() {
     fixture.run("publish recipes --channel stable --wait");
     fixture.write_library("1", "retry = 1");
     fixture.assert_failure(
-        "publish recipes --channel stable",
+        "publish recipes --channel stable --allow-removals",
         3,
-        "ends the promoted replacement of lib",
+        "would give users of stable lib 1 again",
     );
     fixture.wait_for_mirror();
     fixture.run("upgrade");
@@ -424,6 +455,154 @@ fn later_releases_keep_the_check_until_the_rebuild_ends() {
     fixture.write_file("recipes/other.toml", format_library("other", "2", ""));
     assert_eq!(get_message("publish recipes --channel staging"), "");
     fixture.assert_failure("status hearth-replacement", 2, "hearth-replacement");
+}
+
+#[test]
+fn a_base_is_dropped_if_the_check_no_longer_replaces_its_library() {
+    let fixture = Fixture::start();
+    fixture.add_second_library();
+    fixture.write_second_library("2", REPLACES, UNBUILDABLE);
+    fixture.publish_fix();
+    fixture.run("install both");
+    fixture.write_library("3", UNBUILDABLE);
+    fixture.publish_check();
+    fixture.assert_failure("upgrade", 3, "pending");
+    fixture.assert_answer("both", "lib 2\nsecond 2");
+    fixture.assert_failure("install both --profile new", 3, "pending");
+}
+
+#[test]
+fn only_a_yank_returns_an_installed_closure_to_the_unfixed_library() {
+    let fixture = Fixture::start();
+    let version = fixture.publish_fix();
+    fixture.run("install dynamic");
+    fixture.write_library("1", "");
+    fixture.write_dependents("");
+    fixture.assert_failure("publish recipes --channel staging", 3, "lib 1 again");
+
+    // A failed check does not constrain the release after it.
+    fixture.write_dependents(UNBUILDABLE);
+    fixture.write_library(
+        "3",
+        "replaces.versions = ['1', '2']\nreplaces.tests.dynamic = 'false'",
+    );
+    fixture.publish_check();
+    fixture.write_library("1", "");
+    fixture.finish_rebuild();
+    for line in ["upgrade", "install dynamic"] {
+        fixture.assert_failure(line, 3, "would go back to lib 1");
+        fixture.assert_answer("dynamic", "lib 2");
+    }
+    fixture.yank_check(&version, "--channel staging --release 2");
+    fixture.run("upgrade");
+    fixture.assert_answer("dynamic", "lib 1");
+}
+
+#[test]
+fn promotion_of_a_release_without_the_fix_keeps_the_replacement_or_fails() {
+    let fixture = Fixture::start();
+    let version = fixture.publish_fix();
+    fixture.run("promote staging stable");
+    // The yank lets staging return to `lib` 1. Its withdrawal puts the fix back in force on stable.
+    fixture.yank_check(&version, "--channel staging");
+    fixture.write_library("1", "");
+    fixture.write_dependents("description = 'changed'");
+    fixture.publish_and_wait();
+    fixture.run_and_wait(&format!(
+        "yank hearth-replacement {version} --channel staging --undo"
+    ));
+    fixture.run_and_wait("promote staging stable");
+    fixture.run("install dynamic --channel stable");
+    fixture.assert_answer("dynamic", "lib 2");
+
+    let unchecked_library = format_package("lib", "1", "", "echo lib 1 rebuilt >$out/answer");
+    fixture.write_file(
+        "recipes/lib.toml",
+        ROOT_RECIPE.to_owned() + &unchecked_library,
+    );
+    fixture.publish_and_wait();
+    let promotion = "promote staging stable --allow-regressions --allow-removals";
+    fixture.assert_failure(promotion, 3, "would give users of stable lib 1 again");
+    fixture.yank_check(&version, "--channel stable");
+    fixture.run_and_wait(promotion);
+    fixture.run("upgrade");
+    fixture.assert_answer("dynamic", "lib 1 rebuilt");
+}
+
+#[test]
+fn a_yanked_check_does_not_return_by_promotion() {
+    let fixture = Fixture::start();
+    let version = fixture.publish_fix();
+    fixture.yank_check(&version, "--channel staging");
+    fixture.run_and_wait("promote staging stable --allow-regressions");
+    fixture.assert_failure("install dynamic --channel stable", 3, "pending");
+}
+
+#[test]
+fn a_yank_covers_each_check_that_has_all_of_its_libraries() {
+    let fixture = Fixture::start();
+    fixture.add_second_library();
+    fixture.write_second_library("1", "", UNBUILDABLE);
+    let first_version = fixture.publish_fix();
+    fixture.run("promote staging stable");
+    fixture.write_second_library("2", REPLACES, UNBUILDABLE);
+    let second_version = fixture.publish_check();
+
+    fixture.yank_check(&second_version, "--channel staging");
+    fixture.run("install dynamic --channel stable");
+    fixture.assert_answer("dynamic", "lib 2");
+    fixture.run(&format!(
+        "yank hearth-replacement {second_version} --channel staging --undo"
+    ));
+
+    fixture.yank_check(&first_version, "--channel staging --release 3");
+    fixture.assert_failure("install dynamic --profile new", 3, "is yanked");
+    fixture.assert_failure("promote staging stable", 3, "is yanked");
+    fixture.write_second_library("3", "replaces.versions = ['1', '2']", UNBUILDABLE);
+    fixture.assert_failure("publish recipes --channel staging", 2, "is yanked");
+    fixture.write_library("2", "");
+    fixture.publish_check();
+    fixture.run("install both --profile new");
+    let replacement = &fixture.run_json("list --profile new")[0]["replacement"];
+    assert_eq!(replacement["libraries"], serde_json::json!(["second"]));
+}
+
+#[test]
+fn an_output_that_the_check_does_not_compare_never_drops_the_fix() {
+    let fixture = Fixture::start();
+    let write_library = |version: &str, fields: &str| {
+        let recipe = format_package(
+            "lib",
+            version,
+            &format!("outputs = {{ doc = ['manual'] }}\n{fields}"),
+            &format!("echo lib {version} >$out/answer; echo manual {version} >$out/manual"),
+        );
+        fixture.write_file("recipes/lib.toml", ROOT_RECIPE.to_owned() + &recipe);
+    };
+    let write_reader = |fields| {
+        let recipe = format_program("reader", fields, "cat /pkg/lib/answer");
+        fixture.write_file("recipes/reader.toml", recipe);
+    };
+    write_library("1", "");
+    write_reader("runtime_dependencies = ['lib', 'lib:doc']");
+    fixture.publish_and_wait();
+    fixture.run("promote staging stable");
+    write_library("2", REPLACES);
+    write_reader("runtime_dependencies = ['lib']");
+    fixture.write_dependents(UNBUILDABLE);
+    fixture.publish_check();
+    fixture.run_and_wait("promote staging stable");
+
+    fixture.run("install lib lib:doc --channel stable");
+    for (name, expected) in [("answer", "lib 2\n"), ("manual", "manual 2\n")] {
+        let path = fixture.get_path("home/data/profiles/default/current/pkg/lib");
+        assert_eq!(std::fs::read_to_string(path.join(name)).unwrap(), expected);
+    }
+    fixture.assert_failure(
+        "install reader --channel stable",
+        3,
+        "did not compare the earlier build of lib:doc",
+    );
 }
 
 #[test]

@@ -9,12 +9,13 @@ use hearth_core::{ChannelName, Release};
 use hearth_verify::{ReplacedPackage, ReplacementTrailer};
 use serde::Serialize;
 
-use self::replacement::list_replaced_packages;
+use self::replacement::{list_replaced_packages, select_trailer};
 use super::publish::{ReleaseArguments, convert_publish_error, warn_of_removals};
 use crate::collection::require_current_signer;
 use crate::context::Context;
 use crate::format::{format_count, format_names};
 use crate::network::convert_log_error;
+use crate::replacement::{ChannelFixes, PackageSet, RevertedFix, find_trusted_release};
 
 /// Publish the packages of one channel's latest release on another channel. It builds nothing.
 ///
@@ -60,10 +61,52 @@ async fn promote_channel(arguments: &Arguments, context: &Context) -> anyhow::Re
     let (charter, roster, state) = network.log.fetch_heads().await.map_err(convert_log_error)?;
     require_current_signer(&charter, &state, from)?;
     release.warn_if_reference_operator_is_dropped((&charter, &state), to, context);
-    let options = release.to_options(to.clone());
+    let [source, latest] = [from, to].map(|channel| {
+        state
+            .releases
+            .get(channel)
+            .map(|(_, release)| &release.body)
+    });
+    let target = find_trusted_release(&charter, &state, to)
+        .filter(|target| source.is_some_and(|source| source.domain == target.domain));
+    let platforms = roster
+        .operators
+        .iter()
+        .flat_map(|operator| operator.weights.keys().cloned())
+        .collect();
+    let open_client = || {
+        release
+            .publisher
+            .network
+            .open_publisher_client(context, to, &charter)
+    };
+    // The trailer holds only for these two releases.
+    let expected_sequence = arguments
+        .expected_sequence
+        .or(source.map(|source| source.sequence));
+    let mut options = PublishOptions {
+        previous_sequence: Some(latest.map_or(0, |latest| latest.sequence)),
+        ..release.to_options(to.clone())
+    };
+    if let Some(source) = source.filter(|source| Some(source.sequence) == expected_sequence)
+        && target
+            .into_iter()
+            .chain([source])
+            .any(|release| ReplacementTrailer::from_release(release).is_some())
+    {
+        let client = open_client()?;
+        options.trailer = select_trailer(
+            &client,
+            (source, target),
+            &platforms,
+            arguments.allow_regressions,
+            context,
+        )
+        .await?;
+    }
     let promotion = publisher.promote_release(
         from,
-        arguments.expected_sequence,
+        expected_sequence,
         arguments.allow_regressions,
         &options,
     );
@@ -76,38 +119,18 @@ async fn promote_channel(arguments: &Arguments, context: &Context) -> anyhow::Re
         }
         Err(error) => error,
     };
-    let [source, target] = [from, to].map(|channel| {
-        state
-            .releases
-            .get(channel)
-            .map(|(_, release)| &release.body)
-    });
     let (PublishError::Regressed { regressions, .. }, Some(trailer), Some(target)) =
         (&error, source.and_then(create_trailer), target)
     else {
         return Err(convert_publish_error(error));
     };
-    let is_expected = arguments
-        .expected_sequence
-        .is_none_or(|expected| source.is_some_and(|source| source.sequence == expected));
     let target_trailer = ReplacementTrailer::from_release(target);
-    if !is_expected
-        || target_trailer.as_ref() == Some(&trailer)
-        || require_current_signer(&charter, &state, to).is_err()
-    {
+    if target_trailer.as_ref() == Some(&trailer) {
         return Err(convert_publish_error(error));
     }
 
     let status = StatusClient::new(network.http.clone(), &network.genesis, &charter);
-    let client = release
-        .publisher
-        .network
-        .open_publisher_client(context, to, &charter)?;
-    let platforms = roster
-        .operators
-        .iter()
-        .flat_map(|operator| operator.weights.keys().cloned())
-        .collect();
+    let client = open_client()?;
     let result = if matches!(target_trailer, Some(ReplacementTrailer::Bases(_)))
         && !is_settled(&status, to).await?
     {
@@ -126,10 +149,13 @@ async fn promote_channel(arguments: &Arguments, context: &Context) -> anyhow::Re
             return Err(convert_publish_error(error));
         }
     };
-    let options = PublishOptions {
-        trailer: Some(trailer),
-        ..options
-    };
+    options.trailer = Some(trailer);
+    let packages = PackageSet::Release(to, target.sequence);
+    ChannelFixes::fetch(&client, target, &platforms)
+        .await?
+        .restrict_trailer(packages, &mut options.trailer, context)
+        .await?
+        .map_err(RevertedFix::into_refusal)?;
     let publication = publisher
         .republish_release(target, &options)
         .await

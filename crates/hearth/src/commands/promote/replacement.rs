@@ -1,11 +1,77 @@
-//! Promotes a fix ahead of its rebuild. The target channel keeps its packages, so a client that
-//! ignores the trailer installs what it did before.
+//! Chooses the trailer of a promoted release.
 
 use std::collections::BTreeSet;
 
 use hearth_client::{Client, ClientError};
 use hearth_core::{Platform, Release};
-use hearth_verify::{ComposedGraph, Query, ReplacedPackage, ReplacementTrailer};
+use hearth_verify::{ComposedGraph, MAX_BASE_COUNT, Query, ReplacedPackage, ReplacementTrailer};
+
+use crate::client::convert_client_error;
+use crate::context::Context;
+use crate::replacement::{ChannelFixes, PackageSet};
+
+/// Returns the trailer with which the packages of `source` follow `target`. It names no check that
+/// `source` has withdrawn, and keeps each fix of `target`.
+pub(super) async fn select_trailer(
+    client: &Client,
+    (source, target): (&Release, Option<&Release>),
+    platforms: &BTreeSet<Platform>,
+    allows_regressions: bool,
+    context: &Context,
+) -> anyhow::Result<Option<ReplacementTrailer>> {
+    let mut trailer = convert_trailer(source, target, allows_regressions);
+    if trailer.is_some()
+        && let Some(yank) = ChannelFixes::fetch(client, source, platforms).await?.yank
+    {
+        context.print_warning(format_args!(
+            "the replacement is not promoted, because {yank}"
+        ));
+        trailer = None;
+    }
+    let Some(target) = target else {
+        return Ok(trailer);
+    };
+    let fixes = ChannelFixes::fetch(client, target, platforms).await?;
+    let packages = PackageSet::Release(&source.channel, source.sequence);
+    let Err(reverted) = fixes
+        .restrict_trailer(packages, &mut trailer, context)
+        .await?
+    else {
+        return Ok(trailer);
+    };
+    // The check that `target` names also holds for `source` if it has compared the same builds.
+    if let Some(trailer @ ReplacementTrailer::Check { .. }) =
+        ReplacementTrailer::from_release(target)
+    {
+        match list_replaced_packages(client, source, &trailer, platforms).await {
+            Ok(_) => return Ok(Some(trailer)),
+            Err(ClientError::UnusableReplacement(_)) => {}
+            Err(error) => return Err(convert_client_error(error)),
+        }
+    }
+    Err(reverted.into_refusal())
+}
+
+/// Translates the trailer of `source` to the channel of `target`.
+fn convert_trailer(
+    source: &Release,
+    target: Option<&Release>,
+    allows_regressions: bool,
+) -> Option<ReplacementTrailer> {
+    let target_trailer = target.and_then(ReplacementTrailer::from_release);
+    match ReplacementTrailer::from_release(source) {
+        trailer @ Some(ReplacementTrailer::Check { .. }) => trailer,
+        _ if target?.root == source.root => target_trailer,
+        Some(ReplacementTrailer::Bases(_)) if allows_regressions => {
+            let mut sequences = vec![target?.sequence];
+            if let Some(ReplacementTrailer::Bases(earlier_sequences)) = target_trailer {
+                sequences.extend(earlier_sequences.into_iter().take(MAX_BASE_COUNT - 1));
+            }
+            Some(ReplacementTrailer::Bases(sequences))
+        }
+        _ => None,
+    }
+}
 
 /// Returns what clients of `target` would replace if that release had `trailer`, on all of `platforms`.
 pub(super) async fn list_replaced_packages(
@@ -14,8 +80,6 @@ pub(super) async fn list_replaced_packages(
     trailer: &ReplacementTrailer,
     platforms: &BTreeSet<Platform>,
 ) -> Result<BTreeSet<ReplacedPackage>, ClientError> {
-    let previous_trailer = ReplacementTrailer::from_release(target)
-        .filter(|trailer| matches!(trailer, ReplacementTrailer::Check { .. }));
     let mut replaced_packages = BTreeSet::new();
     for platform in platforms {
         let query = Query {
@@ -23,24 +87,7 @@ pub(super) async fn list_replaced_packages(
             platform: platform.clone(),
             ..Query::new(target.channel.clone(), [])
         };
-        let packages = compose_libraries(client, &query, target, trailer).await?;
-        if let Some(previous_trailer) = &previous_trailer {
-            let previous_packages =
-                match compose_libraries(client, &query, target, previous_trailer).await {
-                    Err(ClientError::UnusableReplacement(_)) => BTreeSet::new(),
-                    result => result?,
-                };
-            let is_reverted = |previous: &ReplacedPackage| {
-                packages.iter().all(|package| package.name != previous.name)
-            };
-            if let Some(package) = previous_packages.into_iter().find(is_reverted) {
-                return Err(ClientError::UnusableReplacement(format!(
-                    "it does not replace {}, as the current replacement of {} does",
-                    package.name, target.channel
-                )));
-            }
-        }
-        replaced_packages.extend(packages);
+        replaced_packages.extend(compose_libraries(client, &query, target, trailer).await?);
     }
     if replaced_packages.is_empty() {
         return Err(ClientError::UnusableReplacement(format!(

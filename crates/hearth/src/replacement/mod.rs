@@ -1,18 +1,20 @@
 //! What the commands share about run-time replacements: planning one, and describing one.
 
+mod fixes;
+
 use std::collections::BTreeSet;
 
-use anyhow::anyhow;
 use hearth_api::LogError;
 use hearth_api::log::LogState;
 use hearth_api::status::StatusClient;
 use hearth_client::{AffectedPackage, BaseConstraint, Client, ClientError, InstalledReplacement};
 use hearth_collection::{Collection, PlannedRelease, ReplacementPlanner};
-use hearth_core::{ChannelName, Charter, OutputRef};
+use hearth_core::{ChannelName, Charter, OutputRef, Release};
 use hearth_transfer::{FetchError, Fetcher, Source};
-use hearth_verify::{CHECK_NAME, Embedder, Query, Refusal, VerifiedGraph};
+use hearth_verify::{CHECK_NAME, Embedder, Query, Refusal, ReplacementTrailer, VerifiedGraph};
 use serde::Serialize;
 
+pub(crate) use self::fixes::{ChannelFixes, PackageSet, RevertedFix};
 use crate::client::convert_client_error;
 use crate::context::Context;
 use crate::exit::ExitStatus;
@@ -72,28 +74,43 @@ pub(crate) async fn plan_release(
         })
 }
 
-/// Fails if `planned` takes a fix away from the users of `channel`, unless `allows_removals`.
-pub(crate) fn check_reverted_libraries(
-    planned: &PlannedRelease,
+/// Applies [`ChannelFixes::restrict_trailer`] to `planned`, the next release of `channel`.
+pub(crate) async fn keep_channel_fixes(
+    planned: &mut PlannedRelease,
+    (arguments, network): (&NetworkArguments, &Network),
+    (charter, state): (&Charter, &LogState),
     channel: &ChannelName,
-    allows_removals: bool,
     context: &Context,
-) -> anyhow::Result<()> {
-    if planned.reverted_libraries.is_empty() {
-        return Ok(());
-    }
-    let names = format_names(&Vec::from_iter(&planned.reverted_libraries));
-    let error = anyhow!(
-        "the release ends the promoted replacement of {names} on {channel}, and keeps the unfixed version"
-    );
-    if allows_removals {
-        context.print_warning(error);
-        return Ok(());
-    }
-    Err(ExitStatus::Refused.wrap_with_hint(
-        error,
-        "include the fix in this release, promote it first, or pass --allow-removals",
-    ))
+) -> anyhow::Result<Result<(), RevertedFix>> {
+    let domain = state.derive_domains(&network.genesis).get_domain(channel);
+    let previous = find_trusted_release(charter, state, channel).filter(|release| {
+        release.domain == domain && ReplacementTrailer::from_release(release).is_some()
+    });
+    let Some(previous) = previous else {
+        return Ok(Ok(()));
+    };
+    let client = arguments.open_publisher_client(context, channel, charter)?;
+    let packages = planned.collection.get_graph().get_packages().iter();
+    let platforms = packages
+        .map(|package| package.recipe.platform.clone())
+        .collect();
+    let fixes = ChannelFixes::fetch(&client, previous, &platforms).await?;
+    let packages = PackageSet::Collection(&planned.collection);
+    fixes
+        .restrict_trailer(packages, &mut planned.trailer, context)
+        .await
+}
+
+/// Returns the latest release of `channel`, unless its key was replaced and so may have been stolen.
+pub(crate) fn find_trusted_release<'a>(
+    charter: &Charter,
+    state: &'a LogState,
+    channel: &ChannelName,
+) -> Option<&'a Release> {
+    let (_, release) = state.releases.get(channel)?;
+    charter
+        .is_publisher(channel, &release.signer)
+        .then_some(&release.body)
 }
 
 /// What an install of one output from one release would replace.
