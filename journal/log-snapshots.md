@@ -33,7 +33,17 @@ new epoch instead of silently forking. Only committed entries are exported, beca
 
 ## The blob store
 
-A stub with the blob's header stands for an object, so the lists and confirmations that appends and recoveries need never wait for the store. Uploading at the append would have put
-the store on that path. An object is read back before each removal of its file, also if it was verified earlier, so no state records what is verified.
+A stub with the blob's header stands for an object in the lists that replicas compare. Uploading at the append would have put the store on that path.
+
+The first version trusted names. A review found seven bugs of that kind, each now a test in `tests/replica/blob_store.rs`:
+
+| It trusted | Failure | Now |
+|---|---|---|
+| The count of blobs in a manifest, and the replica's own list | A backup that lacked a source restored with exit 0 | The archives say which blobs are needed, and the count is gone |
+| A name in a listing | `restore` skipped a corrupt object, and later backups kept one | Every object is read and verified. A backup therefore reads all of its bytes |
+| A 404 | An empty mount point made the replica delete every stub, and upload into it | A marker object must be present, and one function removes stubs |
+| A stub | It counted toward a majority without its object, and a recovering peer waited for a blob that nobody could deliver | A replica describes a blob only if the store confirms it then |
+
+A state "suspect" for stubs was the alternative to the marker. It needs a timeout, after which an unmounted store is again taken for a lost one.
 
 `object_store`'s own client would have enabled HTTP/2 in `reqwest` for every role, so it sends through `HttpClient`.

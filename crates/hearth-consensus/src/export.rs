@@ -7,13 +7,14 @@ use anyhow::{Context, ensure};
 use hearth_core::NetworkId;
 use hearth_io::fs::{ignore_not_found, write_durable};
 
+use crate::Command;
 use crate::archive::{Summary, get_archive_path, write_archive};
 use crate::commit_file::{read_committed, write_committed};
 use crate::durable_count::read_durable_count;
 use crate::frame::{FrameReader, SEGMENT_HEADER_BYTES, decode_segment_header};
 use crate::recovery_rule::DiskState;
 use crate::segments::SEGMENT_EXTENSION;
-use crate::types::{Position, Vote};
+use crate::types::{Payload, Position, Vote};
 use crate::vote_file::VoteFile;
 
 pub struct ExportedArchive {
@@ -25,6 +26,31 @@ impl ExportedArchive {
     /// Archives of different content have different names.
     pub fn get_name(&self) -> String {
         self.summary.get_name()
+    }
+
+    /// Returns whether `content` is an intact copy of this archive.
+    pub fn matches_content(&self, content: &[u8]) -> bool {
+        self.summary.matches_content(content)
+    }
+
+    /// Calls `visit` with each command of `content`, which is an intact copy of this archive.
+    pub fn visit_commands(
+        &self,
+        content: &[u8],
+        mut visit: impl FnMut(Command) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let start = self.summary.get_first_index();
+        for entry in self
+            .summary
+            .iterate_entries(io::Cursor::new(content), start)?
+        {
+            let entry = entry?;
+            if let Payload::Command(bytes) = entry.payload {
+                let index = entry.position.index;
+                visit(Command { index, bytes })?;
+            }
+        }
+        Ok(())
     }
 
     /// Fails unless the whole file is intact.
@@ -145,7 +171,11 @@ impl LogImport {
     }
 
     /// Fails unless `content` is intact, has `name`, and continues the previous archive.
-    pub fn import_archive(&mut self, name: &str, content: &[u8]) -> anyhow::Result<()> {
+    pub fn import_archive(
+        &mut self,
+        name: &str,
+        content: &[u8],
+    ) -> anyhow::Result<ExportedArchive> {
         let first_index = self.last.map_or(0, |last| last.index + 1);
         let path = get_archive_path(&self.directory, first_index);
         write_durable(&path, content)?;
@@ -158,7 +188,7 @@ impl LogImport {
             format!("archive {name} is corrupt, or does not start at entry {first_index}")
         })?;
         self.last = Some(summary.get_last_position());
-        Ok(())
+        Ok(ExportedArchive { path, summary })
     }
 
     /// Fails unless the archives end at `expected_index`.

@@ -6,28 +6,36 @@
 //! | `blobs/ab/ID` | a stored blob |
 //! | `manifests/EPOCH-INDEX.json` | one backup. It is written last, and the greatest name is the newest |
 //!
-//! No object is ever deleted or changed, so each backup copies only what is new.
+//! No object is deleted, and only a corrupt one is replaced. The archives alone say which blobs a backup
+//! needs, and every object is read and verified each time, so no name, count or listing is trusted.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use hearth_blob::{BlobDirectory, Durability};
-use hearth_consensus::{LogExport, LogImport};
+use hearth_consensus::{ExportedArchive, LogExport, LogImport};
 use hearth_core::{BlobId, Charter};
 use hearth_io::fs::{DirectoryLock, ignore_not_found, sync_directory, write_durable};
-use hearth_io::{WithHint, remove_tree};
+use hearth_io::{CancellationToken, WithHint, remove_tree};
 use hearth_transfer::run_blocking;
 use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
 
 use crate::epoch::{CERTIFICATE_FILE_NAME, read_certificate};
+use crate::node::{decode_command, list_required_blobs};
 use crate::object_storage::ObjectStorage;
-use crate::{Config, Layout, layout, offload};
+use crate::offload::{Offloader, open_blob_store};
+use crate::{Config, Layout, layout};
 
 const VERSION: u32 = 1;
 /// A running replica saves its committed position every 3 s.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A running replica compares its blobs with its peers' at least every 60 s.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(90);
+const REPAIR_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const CONCURRENT_BLOB_COUNT: usize = 8;
 const STAGING_DIRECTORY: &str = "raft.restore";
 
@@ -36,10 +44,22 @@ struct Manifest {
     version: u32,
     last_index: u64,
     archive_names: Vec<String>,
-    blob_count: usize,
     /// The file, which is empty for epoch 0.
     #[serde(with = "hex")]
     certificate: Vec<u8>,
+}
+
+impl Manifest {
+    fn get_key(&self, epoch: u64) -> String {
+        format!("manifests/{epoch:020}-{:020}.json", self.last_index)
+    }
+}
+
+/// What to do if the log refers to a blob that has no intact copy.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum MissingBlobs {
+    Refuse,
+    Accept,
 }
 
 #[derive(Debug, Clone, Serialize)]
@@ -47,6 +67,8 @@ pub struct BackupReport {
     pub epoch: u64,
     pub raft_entry_count: u64,
     pub blob_count: usize,
+    /// The blobs that [`MissingBlobs::Accept`] left out.
+    pub missing_blob_ids: Vec<BlobId>,
     /// The archives and blobs that the destination lacked.
     pub copied_count: usize,
     /// Durable entries that the replica did not know to be committed, and that the backup lacks.
@@ -65,34 +87,114 @@ async fn wait_for_commit(layout: &Layout) -> u64 {
     durable_count
 }
 
-/// Uploads the blobs that `storage` lacks. Returns the number of the replica's blobs, and of the uploads.
+/// The blobs that the commands of a log refer to, and the progress of their copy.
+#[derive(Default)]
+struct BlobCopy {
+    missing_ids: BTreeSet<BlobId>,
+    present_count: usize,
+    copied_count: usize,
+}
+
+enum CopyOutcome {
+    Present,
+    Copied,
+    Missing,
+}
+
+impl BlobCopy {
+    fn add_archive(&mut self, archive: &ExportedArchive, content: &[u8]) -> anyhow::Result<()> {
+        archive.visit_commands(content, |command| {
+            let operations = decode_command(&command)?;
+            let blobs = operations.iter().flat_map(list_required_blobs);
+            self.missing_ids.extend(blobs.map(|blob| blob.id));
+            Ok(())
+        })
+    }
+
+    async fn copy_missing_blobs(
+        &mut self,
+        copy: impl AsyncFn(BlobId) -> anyhow::Result<CopyOutcome>,
+    ) -> anyhow::Result<()> {
+        let copy = |id| {
+            let outcome = copy(id);
+            async move { anyhow::Ok((id, outcome.await.context(format!("cannot copy blob {id}"))?)) }
+        };
+        let mut copies = futures::stream::iter(std::mem::take(&mut self.missing_ids))
+            .map(copy)
+            .buffer_unordered(CONCURRENT_BLOB_COUNT);
+        while let Some((id, outcome)) = copies.try_next().await? {
+            match outcome {
+                CopyOutcome::Present => self.present_count += 1,
+                CopyOutcome::Copied => self.copied_count += 1,
+                CopyOutcome::Missing => _ = self.missing_ids.insert(id),
+            }
+        }
+        Ok(())
+    }
+
+    fn check_completeness(&self, policy: MissingBlobs, holder: &str) -> anyhow::Result<()> {
+        match self.missing_ids.first() {
+            Some(id) if policy == MissingBlobs::Refuse => Err(anyhow::anyhow!(
+                "blob {id} is missing or corrupt in {holder}, which lacks {} of the log's blobs",
+                self.missing_ids.len()
+            ))
+            .with_hint("`--accept-missing-blobs` copies the log and the other blobs"),
+            _ => Ok(()),
+        }
+    }
+
+    fn create_report(self, epoch: u64, last_index: u64, archive_count: usize) -> BackupReport {
+        BackupReport {
+            epoch,
+            raft_entry_count: last_index + 1,
+            blob_count: self.present_count + self.copied_count,
+            missing_blob_ids: self.missing_ids.into_iter().collect(),
+            copied_count: archive_count + self.copied_count,
+            omitted_entry_count: 0,
+        }
+    }
+}
+
+/// Uploads the blobs of which `storage` has no intact copy, from the replica's disk or its blob store.
 async fn upload_blobs(
     config: &Config,
     genesis: &Charter,
     storage: &ObjectStorage,
     scratch: &BlobDirectory,
-) -> anyhow::Result<(usize, usize)> {
+    copy: &mut BlobCopy,
+) -> anyhow::Result<()> {
     let directory = &config.data_directory;
-    let blob_store =
-        offload::open_blob_store(directory, &config.options, genesis.compute_network_id())?;
+    let blob_store = open_blob_store(directory, &config.options, genesis.compute_network_id())?;
     let blobs = BlobDirectory::open_read_only(directory);
-    // An eviction writes the stub before it removes the file.
-    let mut ids = std::collections::BTreeSet::from_iter(blobs.list_ids()?);
-    ids.extend(offload::list_stub_ids(directory)?);
-    let missing_ids = &ids - &storage.list_blob_ids().await?;
-    let upload = async |id: &BlobId| match (storage.upload_blob(&blobs, *id).await, &blob_store) {
-        (Err(_), Some(blob_store)) if !blobs.contains(*id) => {
-            let header = blob_store.download_blob(*id, Some(scratch.clone())).await?;
-            header.with_context(|| format!("blob {id} is missing or corrupt in the blob store"))?;
-            storage.upload_blob(scratch, *id).await?;
-            Ok(scratch.remove(*id)?)
+    let upload = async |id| {
+        if storage.download_blob(id, None).await?.is_some() {
+            return Ok(CopyOutcome::Present);
         }
-        (result, _) => result,
+        // An eviction writes the object before it removes the file.
+        if storage.upload_blob(&blobs, id).await? {
+            return Ok(CopyOutcome::Copied);
+        }
+        if let Some(blob_store) = &blob_store {
+            blob_store.download_blob(id, Some(scratch.clone())).await?;
+            if storage.upload_blob(scratch, id).await? {
+                scratch.remove(id)?;
+                return Ok(CopyOutcome::Copied);
+            }
+        }
+        Ok(CopyOutcome::Missing)
     };
-    futures::stream::iter(missing_ids.iter().map(Ok))
-        .try_for_each_concurrent(CONCURRENT_BLOB_COUNT, upload)
-        .await?;
-    Ok((ids.len(), missing_ids.len()))
+    copy.copy_missing_blobs(&upload).await?;
+    let is_running = || {
+        DirectoryLock::try_acquire(directory)
+            .is_err_and(|error| error.kind() == std::io::ErrorKind::ResourceBusy)
+    };
+    // An entry needs its blobs only on a majority, so the replica may still be copying some.
+    let deadline = Instant::now() + REPAIR_TIMEOUT;
+    while !copy.missing_ids.is_empty() && Instant::now() < deadline && is_running() {
+        tokio::time::sleep(REPAIR_POLL_INTERVAL).await;
+        copy.copy_missing_blobs(&upload).await?;
+    }
+    Ok(())
 }
 
 /// Adds a backup of the replica of `config`, which may be running, to `destination`.
@@ -100,6 +202,7 @@ pub async fn create_backup(
     config: &Config,
     genesis: &Charter,
     destination: &str,
+    policy: MissingBlobs,
 ) -> anyhow::Result<BackupReport> {
     let storage = ObjectStorage::open(destination, genesis.compute_network_id())?;
     let layout = Layout::new(&config.data_directory);
@@ -118,48 +221,53 @@ pub async fn create_backup(
         epoch.group_id,
         scratch_directory.path(),
     )?;
-    let stored_names = storage.list_names("archives").await?;
     let mut archive_names = Vec::new();
     let mut copied_count = 0;
-    while let Some(archive) = tokio::task::block_in_place(|| export.export_archive())? {
-        let name = archive.get_name();
-        if !stored_names.contains(&name) {
-            let content = run_blocking(move || archive.read_content()).await?;
-            storage
-                .write_object(&format!("archives/{name}"), content.as_slice())
-                .await?;
+    let mut blob_copy = BlobCopy::default();
+    while let Some(archive) = block_in_place(|| export.export_archive())? {
+        let key = format!("archives/{}", archive.get_name());
+        let read_intact_object = async || {
+            let content = storage.read_object(&key).await?;
+            anyhow::Ok(content.filter(|content| archive.matches_content(content)))
+        };
+        let content = if let Some(content) = read_intact_object().await? {
+            content
+        } else {
+            let content = block_in_place(|| archive.read_content())?;
+            storage.write_object(&key, content.as_slice()).await?;
             copied_count += 1;
-        }
-        archive_names.push(name);
+            let content = read_intact_object().await?;
+            content.with_context(|| format!("{key} differs from the upload"))?
+        };
+        block_in_place(|| blob_copy.add_archive(&archive, &content))?;
+        archive_names.push(archive.get_name());
     }
     ensure!(
         read_certificate_file()? == certificate,
         "the replica has entered another epoch; repeat the command"
     );
     let scratch = BlobDirectory::open(scratch_directory.path(), Durability::Unsynced)?;
-    let (blob_count, upload_count) = upload_blobs(config, genesis, &storage, &scratch).await?;
+    upload_blobs(config, genesis, &storage, &scratch, &mut blob_copy).await?;
+    blob_copy.check_completeness(policy, "the replica")?;
     let last_index = export.last.index;
     let manifest = Manifest {
         version: VERSION,
         last_index,
         archive_names,
-        blob_count,
         certificate,
     };
-    let key = format!("manifests/{:020}-{last_index:020}.json", epoch.get_number());
+    let key = manifest.get_key(epoch.get_number());
     storage
         .write_object(&key, serde_json::to_vec_pretty(&manifest)?.as_slice())
         .await?;
     Ok(BackupReport {
-        epoch: epoch.get_number(),
-        raft_entry_count: last_index + 1,
-        blob_count,
-        copied_count: copied_count + upload_count,
         omitted_entry_count: durable_count.saturating_sub(last_index + 1),
+        ..blob_copy.create_report(epoch.get_number(), last_index, copied_count)
     })
 }
 
-async fn read_newest_manifest(storage: &ObjectStorage) -> anyhow::Result<Manifest> {
+/// Returns the manifest with its key.
+async fn read_newest_manifest(storage: &ObjectStorage) -> anyhow::Result<(String, Manifest)> {
     #[derive(Deserialize)]
     struct Header {
         version: u32,
@@ -171,7 +279,7 @@ async fn read_newest_manifest(storage: &ObjectStorage) -> anyhow::Result<Manifes
         .last()
         .context("it holds no complete backup of this network")?;
     let key = format!("manifests/{name}");
-    let bytes = storage.read_object(&key).await?;
+    let bytes = storage.read_object(&key).await?.unwrap_or_default();
     let parse = || {
         let Header { version } = serde_json::from_slice(&bytes)?;
         ensure!(
@@ -180,36 +288,44 @@ async fn read_newest_manifest(storage: &ObjectStorage) -> anyhow::Result<Manifes
         );
         Ok(serde_json::from_slice(&bytes)?)
     };
-    parse().with_context(|| format!("cannot read {key}"))
+    let manifest = parse().with_context(|| format!("cannot read {key}"))?;
+    Ok((key, manifest))
 }
 
-/// Copies the blobs of `storage` that the replica lacks. Returns the number of all, and of the copies.
-async fn restore_blobs(
+/// Downloads the blobs of which neither the replica's disk nor its blob store has an intact copy.
+async fn download_blobs(
     config: &Config,
     genesis: &Charter,
     storage: &ObjectStorage,
-) -> anyhow::Result<(usize, usize)> {
-    let directory = &config.data_directory;
-    let blobs = BlobDirectory::open(directory, Durability::Synced)?;
-    let ids = storage.list_blob_ids().await?;
-    let mut missing_ids = ids.clone();
-    missing_ids.retain(|id| !blobs.contains(*id));
-    // The replica adopts the objects of its blob store at its start.
-    if let Some(blob_store) =
-        offload::open_blob_store(directory, &config.options, genesis.compute_network_id())?
+    copy: &mut BlobCopy,
+) -> anyhow::Result<()> {
+    let blobs = BlobDirectory::open(&config.data_directory, Durability::Synced)?;
+    let network = genesis.compute_network_id();
+    let mut offloader =
+        Offloader::open(&blobs, &config.options, network, CancellationToken::new())?;
+    if let Some(blob_store) = &offloader
+        && !blob_store
+            .has_marker()
+            .await
+            .context("cannot read `options.blob_store`")?
     {
-        missing_ids = &missing_ids - &blob_store.list_blob_ids().await?;
+        offloader = None;
     }
-    let download = async |id: &BlobId| {
-        let header = storage.download_blob(*id, Some(blobs.clone())).await?;
-        header
-            .map(drop)
-            .with_context(|| format!("blob {id} is corrupt"))
+    let download = async |id| {
+        let is_present = match &offloader {
+            Some(offloader) if !blobs.contains(id) => offloader.verify_object(id).await?,
+            _ => {
+                let blobs = blobs.clone();
+                run_blocking(move || blobs.verify(id).is_ok() && blobs.sync_blob(id).is_ok()).await
+            }
+        };
+        if is_present {
+            return Ok(CopyOutcome::Present);
+        }
+        let header = storage.download_blob(id, Some(blobs.clone())).await?;
+        Ok(header.map_or(CopyOutcome::Missing, |_| CopyOutcome::Copied))
     };
-    futures::stream::iter(missing_ids.iter().map(Ok))
-        .try_for_each_concurrent(CONCURRENT_BLOB_COUNT, download)
-        .await?;
-    Ok((ids.len(), missing_ids.len()))
+    copy.copy_missing_blobs(download).await
 }
 
 /// Fills the data directory of `config`, which must hold no log, from the newest backup in `source`.
@@ -218,9 +334,10 @@ pub async fn restore_backup(
     config: &Config,
     genesis: &Charter,
     source: &str,
+    policy: MissingBlobs,
 ) -> anyhow::Result<BackupReport> {
     let storage = ObjectStorage::open(source, genesis.compute_network_id())?;
-    let manifest = read_newest_manifest(&storage).await?;
+    let (manifest_key, manifest) = read_newest_manifest(&storage).await?;
     let data_directory = &config.data_directory;
     let _lock = DirectoryLock::acquire(data_directory).with_hint("stop the replica first")?;
     let layout = Layout::new(data_directory);
@@ -228,18 +345,16 @@ pub async fn restore_backup(
         let error = anyhow::anyhow!("{} holds a log", data_directory.display());
         return Err(error).with_hint("move that directory away, because it may hold later entries");
     }
-    let (blob_count, download_count) = restore_blobs(config, genesis, &storage).await?;
-    ensure!(
-        blob_count >= manifest.blob_count,
-        "it holds {blob_count} blobs, but the backup had {}",
-        manifest.blob_count
-    );
     let staging_directory = data_directory.join(STAGING_DIRECTORY);
     remove_tree(&staging_directory)?;
     let mut import = LogImport::new(&staging_directory);
+    let mut blob_copy = BlobCopy::default();
     for name in &manifest.archive_names {
         let content = storage.read_object(&format!("archives/{name}")).await?;
-        tokio::task::block_in_place(|| import.import_archive(name, &content))?;
+        let content = content.with_context(|| format!("archive {name} is missing"))?;
+        block_in_place(|| {
+            blob_copy.add_archive(&import.import_archive(name, &content)?, &content)
+        })?;
     }
     if !manifest.certificate.is_empty() {
         write_durable(
@@ -248,14 +363,15 @@ pub async fn restore_backup(
         )?;
     }
     let (epoch, _) = read_certificate(&staging_directory, genesis)?;
+    ensure!(
+        manifest.get_key(epoch.get_number()) == manifest_key,
+        "the content of {manifest_key} does not match its name"
+    );
     import.finish(epoch.group_id, manifest.last_index)?;
+    download_blobs(config, genesis, &storage, &mut blob_copy).await?;
+    blob_copy.check_completeness(policy, "the backup")?;
     fs_err::rename(staging_directory, layout.raft_directory)?;
     sync_directory(data_directory)?;
-    Ok(BackupReport {
-        epoch: epoch.get_number(),
-        raft_entry_count: manifest.last_index + 1,
-        blob_count,
-        copied_count: manifest.archive_names.len() + download_count,
-        omitted_entry_count: 0,
-    })
+    let archive_count = manifest.archive_names.len();
+    Ok(blob_copy.create_report(epoch.get_number(), manifest.last_index, archive_count))
 }

@@ -20,7 +20,7 @@ mod state;
 mod storage;
 
 pub use audit::{AuditError, Auditor, Dissenter, LogAudit, audit_log};
-pub use backup::{BackupReport, create_backup, restore_backup};
+pub use backup::{BackupReport, MissingBlobs, create_backup, restore_backup};
 pub use config::{Config, CosignerConfig, Options, Quota};
 pub use epoch::{Base, Epoch, SignerState};
 pub use fsck::{FsckReport, check_directory};

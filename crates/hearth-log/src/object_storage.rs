@@ -130,8 +130,20 @@ impl ObjectStorage {
         Ok(names.try_collect().await?)
     }
 
-    pub(crate) async fn read_object(&self, key: &str) -> anyhow::Result<Bytes> {
-        Ok(self.0.get(&key.into()).await?.bytes().await?)
+    /// Returns `None` if the object is absent.
+    pub(crate) async fn read_object(&self, key: &str) -> anyhow::Result<Option<Bytes>> {
+        match self.0.get(&key.into()).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            result => Ok(Some(result?.bytes().await?)),
+        }
+    }
+
+    /// Returns whether the object exists and is not empty. It may be corrupt.
+    pub(crate) async fn has_object(&self, key: &str) -> anyhow::Result<bool> {
+        match self.0.head(&key.into()).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            result => Ok(result?.size > 0),
+        }
     }
 
     pub(crate) async fn write_object(
@@ -154,19 +166,26 @@ impl ObjectStorage {
         Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
-    /// Verifies the blob in `directory`, and uploads it.
+    /// Uploads the blob and reads it back. Returns `false` if `directory` has no intact copy.
     pub(crate) async fn upload_blob(
         &self,
         directory: &BlobDirectory,
         id: BlobId,
-    ) -> anyhow::Result<()> {
-        let path = directory.get_path(id);
+    ) -> anyhow::Result<bool> {
         let directory = directory.clone();
-        run_blocking(move || directory.verify(id))
-            .await
-            .with_context(|| format!("blob {id} is damaged"))?;
-        self.write_object(&get_blob_path(id), tokio::fs::File::open(path).await?)
-            .await
+        let open = move || {
+            directory.verify(id)?;
+            Ok(fs_err::File::open(directory.get_path(id))?.into_file())
+        };
+        let file = match run_blocking(open).await {
+            Ok(file) => tokio::fs::File::from_std(file),
+            Err(error @ BlobError::Io(_)) if !error.is_not_found() => return Err(error.into()),
+            Err(_) => return Ok(false),
+        };
+        self.write_object(&get_blob_path(id), file).await?;
+        let header = self.download_blob(id, None).await?;
+        header.with_context(|| format!("the object of blob {id} differs from the upload"))?;
+        Ok(true)
     }
 
     /// Returns the blob's header and all of its stored bytes, unless the object is absent or too short.

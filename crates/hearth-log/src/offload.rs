@@ -1,18 +1,22 @@
 //! Moves a replica's oldest blobs to an object store, and copies one back when it is requested.
 //!
-//! A *stub* is the header of a blob, under `offloaded/`. It is written only after the object has been read
-//! back and verified, and the local file is removed only after that. The replica holds a blob if it has
-//! either, so lists and confirmations of blobs need no request to the object store.
+//! A *stub* is the header of a blob, under `offloaded/`. It says that the object was intact at the stub's
+//! modification time, and the local file is removed only after it is written. It is no copy: only the
+//! store's answer confirms one.
+//!
+//! A *marker* object tells the store from an empty mount point or another bucket. Without it the store
+//! counts as down, so no stub and no local file is removed.
 
 use std::collections::BTreeSet;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
+use futures::StreamExt;
 use futures::future::BoxFuture;
-use hearth_blob::{BlobDirectory, Durability};
+use hearth_blob::{BlobDirectory, Durability, PREAMBLE_BYTES, get_blob_path};
 use hearth_core::{BlobId, NetworkId};
 use hearth_io::CancellationToken;
 use hearth_io::fs::ignore_not_found;
@@ -24,10 +28,18 @@ use crate::Options;
 use crate::object_storage::ObjectStorage;
 
 const STUB_DIRECTORY: &str = "offloaded";
+const MARKER_KEY: &str = "blob-store";
+const MARKER_CONTENT: &[u8] = b"1\n";
 const MIN_EVICTION_INTERVAL: Duration = Duration::from_secs(2);
 /// The reader that caused a download asks again within this time.
 const MIN_LOCAL_AGE: Duration = Duration::from_secs(10);
 const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
+const RECONCILIATION_RETRY_INTERVAL: Duration = Duration::from_secs(60);
+/// An object is read and verified again after this time.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(30 * 24 * 60 * 60);
+const CONCURRENT_VERIFICATION_COUNT: usize = 8;
+const CONCURRENT_PROBE_COUNT: usize = 64;
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_DOWNLOAD_COUNT: usize = 16;
 /// A request waits this long for a download, and then gets 202.
 const FILL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -36,8 +48,9 @@ pub(crate) fn open_stubs(data_directory: &Path) -> BlobDirectory {
     BlobDirectory::open_read_only(data_directory.join(STUB_DIRECTORY))
 }
 
-pub(crate) fn list_stub_ids(data_directory: &Path) -> io::Result<Vec<BlobId>> {
-    Ok(ignore_not_found(open_stubs(data_directory).list_ids())?.unwrap_or_default())
+fn has_stubs(data_directory: &Path) -> io::Result<bool> {
+    let ids = ignore_not_found(open_stubs(data_directory).list_ids())?;
+    Ok(ids.is_some_and(|ids| !ids.is_empty()))
 }
 
 /// Returns the configured object store. It fails if there is none although blobs have moved to one.
@@ -48,7 +61,7 @@ pub(crate) fn open_blob_store(
 ) -> anyhow::Result<Option<ObjectStorage>> {
     let Some(location) = &options.blob_store else {
         ensure!(
-            list_stub_ids(data_directory)?.is_empty(),
+            !has_stubs(data_directory)?,
             "blobs of this replica are only in an object store, so set `options.blob_store` again; \
              or delete {} to copy them from the other replicas",
             data_directory.join(STUB_DIRECTORY).display()
@@ -66,8 +79,10 @@ pub(crate) struct Offloader {
     stubs: BlobDirectory,
     max_local_bytes: u64,
     download_ids: Arc<Mutex<BTreeSet<BlobId>>>,
-    /// Keeps a listing of the objects from preceding an upload whose stub it would remove.
-    pass_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Keeps the removal of a stub from following an eviction that has replaced its object.
+    eviction_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Keeps two reconciliations from reading the same objects.
+    reconciliation_lock: Arc<tokio::sync::Mutex<()>>,
     stop: CancellationToken,
 }
 
@@ -91,7 +106,8 @@ impl Offloader {
             )?,
             max_local_bytes: options.max_local_blob_bytes,
             download_ids: Arc::default(),
-            pass_lock: Arc::default(),
+            eviction_lock: Arc::default(),
+            reconciliation_lock: Arc::default(),
             stop,
         }))
     }
@@ -100,42 +116,130 @@ impl Offloader {
         &self.stubs
     }
 
+    /// Returns whether the store has its marker. It fails if that is absent although there are stubs.
+    pub(crate) async fn has_marker(&self) -> anyhow::Result<bool> {
+        if self.storage.has_object(MARKER_KEY).await? {
+            return Ok(true);
+        }
+        let blobs = self.blobs.clone();
+        ensure!(
+            !run_blocking(move || has_stubs(blobs.get_root())).await?,
+            "the store lacks the object `{MARKER_KEY}`, so it is unmounted or another one; if it is lost, \
+             stop the replica and delete {} to copy its blobs from the other replicas",
+            self.stubs.get_root().display()
+        );
+        Ok(false)
+    }
+
+    /// Confirms that the preceding responses came from the store.
+    async fn check_marker(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.has_marker().await?,
+            "the store lacks the object `{MARKER_KEY}`"
+        );
+        Ok(())
+    }
+
+    async fn write_stub(&self, id: BlobId, header: Vec<u8>) -> anyhow::Result<()> {
+        self.check_marker().await?;
+        let stubs = self.stubs.clone();
+        let write = move || {
+            let mut file = stubs.create_temporary_file(id)?;
+            file.write_all(&header)?;
+            stubs.commit_file(id, file)
+        };
+        Ok(run_blocking(write).await?)
+    }
+
     /// Writes the stub if the object is intact, and returns whether it is.
     async fn adopt_object(&self, id: BlobId) -> anyhow::Result<bool> {
         let Some(header) = self.storage.download_blob(id, None).await? else {
             return Ok(false);
         };
-        let stubs = self.stubs.clone();
-        let write_stub = move || {
-            let mut file = stubs.create_temporary_file(id)?;
-            file.write_all(&header)?;
-            stubs.commit_file(id, file)
-        };
-        run_blocking(write_stub).await?;
+        self.write_stub(id, header).await?;
         Ok(true)
     }
 
-    /// Removes the stubs of missing objects, so that their blobs are copied from peers, and adopts the
-    /// objects that this replica lacks.
-    pub(crate) async fn reconcile_stubs(&self) -> anyhow::Result<()> {
-        let _pass = self.pass_lock.lock().await;
-        let mut object_ids = self.storage.list_blob_ids().await?;
-        let offloader = self.clone();
-        let compare = move || {
-            for id in offloader.stubs.list_ids()? {
-                if !object_ids.contains(&id) || offloader.stubs.read_blob_ref(id).is_err() {
-                    tracing::warn!(%id, "the object or the stub of a blob is lost");
-                    offloader.stubs.remove(id)?;
-                }
+    /// Reads the whole object, and returns whether it is intact. The blob has a stub afterwards exactly
+    /// if it is; without one, it is copied from a peer. Nothing else removes a stub.
+    pub(crate) async fn verify_object(&self, id: BlobId) -> anyhow::Result<bool> {
+        if self.adopt_object(id).await? {
+            return Ok(true);
+        }
+        if self.stubs.get_path(id).try_exists()? {
+            let _eviction = self.eviction_lock.lock().await;
+            if self.adopt_object(id).await? {
+                return Ok(true);
             }
-            object_ids
-                .retain(|id| !offloader.stubs.contains(*id) && !offloader.blobs.contains(*id));
-            io::Result::Ok(object_ids)
+            self.check_marker().await?;
+            tracing::warn!(%id, "the object of a blob is missing or corrupt");
+            self.stubs.remove(id)?;
+        }
+        Ok(false)
+    }
+
+    /// Returns those of `ids` whose objects exist now. It stops at the store's first failure.
+    pub(crate) async fn confirm_objects(&self, ids: Vec<BlobId>) -> BTreeSet<BlobId> {
+        let probe = |id| async move {
+            let key = get_blob_path(id);
+            let result = tokio::time::timeout(PROBE_TIMEOUT, self.storage.has_object(&key)).await;
+            Some(result.ok()?.ok()?.then_some(id))
         };
-        for id in run_blocking(compare).await? {
-            self.adopt_object(id).await?;
+        let mut probes = futures::stream::iter(ids)
+            .map(probe)
+            .buffer_unordered(CONCURRENT_PROBE_COUNT);
+        let mut confirmed_ids = BTreeSet::new();
+        while let Some(Some(id)) = probes.next().await {
+            confirmed_ids.extend(id);
+        }
+        confirmed_ids
+    }
+
+    /// Returns the blobs whose stubs disagree with the listing `object_ids`, or are due for the scrub.
+    fn list_unverified_ids(&self, mut object_ids: BTreeSet<BlobId>) -> io::Result<Vec<BlobId>> {
+        let is_recent = |id| {
+            let time = self.stubs.get_path(id).metadata().ok()?.modified().ok()?;
+            self.stubs.read_blob_ref(id).ok()?;
+            Some(time.elapsed().ok()? < SCRUB_INTERVAL)
+        };
+        let mut ids = self.stubs.list_ids()?;
+        ids.retain(|id| !object_ids.remove(id) || is_recent(*id) != Some(true));
+        ids.extend(object_ids.iter().filter(|id| !self.blobs.contains(**id)));
+        Ok(ids)
+    }
+
+    pub(crate) async fn reconcile_stubs(&self) -> anyhow::Result<()> {
+        let _reconciliation = self.reconciliation_lock.lock().await;
+        if !self.has_marker().await? {
+            return Ok(());
+        }
+        let object_ids = self.storage.list_blob_ids().await?;
+        let offloader = self.clone();
+        let ids = run_blocking(move || offloader.list_unverified_ids(object_ids)).await?;
+        let mut verifications = futures::stream::iter(ids)
+            .map(|id| async move { (id, self.verify_object(id).await) })
+            .buffer_unordered(CONCURRENT_VERIFICATION_COUNT);
+        while let Some((id, result)) = verifications.next().await {
+            // One unreadable object does not end the pass, but an outage does.
+            if let Err(error) = result {
+                self.check_marker().await?;
+                tracing::warn!(%id, "cannot verify an object of the blob store: {error:#}");
+            }
         }
         Ok(())
+    }
+
+    pub(crate) async fn run_reconciliation(self) {
+        loop {
+            let interval = match self.reconcile_stubs().await {
+                Ok(()) => RECONCILIATION_INTERVAL,
+                Err(error) => {
+                    tracing::warn!("cannot check the blob store: {error:#}");
+                    RECONCILIATION_RETRY_INTERVAL
+                }
+            };
+            tokio::time::sleep(interval).await;
+        }
     }
 
     /// Returns the oldest local blobs beyond `max_local_bytes`.
@@ -158,27 +262,31 @@ impl Offloader {
     }
 
     async fn evict_blob(&self, id: BlobId) -> anyhow::Result<()> {
-        let _pass = self.pass_lock.lock().await;
+        let _eviction = self.eviction_lock.lock().await;
+        if !self.has_marker().await? {
+            self.storage
+                .write_object(MARKER_KEY, MARKER_CONTENT)
+                .await?;
+        }
         if !self.adopt_object(id).await? {
-            self.storage.upload_blob(&self.blobs, id).await?;
             ensure!(
-                self.adopt_object(id).await?,
-                "the object differs from the upload"
+                self.storage.upload_blob(&self.blobs, id).await?,
+                "its file is missing or corrupt"
             );
+            let mut header = vec![0; PREAMBLE_BYTES];
+            fs_err::File::open(self.blobs.get_path(id))?.read_exact(&mut header)?;
+            self.write_stub(id, header).await?;
         }
         let blobs = self.blobs.clone();
         Ok(run_blocking(move || blobs.remove(id)).await?)
     }
 
-    pub(crate) async fn run_eviction(self) {
-        let mut reconciliation_time = None::<Instant>;
+    /// Evicts nothing until `is_allowed`.
+    pub(crate) async fn run_eviction(self, is_allowed: impl Fn() -> bool) {
+        while !is_allowed() {
+            tokio::time::sleep(MIN_EVICTION_INTERVAL).await;
+        }
         loop {
-            if reconciliation_time.is_none_or(|time| time.elapsed() > RECONCILIATION_INTERVAL) {
-                match self.reconcile_stubs().await {
-                    Ok(()) => reconciliation_time = Some(Instant::now()),
-                    Err(error) => tracing::warn!("cannot list the blob store: {error:#}"),
-                }
-            }
             let start_time = Instant::now();
             let offloader = self.clone();
             let ids = run_blocking(move || offloader.list_excess_ids()).await;
@@ -196,14 +304,11 @@ impl Offloader {
 
     async fn restore_blob(&self, id: BlobId) -> anyhow::Result<()> {
         let download = self.storage.download_blob(id, Some(self.blobs.clone()));
-        if download.await.context("the download failed")?.is_none() {
-            // An eviction may just have replaced the object.
-            let _pass = self.pass_lock.lock().await;
-            if !self.adopt_object(id).await? {
-                self.stubs.remove(id)?;
-                anyhow::bail!("its object is missing or corrupt, so it will be copied from a peer");
-            }
-        }
+        ensure!(
+            download.await.context("the download failed")?.is_some()
+                || self.verify_object(id).await?,
+            "its object is missing or corrupt, so it will be copied from a peer"
+        );
         Ok(())
     }
 }

@@ -14,7 +14,7 @@ use hearth_core::NetworkId;
 use super::{Node, NodeError};
 use crate::{LogMachine, LogStore, Operation, StoreError, verify_operations};
 
-/// Every program that implements this version of the rules reads archives.
+/// Every program that implements this version of the rules reads archives and stubs.
 const FIRST_ARCHIVE_RULES_VERSION: u32 = 4;
 /// Consecutive commands of this size are verified together: about 256 records.
 const CHUNK_BYTES: usize = 40 << 10;
@@ -127,9 +127,8 @@ impl StateMachine for Applier {
         Ok(outputs)
     }
 
-    /// Until that leaf, the previous release can take over the directory again.
     fn allows_archives(&self) -> bool {
-        self.0.rules_version.load(Relaxed) >= FIRST_ARCHIVE_RULES_VERSION
+        self.0.allows_new_storage()
     }
 
     fn get_members(&self) -> Vec<Member> {
@@ -143,6 +142,12 @@ impl StateMachine for Applier {
 }
 
 impl Node {
+    /// Whether archives and stubs may replace files. Until that `Rules` leaf, the previous release can
+    /// take over the directory again.
+    pub(super) fn allows_new_storage(&self) -> bool {
+        self.rules_version.load(Relaxed) >= FIRST_ARCHIVE_RULES_VERSION
+    }
+
     fn apply_verified(
         &self,
         applied_index: u64,

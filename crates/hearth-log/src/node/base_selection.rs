@@ -352,6 +352,8 @@ async fn fetch_sources(node: &Node, sources: &[Source], blobs: BTreeSet<BlobRef>
             .await;
         usize::from(result.is_err())
     };
+    let stubs = crate::offload::open_stubs(node.blobs.get_root());
+    let blobs = Vec::from_iter(blobs.into_iter().filter(|blob| !stubs.contains(blob.id)));
     let fetches = futures::stream::iter(blobs).map(fetch);
     let failure_counts: Vec<usize> = fetches
         .buffer_unordered(MAX_CONCURRENT_FETCH_COUNT)

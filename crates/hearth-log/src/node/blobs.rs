@@ -246,20 +246,32 @@ pub(crate) fn discard_damaged_blob(
 }
 
 impl Node {
+    /// Describes those of `ids` that this replica can deliver now, from its disk or its blob store.
     pub(super) async fn describe_blobs(
         self: &Arc<Self>,
         ids: Vec<BlobId>,
     ) -> Result<Vec<Option<BlobRef>>, NodeError> {
-        self.run_blocking(move |node| {
-            let directories = [node.blobs.clone(), open_stubs(node.blobs.get_root())];
-            let describe = |id: &BlobId| {
-                directories
-                    .iter()
-                    .find_map(|directory| directory.read_blob_ref(*id).ok())
+        let read_headers = move |node: &Node| {
+            let stubs = open_stubs(node.blobs.get_root());
+            let mut offloaded_ids = BTreeSet::new();
+            let describe = |id| {
+                node.blobs.read_blob_ref(id).ok().or_else(|| {
+                    let blob = stubs.read_blob_ref(id).ok()?;
+                    offloaded_ids.insert(id);
+                    Some(blob)
+                })
             };
-            Ok(ids.iter().map(describe).collect())
-        })
-        .await
+            Ok((Vec::from_iter(ids.into_iter().map(describe)), offloaded_ids))
+        };
+        let (mut blobs, mut unconfirmed_ids) = self.run_blocking(read_headers).await?;
+        if let Some(offloader) = &self.offloader {
+            let ids = unconfirmed_ids.iter().copied().collect();
+            unconfirmed_ids = &unconfirmed_ids - &offloader.confirm_objects(ids).await;
+        }
+        for blob in &mut blobs {
+            blob.take_if(|blob| unconfirmed_ids.contains(&blob.id));
+        }
+        Ok(blobs)
     }
 
     /// Returns the sorted ids and their hash. A failure to list does not stop the replica.
@@ -295,17 +307,16 @@ impl Node {
             .collect())
     }
 
-    /// Stores those of `blobs` that are absent.
+    /// Stores those of `blobs` that are not on the disk.
     pub(super) async fn fetch_blobs(
         &self,
         directory: &BlobDirectory,
         blobs: &[BlobRef],
         sources: Vec<Source>,
     ) -> Result<(), NodeError> {
-        let stubs = open_stubs(self.blobs.get_root());
         let jobs = blobs
             .iter()
-            .filter(|blob| !self.blobs.contains(blob.id) && !stubs.contains(blob.id))
+            .filter(|blob| !self.blobs.contains(blob.id))
             .map(|blob| (*blob, Destination::Directory(directory.clone())))
             .collect();
         let count_blob = |_| _ = self.metrics.repaired_blobs.inc();
@@ -341,8 +352,10 @@ impl Node {
         Ok(self.blobs.clone().with_reserve(reserved_bytes))
     }
 
-    /// Copies every blob that replica `peer_id` has and this one lacks. If that replica cannot
+    /// Copies every blob that replica `peer_id` describes and this one lacks. If that replica cannot
     /// deliver one, any other may. With `is_recovery`, [`Self::plan_recovery_copy`] applies.
+    ///
+    /// A blob in an unreachable blob store depends on no replica's disk, and waits for [`run_repair`].
     pub(super) async fn copy_blobs(
         self: &Arc<Self>,
         peer_id: u64,

@@ -167,7 +167,9 @@ async fn run_once(process: &mut Process, stop: CancellationToken) -> anyhow::Res
         discovery.clone(),
     ));
     if let Some(offloader) = node.offloader.clone() {
-        node.spawn(offloader.run_eviction());
+        let eviction_node = node.clone();
+        node.spawn(offloader.clone().run_reconciliation());
+        node.spawn(offloader.run_eviction(move || eviction_node.allows_new_storage()));
     }
     let listen_deadline = Instant::now() + *listen_duration;
     let router = create_router(&node, discovery.clone(), listen_deadline)

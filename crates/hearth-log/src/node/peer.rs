@@ -16,6 +16,8 @@ use super::discovery::Discovery;
 use super::{Node, NodeError};
 
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A peer may have to ask its blob store for each blob that it describes.
+const TIMEOUT_PER_DESCRIBED_BLOB: Duration = Duration::from_millis(2);
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(super) enum PeerRequest {
@@ -60,9 +62,15 @@ impl Node {
         id: u64,
         request: &PeerRequest,
     ) -> Result<T, NodeError> {
+        let timeout = match request {
+            PeerRequest::DescribeBlobs(ids) => {
+                PEER_TIMEOUT + TIMEOUT_PER_DESCRIBED_BLOB * ids.len() as u32
+            }
+            _ => PEER_TIMEOUT,
+        };
         let response = self
             .consensus
-            .call_peer(id, hearth_core::encode(request).into(), PEER_TIMEOUT)
+            .call_peer(id, hearth_core::encode(request).into(), timeout)
             .await;
         borsh::from_slice(&response.map_err(NodeError::unavailable)?)
             .map_err(NodeError::unavailable)

@@ -2,6 +2,7 @@
 
 mod amendments;
 mod attestations;
+mod blob_store;
 mod client;
 mod cluster;
 mod epochs;

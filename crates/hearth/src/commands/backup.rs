@@ -6,7 +6,7 @@ use anyhow::Context as _;
 use hearth_api::read_trust_file;
 use hearth_core::Charter;
 use hearth_io::load_toml;
-use hearth_log::{BackupReport, Config};
+use hearth_log::{BackupReport, Config, MissingBlobs};
 
 use super::fsck::act_as_owner;
 use crate::context::Context;
@@ -20,6 +20,9 @@ pub(super) struct Arguments {
     /// The replica's TOML configuration.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Succeed although sources that the log refers to have no intact copy.
+    #[arg(long)]
+    accept_missing_blobs: bool,
 }
 
 impl Arguments {
@@ -37,14 +40,24 @@ impl Arguments {
         Ok((config, genesis))
     }
 
+    fn get_policy(&self) -> MissingBlobs {
+        if self.accept_missing_blobs {
+            MissingBlobs::Accept
+        } else {
+            MissingBlobs::Refuse
+        }
+    }
+
     fn describe_location(&self) -> String {
         hearth_io::redact_credentials(&self.location).to_string()
     }
 }
 
 fn describe_content(report: &BackupReport) -> String {
+    let missing = report.missing_blob_ids.iter();
+    let missing = String::from_iter(missing.map(|id| format!("\nBlob {id} is missing")));
     format!(
-        "Raft entries 0 to {} of epoch {} and {}; copied {}",
+        "Raft entries 0 to {} of epoch {} and {}; copied {}{missing}",
         report.raft_entry_count - 1,
         report.epoch,
         format_count(report.blob_count, "blob"),
@@ -65,6 +78,7 @@ pub(super) fn create_backup(arguments: &Arguments, context: &Context) -> anyhow:
         &config,
         &genesis,
         &arguments.location,
+        arguments.get_policy(),
     ))
     .with_context(|| {
         format!(
@@ -88,6 +102,7 @@ pub(super) fn restore_backup(arguments: &Arguments, context: &Context) -> anyhow
         &config,
         &genesis,
         &arguments.location,
+        arguments.get_policy(),
     ))
     .with_context(|| {
         format!(

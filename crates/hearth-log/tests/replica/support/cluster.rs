@@ -97,8 +97,8 @@ impl Cluster {
         self.directory.path().join(index.to_string())
     }
 
-    pub(crate) fn start_replica(&mut self, index: usize) {
-        let config = Config {
+    pub(crate) fn get_config(&self, index: usize) -> Config {
+        Config {
             listen: self.urls[index]
                 .trim_start_matches("http://")
                 .parse()
@@ -109,7 +109,11 @@ impl Cluster {
             key_file: self.directory.path().join(format!("{index}.key")),
             url_overrides: Default::default(),
             options: self.options.clone(),
-        };
+        }
+    }
+
+    pub(crate) fn start_replica(&mut self, index: usize) {
+        let config = self.get_config(index);
         let shutdown = CancellationToken::new();
         self.replicas[index] = Some((
             shutdown.clone(),
