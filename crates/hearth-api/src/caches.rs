@@ -27,7 +27,7 @@ pub const MAX_CACHE_COUNT: usize = 4_096;
 pub const MAX_CACHES_PER_OPERATOR: usize = 8;
 pub const MAX_CACHE_LIST_BYTES: usize = 80 * MAX_CACHE_COUNT;
 /// A list changes at most once in this time for each of its entries, which bounds each builder's
-/// traffic for lists at about 250 bytes a second.
+/// traffic for lists at about 250 bytes a second, and twice that for the longest list.
 pub const LIST_INTERVAL_PER_CACHE: Duration = Duration::from_millis(250);
 pub const EMPTY_LIST_VERSION: u64 = 0;
 const PROBE_BYTES: usize = 1 << 20;

@@ -25,6 +25,8 @@ const MIN_LIST_INTERVAL: Duration = Duration::from_secs(1);
 /// A cache stays listed for this long after it was last confirmed. Readers skip one that is down, so
 /// a restart changes no list.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(600);
+/// Listings expire only when the list is updated, so that happens within [`LISTING_TIMEOUT`].
+const MAX_LIST_INTERVAL: Duration = Duration::from_secs(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBE_INTERVAL: Duration = Duration::from_secs(300);
 /// After a failed probe, and for a new address.
@@ -132,7 +134,8 @@ impl CacheRegistry {
             .as_ref()
             .is_none_or(|(_, published)| *published != entries)
         {
-            interval = interval.max(LIST_INTERVAL_PER_CACHE * entries.len() as u32);
+            interval = (LIST_INTERVAL_PER_CACHE * entries.len() as u32)
+                .clamp(MIN_LIST_INTERVAL, MAX_LIST_INTERVAL);
             let hash = hash_in_domain("cache-list", &entries);
             let version = if entries.is_empty() {
                 EMPTY_LIST_VERSION
@@ -345,8 +348,7 @@ mod tests {
         let version = registry.get_version();
         let late_entry = create_entry(operator_count, 0);
         registry.announce_cache(late_entry, 1);
-        let interval = LIST_INTERVAL_PER_CACHE * MAX_CACHE_COUNT as u32;
-        // The interval is longer than `LISTING_TIMEOUT`.
+        let interval = MAX_LIST_INTERVAL;
         advance(interval / 2).await;
         announce_caches(&mut registry, 2);
         registry.announce_cache(late_entry, 2);
@@ -355,5 +357,17 @@ mod tests {
         advance(MIN_LIST_INTERVAL).await;
         let entries = registry.list_entries();
         assert!(entries.len() == MAX_CACHE_COUNT && entries.contains(&late_entry));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_full_list_drops_expired_caches() {
+        let mut registry = CacheRegistry::default();
+        for index in 0..MAX_CACHE_COUNT as u32 {
+            registry.announce_cache(create_entry(index, index), 1);
+        }
+        advance(WARM_UP_DURATION).await;
+        assert_eq!(registry.list_entries().len(), MAX_CACHE_COUNT);
+        advance(LISTING_TIMEOUT).await;
+        assert_eq!(registry.list_entries().len(), 0);
     }
 }
