@@ -13,6 +13,7 @@ pub mod mirror;
 pub mod receipt_proof;
 pub mod scheduler;
 pub mod snapshot;
+mod state_rebuild;
 pub mod status;
 
 mod confirmation;
@@ -34,5 +35,6 @@ pub use hearth_io::Backoff;
 pub use log_client::{LogClient, LogError};
 pub use regressions::list_regressions;
 pub use release_report::{UnknownName, report_lost, report_package, report_release};
+pub use state_rebuild::run_with_state_rebuilds;
 pub use trust_file::{format_trust_file, parse_trust_file, read_trust_file};
 pub use url_overrides::{UrlOverrides, list_node_urls, parse_node_url};

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use hearth_api::snapshot::DEFAULT_MIN_SNAPSHOT_LAG;
@@ -32,6 +33,7 @@ use crate::timeline::{Timeline, sample_progress};
 const MAX_DOWNLOAD_COUNT: usize = 4;
 /// Each holds up to one result for every package of a release.
 const MAX_YANK_FINDER_COUNT: usize = 8;
+const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 pub(crate) struct Dashboard {
     genesis: Charter,
@@ -128,7 +130,7 @@ pub async fn serve_dashboard(
             .then_some(())
             .ok_or_else(|| "no log replica answers".to_owned())
     };
-    let router = crate::pages::create_router(dashboard)
+    let router = crate::pages::create_router(dashboard.clone())
         .merge(create_monitoring_router(Registry::default(), check_health));
     // Separate tasks, so that the blocking work of one delays no other.
     let mut tasks = JoinSet::new();
@@ -136,8 +138,14 @@ pub async fn serve_dashboard(
     tasks.spawn(async move { backfill_activity(&backfilled).await });
     tasks.spawn(async move { sample_progress(&sampled).await });
     tasks.spawn(async move { match poll_nodes(&polled).await {} });
-    tokio::select! {
-        () = listener.serve(router, shutdown) => Ok(()),
-        Some(result) = tasks.join_next() => Ok(result??),
+    let result = tokio::select! {
+        () = listener.serve(router, shutdown) => return Ok(()),
+        Some(result) = tasks.join_next() => result?,
+    };
+    // The caller may open the state again.
+    tasks.shutdown().await;
+    while Arc::strong_count(&dashboard) > 1 {
+        tokio::time::sleep(CLOSE_POLL_INTERVAL).await;
     }
+    Ok(result?)
 }

@@ -113,6 +113,12 @@ impl Node {
 /// Runs a scheduler node until `shutdown`.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
     config.policy.check_keys()?;
+    let path = config.data_directory.join(STATE_FILE_NAME);
+    let run = move || run_once(config.clone(), shutdown.clone());
+    hearth_api::run_with_state_rebuilds(&path, run).await
+}
+
+async fn run_once(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
     let genesis = read_trust_file(&config.trust_file)?;
     let key = hearth_io::key_file::read_key_file(&config.key_file)?;
     let import = crate::snapshot::import_snapshot(&config, &genesis);
@@ -157,10 +163,6 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         error = failure => error?,
     };
     let path = node.config.data_directory.join(STATE_FILE_NAME);
-    // The next start then reads the log again.
-    if matches!(error, StoreError::Corrupt(_)) {
-        std::fs::remove_file(&path)?;
-    }
     Err(error).with_context(|| format!("cannot keep the log's state in {}", path.display()))
 }
 

@@ -192,11 +192,12 @@ async fn get_release_status(
         .entry((channel.clone(), is_watcher))
         .or_insert_with(|| ReportCache::new(charge_factor))
         .clone();
-    let owned_node = node.clone();
+    // `compute` never ends after a failure of the driver, and must not keep the node open.
+    let driver = node.driver.clone();
     let owned_query = query.clone();
     let caught_up_at = Instant::now();
     let compute = async move {
-        let report = owned_node.driver.try_call(move |driver| {
+        let report = driver.try_call(move |driver| {
             Report::compute(|| driver.report_release(&channel, &owned_query))
         });
         Ok(report.await)

@@ -41,6 +41,16 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         let shutdown = CancellationToken::new();
         cancel_on_signal(&shutdown)?;
         context.print_report(&serde_json::json!({"url": url}), |_| url.clone())?;
-        hearth_dashboard::serve_dashboard(log, &state_path, listener, shutdown).await
+        let address = listener.get_address();
+        let mut first_listener = Some(listener);
+        let serve = async || {
+            let listener = match first_listener.take() {
+                Some(listener) => listener,
+                None => Listener::bind(address, tls.as_ref())?,
+            };
+            hearth_dashboard::serve_dashboard(log.clone(), &state_path, listener, shutdown.clone())
+                .await
+        };
+        hearth_api::run_with_state_rebuilds(&state_path, serve).await
     })
 }

@@ -31,17 +31,21 @@ impl Drop for Dashboard {
 
 impl Dashboard {
     pub(crate) fn start(network: &TestNetwork) -> Self {
+        let dashboard = Self::spawn(network);
+        dashboard.wait_for_text("/cluster", "badge healthy");
+        dashboard
+    }
+
+    pub(crate) fn spawn(network: &TestNetwork) -> Self {
         let mut command = network.create_command("dashboard --listen 127.0.0.1:0");
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(process.stdout.take().unwrap()).lines();
-        let dashboard = Self {
+        Self {
             url: lines.next().unwrap().unwrap(),
             http: hearth_io::build_client(&Default::default()).unwrap(),
             runtime: network.runtime.handle().clone(),
             process,
-        };
-        dashboard.wait_for_text("/cluster", "badge healthy");
-        dashboard
+        }
     }
 
     /// Waits for a current page that contains `expected`. A slow node makes a page say "not known".

@@ -2,6 +2,7 @@
 
 mod build;
 mod caches;
+mod damaged_state;
 mod dashboard;
 mod environment;
 mod freshness;
