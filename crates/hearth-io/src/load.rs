@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use lru::LruCache;
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -65,6 +64,17 @@ fn create_overload_error(max_delay: Duration) -> HttpError {
     ))
 }
 
+/// Calls libc, whose clocks `hearth-simulation` replaces.
+fn read_cpu_clock() -> Duration {
+    let mut time = libc::timespec {
+        tv_sec: 0,
+        tv_nsec: 0,
+    };
+    // SAFETY: the call writes one `timespec`. A failure leaves it at 0.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
 /// A value that was expensive to compute.
 #[derive(Debug)]
 pub struct Report<T> {
@@ -76,8 +86,6 @@ pub struct Report<T> {
 impl<T> Report<T> {
     /// Runs `compute` on this thread, and measures it.
     pub fn compute<E>(compute: impl FnOnce() -> Result<T, E>) -> Result<Self, E> {
-        let read_cpu_clock =
-            || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
         let started_at = Instant::now();
         let earlier_cpu_time = read_cpu_clock();
         Ok(Self {
