@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 const DAMAGED_FILE_COUNT: usize = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Damage {
+pub enum Damage {
     Wipe,
     /// Restores the copy that [`save_backup`] made.
     Rollback,
@@ -22,7 +22,7 @@ pub(super) enum Damage {
     FlipBits,
 }
 
-pub(super) const DAMAGES: [Damage; 4] = [
+pub const DAMAGES: [Damage; 4] = [
     Damage::Wipe,
     Damage::Rollback,
     Damage::Truncate,
@@ -41,7 +41,7 @@ fn replace_directory(source: &Path, destination: &Path) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn save_backup(directory: &Path) -> Result<()> {
+pub fn save_backup(directory: &Path) -> Result<()> {
     replace_directory(directory, &directory.with_extension("backup"))
 }
 
@@ -63,7 +63,7 @@ fn list_nonempty_files(directory: &Path) -> Result<Vec<PathBuf>> {
 }
 
 /// Applies `damage`, and returns the files that it changed singly.
-pub(super) fn damage_directory(
+pub fn damage_directory(
     directory: &Path,
     damage: Damage,
     rng: &mut StdRng,

@@ -14,6 +14,7 @@ use super::history::{FinalState, ReplicaState};
 use super::installs::BadSources;
 use super::load::Load;
 use super::scheduled::list_unfinished_actions;
+use super::truth::Release;
 
 /// The limit that P3 states.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(30);
@@ -25,7 +26,7 @@ const FIRST_FRESH_CLIENT: usize = 100;
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Retries `operation` until `deadline`, and returns its last error otherwise.
-async fn retry_until<T, F: Future<Output = Result<T>>>(
+pub async fn retry_until<T, F: Future<Output = Result<T>>>(
     deadline: Instant,
     mut operation: impl FnMut() -> F,
 ) -> Result<T, String> {
@@ -45,7 +46,7 @@ async fn retry_until<T, F: Future<Output = Result<T>>>(
 
 impl Load {
     /// Each replica and mirror must answer from a checkpoint as new as any shown before healing.
-    pub(super) async fn measure_catch_up(&self) -> BTreeMap<String, Result<u64, String>> {
+    pub async fn measure_catch_up(&self) -> BTreeMap<String, Result<u64, String>> {
         let (healed, size) = (Instant::now(), self.observations.lock().checkpoint_size);
         let release = &self.truth.releases[0];
         let query_replica = async |replica: usize| {
@@ -117,15 +118,20 @@ impl Load {
         }
     }
 
-    /// Waits until the last release installs and every scheduled action is finished, or until `deadline`.
-    pub(super) async fn wait_for_completion(
-        &self,
-        bad_sources: &BadSources,
-        deadline: Instant,
-    ) -> FinalState {
-        let release =
-            &self.truth.releases[self.observations.lock().releases.len().saturating_sub(1)];
-        let names: BTreeSet<_> = release
+    fn get_last_release(&self) -> &Release {
+        &self.truth.releases[self.observations.lock().releases.len().saturating_sub(1)]
+    }
+
+    /// Returns the reproducible outputs of the last acknowledged release.
+    pub fn list_last_outputs(&self) -> Vec<BlobRef> {
+        let packages = self.get_last_release().list_deterministic_packages();
+        packages.map(|package| package.output).collect()
+    }
+
+    /// Waits until the last release installs. At `deadline` it returns the last error.
+    pub async fn wait_for_install(&self, deadline: Instant) -> Result<(), String> {
+        let names: BTreeSet<_> = self
+            .get_last_release()
             .list_deterministic_packages()
             .map(|package| package.recipe.name.clone())
             .collect();
@@ -136,13 +142,22 @@ impl Load {
             .last()
             .map(|(sequence, _)| *sequence);
         let install = || async {
-            tokio::time::sleep(COMPLETION_POLL_INTERVAL).await;
+            tokio::time::sleep(COMPLETION_POLL_INTERVAL * self.interval_factor).await;
             self.install_packages(FIRST_FRESH_CLIENT, Vec::new(), names.clone(), sequence)
                 .await
         };
-        let install_error = retry_until(deadline, install).await.err();
+        retry_until(deadline, install).await
+    }
+
+    /// Waits until the last release installs and every scheduled action is finished, or until `deadline`.
+    pub async fn wait_for_completion(
+        &self,
+        bad_sources: &BadSources,
+        deadline: Instant,
+    ) -> FinalState {
+        let install_error = self.wait_for_install(deadline).await.err();
         let check_log = || async {
-            tokio::time::sleep(COMPLETION_POLL_INTERVAL).await;
+            tokio::time::sleep(COMPLETION_POLL_INTERVAL * self.interval_factor).await;
             let state = self
                 .read_log(rand::random_range(0..self.genesis.replicas.len()), 0)
                 .await?;
@@ -155,9 +170,10 @@ impl Load {
         // The checker names whatever is still unfinished in the final log.
         let _ = retry_until(deadline, check_log).await;
         let fetch_all = || async {
-            let fetches = release
-                .list_deterministic_packages()
-                .map(|package| self.fetch_output(package.output, &bad_sources.locations, true));
+            let fetches = self
+                .list_last_outputs()
+                .into_iter()
+                .map(|output| self.fetch_output(output, &bad_sources.locations, true));
             join_all(fetches).await.into_iter().collect::<Result<()>>()
         };
         let fetch_error = match install_error {
@@ -175,7 +191,7 @@ impl Load {
     }
 
     /// Reads every replica that answers. The load must have stopped.
-    pub(super) async fn read_replicas(&self) -> BTreeMap<usize, ReplicaState> {
+    pub async fn read_replicas(&self) -> BTreeMap<usize, ReplicaState> {
         let sources: Vec<BlobRef> = self
             .observations
             .lock()

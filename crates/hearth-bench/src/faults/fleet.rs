@@ -41,7 +41,7 @@ const SCRIPTS: [Script; 9] = {
         Honest, Honest, Honest, Honest, Honest, Collude, Collude, Stall, Withhold,
     ]
 };
-pub(super) const OPERATOR_COUNT: usize = SCRIPTS.len();
+pub const OPERATOR_COUNT: usize = SCRIPTS.len();
 /// One operator in this many loses its inputs before each run, so it always needs a mirror.
 const CACHELESS_OPERATOR_INTERVAL: usize = 2;
 const MISBEHAVIOR_PROBABILITY: f64 = 0.3;
@@ -108,7 +108,7 @@ impl Executor for ScriptedExecutor {
     }
 }
 
-pub(super) struct Fleet {
+pub struct Fleet {
     genesis: Arc<Charter>,
     url_overrides: UrlOverrides,
     /// Each operator's builder keys. Its machine uses the first.
@@ -118,7 +118,7 @@ pub(super) struct Fleet {
 }
 
 impl Fleet {
-    pub(super) fn new(genesis: &Charter, url_overrides: UrlOverrides, truth: &Arc<Truth>) -> Self {
+    pub fn new(genesis: &Charter, url_overrides: UrlOverrides, truth: &Arc<Truth>) -> Self {
         let create_keys = |script| {
             let key_count = if script == Script::Collude {
                 COLLUDER_KEY_COUNT
@@ -143,7 +143,7 @@ impl Fleet {
         }
     }
 
-    pub(super) fn describe_operators(&self) -> Result<Vec<DevnetOperator>> {
+    pub fn describe_operators(&self) -> Result<Vec<DevnetOperator>> {
         self.keys
             .iter()
             .enumerate()
@@ -160,6 +160,27 @@ impl Fleet {
         colluders.flat_map(|(keys, _)| keys.clone()).collect()
     }
 
+    /// Returns the future that runs a new machine of `operator`.
+    pub fn create_machine(
+        &self,
+        operator: usize,
+    ) -> Result<impl Future<Output = std::io::Result<()>> + use<>> {
+        let builder = create_builder(
+            self.genesis.clone(),
+            self.keys[operator][0].clone(),
+            hearth_core::Platform::get_host(),
+            SLOT_COUNT,
+            self.url_overrides.clone(),
+            None,
+            MAX_KEPT_OUTPUT_BYTES,
+        )?;
+        let executor = Arc::new(ScriptedExecutor {
+            held_blobs: Arc::default(),
+            ..self.executors[operator].clone()
+        });
+        Ok(async move { builder.run(executor, CancellationToken::new()).await })
+    }
+
     /// Ends the machine abruptly. Its runs and unsent records are lost.
     pub(super) fn kill_machine(&self, operator: usize) {
         self.running.lock().remove(&operator);
@@ -171,25 +192,9 @@ impl Fleet {
             if running.contains_key(&operator) {
                 continue;
             }
-            let genesis = self.genesis.clone();
-            let key = self.keys[operator][0].clone();
-            let builder = create_builder(
-                genesis,
-                key,
-                hearth_core::Platform::get_host(),
-                SLOT_COUNT,
-                self.url_overrides.clone(),
-                None,
-                MAX_KEPT_OUTPUT_BYTES,
-            )?;
-            let executor = Arc::new(ScriptedExecutor {
-                held_blobs: Arc::default(),
-                ..self.executors[operator].clone()
-            });
+            let machine = self.create_machine(operator)?;
             let kill = CancellationToken::new();
-            tokio::spawn(kill.clone().run_until_cancelled_owned(async move {
-                builder.run(executor, CancellationToken::new()).await
-            }));
+            tokio::spawn(kill.clone().run_until_cancelled_owned(machine));
             running.insert(operator, kill.drop_guard());
         }
         Ok(())

@@ -1,16 +1,19 @@
 //! What the clients of a fault run sent and received, and the state that the network ended in.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::path::Path;
+use std::time::{Duration, Instant};
 
 use hearth_core::{ActionId, BlobRef, Entry, PackageName, Record, Release, Signed};
 use hearth_tlog::Hash;
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use crate::workload::write_json_lines;
+
 /// A package of a closure that a client reported as installed.
 #[derive(Debug, Clone, Serialize)]
-pub(super) struct InstalledPackage {
+pub struct InstalledPackage {
     pub action: ActionId,
     pub output: BlobRef,
     /// The hash of the tree in the store, or `None` if it is unreadable.
@@ -19,7 +22,7 @@ pub(super) struct InstalledPackage {
 
 #[derive(Debug, Clone, Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
-pub(super) enum Event {
+pub enum Event {
     Fault {
         description: String,
     },
@@ -83,7 +86,7 @@ pub(super) enum Event {
 }
 
 #[derive(Debug, Clone, Serialize)]
-pub(super) struct Operation {
+pub struct Operation {
     pub start_us: u64,
     pub end_us: u64,
     #[serde(flatten)]
@@ -91,21 +94,23 @@ pub(super) struct Operation {
 }
 
 /// All times come from one monotonic clock.
-pub(super) struct Recorder {
+pub struct Recorder {
     origin: Instant,
     operations: Mutex<Vec<Operation>>,
 }
 
-impl Recorder {
-    pub(super) fn new() -> Self {
+impl Default for Recorder {
+    fn default() -> Self {
         Self {
             origin: Instant::now(),
             operations: Mutex::default(),
         }
     }
+}
 
+impl Recorder {
     /// Records an operation that began at `start` and has just ended.
-    pub(super) fn record_event(&self, start: Instant, event: Event) {
+    pub fn record_event(&self, start: Instant, event: Event) {
         let to_micros = |time: Instant| time.duration_since(self.origin).as_micros() as u64;
         let operation = Operation {
             start_us: to_micros(start),
@@ -130,14 +135,14 @@ impl Recorder {
         );
     }
 
-    pub(super) fn take_operations(&self) -> Vec<Operation> {
+    pub fn take_operations(&self) -> Vec<Operation> {
         std::mem::take(&mut self.operations.lock())
     }
 }
 
 /// One replica's data after healing.
 #[derive(Debug, Clone, Default)]
-pub(super) struct ReplicaState {
+pub struct ReplicaState {
     pub entries: Vec<Entry>,
     pub leaf_hashes: Vec<Hash>,
     /// The acknowledged sources that it serves intact.
@@ -145,7 +150,7 @@ pub(super) struct ReplicaState {
 }
 
 #[derive(Debug, Clone, Default)]
-pub(super) struct FinalState {
+pub struct FinalState {
     pub replica_count: usize,
     /// The replicas that answered, by index.
     pub replicas: BTreeMap<usize, ReplicaState>,
@@ -155,6 +160,8 @@ pub(super) struct FinalState {
     pub install_error: Option<String>,
     /// The outcome of fetching its outputs with the bad sources listed first.
     pub fetch_error: Option<String>,
+    /// From healing until all work was complete and the last release was installed.
+    pub completion_time: Duration,
 }
 
 impl FinalState {
@@ -165,4 +172,14 @@ impl FinalState {
             .map(|replica| replica.entries.as_slice());
         logs.max_by_key(|entries| entries.len()).unwrap_or_default()
     }
+}
+
+/// Writes `history.jsonl` and `log.jsonl`.
+pub fn write_history(
+    directory: &Path,
+    operations: &[Operation],
+    state: &FinalState,
+) -> anyhow::Result<()> {
+    write_json_lines(&directory.join("history.jsonl"), operations)?;
+    write_json_lines(&directory.join("log.jsonl"), state.get_longest_log())
 }

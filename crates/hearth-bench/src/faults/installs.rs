@@ -27,7 +27,7 @@ const INSTALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Where a stored blob's header has the hash of its first frame.
 const FRAME_HASH_OFFSET: usize = PREAMBLE_BYTES + 8;
 
-pub(super) struct BadSources {
+pub struct BadSources {
     _proxies: Vec<ScriptedSource>,
     pub locations: Vec<String>,
 }
@@ -45,7 +45,7 @@ fn write_forged_blob(directory: &Path, package: &Package) -> Result<()> {
 }
 
 impl Load {
-    pub(super) fn start_bad_sources(&self) -> Result<BadSources> {
+    pub fn start_bad_sources(&self) -> Result<BadSources> {
         use SourceBehaviour::{Corrupt, Stale, StallMidstream};
         let directory = self.directory.join("forged");
         self.truth
@@ -217,7 +217,7 @@ impl Load {
         self.repeat_operation("fetch", FETCH_INTERVAL, fetch).await;
     }
 
-    pub(super) async fn fetch_output(
+    pub async fn fetch_output(
         &self,
         expected: BlobRef,
         locations: &[String],

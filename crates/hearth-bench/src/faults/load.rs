@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures::future::join_all;
 use hearth_api::log::{
     ACTIONS_PATH, APPEND_PATH, AppendResult, CHECKPOINT_PATH, ENTRIES_PATH, EntryPage,
     MAX_BODY_BYTES,
@@ -17,19 +18,22 @@ use hearth_collection::{PublishOptions, Publisher};
 use hearth_core::{
     ActionId, Binding, BlobRef, ChannelName, Charter, Entry, Record, SecretKey, Signed, Submission,
 };
-use hearth_io::HttpClient;
+use hearth_devnet::Devnet;
 use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
+use hearth_io::{ClientOptions, HttpClient, build_client};
 use hearth_tlog::{SignedCheckpoint, hash_leaf};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tokio::time::sleep;
 
-use super::fleet::FORGED_VARIANT;
+use super::fleet::{FORGED_VARIANT, Fleet};
 use super::history::{Event, Recorder};
+use super::installs::BadSources;
 use super::truth::{PackageKind, Truth};
-use crate::network::sign_output;
+use crate::network::{CHANNEL, create_publisher, sign_output};
 
 pub(super) const RELEASE_INTERVAL: Duration = Duration::from_millis(500);
+const INSTALLING_CLIENT_COUNT: usize = 2;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -49,16 +53,19 @@ pub(super) struct Observations {
     pub releases: Vec<(u64, Vec<BlobRef>)>,
 }
 
-pub(super) struct Load {
-    pub genesis: Charter,
-    pub channel: ChannelName,
-    pub http: HttpClient,
-    pub truth: Arc<Truth>,
-    pub recorder: Arc<Recorder>,
-    pub colluder_keys: Vec<SecretKey>,
+pub struct Load {
+    pub(super) genesis: Charter,
+    pub(super) channel: ChannelName,
+    pub(super) http: HttpClient,
+    pub(super) truth: Arc<Truth>,
+    pub(super) recorder: Arc<Recorder>,
+    publisher: Publisher,
+    colluder_keys: Vec<SecretKey>,
     /// Holds the clients' homes and the forged blobs.
-    pub directory: PathBuf,
-    pub observations: Mutex<Observations>,
+    pub(super) directory: PathBuf,
+    pub(super) observations: Mutex<Observations>,
+    /// Multiplies the interval between the requests of each client.
+    pub interval_factor: u32,
 }
 
 #[derive(serde::Deserialize)]
@@ -75,6 +82,27 @@ fn choose_recent(actions: &[ActionId]) -> Option<ActionId> {
 }
 
 impl Load {
+    pub fn new(
+        devnet: &Devnet,
+        fleet: &Fleet,
+        truth: Arc<Truth>,
+        recorder: Arc<Recorder>,
+    ) -> Result<Self> {
+        let http = build_client(&ClientOptions::default())?;
+        Ok(Self {
+            genesis: devnet.genesis.clone(),
+            channel: CHANNEL.parse()?,
+            publisher: create_publisher(devnet, &http),
+            http,
+            truth,
+            recorder,
+            colluder_keys: fleet.list_colluder_keys(),
+            directory: devnet.directory.join("clients"),
+            observations: Mutex::default(),
+            interval_factor: 1,
+        })
+    }
+
     fn create_get(&self, replica: usize, path: &str) -> hearth_io::RequestBuilder {
         self.http
             .get([&self.genesis.replicas[replica].url, path].concat())
@@ -96,54 +124,71 @@ impl Load {
                 self.recorder.record_failure(start, name, error);
                 sleep(RETRY_DELAY).await;
             }
-            sleep(interval).await;
+            sleep(interval * self.interval_factor).await;
         }
     }
 
-    /// Publishes the releases in order, each until it is acknowledged, and starts none after `deadline`.
-    pub(super) async fn run_publisher(
-        &self,
-        publisher: Publisher,
-        deadline: Instant,
-    ) -> Result<()> {
-        for release in self
-            .truth
+    /// Publishes the first release that is not acknowledged yet, until it is. Returns `false` if there is none.
+    pub async fn publish_next_release(&self) -> Result<bool> {
+        let index = self.observations.lock().releases.len();
+        let Some(release) = self.truth.releases.get(index) else {
+            return Ok(false);
+        };
+        let collection = release.to_collection()?;
+        let options = PublishOptions::new(self.channel.clone());
+        let (start, publication) = loop {
+            let start = Instant::now();
+            match self
+                .publisher
+                .publish_collection(&collection, &options)
+                .await
+            {
+                Ok(publication) => break (start, publication),
+                Err(error) => self.recorder.record_failure(start, "publish", error),
+            }
+            sleep(RETRY_DELAY).await;
+        };
+        let sources: Vec<_> = release
+            .list_packages(PackageKind::Imported)
+            .map(|package| package.output)
+            .collect();
+        self.observations
+            .lock()
             .releases
-            .iter()
-            .take_while(|_| Instant::now() < deadline)
-        {
-            let collection = release.to_collection()?;
-            let options = PublishOptions::new(self.channel.clone());
-            let (start, publication) = loop {
-                let start = Instant::now();
-                match publisher.publish_collection(&collection, &options).await {
-                    Ok(publication) => break (start, publication),
-                    Err(error) => self.recorder.record_failure(start, "publish", error),
-                }
-                sleep(RETRY_DELAY).await;
-            };
-            let sources: Vec<_> = release
-                .list_packages(PackageKind::Imported)
-                .map(|package| package.output)
-                .collect();
-            self.observations
-                .lock()
-                .releases
-                .push((publication.release.sequence, sources.clone()));
-            self.recorder.record_event(
-                start,
-                Event::ReleaseAcknowledged {
-                    index: publication.log_index,
-                    release: publication.release,
-                    sources,
-                },
-            );
-            sleep(RELEASE_INTERVAL).await;
+            .push((publication.release.sequence, sources.clone()));
+        self.recorder.record_event(
+            start,
+            Event::ReleaseAcknowledged {
+                index: publication.log_index,
+                release: publication.release,
+                sources,
+            },
+        );
+        Ok(true)
+    }
+
+    /// Publishes the releases in order, and starts none after `deadline`.
+    pub async fn run_publisher(&self, deadline: Instant) -> Result<()> {
+        while Instant::now() < deadline && self.publish_next_release().await? {
+            sleep(RELEASE_INTERVAL * self.interval_factor).await;
         }
         Ok(())
     }
 
-    pub(super) async fn run_replica_clients(&self, replica: usize) {
+    /// Runs every client but the publisher, and never returns.
+    pub async fn run_clients(&self, bad_sources: &BadSources) {
+        tokio::join!(
+            join_all(
+                (0..self.genesis.replicas.len()).map(|replica| self.run_replica_clients(replica))
+            ),
+            join_all(
+                (0..INSTALLING_CLIENT_COUNT).map(|client| self.run_installs(client, bad_sources))
+            ),
+            self.run_fetches(bad_sources),
+        );
+    }
+
+    async fn run_replica_clients(&self, replica: usize) {
         let next_index = Mutex::new(0);
         tokio::join!(
             self.repeat_operation("follow", Duration::from_millis(5), || self

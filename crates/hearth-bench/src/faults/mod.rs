@@ -2,18 +2,18 @@
 //! five promises. The seed fixes the releases and the sequence of faults, but not their timing.
 
 mod check;
-mod disk;
+pub mod disk;
 mod fault;
-mod final_state;
-mod fleet;
-mod history;
+pub mod final_state;
+pub mod fleet;
+pub mod history;
 mod injector;
-mod installs;
+pub mod installs;
 pub(crate) mod links;
-mod load;
-mod report;
+pub mod load;
+pub mod report;
 mod scheduled;
-mod truth;
+pub mod truth;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -23,29 +23,24 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use axum::Router;
 use clap::ValueEnum;
-use futures::future::join_all;
 use hearth_api::UrlOverrides;
-use hearth_collection::Publisher;
 use hearth_devnet::{Devnet, DevnetOptions, Role};
 use hearth_io::{ClientOptions, HttpClient, build_client};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use self::check::History;
 use self::fault::FaultKind;
 use self::fleet::Fleet;
-use self::history::{FinalState, Recorder};
+use self::history::{FinalState, Recorder, write_history};
 use self::injector::Injector;
 use self::links::Links;
 use self::load::{Load, RELEASE_INTERVAL};
 use self::report::create_report;
 use self::truth::Truth;
-use crate::network::{CHANNEL, create_devnet_options, create_publisher};
+use crate::network::create_devnet_options;
 use crate::remote::RemoteOptions;
 use crate::report::ReportOptions;
-use crate::workload::write_json_lines;
 
-const INSTALLING_CLIENT_COUNT: usize = 2;
 const THREAD_COUNT: usize = 4;
 /// Load before the backups that a rollback returns to.
 const WARM_UP_DURATION: Duration = Duration::from_millis(700);
@@ -94,23 +89,19 @@ impl FaultsCommand {
         let release_count =
             Duration::from_secs(self.duration_seconds).div_duration_f64(RELEASE_INTERVAL) as usize;
         let truth = Arc::new(Truth::generate(release_count, &mut rng)?);
-        let recorder = Arc::new(Recorder::new());
+        let recorder = Arc::new(Recorder::default());
         let result = runtime.block_on(self.run_network(&directory, &truth, &recorder, rng));
         runtime.shutdown_timeout(Duration::from_secs(5));
         let operations = recorder.take_operations();
-        write_json_lines(&directory.join("history.jsonl"), &operations)?;
-        let (state, completion) = result
-            .with_context(|| format!("the run failed; its files are in {}", directory.display()))?;
-        write_json_lines(&directory.join("log.jsonl"), state.get_longest_log())?;
-        let mut report = create_report(
-            self.seed,
-            &History {
-                truth: &truth,
-                operations: &operations,
-                state: &state,
-            },
-            completion,
+        write_history(
+            &directory,
+            &operations,
+            result.as_ref().unwrap_or(&FinalState::default()),
         )?;
+        let state = result
+            .with_context(|| format!("the run failed; its files are in {}", directory.display()))?;
+
+        let mut report = create_report(self.seed, &truth, &operations, &state)?;
         match report.violations.violation_count {
             0 => hearth_io::remove_tree(&directory)?,
             _ => report.kept_directory = Some(directory),
@@ -125,24 +116,14 @@ impl FaultsCommand {
         truth: &Arc<Truth>,
         recorder: &Arc<Recorder>,
         mut rng: StdRng,
-    ) -> Result<(FinalState, Duration)> {
+    ) -> Result<FinalState> {
         let http = build_client(&ClientOptions::default())?;
         let is_remote = self.remote.has_remote_nodes();
         let (devnet, links, builder_overrides) = self.start_network(directory, &http).await?;
         let fleet = Arc::new(Fleet::new(&devnet.genesis, builder_overrides, truth));
         devnet.admit_operators(&fleet.describe_operators()?).await?;
         fleet.start_missing_machines()?;
-        let publisher = create_publisher(&devnet, &http);
-        let load = Load {
-            genesis: devnet.genesis.clone(),
-            channel: CHANNEL.parse()?,
-            http: http.clone(),
-            truth: truth.clone(),
-            recorder: recorder.clone(),
-            colluder_keys: fleet.list_colluder_keys(),
-            directory: directory.join("clients"),
-            observations: Default::default(),
-        };
+        let load = Load::new(&devnet, &fleet, truth.clone(), recorder.clone())?;
         let log = devnet.log.clone();
         let injector = Arc::new(Injector {
             devnet: devnet.into(),
@@ -181,7 +162,7 @@ impl FaultsCommand {
             )
         });
         tokio::select! {
-            result = self.drive_load(&load, publisher, deadline, async { faults.await?.map(drop) }) => result,
+            result = self.drive_load(&load, deadline, async { faults.await?.map(drop) }) => result,
             Err(error) = supervisor.supervise_nodes() => Err(error),
         }
     }
@@ -232,24 +213,10 @@ impl FaultsCommand {
     async fn drive_load(
         &self,
         load: &Load,
-        publisher: Publisher,
         deadline: Instant,
         faults: impl Future<Output = Result<()>>,
-    ) -> Result<(FinalState, Duration)> {
+    ) -> Result<FinalState> {
         let bad_sources = load.start_bad_sources()?;
-        let clients = async {
-            tokio::join!(
-                join_all(
-                    (0..load.genesis.replicas.len())
-                        .map(|replica| load.run_replica_clients(replica))
-                ),
-                join_all(
-                    (0..INSTALLING_CLIENT_COUNT)
-                        .map(|client| load.run_installs(client, &bad_sources))
-                ),
-                load.run_fetches(&bad_sources),
-            )
-        };
         let completion_timeout = Duration::from_secs(self.completion_timeout_seconds);
         let phases = async {
             let heal = async {
@@ -261,7 +228,7 @@ impl FaultsCommand {
                 // A log that never returns fails P2 to P4 below.
                 let result = tokio::time::timeout_at(
                     (deadline + completion_timeout).into(),
-                    load.run_publisher(publisher, deadline),
+                    load.run_publisher(deadline),
                 )
                 .await;
                 result.unwrap_or(Ok(()))
@@ -271,18 +238,19 @@ impl FaultsCommand {
             let state = load
                 .wait_for_completion(&bad_sources, healed + completion_timeout)
                 .await;
-            anyhow::Ok((FinalState { catch_ups, ..state }, healed.elapsed()))
-        };
-        let (state, completion) = tokio::select! {
-            result = phases => result?,
-            _ = clients => anyhow::bail!("the clients stopped"),
-        };
-        Ok((
-            FinalState {
-                replicas: load.read_replicas().await,
+            anyhow::Ok(FinalState {
+                catch_ups,
+                completion_time: healed.elapsed(),
                 ..state
-            },
-            completion,
-        ))
+            })
+        };
+        let state = tokio::select! {
+            result = phases => result?,
+            () = load.run_clients(&bad_sources) => anyhow::bail!("the clients stopped"),
+        };
+        Ok(FinalState {
+            replicas: load.read_replicas().await,
+            ..state
+        })
     }
 }

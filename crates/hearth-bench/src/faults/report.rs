@@ -2,21 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
 
 use super::check::{History, check_promises};
-use super::history::{Event, Operation};
+use super::history::{Event, FinalState, Operation};
 use super::scheduled::list_scheduled_actions;
+use super::truth::Truth;
 use crate::report::Violations;
 
 /// The descriptions that the report shows for each promise.
 const MAX_DESCRIPTION_COUNT: usize = 3;
 
 #[derive(Serialize)]
-pub(super) struct Report {
+pub struct Report {
     seed: u64,
     fault_count: usize,
     operation_count: usize,
@@ -36,11 +36,17 @@ pub(super) struct Report {
     pub kept_directory: Option<PathBuf>,
 }
 
-pub(super) fn create_report(
+pub fn create_report(
     seed: u64,
-    history: &History<'_>,
-    completion: Duration,
+    truth: &Truth,
+    operations: &[Operation],
+    state: &FinalState,
 ) -> Result<Report> {
+    let history = &History {
+        truth,
+        operations,
+        state,
+    };
     let is_fault = |operation: &&Operation| matches!(operation.event, Event::Fault { .. });
     let fault_count = history.operations.iter().filter(is_fault).count();
     let mut operation_counts = BTreeMap::new();
@@ -81,7 +87,7 @@ pub(super) fn create_report(
             .values()
             .try_fold(0, |max, ms| Some((*ms)?.max(max))),
         catch_up_ms,
-        completion_ms: completion.as_millis() as u64,
+        completion_ms: state.completion_time.as_millis() as u64,
         violation_counts: found
             .iter()
             .map(|(promise, descriptions)| (*promise, descriptions.len()))

@@ -110,14 +110,14 @@ impl Release {
     }
 }
 
-pub(super) struct Truth {
-    pub releases: Vec<Release>,
-    pub actions: HashMap<ActionId, Package>,
+pub struct Truth {
+    pub(super) releases: Vec<Release>,
+    pub(super) actions: HashMap<ActionId, Package>,
 }
 
 impl Truth {
     /// Each release changes one ordinary package and the imported one.
-    pub(super) fn generate(release_count: usize, rng: &mut StdRng) -> Result<Self> {
+    pub fn generate(release_count: usize, rng: &mut StdRng) -> Result<Self> {
         let mut recipes = Vec::<(Recipe, PackageKind)>::new();
         for index in 0..ORDINARY_PACKAGE_COUNT {
             let mut recipe = create_recipe(
