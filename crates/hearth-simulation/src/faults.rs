@@ -1,0 +1,255 @@
+//! Kills, pauses, cuts and damaged disks, and the scenarios in which no operator acts.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use hearth_bench::faults::disk::{DAMAGES, Damage, damage_directory, save_backup};
+use hearth_devnet::Role;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use tokio::time::{sleep, timeout_at};
+
+use crate::cluster::Machine;
+use crate::kernel::{self, BlockedFlows, DRIVER_PROCESS, Flow, ProcessId};
+use crate::scenario::Scenario;
+
+const RANDOM_FAULTS_DURATION: Duration = Duration::from_secs(10);
+const FAULT_DURATIONS: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(5);
+const GAP_DURATIONS: Range<Duration> = Duration::ZERO..Duration::from_millis(1_500);
+/// Long enough for a recovery, an election and a few commits.
+const RECOVERY_DURATION: Duration = Duration::from_secs(6);
+
+/// Which packets between a machine and another process are held.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Cut {
+    Both,
+    SendsNothing,
+    ReceivesNothing,
+    CannotDial,
+    CannotBeDialed,
+    /// Requests arrive on the connections that are open.
+    LosesResponses,
+}
+
+const CUTS: [Cut; 6] = [
+    Cut::Both,
+    Cut::SendsNothing,
+    Cut::ReceivesNothing,
+    Cut::CannotDial,
+    Cut::CannotBeDialed,
+    Cut::LosesResponses,
+];
+
+impl Cut {
+    fn list_flows(self, machine: ProcessId, other: ProcessId) -> Vec<Flow> {
+        let create_flow = |sender, receiver, is_request| Flow {
+            sender,
+            receiver,
+            is_request,
+        };
+        let sent = [true, false].map(|is_request| create_flow(machine, other, is_request));
+        let received = [true, false].map(|is_request| create_flow(other, machine, is_request));
+        match self {
+            Self::Both => [sent, received].concat(),
+            Self::SendsNothing => sent.into(),
+            Self::ReceivesNothing => received.into(),
+            Self::CannotDial => vec![create_flow(machine, other, true)],
+            Self::CannotBeDialed => vec![create_flow(other, machine, true)],
+            Self::LosesResponses => vec![create_flow(machine, other, false)],
+        }
+    }
+}
+
+pub(crate) fn count_minority(machine_count: usize) -> usize {
+    (machine_count - 1) / 2
+}
+
+impl Scenario<'_> {
+    pub(crate) fn kill_machines(&self, machines: &[Rc<Machine>]) {
+        self.cluster.record_fault(format!("kill {machines:?}"));
+        machines.iter().for_each(|machine| machine.kill());
+    }
+
+    fn pause_machines(&self, machines: &[Rc<Machine>]) {
+        self.cluster.record_fault(format!("pause {machines:?}"));
+        machines
+            .iter()
+            .for_each(|machine| kernel::set_paused(machine.process, true));
+    }
+
+    /// Damages the disks of stopped `machines`, but leaves a majority of the replicas intact.
+    pub(crate) fn damage_disks(
+        &mut self,
+        machines: &[Rc<Machine>],
+        damages: &[Damage],
+    ) -> Result<()> {
+        let max_damaged_count = count_minority(self.cluster.list_machines(Role::Log).len());
+        let mut damaged = self.cluster.damaged_replicas.borrow_mut();
+        for machine in machines {
+            let damage = *damages
+                .choose(&mut self.rng)
+                .context("no damage is given")?;
+            let may_be_damaged = match machine.role {
+                Role::Log if damaged.contains(&machine.index) => true,
+                Role::Log => damaged.len() < max_damaged_count && damaged.insert(machine.index),
+                role => role != Role::Builder,
+            };
+            if may_be_damaged {
+                let files =
+                    damage_directory(&machine.get_data_directory(), damage, &mut self.fork().rng)?;
+                self.cluster
+                    .record_fault(format!("{damage:?} of {machine:?} {files:?}"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Cuts `machines` from every other machine, and from the clients if `cuts_clients`.
+    pub(crate) fn isolate_machines(
+        &self,
+        machines: &[Rc<Machine>],
+        cut: Cut,
+        cuts_clients: bool,
+    ) -> BlockedFlows {
+        self.cluster.record_fault(format!(
+            "cut {machines:?}: {cut:?}, from the clients: {cuts_clients}"
+        ));
+        let all_machines = self.cluster.machines.borrow();
+        let others = all_machines
+            .iter()
+            .map(|other| other.process)
+            .filter(|other| machines.iter().all(|machine| machine.process != *other))
+            .chain(cuts_clients.then_some(DRIVER_PROCESS));
+        let list_flows = |other| {
+            machines
+                .iter()
+                .flat_map(move |machine| cut.list_flows(machine.process, other))
+        };
+        kernel::block_flows(others.flat_map(list_flows).collect())
+    }
+
+    /// Gives a random share of the links of `machine` a cut of its own.
+    fn cut_links(&mut self, machine: &Machine) -> BlockedFlows {
+        let probability = self.rng.random_range(0.2..1.0);
+        let mut flows = Vec::new();
+        let mut cuts = Vec::new();
+        for other in self.cluster.machines.borrow().iter() {
+            let cut = CUTS[self.rng.random_range(0..CUTS.len())];
+            if self.rng.random_bool(probability) && other.process != machine.process {
+                flows.extend(cut.list_flows(machine.process, other.process));
+                cuts.push((other.clone(), cut));
+            }
+        }
+        self.cluster
+            .record_fault(format!("cut the links of {machine:?}: {cuts:?}"));
+        kernel::block_flows(flows)
+    }
+
+    /// Kills, pauses or cuts `machines`. A cut ends when the result is dropped.
+    fn inject_fault(&mut self, machines: &[Rc<Machine>]) -> Option<BlockedFlows> {
+        let cut = CUTS[self.rng.random_range(0..CUTS.len())];
+        let cuts_clients = self.rng.random();
+        match self.rng.random_range(0..8) {
+            0 => self.kill_machines(machines),
+            1 => self.pause_machines(machines),
+            2 | 3 => return Some(self.cut_links(&machines[0])),
+            _ => return Some(self.isolate_machines(machines, cut, cuts_clients)),
+        }
+        None
+    }
+
+    async fn sleep_randomly(&mut self, durations: Range<Duration>) {
+        sleep(self.rng.random_range(durations)).await;
+    }
+
+    /// Injects faults into `roles` one after the other, and starts none after `deadline`.
+    async fn inject_fault_sequence(mut self, roles: &[Role], deadline: Instant) -> Result<()> {
+        while Instant::now() < deadline {
+            self.sleep_randomly(GAP_DURATIONS).await;
+            let role = roles[self.rng.random_range(0..roles.len())];
+            let mut machines = self.shuffle_machines(role).await;
+            let max_count = if self.rng.random() {
+                machines.len()
+            } else {
+                machines.len().div_ceil(2)
+            };
+            machines.truncate(self.rng.random_range(1..=max_count));
+            let mut blocked_flows = None;
+            match self.rng.random_range(0..5) {
+                0 => {
+                    self.kill_machines(&machines);
+                    if role != Role::Builder {
+                        save_backup(&machines[0].get_data_directory())?;
+                    }
+                }
+                1 | 2 => {
+                    self.kill_machines(&machines);
+                    self.damage_disks(&machines, &DAMAGES)?;
+                }
+                _ => blocked_flows = self.inject_fault(&machines),
+            }
+            self.sleep_randomly(FAULT_DURATIONS).await;
+            tracing::info!("heal {machines:?}");
+            drop(blocked_flows);
+            machines
+                .iter()
+                .for_each(|machine| kernel::set_paused(machine.process, false));
+            self.cluster.start_machines(&machines);
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn run_random_faults(&mut self) -> Result<()> {
+        let deadline = Instant::now() + RANDOM_FAULTS_DURATION;
+        let other_roles = [Role::Scheduler, Role::Mirror, Role::Mirror, Role::Builder];
+        let publish = async {
+            // The next publication repeats one that this interrupts.
+            let result = timeout_at(deadline.into(), self.load.run_publisher(deadline)).await;
+            result.unwrap_or(Ok(()))
+        };
+        tokio::try_join!(
+            publish,
+            self.fork().inject_fault_sequence(&[Role::Log], deadline),
+            self.fork().inject_fault_sequence(&other_roles, deadline),
+        )?;
+        Ok(())
+    }
+
+    pub(crate) async fn run_tolerated_fault(&mut self) -> Result<()> {
+        let roles = [
+            Role::Log,
+            Role::Log,
+            Role::Scheduler,
+            Role::Scheduler,
+            Role::Mirror,
+        ];
+        let role = roles[self.rng.random_range(0..roles.len())];
+        let mut machines = self.shuffle_machines(role).await;
+        let max_count = if role == Role::Log {
+            count_minority(machines.len())
+        } else {
+            1
+        };
+        machines.truncate(self.rng.random_range(1..=max_count));
+        let _blocked_flows = self.inject_fault(&machines);
+        self.sleep_randomly(GAP_DURATIONS).await;
+        self.check_progress().await
+    }
+
+    pub(crate) async fn run_amnesia(&mut self) -> Result<()> {
+        let replicas = self.shuffle_machines(Role::Log).await;
+        let minority_count = count_minority(replicas.len());
+        let (majority, minority) = replicas.split_at(replicas.len() - minority_count);
+        let blocked_flows = self.isolate_machines(minority, Cut::Both, false);
+        self.sleep_randomly(FAULT_DURATIONS).await;
+        self.kill_machines(majority);
+        let damaged = &majority[..self.rng.random_range(1..=minority_count)];
+        self.damage_disks(damaged, &DAMAGES)?;
+        drop(blocked_flows);
+        self.cluster.start_machines(damaged);
+        sleep(RECOVERY_DURATION).await;
+        Ok(())
+    }
+}
