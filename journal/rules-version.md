@@ -42,3 +42,9 @@ review read the design before it was built, and found the dispute proofs and the
 
 - With one of four operators suspended, two agreeing serial runs and a failure bind `Local`, as on any roster of three.
 - Bindings that version 0 made under a stricter target policy stay below the default client's policy.
+
+## Version 4
+
+Slices and the unanimous seed were first added to version 3, which seemed unreleased. But commit 1c6977be was public and wrote that version, with a divisor of `1.25 m` where the later code
+derived `2 m`. Its replicas no longer started. Version 3 now keeps its divisors, and `tests/fixtures/v3-rules3.tar.xz` guards them. A `Schedule` entry of version 3 that is seeded under version 4 gets the count
+clause, and its input covers the new leaf. Otherwise a leader could draw once under each version.

@@ -7,6 +7,7 @@ pub mod attestation;
 pub mod build_times;
 pub mod caches;
 pub mod closures;
+pub mod fleet;
 pub mod heartbeat;
 pub mod log;
 pub mod mirror;

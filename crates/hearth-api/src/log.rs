@@ -222,4 +222,9 @@ pub struct ReplicaStatus {
     pub waiting_for: Option<String>,
     pub log_size: u64,
     pub checkpoint_size: Option<u64>,
+    /// The active version of the rules. Release 0.1.0 omits it.
+    pub rules_version: Option<u32>,
+    /// On a leader that implements later rules: the nodes for which it waits, each with the cause.
+    #[serde(default)]
+    pub rules_blockers: Vec<String>,
 }

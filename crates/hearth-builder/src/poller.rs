@@ -12,6 +12,7 @@ use hearth_api::scheduler::{
     POLL_PATH, POLL_WAIT_MS, Poll, PollResponse, REPLICAS_HASH_HEADER, RunResult,
 };
 use hearth_core::{ActionId, Level, Signed};
+use hearth_io::version::{NodeVersion, VERSION_HEADER};
 use hearth_io::wire::{encode, read_compressed};
 use hearth_io::{CancellationToken, RequestError};
 use reqwest::StatusCode;
@@ -199,6 +200,7 @@ impl<E: Executor> Poller<E> {
             .builder
             .http
             .post(url + POLL_PATH)
+            .header(VERSION_HEADER, NodeVersion::get_own().to_string())
             .timeout(POLL_TIMEOUT)
             .body(body);
         let sequence = self.sequence;

@@ -27,6 +27,7 @@ mod raft_store;
 mod recovery;
 pub mod recovery_rule;
 mod requests;
+mod resignation;
 mod scan;
 mod segments;
 mod server;

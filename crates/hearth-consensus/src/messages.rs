@@ -54,6 +54,12 @@ pub(crate) enum Request {
         last: Position,
         checksum: u32,
     },
+    /// Answered by `()`, once the receiver has ended the lease of the leader with `vote`. With a
+    /// `campaign_position`, it first waits for that entry, and then campaigns.
+    EndLease {
+        vote: Vote,
+        campaign_position: Option<Position>,
+    },
 }
 
 impl Request {

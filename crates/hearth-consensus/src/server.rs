@@ -256,6 +256,10 @@ impl Consensus {
                 result.map_err(HttpError::unavailable)?;
                 encode(&())
             }
+            Request::EndLease {
+                vote,
+                campaign_position,
+            } => encode(&self.end_lease(vote, campaign_position).await?),
             Request::Application(bytes) => encode(&handler(sender_id, bytes).await?),
         })
     }

@@ -90,6 +90,26 @@ async fn commands_survive_the_loss_of_two_leaders() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_leader_resigns_to_a_successor_that_has_every_command() {
+    let mut group = Group::start(3);
+    for command in ["a", "b", "c"] {
+        group.commit(command).await;
+        let leader_id = group.wait_for_leader().await;
+        wait_until("another replica leads", async || {
+            group.replicas[&leader_id]
+                .consensus
+                .resign_leadership()
+                .await;
+            group.wait_for_leader().await != leader_id
+        })
+        .await;
+        group.stop_replica(leader_id).await.unwrap();
+        group.start_replica(leader_id);
+    }
+    group.assert_commands(&["a", "b", "c"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn minority_acknowledges_nothing() {
     let mut group = Group::start(3);
     group.assert_commands(&[]).await;

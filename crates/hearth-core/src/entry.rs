@@ -16,6 +16,9 @@ use crate::{
 pub const MAX_ENTRY_BYTES: usize = 65_535;
 /// The highest [`Entry::Rules`] that this program implements.
 pub const LATEST_RULES_VERSION: u32 = 4;
+/// A leader appends nothing under an earlier version of the rules. It starts a later one only when every
+/// node of the charter implements that.
+pub const MIN_APPEND_RULES_VERSION: u32 = 4;
 /// The first version of the rules in which a seed's input covers the tree's root, and a seed states
 /// its [`crate::RiskDivisor`].
 pub const ROOTED_SEED_RULES_VERSION: u32 = 3;

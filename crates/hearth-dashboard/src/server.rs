@@ -130,8 +130,10 @@ pub async fn serve_dashboard(
             .then_some(())
             .ok_or_else(|| "no log replica answers".to_owned())
     };
-    let router = crate::pages::create_router(dashboard.clone())
-        .merge(create_monitoring_router(Registry::default(), check_health));
+    let router = crate::pages::create_router(dashboard.clone()).merge(create_monitoring_router(
+        Registry::with_prefix("hearth_dashboard"),
+        check_health,
+    ));
     // Separate tasks, so that the blocking work of one delays no other.
     let mut tasks = JoinSet::new();
     tasks.spawn(async move { follow_log(&followed).await });

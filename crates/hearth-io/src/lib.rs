@@ -9,6 +9,7 @@ pub mod server;
 pub mod thread;
 pub mod toml_file;
 pub mod tree;
+pub mod version;
 pub mod wire;
 
 mod address_scope;

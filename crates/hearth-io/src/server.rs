@@ -21,6 +21,7 @@ use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
 use crate::timeouts::{TimedBody, TimedStream};
+use crate::version::{NodeVersion, VERSION_PATH};
 use crate::{CancellationToken, HttpError, Registry, SendQueue, TlsConfig, WithHint};
 
 const BACKLOG: u32 = 65_535;
@@ -252,9 +253,10 @@ impl Connection {
 /// Routes `/metrics` (OpenMetrics) and `/health`, which answers 503 with the reason that
 /// `check_health` gives while the node is not ready.
 pub fn create_monitoring_router(
-    registry: Registry,
+    mut registry: Registry,
     check_health: impl Fn() -> Result<(), String> + Clone + Send + Sync + 'static,
 ) -> Router {
+    NodeVersion::get_own().register_metric(&mut registry);
     let registry = Arc::new(registry);
     let get_metrics = move || async move {
         let mut text = String::new();
@@ -271,4 +273,8 @@ pub fn create_monitoring_router(
     Router::new()
         .route("/health", get(get_health))
         .route("/metrics", get(get_metrics))
+        .route(
+            VERSION_PATH,
+            get(async || axum::Json(NodeVersion::get_own())),
+        )
 }

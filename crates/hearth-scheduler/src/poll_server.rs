@@ -4,6 +4,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use hearth_api::fleet::BuilderVersion;
 use hearth_api::scheduler::{Poll, PollResponse};
 use hearth_core::{KeyIndex, OperatorId, PublicKey, Scheduler};
 use hearth_io::HttpError;
@@ -33,6 +34,8 @@ pub(crate) struct PollServer {
     held_polls: HashMap<KeyIndex, (u64, PollSender)>,
     /// When each machine last polled this node.
     pub poll_times: HashMap<KeyIndex, Millis>,
+    /// What each machine's last poll reported.
+    pub builder_versions: HashMap<KeyIndex, BuilderVersion>,
     /// Carries reports to the planner, on this node or on another.
     report_sender: Option<mpsc::UnboundedSender<Vec<Report>>>,
 }
@@ -51,6 +54,7 @@ impl PollServer {
             dispatcher: Dispatcher::new(0, 0),
             held_polls: HashMap::new(),
             poll_times: HashMap::new(),
+            builder_versions: HashMap::new(),
             report_sender: None,
         }
     }

@@ -11,6 +11,7 @@ use axum::{Extension, Json, Router};
 use bytes::Bytes;
 use hearth_api::UnknownName;
 use hearth_api::build_times::{BUILD_TIMES_PATH, MAX_BUILD_TIME_COUNT};
+use hearth_api::fleet::BUILDER_VERSIONS_PATH;
 use hearth_api::status::{
     CAPACITIES_PATH, LoggedStatus, MACHINES_PATH, NODE_STATUS_PATH, NodeStatus, RELEASES_PATH,
     ReleaseQuery, ReleaseStatus, StatusClient,
@@ -32,12 +33,15 @@ use crate::routes::NOT_READY_MESSAGE;
 const QUERY_CHARGE_FACTOR: u32 = 10;
 const WATCHER_CHARGE_FACTOR: u32 = 100;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+/// A machine that has not polled for this long is omitted from the builders' versions.
+const MAX_POLL_AGE_MS: u64 = 30_000;
 
 type ReleaseCache = Arc<ReportCache<Result<ReleaseStatus, UnknownName>>>;
 
 struct Queries {
     machines: Arc<ReportCache<Bytes>>,
     capacities: Arc<ReportCache<Bytes>>,
+    builder_versions: Arc<ReportCache<Bytes>>,
     build_times: Arc<ReportCache<Bytes>>,
     node_status: tokio::sync::Mutex<()>,
     /// By channel and by whether they serve watchers.
@@ -63,10 +67,12 @@ pub(crate) fn create_router() -> Router<Arc<Node>> {
         )
         .route(MACHINES_PATH, get(list_machines))
         .route(CAPACITIES_PATH, get(list_capacities))
+        .route(BUILDER_VERSIONS_PATH, get(list_builder_versions))
         .route(BUILD_TIMES_PATH, post(list_build_times))
         .layer(Extension(Arc::new(Queries {
             machines: ReportCache::new(WATCHER_CHARGE_FACTOR),
             capacities: ReportCache::new(WATCHER_CHARGE_FACTOR),
+            builder_versions: ReportCache::new(WATCHER_CHARGE_FACTOR),
             build_times: ReportCache::new(WATCHER_CHARGE_FACTOR),
             node_status: Default::default(),
             release_caches: Default::default(),
@@ -103,6 +109,30 @@ async fn list_capacities(
     let compute = async move { node.poll_server.call(encode_capacities).await };
     let report = queries
         .capacities
+        .get_report(Vec::new(), Report::is_recent, compute);
+    Ok(report.await?.value.clone())
+}
+
+async fn list_builder_versions(
+    State(node): State<Arc<Node>>,
+    Extension(queries): Extension<Arc<Queries>>,
+) -> Result<Bytes, HttpError> {
+    let encode_versions = |server: &mut PollServer| {
+        Report::compute(|| {
+            let recent = server
+                .poll_times
+                .iter()
+                .filter(|(_, time)| server.now - **time <= MAX_POLL_AGE_MS);
+            let versions =
+                Vec::from_iter(recent.filter_map(|(key, _)| server.builder_versions.get(key)));
+            Ok(serde_json::to_vec(&versions)
+                .map_err(HttpError::internal)?
+                .into())
+        })
+    };
+    let compute = async move { node.poll_server.call(encode_versions).await };
+    let report = queries
+        .builder_versions
         .get_report(Vec::new(), Report::is_recent, compute);
     Ok(report.await?.value.clone())
 }

@@ -9,9 +9,11 @@ use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Extension, Router};
+use hearth_api::fleet::BuilderVersion;
 use hearth_api::heartbeat::{HEARTBEATS_PATH, Heartbeat};
 use hearth_api::scheduler::{POLL_PATH, Poll, PollResponse, REPLICAS_HASH_HEADER};
 use hearth_core::{PublicKey, Signed, hash_in_domain};
+use hearth_io::version::{NodeVersion, VERSION_HEADER};
 use hearth_io::wire::encode_compressed;
 use hearth_io::{Borsh, HttpError, create_monitoring_router};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -91,11 +93,13 @@ async fn handle_poll(
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
     request: Request,
 ) -> Result<Response, HttpError> {
+    let header = request.headers().get(VERSION_HEADER);
+    let version = header.and_then(|value| value.to_str().ok()?.parse().ok());
     let (poll, body_permit): (Signed<Poll>, _) =
         node.poll_limiter.read_body(peer.ip(), request).await?;
     let signer = poll.signer;
     let decoder_id = poll.body.closure_decoder_id;
-    let mut answer = answer_poll(&node, peer, memory, poll, body_permit).await;
+    let mut answer = answer_poll(&node, peer, memory, poll, version, body_permit).await;
     if let Ok(response) = &mut answer {
         node.closures
             .lock()
@@ -123,6 +127,7 @@ async fn answer_poll(
     peer: SocketAddr,
     memory: Arc<Semaphore>,
     poll: Signed<Poll>,
+    version: Option<NodeVersion>,
     body_permit: Option<OwnedSemaphorePermit>,
 ) -> Result<PollResponse, HttpError> {
     let limiter = node.poll_limiter.clone();
@@ -162,7 +167,15 @@ async fn answer_poll(
     let shared_node = node.clone();
     let (sender, receiver) = oneshot::channel();
     node.poll_server.send_command(move |server| {
-        if let Ok((_, operator)) = server.find_builder(&poll.signer) {
+        if let Ok((key, operator)) = server.find_builder(&poll.signer) {
+            server.builder_versions.insert(
+                key,
+                BuilderVersion {
+                    key,
+                    operator,
+                    version,
+                },
+            );
             shared_node.election.record_poll();
             limiter.charge_poll((poll.signer, operator), poll.body.sequence, charge);
         }

@@ -290,7 +290,7 @@ impl Registry {
             }
             Entry::Rules(version) if *version > LATEST_RULES_VERSION => {
                 let cause = format!(
-                    "leaf {index} selects version {version} of the rules; upgrade `hearth`"
+                    "leaf {index} selects version {version} of the rules, and this program implements up to {LATEST_RULES_VERSION}; upgrade `hearth`"
                 );
                 return Err(std::io::Error::other(cause).into());
             }

@@ -21,8 +21,12 @@ const CHUNK_BYTES: usize = 40 << 10;
 
 /// Decodes the operations of one command.
 pub(crate) fn decode_command(command: &Command) -> anyhow::Result<Vec<Operation>> {
-    hearth_core::decode(&command.bytes)
-        .with_context(|| format!("cannot decode command {}", command.index))
+    hearth_core::decode(&command.bytes).with_context(|| {
+        format!(
+            "cannot decode command {}, which a later release may have written",
+            command.index
+        )
+    })
 }
 
 /// Returns whether the signature of each operation of `commands` is valid.

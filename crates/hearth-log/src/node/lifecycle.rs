@@ -1,7 +1,7 @@
 //! Starting, recovering and stopping a replica, and rebuilding a corrupt index.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -17,6 +17,7 @@ use hearth_io::{
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::applier::Applier;
 use super::blob_list::BlobList;
@@ -24,7 +25,7 @@ use super::commit_statements::{CommitStatements, run_statement_fetcher};
 use super::discovery::{Discovery, MIN_LISTEN_DURATION, run_discovery};
 use super::{
     Node, acceptance, blobs, checkpoints, cosigners, forks, founding, ingress, join, metrics, peer,
-    round, routes, seeds, slices,
+    round, routes, rules, seeds, slices,
 };
 use crate::epoch::{CertifiedEpoch, EpochStore};
 use crate::layout::{self, Layout};
@@ -51,7 +52,7 @@ struct Process {
     listen_duration: Duration,
 }
 
-/// Runs a replica until `shutdown` or a disk failure.
+/// Runs a replica until `shutdown` or a disk failure. At `shutdown`, a leader first has a successor elected.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
     let genesis = read_trust_file(&config.trust_file)?;
     let key = read_key_file(&config.key_file)?;
@@ -78,7 +79,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let mut rebuild_count = 0;
     while !shutdown.is_cancelled() {
         let start_time = Instant::now();
-        let Err(error) = run_once(&mut process, shutdown.child_token()).await else {
+        let Err(error) = run_once(&mut process, shutdown.clone()).await else {
             continue;
         };
         if error.is::<join::SnapshotCopied>() {
@@ -133,7 +134,20 @@ async fn load_epoch(process: &mut Process, stop: CancellationToken) -> anyhow::R
     Ok(())
 }
 
-async fn run_once(process: &mut Process, stop: CancellationToken) -> anyhow::Result<()> {
+async fn run_once(process: &mut Process, shutdown: CancellationToken) -> anyhow::Result<()> {
+    let stop = CancellationToken::new();
+    let stop_guard = stop.clone().drop_guard();
+    let (node_sender, node_receiver) = watch::channel(Weak::new());
+    let _stop_task = AbortOnDropHandle::new(tokio::spawn(async move {
+        shutdown.cancelled().await;
+        let node: Option<Arc<Node>> = node_receiver.borrow().upgrade();
+        if let Some(node) = node {
+            node.stop
+                .run_until_cancelled(node.consensus.resign_leadership())
+                .await;
+        }
+        drop(stop_guard);
+    }));
     load_epoch(process, stop.clone()).await?;
     let (append_queue, appends) = mpsc::channel(ingress::MAX_QUEUED_REQUEST_COUNT);
     let (seed_queue, seeds) = mpsc::unbounded_channel();
@@ -151,6 +165,7 @@ async fn run_once(process: &mut Process, stop: CancellationToken) -> anyhow::Res
         ..
     } = process;
     *discovery.node.lock() = Arc::downgrade(&node);
+    node_sender.send_replace(Arc::downgrade(&node));
     let listener = Listener::bind(config.listen, config.tls.as_ref())?;
     tracing::info!(
         replica_id = node.id,
@@ -327,6 +342,7 @@ async fn open_node(
             .get_rules_version_at(u64::MAX)
             .1
             .into(),
+        rules_blockers: Mutex::default(),
         pending_work: watch::Sender::new(slices::PendingWork::new(machine.get_state())),
         pending_seeds: watch::Sender::new(machine.get_pending_seeds().clone()),
         applied_index: machine.get_store().read_applied_index()?.into(),
@@ -545,7 +561,7 @@ async fn recover(
     }
 }
 
-/// Runs the seeder and the checkpointer while this replica leads.
+/// Runs the tasks that only the leader has, while this replica leads.
 async fn run_leader_tasks(node: Arc<Node>) {
     let mut statuses = node.consensus.watch_status();
     let mut charters = node.charter.subscribe();
@@ -562,7 +578,8 @@ async fn run_leader_tasks(node: Arc<Node>) {
         tokio::select! {
             _ = statuses.changed() => {}
             _ = charters.changed() => {}
-            _ = futures::future::join3(
+            _ = futures::future::join4(
+                rules::activate_rules(&node, &charter),
                 seeds::run_seeder(&node),
                 slices::propose_slices(&node),
                 run_checkpointer,

@@ -33,6 +33,7 @@ mod relay;
 mod release_status;
 mod round;
 mod routes;
+mod rules;
 mod seeds;
 mod shares;
 mod slices;
@@ -104,6 +105,8 @@ struct Node {
     size: watch::Sender<u64>,
     charter: watch::Sender<Arc<Charter>>,
     rules_version: AtomicU32,
+    /// The nodes that lacked the next version of the rules when this replica last asked as the leader.
+    rules_blockers: Mutex<Vec<String>>,
     pending_seeds: watch::Sender<BTreeMap<u64, PendingSeed>>,
     pending_work: watch::Sender<slices::PendingWork>,
     /// The newest checkpoint that a majority has signed. It never exceeds `size`.

@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use hearth_api::log::{AppendResult, Rejection};
 use hearth_api::receipt_proof::ReceiptProof;
-use hearth_core::{CharterChange, LATEST_RULES_VERSION, ObjectId, Submission};
+use hearth_core::{CharterChange, MIN_APPEND_RULES_VERSION, ObjectId, Submission};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::quota::{Charge, find_charge};
@@ -269,7 +269,7 @@ fn screen_round(
         )?;
     }
     let (_, rules_version) = machine.get_registry().get_rules_version_at(u64::MAX);
-    round.has_old_rules = rules_version < LATEST_RULES_VERSION;
+    round.has_old_rules = rules_version < MIN_APPEND_RULES_VERSION;
     let charges = round.operations.iter().map(|operation| match operation {
         Operation::Submit(submission) => {
             find_charge(machine.get_state(), &node.options, submission)
@@ -378,7 +378,7 @@ pub(super) async fn commit_round(
         if round.has_old_rules {
             round
                 .operations
-                .insert(0, Operation::Rules(LATEST_RULES_VERSION));
+                .insert(0, Operation::Rules(MIN_APPEND_RULES_VERSION));
         }
         let results = node.propose_operations(&round.operations).await?;
         let results = results.into_iter().skip(round.has_old_rules.into());

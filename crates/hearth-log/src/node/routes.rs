@@ -269,6 +269,14 @@ async fn get_status(State(node): NodeState) -> Json<ReplicaStatus> {
             .borrow()
             .as_ref()
             .map(|signed| signed.checkpoint.size),
+        rules_version: Some(
+            node.rules_version
+                .load(std::sync::atomic::Ordering::Relaxed),
+        ),
+        rules_blockers: match status.role {
+            hearth_consensus::Role::Leader => node.rules_blockers.lock().clone(),
+            _ => Vec::new(),
+        },
     })
 }
 

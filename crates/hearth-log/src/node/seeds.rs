@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hearth_core::{LATEST_RULES_VERSION, Replica, VrfProof};
+use hearth_core::{MIN_APPEND_RULES_VERSION, Replica, VrfProof};
 use rayon::prelude::*;
 
 use super::peer::PeerRequest;
@@ -61,8 +61,8 @@ async fn append_seeds(
     collector: &ShareCollector,
     batch: &[(u64, PendingSeed)],
 ) -> Result<(), NodeError> {
-    if !node.has_latest_rules() {
-        node.queue_seeds([Operation::Rules(LATEST_RULES_VERSION)])
+    if !node.has_min_rules() {
+        node.queue_seeds([Operation::Rules(MIN_APPEND_RULES_VERSION)])
             .await?;
     }
     let charter = node.get_charter();
@@ -147,8 +147,8 @@ fn verify_shares(
 }
 
 impl Node {
-    fn has_latest_rules(&self) -> bool {
-        self.rules_version.load(Ordering::Acquire) == LATEST_RULES_VERSION
+    fn has_min_rules(&self) -> bool {
+        self.rules_version.load(Ordering::Acquire) >= MIN_APPEND_RULES_VERSION
     }
 
     /// Releases this replica's shares, only for schedules that it has applied: until then the
@@ -167,9 +167,9 @@ impl Node {
         })?;
         self.wait_for_size(last_index.saturating_add(1)).await?;
         // A share under older rules would also be valid in other histories.
-        if !self.has_latest_rules() {
+        if !self.has_min_rules() {
             return Err(NodeError::unavailable(format!(
-                "a seed needs version {LATEST_RULES_VERSION} of the rules"
+                "a seed needs version {MIN_APPEND_RULES_VERSION} of the rules"
             )));
         }
         let inputs: Option<Vec<SeedInput>> = {

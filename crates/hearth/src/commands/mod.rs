@@ -16,6 +16,7 @@ mod disputes;
 mod env;
 mod export;
 mod export_oci;
+mod fleet;
 mod fsck;
 mod gc;
 mod hash;
@@ -133,6 +134,7 @@ define_commands! {
     Key => key,
     Operator => operator,
     Node => node,
+    Fleet => fleet,
     Fsck => fsck,
     Replica => replica,
 

@@ -2,6 +2,7 @@
 
 mod devnet;
 mod domains;
+mod fleet;
 mod joining;
 mod logging;
 mod proposals;

@@ -1,0 +1,22 @@
+# Upgrading without stopping the log
+
+A leader appended its latest `Rules` leaf with its first command, so the first upgraded leader stopped every older node. All replicas had to stop together, and nothing could be rolled back.
+
+## Who decides that new rules start
+
+The rejections are by argument.
+
+| Option | Result |
+|---|---|
+| Curators sign the activation | One more step that can be forgotten, and it does not know which binaries run. |
+| Each node logs its version | Mirrors have no key. A logged version also outlives a rollback. |
+| **The leader asks every listed node, and uses only the answers of one round** | Chosen. It adds no format and no stored state. A node that is down prevents the start. |
+
+The answers are not signed. A false one can only start the rules early, and an older node then stops. So does one that is rolled back between its answer and the commit.
+
+A builder reports its version in a header, because schedulers must still decode the signed polls of c4c34014.
+
+## A stopping leader
+
+openraft's own transfer makes the successor campaign without a pre-vote. The voters refuse that, because a candidate learns their fences in the pre-vote. So the leader stops its appends, ends each voter's
+lease, and then asks the most advanced voter for an ordinary campaign. No rule of the election changes.
