@@ -199,6 +199,11 @@ impl CollectionDraft {
         }
     }
 
+    /// Returns the names of the selection, and those of its dependencies.
+    pub fn list_selected_names(&self) -> impl Iterator<Item = &PackageName> {
+        self.definitions.packages.iter().map(Definition::get_name)
+    }
+
     pub fn get_kept_packages(&self) -> &[Arc<Package>] {
         &self.kept_packages
     }

@@ -41,6 +41,8 @@ mod template;
 mod test_suite;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod unpack_script_tests;
 mod version;
 mod version_order;
 mod yank_targets;
@@ -58,7 +60,9 @@ pub use method::{
 pub use plan::Selection;
 pub use rebuild::RebuildPolicy;
 pub use recipe::is_generated_input;
-pub use test_suite::list_test_suites;
+pub use test_suite::{
+    check_replaced_test_suites, is_test_suite, list_needed_test_suites, list_tested_packages,
+};
 pub use yank_targets::{AmbiguousVersion, UnacceptedBinaries, YankTarget, list_yank_targets};
 
 /// The sandbox runs only on x86-64.

@@ -97,9 +97,13 @@ impl SourceOverrides {
     pub(crate) fn format_check_options(&self, is_patched: bool) -> Option<String> {
         let is_check_option = |option: &&str| *option != "nocheck";
         let options = self.build_options.iter().flatten().map(String::as_str);
-        let is_checked_by_build = self.recorded_build.is_some()
-            || self.build_options.is_some()
-                && options.clone().all(|option| is_check_option(&option));
+        let is_checked_by_build = match &self.recorded_build {
+            Some(build) => !build.variables.concat().contains("nocheck"),
+            None => {
+                self.build_options.is_some()
+                    && options.clone().all(|option| is_check_option(&option))
+            }
+        };
         self.check
             .unwrap_or(is_patched && !is_checked_by_build)
             .then(|| Vec::from_iter(options.filter(is_check_option)).join(" "))

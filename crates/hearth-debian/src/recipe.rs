@@ -55,6 +55,11 @@ pub fn is_generated_input(Package { recipe, metadata }: &Package) -> bool {
         || name.contains(INPUT_GROUP_INFIX) && description.starts_with(INPUT_GROUP_DESCRIPTION)
 }
 
+/// Returns the source from which the package `name` is generated.
+pub(crate) fn get_source_name(name: &str) -> &str {
+    name.split('_').next().unwrap_or(name)
+}
+
 pub(crate) fn quote_text(text: impl ToString) -> toml::Value {
     toml::Value::String(text.to_string())
 }

@@ -143,7 +143,8 @@ impl Fixture {
     /// Returns the package `name`, which may be a private one.
     fn find_package(&self, name: &str) -> Option<toml::Value> {
         let source = name.split('_').next().unwrap();
-        let mut path = format!("debian/private/{name}.toml");
+        let build_name = name.trim_end_matches(hearth_core::PROMOTION_CHECK_SUFFIX);
+        let mut path = format!("debian/private/{build_name}.toml");
         if !self.directory.path().join(&path).exists() {
             path = format!("debian/packages/{source}.toml");
         }

@@ -78,6 +78,45 @@ pub(crate) fn require_current_signer(
     }
 }
 
+/// Loads all of `directory`, or else `names` with their dependencies and the test suites of those.
+fn load_tested_draft(
+    directory: &Path,
+    names: &[PackageName],
+    domain: TrustDomain,
+    context: &Context,
+) -> anyhow::Result<CollectionDraft> {
+    let mut selection = Selection {
+        names: names.to_vec(),
+        platform: None,
+    };
+    loop {
+        let draft = load_draft(directory, &selection, domain, context)?;
+        if names.is_empty() {
+            return Ok(draft);
+        }
+        let selected_names = draft.list_selected_names().cloned().collect();
+        let tested_names =
+            hearth_debian::list_tested_packages(&list_recipe_files(directory)?, &selected_names)?;
+        if tested_names.is_subset(&selected_names) {
+            return Ok(draft);
+        }
+        selection.names.extend(&tested_names - &selected_names);
+    }
+}
+
+/// Limits the kept packages of `draft` to the selected ones, their dependencies, and the test suites of both.
+fn keep_packages(draft: &mut CollectionDraft, is_selected: impl Fn(&PackageName) -> bool) {
+    let recipes = draft.get_kept_packages().iter().map(|each| &each.recipe);
+    let (suites, others): (Vec<_>, Vec<_>) =
+        recipes.partition(|recipe| hearth_debian::is_test_suite(recipe));
+    let names = others.iter().map(|recipe| recipe.name.clone());
+    let names = Vec::from_iter(names.filter(is_selected));
+    let suite_names = Vec::from_iter(suites.iter().map(|recipe| recipe.name.clone()));
+    draft.limit_kept_packages(names.iter().cloned().chain(suite_names));
+    let suite_names = hearth_debian::list_needed_test_suites(draft.get_kept_packages());
+    draft.limit_kept_packages(names.into_iter().chain(suite_names));
+}
+
 /// Returns the next release of `channel`: all of `directory`, or else its latest release with the
 /// packages `names` and their dependencies replaced.
 pub(crate) async fn load_next_release(
@@ -88,12 +127,8 @@ pub(crate) async fn load_next_release(
     channel: &ChannelName,
     context: &Context,
 ) -> anyhow::Result<Collection> {
-    let selection = Selection {
-        names: [names, &hearth_debian::list_test_suites(directory, names)].concat(),
-        platform: None,
-    };
     let domain = state.derive_domains(&network.genesis).get_domain(channel);
-    let mut draft = load_draft(directory, &selection, domain.unwrap_or_default(), context)?;
+    let mut draft = load_tested_draft(directory, names, domain.unwrap_or_default(), context)?;
     if let Some((_, release)) = state.releases.get(channel) {
         if !names.is_empty() {
             require_current_signer(charter, state, channel)?;
@@ -111,14 +146,15 @@ pub(crate) async fn load_next_release(
                 draft.clear_released_blobs();
             }
             if names.is_empty() {
-                draft.limit_kept_packages(unavailable_sources.iter().flat_map(|name| name.parse()));
+                let is_unavailable =
+                    |name: &PackageName| unavailable_sources.contains(name.as_str());
+                keep_packages(&mut draft, is_unavailable);
             } else {
-                hearth_debian::check_kept_sources(
-                    &list_recipe_files(directory)?,
-                    draft.get_kept_packages(),
-                    &replaced,
-                )
-                .with_exit_status(ExitStatus::Refused)?;
+                keep_packages(&mut draft, |_| true);
+                let kept = draft.get_kept_packages();
+                hearth_debian::check_kept_sources(&list_recipe_files(directory)?, kept, &replaced)
+                    .and_then(|()| hearth_debian::check_replaced_test_suites(kept, &replaced))
+                    .with_exit_status(ExitStatus::Refused)?;
             }
         } else if !names.is_empty() {
             let error = anyhow!(

@@ -249,7 +249,10 @@ impl RecipeDirectory {
         let new_inputs = &InputFiles::from_iter(new_inputs);
         let mut references = collect_references(&sources.planned);
         references.extend(collect_references(&sources.retained));
-        let private_files = self.collect_private_files(&references, new_inputs)?;
+        let mut private_files = self.collect_private_files(&references, new_inputs)?;
+        for file in &mut private_files {
+            self.update_test_suite(file, plan)?;
+        }
         references.extend(collect_references(&private_files));
         let main_file = [self.format_main_file(formatter, &references, bootstrap_name)?];
         let templates = self.format_templates(formatter, &references, new_inputs)?;

@@ -11,7 +11,7 @@ use super::{CurrentFile, RecipeDirectory, TEMPLATE_FILE, get_package_name, get_p
 use crate::recipe::{
     FROZEN_SUFFIX, INPUT_GROUP_INFIX, PACKAGE_HEADER, PINNED_SUFFIX, PREVIOUS_PATCH_SUFFIX,
     STAGE1_BOOTSTRAP_NAME, TEMPLATE_NAME, compute_short_digest, find_patch_suffix, find_value,
-    format_patch_sources, quote_text, split_reference, use_patch_copy,
+    format_patch_sources, get_source_name, quote_text, split_reference, use_patch_copy,
 };
 use crate::test_suite::remove_test_suite;
 
@@ -171,9 +171,4 @@ impl<'a> Freezer<'a> {
         let file_name = get_private_file_name(&frozen_name);
         Ok((frozen_name, file_name, text))
     }
-}
-
-/// Returns the source from which the package `name` is generated.
-pub(super) fn get_source_name(name: &str) -> &str {
-    name.split('_').next().unwrap_or(name)
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, anyhow};
 use hearth_io::WithHint;
 use rayon::prelude::*;
 
-use super::retained::{Freezer, get_source_name, replace_patch};
+use super::retained::{Freezer, replace_patch};
 use super::{
     CurrentFile, PRIORITY_KEY, REBUILD_KEY, RecipeDirectory, SUITE_KEY, format_comment,
     get_package_name, get_private_file_name, get_source_file_name,
@@ -16,8 +16,8 @@ use crate::link::{Origin, SourceLayers};
 use crate::plan::Plan;
 use crate::rebuild::{compute_rebuild_key, is_same_key};
 use crate::recipe::{
-    Formatter, PINNED_SUFFIX, PREVIOUS_PATCH_SUFFIX, compute_recipe_digest, find_value,
-    list_references, parse_archive_version,
+    Formatter, PINNED_SUFFIX, PREVIOUS_PATCH_SUFFIX, compute_recipe_digest, find_patch_suffix,
+    find_value, get_source_name, list_references, parse_archive_version,
 };
 use crate::test_suite::{format_test_suite, remove_test_suite};
 use crate::version::strip_recipe_suffixes;
@@ -88,12 +88,16 @@ impl RecipeDirectory {
         Ok(files)
     }
 
-    /// Adds, replaces or removes the package that runs the test suite of the source `file`.
-    fn update_test_suite(&self, file: &mut CurrentFile, plan: &Plan) -> anyhow::Result<()> {
+    /// Adds, replaces or removes the package that runs the test suite of the build in `file`.
+    pub(super) fn update_test_suite(
+        &self,
+        file: &mut CurrentFile,
+        plan: &Plan,
+    ) -> anyhow::Result<()> {
         let text = remove_test_suite(&file.text);
-        let source = find_value(text, "name").unwrap_or_default();
+        let source = get_source_name(find_value(text, "name").unwrap_or_default());
         let overrides = plan.overrides.get_source(source);
-        let options = overrides.format_check_options(plan.patches.contains_key(source));
+        let options = overrides.format_check_options(find_patch_suffix(text).is_some());
         let suite_text = options.and_then(|options| format_test_suite(text, &options));
         if suite_text.is_some() || text != file.text {
             file.text = [text, &suite_text.unwrap_or_default()].concat();

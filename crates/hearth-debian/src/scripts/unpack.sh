@@ -7,8 +7,13 @@ name=${file:-_}; name=${name##*/}; name=${name%%_*}
 dpkg-deb -e "$file" /tmp/c
 cd /tmp/c
 for path in preinst triggers; do
-  [ ! -f $path ] || while read -r word _ || [ "$word" ]; do
-    case $word in '' | \#* | set | exit | dpkg-maintscript-helper | activate*) ;; *) exit 0 ;; esac
+  [ ! -f $path ] || while read -r line || [ "$line" ]; do
+    case $path:$line in
+      "$path:" | "$path:#"*) ;;
+      *[\;\&\|\<\>\(\`]*) exit 0 ;;
+      'preinst:set -'[eux]* | 'preinst:exit 0' | 'preinst:dpkg-maintscript-helper '* | triggers:activate*) ;;
+      *) exit 0 ;;
+    esac
   done <$path
 done
 { dpkg-deb --fsys-tarfile "$file" || rm control; } | tar -xvC "$out" --quoting-style=literal >../list

@@ -67,6 +67,21 @@ fn source_gets_the_recorded_root_and_environment() {
 }
 
 #[test]
+fn patch_gets_a_test_suite_if_the_recorded_build_has_none() {
+    let fixture = create_fixture(BUILDINFO);
+    fixture.write_patch("app");
+    fixture.import_all();
+    assert!(fixture.find_package("app_promotion_check").is_none());
+    let text = BUILDINFO.replace("parallel=6", "nocheck parallel=6");
+    fixture.write_file("app.buildinfo", &text);
+    fixture.import_all();
+    let suite = fixture.find_package("app_promotion_check");
+    let arguments = &suite.expect("a test suite")["command"]["arguments"];
+    let variables = arguments["buildinfo_variables"].as_str().unwrap();
+    assert!(variables.starts_with("DEB_BUILD_OPTIONS= parallel=6\n"));
+}
+
+#[test]
 fn unusable_buildinfo_is_an_error() {
     for (old, new, expected) in [
         ("library (= 1)", "library (= 0)", "its buildinfo: library 0"),

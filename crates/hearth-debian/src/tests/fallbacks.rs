@@ -66,6 +66,11 @@ fn dependents_keep_the_last_accepted_patch() {
             let path = package["command"]["sources"]["versionless_patch"]["path"].as_str();
             let path = format!("debian/private/{}", path.unwrap());
             assert_eq!(fixture.read_file(&path), accepted_patch);
+            let suite = fixture.find_package("library_previous_promotion_check");
+            assert_eq!(
+                suite.expect("the previous patch has a test suite")["command"]["sources"],
+                package["command"]["sources"]
+            );
         }
         fixture.follow_archive(&["library_previous"], &[]);
         assert_eq!(fixture.list_pinned_versions("app"), "library=1");

@@ -86,8 +86,13 @@ fn test_suite_is_a_package_that_changes_no_other() {
         assert_eq!(suite["command"]["sources"], library["command"]["sources"]);
         assert!(suite.get("outputs").is_none());
         assert_eq!(fixture.follow_archive(&[], &[]).written_file_count, 0);
-        let names = crate::list_test_suites(fixture.directory.path(), &["app".parse().unwrap()]);
-        assert_eq!(names, ["library_promotion_check".parse().unwrap()]);
+        let files = hearth_collection::list_recipe_files(fixture.directory.path()).unwrap();
+        for name in ["library", "library_stage1", "library_promotion_check"] {
+            let names = ["app", name].map(|name| name.parse().unwrap()).into();
+            let names = crate::list_tested_packages(&files, &names).unwrap();
+            let names = Vec::from_iter(names.iter().map(ToString::to_string));
+            assert_eq!(names, ["library", "library_promotion_check"]);
+        }
         fixture.release_seconds += 1;
         fixture.write_file(
             "overrides.toml",

@@ -65,6 +65,9 @@ fn removed_source_keeps_the_build_of_a_patched_input_with_its_root() {
         let name = get_input_package(&fixture, "app");
         let package = fixture.find_package(&name).unwrap();
         assert_eq!(package["version"], old_version);
+        let suite = fixture.find_package(&format!("{name}_promotion_check"));
+        assert_eq!(suite.expect("a test suite")["version"], old_version);
+        fixture.load_collection();
         assert_eq!(package["command"]["root"], "debian_bootstrap_stage1".into());
         assert_eq!(get_template(&fixture, &name), get_template(&fixture, "app"));
         assert_ne!(
