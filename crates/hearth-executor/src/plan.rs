@@ -23,7 +23,7 @@ pub struct Plan {
     needs: Resources,
     /// The copies that were cached and intact when the plan was made. They are not evicted.
     pub(crate) cached_copies: HashMap<ActionId, DerivedTrees>,
-    /// The cached part of each build's root, by the key of each of its layers. It is not evicted.
+    /// The cached part of each build's root, by the keys of its layers and unpacked inputs. It is not evicted.
     cached_roots: HashMap<Vec<DerivedKey>, ComposedRoot>,
     /// See [`crate::LocalStore::create_independent_plan`].
     pub(crate) independent_cache: Option<DerivedCache>,
@@ -141,5 +141,9 @@ impl Plan {
 }
 
 fn list_layer_keys(build: &ResolvedBuild) -> Vec<DerivedKey> {
-    build.root_layers.iter().map(|layer| layer.key).collect()
+    let layers = build.root_layers.iter();
+    layers
+        .flat_map(|layer| layer.unpacked_inputs.iter().chain([layer]))
+        .map(|layer| layer.key)
+        .collect()
 }

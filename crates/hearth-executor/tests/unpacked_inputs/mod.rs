@@ -87,6 +87,29 @@ fn input_with_a_conflict_is_left_to_the_root_script() {
 }
 
 #[test]
+fn builds_of_one_plan_that_differ_in_the_unpack_script_have_their_own_roots() {
+    let mut fixture = Fixture::new();
+    add_input(&mut fixture, "input", "mkdir opt; echo $word > opt/word");
+    let create_recipe = |name: &str| {
+        let mut recipe = create_unpacking_command(&["input"], ":", "cat /opt/word");
+        recipe.name = name.parse().unwrap();
+        if let Job::Command(job) = &mut recipe.job {
+            let unpack_script = format!("word={name}; {UNPACK_SCRIPT}");
+            job.root_scripts[0] = join_root_script(Some(&unpack_script), BASE_SCRIPT);
+        }
+        recipe
+    };
+    let library = create_recipe("library");
+    // The root of `library` is then cached, and its local copy is not.
+    fixture.bind_outputs(&library, &["out"]);
+    let mut app = create_recipe("app");
+    app.dependencies
+        .insert(library.name.into(), DependencyKind::Build);
+    fixture.build_recipe(&app);
+    assert_eq!(fixture.log, "library\napp\n");
+}
+
+#[test]
 fn failure_of_an_unpack_script_is_that_of_the_build() {
     let mut fixture = Fixture::new();
     add_input(&mut fixture, "broken", "echo invalid archive; exit 3");
