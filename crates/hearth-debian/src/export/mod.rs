@@ -10,6 +10,7 @@ mod suite;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::Path;
+use std::sync::atomic::AtomicUsize;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt};
@@ -20,7 +21,7 @@ use hearth_io::fs::{DirectoryLock, ignore_not_found, sync_file_system, write_dur
 use hearth_verify::VerifiedGraph;
 use serde::{Deserialize, Serialize};
 
-use self::pool::{ExportedFile, Pool};
+use self::pool::{ExportedFile, Pool, select_scrubbed_paths};
 use crate::build_history::{Build, ChannelHistory};
 use crate::channel::{Binary, ChannelIndex};
 use crate::control::Control;
@@ -157,6 +158,8 @@ pub async fn export_repository(
         client,
         fetcher: client.create_output_fetcher(&index.head.charter).await,
         options,
+        scrubbed_paths: select_scrubbed_paths(state.files.values()),
+        written_file_count: AtomicUsize::new(0),
     };
     let mut old_files = std::mem::take(&mut state.files);
     let old_paths = HashSet::<_>::from_iter(old_files.values().map(|file| file.path.clone()));
@@ -195,11 +198,11 @@ pub async fn export_repository(
     rebuilderd::write_status_list(options, &state.files, &index, &comparisons)?;
     suite::write_suite(options, &index.head.release, &state.files)?;
     let paths = HashSet::from_iter(state.files.values().map(|file| file.path.clone()));
-    pool.remove_other_files(&paths)?;
+    pool.remove_obsolete_files(&paths, &old_paths)?;
     let report = ExportReport {
         release_sequence: index.head.release.sequence,
         binary_count: paths.len(),
-        written_binary_count: paths.difference(&old_paths).count(),
+        written_binary_count: pool.written_file_count.into_inner(),
         removed_binary_count: old_paths.difference(&paths).count(),
         refusals,
     };

@@ -56,12 +56,15 @@ pub(super) fn write_status_list(
     };
     let mut statuses = Vec::new();
     for file in files.values() {
-        statuses.push(create_status(&file.stanza, "GOOD")?);
+        let status = file.waived_by.as_ref().map_or("GOOD", |_| "BAD");
+        statuses.push(create_status(&file.stanza, status)?);
     }
     for (binary, comparison) in index.binaries.iter().zip(comparisons) {
+        let file = files.get(binary.output.output.as_str());
+        let is_waived = file.is_some_and(|file| file.waived_by.is_some());
         let status = match comparison.verdict {
-            Verdict::Identical { .. } => "GOOD",
-            Verdict::Different { .. } => "BAD",
+            Verdict::Identical { .. } if !is_waived => "GOOD",
+            Verdict::Identical { .. } | Verdict::Different { .. } => "BAD",
             Verdict::NotInArchive { .. } | Verdict::NotInstallable { .. } => continue,
         };
         if let Some(build) = binary.build.as_ref().filter(|build| !build.is_patched()) {
