@@ -30,6 +30,8 @@ const MIN_CALLER_TIMEOUT: Duration = Duration::from_millis(900);
 pub struct ClientOptions {
     /// CA certificates trusted besides the system's. Defaults to `$HEARTH_CA_FILE`.
     pub ca_files: Vec<PathBuf>,
+    /// Further ones, each trusted only for the host that precedes it.
+    pub host_ca_files: Vec<(String, PathBuf)>,
     /// For requests without credentials of their own. Defaults to [`Netrc::read_default`].
     pub netrc: Netrc,
     /// The first rule that matches a request takes precedence over the environment's proxies.
@@ -53,6 +55,7 @@ impl Default for ClientOptions {
                 .filter(|path| !path.is_empty())
                 .map(PathBuf::from)
                 .collect(),
+            host_ca_files: Vec::new(),
             netrc: Netrc::read_default(),
             proxy_rules: Vec::new(),
             connect_timeout: Duration::from_secs(5),
@@ -71,6 +74,8 @@ pub struct HttpClient(Arc<Shared>);
 struct Shared {
     options: ClientOptions,
     tls: rustls::ClientConfig,
+    /// Replaces `tls` for each host of [`ClientOptions::host_ca_files`].
+    host_tls: Vec<(String, rustls::ClientConfig)>,
     proxies: Proxies,
     /// Creates requests, and sends none.
     request_factory: reqwest::Client,
@@ -91,7 +96,13 @@ pub fn build_client(options: &ClientOptions) -> anyhow::Result<HttpClient> {
         options.network_timeout = Some(timeout);
     }
     let tls = crate::tls::create_client_config(&options.ca_files)?;
+    let create_host_tls = |(host, path): &(String, PathBuf)| {
+        let ca_files = [&options.ca_files[..], std::slice::from_ref(path)].concat();
+        anyhow::Ok((host.clone(), crate::tls::create_client_config(&ca_files)?))
+    };
+    let host_tls = options.host_ca_files.iter().map(create_host_tls);
     Ok(HttpClient(Arc::new(Shared {
+        host_tls: host_tls.collect::<Result<_, _>>()?,
         request_factory: create_pool(&options, &tls, &[])
             .context("cannot create the HTTP client")?,
         proxies: Proxies::new(&options.proxy_rules)?,
@@ -213,7 +224,11 @@ impl HttpClient {
         let shared = &*self.0;
         let create_client = || {
             let proxies = shared.proxies.select_proxies(url);
-            create_pool(&shared.options, &shared.tls, proxies)
+            let host = url.host_str().unwrap_or_default();
+            let mut configs = shared.host_tls.iter();
+            let config = configs.find(|(name, _)| name.eq_ignore_ascii_case(host));
+            let tls = config.map_or(&shared.tls, |(_, tls)| tls);
+            create_pool(&shared.options, tls, proxies)
         };
         shared.pools.lock().select_pool(origin, create_client)
     }

@@ -24,7 +24,8 @@ pub(super) fn read_http_options(configuration: &Message) -> ClientOptions {
     let mut ca_files = Vec::new();
     for scope in ["https", "http"] {
         let settings = configuration.list_scoped_options(&format!("Acquire::{scope}::CAInfo"));
-        ca_files.extend(settings.into_iter().map(|(_, path)| PathBuf::from(path)));
+        let files = settings.into_iter();
+        ca_files.extend(files.map(|(host, path)| (host, PathBuf::from(path))));
     }
     // As in apt, an invalid file or an invalid proxy for one host does not affect the other hosts.
     let is_valid = |ca_files, proxy_rules| {
@@ -35,8 +36,13 @@ pub(super) fn read_http_options(configuration: &Message) -> ClientOptions {
         };
         build_client(&options).is_ok()
     };
-    ca_files.retain(|path| is_valid(vec![path.clone()], Vec::new()));
-    options.ca_files.extend(ca_files);
+    ca_files.retain(|(_, path)| is_valid(vec![path.clone()], Vec::new()));
+    for (host, path) in ca_files {
+        match host {
+            Some(host) => options.host_ca_files.push((host, path)),
+            None => options.ca_files.push(path),
+        }
+    }
     options
         .proxy_rules
         .retain(|rule| rule.host.is_none() || is_valid(Vec::new(), vec![rule.clone()]));
@@ -104,6 +110,8 @@ fn parse_proxy(value: &str, netrc: &Netrc) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
+    use hearth_io::{Listener, TlsConfig, create_monitoring_router};
+
     use super::*;
 
     fn create_configuration(items: &[&str]) -> Message {
@@ -146,7 +154,7 @@ mod tests {
     }
 
     #[test]
-    fn credentials_and_certificates_come_from_apts_files() {
+    fn credentials_come_from_apts_files_and_invalid_options_of_a_host_are_skipped() {
         let directory = tempfile::tempdir().unwrap();
         let root = directory.path().display();
         fs_err::create_dir_all(directory.path().join("etc/parts")).unwrap();
@@ -189,9 +197,28 @@ mod tests {
                 expected
             );
         }
-        assert_eq!(
-            options.ca_files.last(),
-            Some(&directory.path().join("etc/ca.pem"))
-        );
+    }
+
+    #[tokio::test]
+    async fn certificate_authority_of_a_host_is_trusted_for_no_other() {
+        let directory = tempfile::tempdir().unwrap();
+        let tls = TlsConfig {
+            certificate_file: directory.path().join("certificate"),
+            key_file: directory.path().join("key"),
+        };
+        let generated = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+        fs_err::write(&tls.certificate_file, generated.cert.pem()).unwrap();
+        fs_err::write(&tls.key_file, generated.signing_key.serialize_pem()).unwrap();
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), Some(&tls)).unwrap();
+        let url = listener.get_url();
+        let router = create_monitoring_router(Default::default(), || Ok(()));
+        tokio::spawn(listener.serve(router, Default::default()));
+        for (suffix, is_trusted) in [("", true), ("::127.0.0.1", true), ("::other.test", false)] {
+            let path = tls.certificate_file.display();
+            let item = format!("Acquire::https::CaInfo{suffix}={path}");
+            let client = build_client(&read_http_options(&create_configuration(&[&item])));
+            let result = client.unwrap().get(&url).send().await;
+            assert_eq!(result.is_ok(), is_trusted, "{item}");
+        }
     }
 }
