@@ -61,6 +61,9 @@ pub(crate) struct Offer {
     /// The architectures whose files from the archive were offered under the same version.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub foreign_architectures: Vec<String>,
+    /// The binaries that it depends on, and that its root had from the channel.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rebuilt_dependencies: Vec<String>,
 }
 
 impl Build {

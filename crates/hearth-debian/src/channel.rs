@@ -450,17 +450,14 @@ pub(crate) fn offer_build(
     installed: &InstalledBinaries,
 ) -> Option<Build> {
     let instances = &installed.foreign_instances;
+    let blob_id = state.binaries[name].as_ref().ok()?.id;
     let offer = Offer {
+        rebuilt_dependencies: state.list_rebuilt_dependencies(&history.find_build(blob_id)?.stanza),
         sequence: state.sequence,
         recipe_version: state.recipe.version.clone(),
         foreign_architectures: instances.list_architectures(name.as_str()),
     };
-    history.offer_build(
-        name.as_str(),
-        state.binaries[name].as_ref().ok()?.id,
-        offer,
-        installed,
-    )
+    history.offer_build(name.as_str(), blob_id, offer, installed)
 }
 
 /// Whether no source could be asked for a blob. An index would then omit packages that exist.

@@ -101,3 +101,68 @@ pub(crate) fn mark_replacers(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::BlobRef;
+
+    use super::*;
+    use crate::build_history::BinaryHistory;
+
+    fn create_binary(name: &str, version: &str, relation: &str, is_fallback: bool) -> Binary {
+        let stanza = format!("Package: {name}\nVersion: {version}\n{relation}");
+        let mut history = BinaryHistory::default();
+        let blob_id = BlobRef::from_nar(stanza.as_bytes()).id;
+        history.record_build(blob_id, 1, &Control::parse(&stanza).unwrap(), None);
+        Binary {
+            output: format!("{name}:{name}").parse().unwrap(),
+            refusal: is_fallback.then(|| "disputed".into()),
+            build: history.builds.pop(),
+        }
+    }
+
+    #[test]
+    fn archive_satisfies_a_dependent_unless_only_a_fallback_has_its_version() {
+        for (required_version, expected_count) in [("1+local1", 0), ("2", 0), ("2+local1", 1)] {
+            let relation = format!("Depends: lib (= {required_version})");
+            let binaries = [
+                create_binary("lib", "1+local1", "", true),
+                create_binary("app", "1", &relation, false),
+            ];
+            let builds = list_unsatisfied_builds(&binaries, |_| Some("2+patch.0123abcd"));
+            assert_eq!(builds.len(), expected_count, "{required_version}");
+        }
+    }
+
+    #[test]
+    fn sibling_without_a_build_withholds_only_the_builds_that_exclude_its_archive_file() {
+        for (required_version, expected_count) in [("1", 0), ("1+local1", 1)] {
+            let relation = format!("Depends: lib (= {required_version})");
+            let library = Binary {
+                output: "app:lib".parse().unwrap(),
+                refusal: Some("disputed".into()),
+                build: None,
+            };
+            let binaries = [library, create_binary("app", "1+local1", &relation, false)];
+            let builds = list_unsatisfied_builds(&binaries, |_| Some("1+patch.0123abcd"));
+            assert_eq!(builds.len(), expected_count, "{required_version}");
+        }
+    }
+
+    #[test]
+    fn fallback_of_a_dependent_must_accept_the_latest_dependency() {
+        for (relation, is_fallback, expected_count) in [
+            ("Depends: lib (= 1)", true, 1),
+            ("Depends: lib (>= 1)", true, 0),
+            ("Depends: lib (= 1) | other", true, 0),
+            ("Depends: lib (= 1)", false, 0),
+        ] {
+            let binaries = [
+                create_binary("lib", "2", "", false),
+                create_binary("app", "1", relation, is_fallback),
+            ];
+            let builds = list_unsatisfied_builds(&binaries, |_| None);
+            assert_eq!(builds.len(), expected_count, "{relation} {is_fallback}");
+        }
+    }
+}

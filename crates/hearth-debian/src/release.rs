@@ -1,5 +1,6 @@
 //! What one release of a channel says about its Debian packages, under a client's policy.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -132,6 +133,17 @@ impl PackageState {
     /// Returns the base version of its binary `stanza`, if that is not the built one.
     pub(crate) fn find_base_version(&self, stanza: &Control) -> Option<String> {
         find_base_version(stanza, &self.recipe.version).filter(|_| self.has_own_version())
+    }
+
+    /// Returns the dependencies of its binary `stanza` that its root has from other packages of the release.
+    pub(crate) fn list_rebuilt_dependencies(&self, stanza: &str) -> Vec<String> {
+        let control = LazyCell::new(|| Control::parse(stanza).ok());
+        let names = self.recipe.dependencies.keys().map(|input| &input.output);
+        names
+            .filter(|name| *name != OutputName::get_default() && stanza.contains(name.as_str()))
+            .map(ToString::to_string)
+            .filter(|name| control.as_ref().is_some_and(|each| each.depends_on(name)))
+            .collect()
     }
 
     fn has_source(&self, name: &str) -> bool {

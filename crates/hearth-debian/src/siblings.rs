@@ -121,6 +121,26 @@ mod tests {
     const NAMES: [&str; 4] = ["common", "doc", "lib", "utils"];
     const RELEASE_COUNT: usize = 4;
 
+    #[test]
+    fn binary_that_no_build_of_a_sibling_accepts_is_left_to_the_archive() {
+        let mut binaries = BTreeMap::<_, Candidates<'_>>::new();
+        for (name, sequence, stanza) in [
+            ("lib", 1, "Package: lib\nVersion: 1\n"),
+            ("doc", 2, "Package: doc\nVersion: 2\nDepends: lib (>= 1)\n"),
+            (
+                "utils",
+                2,
+                "Package: utils\nVersion: 2\nDepends: lib (= 2)\n",
+            ),
+        ] {
+            let builds = &mut binaries.entry(name).or_default().builds;
+            builds.push_back(Candidate { sequence, stanza });
+        }
+        remove_conflicting_builds(&mut binaries);
+        let counts = ["lib", "doc", "utils"].map(|name| binaries[name].builds.len());
+        assert_eq!(counts, [1, 1, 0]);
+    }
+
     /// Each release has another version. Every binary has a build in release 0.
     /// The model: the binaries that exact relations connect come from the last release that has all of them.
     #[test]

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Promise: D6, and docs/apt.md#versions.
 # Trigger: the channel's `application` is built against a patched library of another source. Debian releases 1.0-1+deb13u1.
-# Expected: the library takes the update, `application` stays, and both have the patch after the next import.
+# Expected: `application` returns to a build for the unpatched library, and both have the patch after the next import.
 # CONTROL=1 omits the security update.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/debian_dropped_patches.sh"
@@ -18,7 +18,7 @@ import_sources demo application
 # Usage: check_upgrade LIBRARY_CONTENT
 check_upgrade() {
   upgrade_packages
-  [ "$(read_content application) $(read_content libdemo1)" = "patched $1" ] ||
+  [ "$(read_content application) $(read_content libdemo1)" = "$1 $1" ] ||
     report_failure "application is built for the $(read_content application) library, and libdemo1 is $(read_content libdemo1); expected $1"
   upgrade_packages
   grep -q '^0 upgraded' upgrade.log || report_failure "an upgrade without a change installed $(get_installed_version application)"

@@ -182,6 +182,7 @@ impl Model {
             let base_version = find_base_version(&control, &recipe_version);
             history.record_build(blob_id, self.sequence, &control, base_version);
             let offer = Offer {
+                rebuilt_dependencies: Vec::new(),
                 sequence: self.sequence,
                 recipe_version,
                 foreign_architectures: Vec::new(),

@@ -40,7 +40,7 @@ pub(super) struct OfferSelector<'a> {
     installed: &'a InstalledBinaries,
     installed_builds: HashMap<&'a str, InstalledBuild<'a>>,
     builds: BTreeMap<&'a str, (&'a OutputRef, &'a Build)>,
-    /// The binaries whose offered build is to replace a higher installed version.
+    /// The binaries whose offered build, or else the archive's file, is to replace a higher installed version.
     superseded_names: HashSet<&'a str>,
     /// The binaries that any channel has had.
     known_names: HashSet<&'a str>,
@@ -110,6 +110,58 @@ impl<'a> OfferSelector<'a> {
     /// Returns the shown and the base version of the installed and of the offered build of `name`.
     fn list_version_pairs(&self, name: &str) -> Vec<(&'a str, &'a str)> {
         list_version_pairs(self.installed.controls.get(name), self.find_build(name))
+    }
+
+    /// Replaces each build for a patched dependency with the archive's file, if the archive's update
+    /// replaces that dependency. One with a patch of its own stays. Returns a warning for each.
+    /// `fetch_stanzas` is as for [`Self::withhold_breaking_sources`].
+    pub(super) fn withhold_dependents_of_replaced_patches(
+        &mut self,
+        listing: &ArchiveListing,
+        fetch_stanzas: impl FnOnce(&BTreeSet<String>) -> anyhow::Result<HashMap<String, Control>>,
+    ) -> anyhow::Result<Vec<String>> {
+        let may_be_replaced = |name: &&String| {
+            self.find_build(name).is_some_and(|build| {
+                let mut versions = listing.list_versions(name).iter();
+                build.is_patched()
+                    && versions.any(|version| is_lower(build.get_base_version(), version))
+            })
+        };
+        let mut pairs = Vec::new();
+        for (&name, &(_, build)) in &self.builds {
+            let offers = build.offer.iter();
+            let dependencies = offers.flat_map(|offer| &offer.rebuilt_dependencies);
+            let dependencies = dependencies.filter(may_be_replaced);
+            pairs.extend(dependencies.map(|dependency| (name, build, dependency.as_str())));
+        }
+        let names = pairs.iter().flat_map(|(name, _, other)| [name, other]);
+        let archive = fetch_stanzas(&names.map(ToString::to_string).collect())?;
+        let has_update = |name: &str| {
+            let file = archive.get(name);
+            file.is_some_and(|file| self.is_above_build(name, file))
+        };
+        pairs.retain(|(name, _, dependency)| has_update(dependency) && !has_update(name));
+        pairs.dedup_by_key(|(name, ..)| *name);
+        let mut warnings = Vec::new();
+        for (name, build, dependency) in pairs {
+            let cause = format!("the patched {dependency}, which the archive's update replaces");
+            let has_archive_file = archive
+                .get(name)
+                .is_some_and(|file| file.get_value("Version") == build.get_base_version());
+            if build.is_patched() || !has_archive_file {
+                warnings.push(format!("{name} is built for {cause}"));
+                continue;
+            }
+            warnings.push(format!(
+                "not offered: {name}, since it is built for {cause}"
+            ));
+            self.builds.remove(name);
+            match self.installed_builds.get(name) {
+                Some(old) if !old.is_archive_file() => self.superseded_names.insert(name),
+                _ => self.superseded_names.remove(name),
+            };
+        }
+        Ok(warnings)
     }
 
     /// Removes the builds of each source whose version would remove an installed binary, unless the archive

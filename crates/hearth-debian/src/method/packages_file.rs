@@ -109,8 +109,14 @@ impl PackagesGenerator<'_> {
         let merged_history = file.merge_other_channels()?;
         let mut selector =
             OfferSelector::new(binaries, self.installed, &file.history, &merged_history);
+        let mut fetch_stanzas = |names: &_| fetch_archive_stanzas(names, self.send_query);
         let warnings = selector
-            .withhold_breaking_sources(|names| fetch_archive_stanzas(names, self.send_query))
+            .withhold_breaking_sources(&mut fetch_stanzas)
+            .and_then(|mut warnings| {
+                let more = selector.withhold_dependents_of_replaced_patches(listing, fetch_stanzas);
+                warnings.extend(more?);
+                Ok(warnings)
+            })
             .map_err(|error| report_archive_error(self.warnings, error))?;
         self.warnings.extend(warnings);
         let archive = fetch_archive_stanzas(&selector.list_archive_names(listing), self.send_query)
