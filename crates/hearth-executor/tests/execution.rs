@@ -343,6 +343,29 @@ fn create_layered_command(root_scripts: &[&str], script: &str) -> Recipe {
     recipe
 }
 
+#[test]
+fn bytecode_of_a_layer_is_the_same_on_an_overlay_and_on_a_copy() {
+    let write_module = |name: &str| {
+        format!(
+            "mkdir -p /usr/{name}/__pycache__; cd /usr/{name}; echo > module.py
+            perl -e 'print pack q(a4 V3), qq(ab\\r\\n), 0, (stat q(module.py))[9], 0' > __pycache__/module.tag.pyc;"
+        )
+    };
+    let base_script = write_module("kept") + &write_module("edited") + "echo > /usr/file";
+    let script = "perl -0777 -e 'for (@ARGV) { open F, $_; print((unpack q(a4 V3), <F>)[2], q( )) }' /usr/*/*/*.pyc";
+    let mut fixture = Fixture::new();
+    // After a removal, the script runs on a copy.
+    for last_command in [":", "rm /usr/file"] {
+        let root_script = write_module("added") + "echo >> /usr/edited/module.py;" + last_command;
+        fixture.build_recipe(&create_layered_command(
+            &[&base_script, &root_script],
+            script,
+        ));
+        let time = hearth_core::STORED_FILE_TIME;
+        assert_eq!(fixture.log, format!("{time} 0 {time} "), "{last_command}");
+    }
+}
+
 impl Fixture {
     /// Returns the path of each file called `name` in the store.
     fn find_stored_files(&self, name: &str) -> Vec<std::path::PathBuf> {

@@ -3,16 +3,16 @@
 //! A `.pyc` file records its source's modification time, and an output stores no times. So a header
 //! that matches its source gets the time that the source will have, and no other header keeps that time.
 
-use std::collections::HashSet;
-use std::ffi::CStr;
+use std::collections::{BTreeSet, HashSet};
+use std::ffi::{CStr, OsStr};
 use std::fs::File;
 use std::io;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use hearth_io::tree::visit_tree_with_suffix;
-use rustix::fs::{AtFlags, FileType, Mode, OFlags, Stat};
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat};
 
 use crate::error::Context;
 use crate::protocol::Request;
@@ -23,9 +23,10 @@ const TIMESTAMP_FORMAT: &[u8] = b"\r\n\0\0\0\0";
 const TIME_OFFSET: usize = 8;
 
 /// `get_seconds` returns a file's modification time as the build saw it, and `get_stored_seconds` the
-/// one that it will have as an input.
+/// one that it will have as an input. `upper_layer` has the changes of a root whose other files keep their times.
 pub(super) fn update_bytecode_times(
     request: &Request,
+    upper_layer: Option<&Path>,
     get_seconds: impl Fn(&Stat) -> u64,
     get_stored_seconds: impl Fn(&Stat) -> i64,
 ) -> io::Result<()> {
@@ -38,7 +39,7 @@ pub(super) fn update_bytecode_times(
         return Ok(());
     }
     let mut visited_inodes = HashSet::new();
-    visit_tree_with_suffix(output_directory, b".pyc", |parent, name, status| {
+    let mut update_file = |parent: BorrowedFd<'_>, name: &CStr, status: &Stat| {
         let is_bytecode = name.to_bytes().ends_with(b".pyc")
             && FileType::from_raw_mode(status.st_mode).is_file()
             && status.st_size >= HEADER_BYTES as i64;
@@ -57,8 +58,48 @@ pub(super) fn update_bytecode_times(
             ),
             _ => Ok(()),
         }
-    })
+    };
+    match upper_layer.and_then(list_changed_directories) {
+        Some(directories) => directories
+            .iter()
+            .try_for_each(|directory| visit_bytecode_files(directory, &mut update_file)),
+        None => visit_tree_with_suffix(output_directory, b".pyc", update_file),
+    }
     .context("update the times in Python bytecode files")
+}
+
+/// Returns the directories below `/usr` in which a bytecode file or its source may have changed, or
+/// `None` if they cannot be listed. A traversal of the union would look up each directory in every layer.
+fn list_changed_directories(upper_layer: &Path) -> Option<BTreeSet<PathBuf>> {
+    let mut directories = BTreeSet::new();
+    let entries = walkdir::WalkDir::new(upper_layer).into_iter();
+    for entry in entries.filter_entry(|entry| entry.depth() != 1 || entry.file_name() == "usr") {
+        let entry = entry.ok()?;
+        let path = Path::new("/").join(entry.path().strip_prefix(upper_layer).ok()?);
+        match path.extension().and_then(OsStr::to_str) {
+            Some("pyc") => directories.insert(path.parent()?.to_owned()),
+            Some("py") => directories.insert(path.with_file_name("__pycache__")),
+            _ => false,
+        };
+    }
+    directories.retain(|path| path.symlink_metadata().is_ok_and(|status| status.is_dir()));
+    Some(directories)
+}
+
+fn visit_bytecode_files(
+    directory: &Path,
+    mut visit: impl FnMut(BorrowedFd<'_>, &CStr, &Stat) -> io::Result<()>,
+) -> io::Result<()> {
+    let directory = File::open(directory)?;
+    for entry in Dir::read_from(&directory)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        if name.to_bytes().ends_with(b".pyc") {
+            let status = rustix::fs::statat(&directory, name, AtFlags::SYMLINK_NOFOLLOW)?;
+            visit(directory.as_fd(), name, &status)?;
+        }
+    }
+    Ok(())
 }
 
 fn update_header(

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::os::fd::AsRawFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use hearth_core::STORED_FILE_TIME;
 use hearth_io::tree::visit_tree;
@@ -30,16 +30,21 @@ pub(super) fn store_file_times(
                 get_layer_seconds(status, time.tv_sec, time.tv_nsec as u64)
             })
     };
-    update_bytecode_times(request, get_seconds, get_stored_seconds)?;
-    let Some(supervisor) = layer_supervisor else {
-        return Ok(());
-    };
     // The lower layers of an overlay have no time to replace.
-    let changes_directory = match supervisor.get_upper_layer() {
-        Some(upper_layer) => format!("/proc/self/fd/{}/.", upper_layer.as_raw_fd()),
-        None => format!("/pkg/{}", request.name),
-    };
-    visit_tree(Path::new(&changes_directory), |parent, name, status| {
+    let upper_layer = layer_supervisor
+        .and_then(Supervisor::get_upper_layer)
+        .map(|layer| PathBuf::from(format!("/proc/self/fd/{}/.", layer.as_raw_fd())));
+    update_bytecode_times(
+        request,
+        upper_layer.as_deref(),
+        get_seconds,
+        get_stored_seconds,
+    )?;
+    if layer_supervisor.is_none() {
+        return Ok(());
+    }
+    let changes_directory = upper_layer.unwrap_or_else(|| Path::new("/pkg").join(&request.name));
+    visit_tree(&changes_directory, |parent, name, status| {
         let seconds = get_stored_seconds(status);
         if seconds != STORED_FILE_TIME && (status.st_mtime, status.st_mtime_nsec) != (seconds, 0) {
             let timestamps = create_timestamps(seconds);

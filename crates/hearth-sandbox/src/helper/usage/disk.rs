@@ -90,6 +90,10 @@ impl DiskMeter {
         })
     }
 
+    pub(super) fn is_between_scans(&self) -> bool {
+        self.opened_count == 0
+    }
+
     fn read_entry(&mut self) {
         let Some(directory) = self.open_directories.last_mut() else {
             return;

@@ -27,6 +27,8 @@ use crate::{Limits, Resource};
 
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// Far from the limit of disk space, the next scan starts up to this long after the previous one.
+const MAX_SCAN_INTERVAL: Duration = Duration::from_millis(800);
 /// Bounds the time of one sample, so that a large tree does not delay the memory check.
 const DIRECTORY_ENTRIES_PER_SAMPLE: usize = 2000;
 
@@ -35,6 +37,7 @@ pub(super) struct UsageMeter {
     is_interactive: bool,
     host_memory: HostMemory,
     disk: DiskMeter,
+    next_scan_time: Instant,
     /// `/proc/loadavg`, whose last field is the newest process id of the namespace.
     load: File,
     /// The tables of System V objects, each with the columns that hold sizes in bytes.
@@ -49,6 +52,11 @@ pub(super) struct UsageMeter {
 /// anything. Each of n builds can thus hold at least 2 / (2n + 1) of what was free without them.
 fn compute_headroom(used: u64) -> u64 {
     (used / 2).min((1 << 30) + used / 16)
+}
+
+/// Returns a time within which a build can take at most a quarter of `slack_bytes`.
+fn compute_safe_interval(slack_bytes: u64) -> Duration {
+    Duration::from_millis(slack_bytes / MAX_BYTES_PER_MILLISECOND / 4)
 }
 
 impl UsageMeter {
@@ -73,6 +81,7 @@ impl UsageMeter {
             limits: request.limits.clone(),
             host_memory,
             disk,
+            next_scan_time: Instant::now(),
             load: open_file("loadavg")?,
             ipc_tables,
             previous_tasks: (0, 0),
@@ -90,7 +99,7 @@ impl UsageMeter {
                 (Ok(Ok(_)), Some(report)) | (Ok(Err(report)), _) => return report,
                 (Err(error), _) => return Report::Failed(format!("measure the build: {error}")),
             };
-            let interval = Duration::from_millis(slack_bytes / MAX_BYTES_PER_MILLISECOND / 4)
+            let interval = compute_safe_interval(slack_bytes)
                 .max(started_at.elapsed())
                 .clamp(MIN_SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL);
             let wake_time = Instant::now() + interval;
@@ -115,7 +124,9 @@ impl UsageMeter {
             return Ok(Err(Report::LimitExceeded(Resource::Processes)));
         }
 
-        let Some(disk) = self.disk.advance_scan(DIRECTORY_ENTRIES_PER_SAMPLE) else {
+        let is_scan_due = Instant::now() >= self.next_scan_time;
+        let entry_budget = usize::from(is_scan_due) * DIRECTORY_ENTRIES_PER_SAMPLE;
+        let Some(disk) = self.disk.advance_scan(entry_budget) else {
             return Ok(Err(Report::from_excess_depth()));
         };
         let free_space = FreeSpace::measure(Path::new("/build"))?;
@@ -124,6 +135,13 @@ impl UsageMeter {
         }
         let disk_bytes = disk.bytes.saturating_add(processes.deleted_file_bytes);
         let disk_slack = self.compute_slack(Resource::Disk, disk_bytes, free_space.bytes);
+        if is_scan_due
+            && self.disk.is_between_scans()
+            && let Ok(slack_bytes) = disk_slack
+        {
+            self.next_scan_time =
+                Instant::now() + compute_safe_interval(slack_bytes).min(MAX_SCAN_INTERVAL);
+        }
 
         let free_memory = self.host_memory.measure_available_bytes()?;
         let object_bytes = processes.memory_file_bytes + self.sum_ipc_bytes()?;
