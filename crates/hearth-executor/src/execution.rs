@@ -14,7 +14,7 @@ use rayon::prelude::*;
 
 use crate::copies::LocalCopy;
 use crate::outputs::split_tree;
-use crate::read_watch::{IS_OVERLAY_OBSERVABLE, ReadWatch};
+use crate::read_watch::IS_OVERLAY_OBSERVABLE;
 use crate::resolve::{Mounts, ResolvedBuild};
 use crate::root::ComposedRoot;
 use crate::{
@@ -72,11 +72,11 @@ impl MountedInputs {
     fn run_verified<T>(&self, run: impl FnOnce() -> anyhow::Result<T>) -> anyhow::Result<T> {
         let unobservable_paths =
             self.list_paths(|input| input.is_layered && !*IS_OVERLAY_OBSERVABLE);
-        let start_watch = |tree: &VerifiedTree| {
-            let path = Some(tree.get_path()).filter(|path| !unobservable_paths.contains(path));
-            ReadWatch::start(path?)
-        };
-        let watches: Vec<_> = self.trees.par_iter().map(start_watch).collect();
+        let is_observable = |tree: &&VerifiedTree| !unobservable_paths.contains(tree.get_path());
+        let trees = self.trees.par_iter();
+        let watches: Vec<_> = trees
+            .map(|tree| Some(tree).filter(is_observable)?.start_watch())
+            .collect();
         let result = run()?;
         for (tree, watch) in self.trees.iter().zip(&watches) {
             tree.check_content(watch.as_ref())?;

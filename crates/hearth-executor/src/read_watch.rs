@@ -96,32 +96,30 @@ impl Watcher {
 }
 
 /// Watches one tree until it is dropped. Every method blocks.
-pub(crate) struct ReadWatch {
+pub(crate) struct ReadWatch<'a> {
     watcher: &'static Watcher,
     initial_overflow_count: u64,
     /// Each with its watch descriptor.
-    directories: Vec<(i32, PathBuf)>,
+    directories: Vec<(i32, &'a Path)>,
 }
 
-impl ReadWatch {
-    /// Returns `None` if the tree cannot be watched, as when the user's inotify limits are reached.
-    pub(crate) fn start(tree: &Path) -> Option<Self> {
+impl<'a> ReadWatch<'a> {
+    /// `paths` are those of a tree and of its directories. Returns `None` if one cannot be watched, as
+    /// when the user's inotify limits are reached.
+    pub(crate) fn start(paths: &'a [PathBuf]) -> Option<Self> {
         let watcher = WATCHER.as_ref().ok()?;
         let mut watch = Self {
             watcher,
             initial_overflow_count: watcher.apply_events().overflow_count,
             directories: Vec::new(),
         };
-        for entry in walkdir::WalkDir::new(tree).follow_root_links(false) {
-            let entry = entry.ok()?;
-            if entry.depth() == 0 || entry.file_type().is_dir() {
-                let flags = WatchFlags::CLOSE_NOWRITE | WatchFlags::DONT_FOLLOW;
-                let mut state = watcher.state.lock();
-                let descriptor = inotify::add_watch(&watcher.inotify, entry.path(), flags).ok()?;
-                let directory = state.directories.entry(descriptor).or_default();
-                directory.reference_count += 1;
-                watch.directories.push((descriptor, entry.into_path()));
-            }
+        for path in paths {
+            let flags = WatchFlags::CLOSE_NOWRITE | WatchFlags::DONT_FOLLOW;
+            let mut state = watcher.state.lock();
+            let descriptor = inotify::add_watch(&watcher.inotify, path, flags).ok()?;
+            let directory = state.directories.entry(descriptor).or_default();
+            directory.reference_count += 1;
+            watch.directories.push((descriptor, path));
         }
         Some(watch)
     }
@@ -142,7 +140,7 @@ impl ReadWatch {
     }
 }
 
-impl Drop for ReadWatch {
+impl Drop for ReadWatch<'_> {
     fn drop(&mut self) {
         for (descriptor, _) in &self.directories {
             let mut state = self.watcher.state.lock();

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use hearth_blob::hash_path;
 use hearth_core::BlobRef;
@@ -28,6 +28,8 @@ struct TreeState {
     blob: BlobRef,
     /// Computed with the hash of the tree, or else when a build first reads one of the files.
     file_hashes: Mutex<Option<Arc<FileHashes>>>,
+    /// The tree's path and those of its directories, from its first watch on.
+    watched_paths: OnceLock<Box<[PathBuf]>>,
     is_corrupt: AtomicBool,
 }
 
@@ -45,6 +47,7 @@ impl VerifiedTree {
             snapshot: TreeSnapshot::new(path)?,
             blob,
             file_hashes: Mutex::default(),
+            watched_paths: OnceLock::new(),
             is_corrupt: AtomicBool::new(false),
         })))
     }
@@ -85,8 +88,23 @@ impl VerifiedTree {
         }
     }
 
+    /// Returns `None` if the tree cannot be watched. If it has gained a directory, it fails [`Self::check_unchanged`].
+    pub(crate) fn start_watch(&self) -> Option<ReadWatch<'_>> {
+        let cell = &self.0.watched_paths;
+        if cell.get().is_none() {
+            let entries = walkdir::WalkDir::new(self.get_path()).follow_root_links(false);
+            let paths: Result<_, _> = entries
+                .into_iter()
+                .filter_entry(|entry| entry.depth() == 0 || entry.file_type().is_dir())
+                .map(|entry| entry.map(walkdir::DirEntry::into_path))
+                .collect();
+            cell.set(paths.ok()?).ok();
+        }
+        ReadWatch::start(cell.get()?)
+    }
+
     /// Hashes the files that `watch` has seen read, and without one the whole tree.
-    pub(crate) fn check_content(&self, watch: Option<&ReadWatch>) -> Result<(), HostError> {
+    pub(crate) fn check_content(&self, watch: Option<&ReadWatch<'_>>) -> Result<(), HostError> {
         let is_intact = match watch.and_then(ReadWatch::list_unverified_files) {
             Some(files) => files.is_empty() || self.verify_files(&files).is_some(),
             None => self.is_intact(),
@@ -150,7 +168,7 @@ mod tests {
         let blob = hash_path(directory.path()).unwrap();
         let tree = VerifiedTree::new(directory.path().into(), blob).unwrap();
         let read_and_check = |path| {
-            let watch = ReadWatch::start(tree.get_path()).unwrap();
+            let watch = tree.start_watch().unwrap();
             std::fs::read(path).unwrap();
             tree.check_content(Some(&watch)).is_ok()
         };
