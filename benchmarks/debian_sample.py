@@ -6,6 +6,7 @@ It needs `hearth`, apt, curl, Debian's mirror, and root for the steps after `pre
 
 import argparse
 import contextlib
+import filecmp
 import functools
 import json
 import lzma
@@ -13,13 +14,15 @@ import os
 import random
 import shlex
 import shutil
+import signal
 import subprocess
 import sys
+import threading
 import time
 import tomllib
 import urllib.request
-from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Collection, Iterator
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 from typing import Any
 
@@ -31,6 +34,7 @@ MAX_LAYER_BYTES = 1_500_000_000
 OPERATOR_COUNT = 4
 REPLICA_COUNT = 3
 MIRROR_COUNT = 2
+MAX_ATTEMPT_COUNT = 5
 CHANNEL = "stable"
 DOWNLOADS = Path("home/cache/downloads")
 
@@ -40,12 +44,14 @@ Process = subprocess.Popen[bytes]
 
 
 def run_hearth(*arguments: object, check: bool = True) -> Any:
-    """Returns the JSON report of `hearth` with `arguments`."""
+    """Returns the JSON report of `hearth` with `arguments`. With `check`, it retries, since a pause of the machine causes timeouts."""
     command = ["hearth", "--quiet", "--json", *map(str, arguments)]
-    result = subprocess.run(command, stdout=subprocess.PIPE, check=False)
-    if check and result.returncode != 0:
-        sys.exit(f"{shlex.join(command)} failed: {result.stdout.decode()}")
-    return json.JSONDecoder().raw_decode(result.stdout.decode() or "null")[0]
+    for attempt_index in range(MAX_ATTEMPT_COUNT):
+        time.sleep(10 * attempt_index)
+        result = subprocess.run(command, stdout=subprocess.PIPE, check=False)
+        if not check or result.returncode == 0:
+            return json.JSONDecoder().raw_decode(result.stdout.decode() or "null")[0]
+    sys.exit(f"{shlex.join(command)} failed: {result.stdout.decode()}")
 
 
 def wait_until(condition: Callable[[], bool], timeout_seconds: int, subject: str) -> None:
@@ -61,7 +67,8 @@ def read_json(name: str) -> Any:
 
 
 def write_json(name: str, value: object) -> None:
-    Path(f"{name}.json").write_text(json.dumps(value, indent=1) + "\n")
+    Path(f"{name}.tmp").write_text(json.dumps(value, indent=1) + "\n")
+    os.replace(f"{name}.tmp", f"{name}.json")
 
 
 def parse_stanzas(text: str) -> Iterator[Stanza]:
@@ -210,6 +217,8 @@ def start_network(stack: contextlib.ExitStack, arguments: argparse.Namespace) ->
         run_hearth("operator", "add-builder", f"network/builder-{index}", "--root-key", path, "--slots", arguments.slots)
         config = Path(f"network/builder-{index}/config.toml")
         config.write_text(f"max_cache_bytes = {int(arguments.cache_gb * 1e9)}\n{config.read_text()}")
+        if index < len(arguments.builder_directories):
+            config.with_name("data").symlink_to(arguments.builder_directories[index])
     start_nodes("builder")
     os.environ["HEARTH_PUBLISHER_KEY_FILE"] = str(next(Path("network/keys").glob("publisher*.key")))
     run_hearth("init", "--trust-file", "network/trust.toml", "--channel", CHANNEL)
@@ -224,30 +233,84 @@ def read_cpu_seconds(process: Process) -> float:
     return sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
 
 
-def describe_sources(sample: dict[str, Any]) -> dict[str, dict[str, Any]]:
-    """Returns the status of each source, its number of recorded runs, and the cause unless it is accepted."""
-    groups = run_hearth("disputes")["failure_groups"]
-    error_lines = {name: group["error_line"] for group in groups for name in group["packages"]}
+def link_duplicate_blobs(stop: threading.Event) -> None:
+    """Replaces the nodes' copies of each blob with hard links to one, until `stop` is set."""
+    while not stop.wait(10):
+        first_paths: dict[str, Path] = {}
+        for role in ("log", "mirror"):
+            for path in sorted(Path("network").glob(f"{role}-*/data/blobs/??/{'?' * 64}")):
+                first_path = first_paths.setdefault(path.name, path)
+                with contextlib.suppress(FileNotFoundError):
+                    if not path.samefile(first_path) and filecmp.cmp(path, first_path, shallow=False):
+                        os.link(first_path, "link.tmp")
+                        os.replace("link.tmp", path)
+
+
+def describe_source(name: str, error_lines: dict[str, str]) -> dict[str, Any]:
+    """Returns the status of a source, its number of recorded runs, and the cause unless it is accepted."""
+    package = run_hearth("status", name)["package"]
+    run_count = sum(len(group["operators"]) for group in package["outputs"] + package["failures"])
+    cause = error_lines.get(name) or package["detail"]
+    if package["status"] == "installable":
+        cause = None
+    elif not cause and len(package["outputs"]) > 1:
+        cause = f"it does not reproduce: {run_count} runs gave {len(package['outputs'])} results"
+    elif not cause:
+        cause = f"it is {package['status']} at the end of the run"
+    return {"status": package["status"], "run_count": run_count, "cause": cause}
+
+
+def count_unfinished_packages() -> int:
+    progress = run_hearth("status")["progress"]
+    return int(progress["waiting_count"] + progress["building_count"])
+
+
+def publish_batches(arguments: argparse.Namespace, processes: dict[str, list[Process]]) -> dict[str, Any]:
+    """Publishes each batch once the builders have little left to do. Returns the content of rollout.json, which it keeps current."""
+    sample = read_json("sample")
     sources = {name: {"status": "refused", "run_count": 0, "cause": cause} for name, cause in sample["refusals"].items()}
-    for name in sorted({*sample["names"], sample["update"]["source"]} - sources.keys()):
-        package = run_hearth("status", name)["package"]
-        run_count = sum(len(group["operators"]) for group in package["outputs"] + package["failures"])
-        cause = error_lines.get(name) or package["detail"]
-        if package["status"] == "installable":
-            cause = None
-        elif not cause and len(package["outputs"]) > 1:
-            cause = f"it does not reproduce: {run_count} runs gave {len(package['outputs'])} results"
-        elif not cause:
-            cause = f"it is {package['status']} at the end of the run"
-        sources[name] = {"status": package["status"], "run_count": run_count, "cause": cause}
-    return sources
+    result: dict[str, Any] = {"sources": sources, "checkpoints": []}
+    published_names: list[str] = []
+    publisher_cpu_seconds = 0.0
+    start_time = time.monotonic()
+    interrupt = threading.Event()
+    signal.signal(signal.SIGUSR1, lambda *_: interrupt.set())
+    for start in range(0, len(sample["names"]), arguments.batch_size):
+        names = {*sample["names"][start : start + arguments.batch_size], sample["update"]["source"]} - sources.keys()
+        start_usage = os.times()
+        run_hearth("publish", "collection", *names, "--channel", CHANNEL)
+        publisher_cpu_seconds += sum(os.times()[2:4]) - sum(start_usage[2:4])
+        published_names += names
+        is_last = start + arguments.batch_size >= len(sample["names"])
+        max_unfinished_count = 0 if is_last else OPERATOR_COUNT * arguments.slots
+        while not interrupt.wait(10) and count_unfinished_packages() > max_unfinished_count:
+            if time.monotonic() - start_time > arguments.timeout:
+                interrupt.set()
+        cpu_seconds = {role: sum(map(read_cpu_seconds, nodes)) for role, nodes in processes.items()}
+        error_lines = {name: group["error_line"] for group in run_hearth("disputes")["failure_groups"] for name in group["packages"]}
+        open_names = [name for name in published_names if name not in sources or sources[name]["cause"]]
+        with ThreadPoolExecutor(arguments.jobs) as pool:
+            sources.update(zip(open_names, pool.map(functools.partial(describe_source, error_lines=error_lines), open_names)))
+        checkpoint = {
+            "seconds": round(time.monotonic() - start_time),
+            "cpu_seconds": cpu_seconds | {"publisher": publisher_cpu_seconds},
+            "run_counts": {name: source["run_count"] for name, source in sources.items() if source["run_count"]},
+        }
+        result["checkpoints"].append(checkpoint)
+        write_json("rollout", result)
+        if start == 0:
+            copy_base_layer()
+        if interrupt.is_set():
+            break
+    return result
 
 
 def copy_base_layer() -> None:
     """Copies the smallest complete layer that a builder has, which is a Debian system."""
-    statuses = Path("network").glob("builder-*/**/derived/*/trees/out/var/lib/dpkg/status")
-    shutil.copytree(min(statuses, key=lambda path: path.stat().st_size).parents[3], "base", symlinks=True)
-    subprocess.run(["chmod", "-R", "u+w", "base"], check=True)
+    statuses = Path("network").glob("builder-*/data/derived/*/trees/out/var/lib/dpkg/status")
+    shutil.copytree(min(statuses, key=lambda path: path.stat().st_size).parents[3], "base.tmp", symlinks=True)
+    subprocess.run(["chmod", "-R", "u+w", "base.tmp"], check=True)
+    os.rename("base.tmp", "base")
 
 
 def run_with_root(directory: str, lower_directories: list[str], script: str) -> float | None:
@@ -303,12 +366,14 @@ def install_source(source: str) -> bool:
     return run_apt(f"apt-get install {binary}\n{format_version_check(binary)}", f"installs/{source}")
 
 
-def measure_update(sample: dict[str, Any], timeout_seconds: int) -> int:
+def measure_update(sample: dict[str, Any], published_names: Collection[str], timeout_seconds: int) -> int:
     """Returns the seconds from the start of `follow` until apt has installed the security update."""
     binary, version = sample["update"]["binary"], sample["update"]["version"]
     if not run_apt(f"apt-get install {binary}\n{format_version_check(binary)}"):
         sys.exit(f"apt cannot install {binary} from the channel: see machine.log")
     shutil.copytree("collection", "followed", symlinks=True)
+    for name in set(sample["names"]).difference(published_names):
+        Path(f"followed/debian/packages/{name}.toml").unlink()
     start_time = time.monotonic()
     options = [f"--suite={SUITE}", f"--suite={SECURITY_SUITE}", f"--mirror={sample['mirror_url']}", f"--channel={CHANNEL}"]
     with start_process("follow.log", "debian", "follow", "--output-directory=followed", *options):
@@ -320,28 +385,21 @@ def measure_update(sample: dict[str, Any], timeout_seconds: int) -> int:
 def measure_rollout(arguments: argparse.Namespace) -> None:
     """Publishes the sample on a new network, installs from it, and follows the security suite."""
     sample = read_json("sample")
-    for directory in ("network", "followed", "base", "machine", "installs", "apt-home", "home/config", "home/data"):
+    for directory in ("network", "followed", "base", "base.tmp", "machine", "installs", "apt-home", "home/config", "home/data"):
         shutil.rmtree(directory, ignore_errors=True)
     with contextlib.ExitStack() as stack:
         processes = start_network(stack, arguments)
-        start_time = time.monotonic()
-        start_usage = os.times()
-        run_hearth("publish", "collection", "--channel", CHANNEL)
-        publisher_cpu_seconds = sum(os.times()[2:4]) - sum(start_usage[2:4])
-        run_hearth("status", "--wait", "--timeout", arguments.timeout, check=False)
-        result: dict[str, Any] = {"rollout_seconds": round(time.monotonic() - start_time)}
-        result["sources"] = describe_sources(sample)
-        result["cpu_seconds"] = {role: sum(map(read_cpu_seconds, nodes)) for role, nodes in processes.items()}
-        result["cpu_seconds"]["publisher"] = publisher_cpu_seconds
-        result["disk_bytes"] = int(subprocess.run(["du", "-sB1", "network"], capture_output=True, check=False).stdout.split()[0])
-        write_json("rollout", result)
-        copy_base_layer()
+        stop = threading.Event()
+        stack.callback(stop.set)
+        threading.Thread(target=link_duplicate_blobs, args=[stop]).start()
+        result = publish_batches(arguments, processes)
         set_up_apt(sample["mirror_url"])
-        names = [name for name in sample["names"] if not result["sources"][name]["cause"]][: arguments.install_count]
+        names = [name for name in sample["names"] if result["sources"].get(name, {}).get("status") == "installable"]
+        names = names[: arguments.install_count]
         with ThreadPoolExecutor(arguments.jobs) as pool:
             result["installs"] = dict(zip(names, pool.map(install_source, names)))
         write_json("rollout", result)
-        result["update_seconds"] = measure_update(sample, arguments.timeout)
+        result["update_seconds"] = measure_update(sample, result["sources"], arguments.timeout)
         write_json("rollout", result)
     print_report(arguments)
 
@@ -349,6 +407,7 @@ def measure_rollout(arguments: argparse.Namespace) -> None:
 def build_natively(source: str) -> float | None:
     """Returns the CPU seconds of dpkg-buildpackage in a plain chroot that has the root of `source`, or None."""
     directory = f"native/{source}"
+    shutil.rmtree(directory, ignore_errors=True)
     environment = "env -i PATH=/usr/sbin:/usr/bin HOME=/build LC_ALL=C.UTF-8"
     commands = [f"mkdir -p root/build/files root/build/downloads; mount --bind {DOWNLOADS} root/build/downloads"]
     for script, files in list_layers(source):
@@ -371,12 +430,17 @@ def build_natively(source: str) -> float | None:
 
 
 def measure_native_builds(arguments: argparse.Namespace) -> None:
-    """Builds each source that the network has run, without Hearth."""
-    names = [name for name, source in read_json("rollout")["sources"].items() if source["run_count"]]
-    shutil.rmtree("native", ignore_errors=True)
-    os.mkdir("native")
+    """Builds the sources in the sample's order without Hearth. It can run beside `rollout` after its first batch, and resumes."""
+    sample = read_json("sample")
+    results = read_json("native") if Path("native.json").exists() else {}
+    names = dict.fromkeys([sample["update"]["source"], *sample["names"][: arguments.count]])
+    missing_names = [name for name in names if name not in results and name not in sample["refusals"]]
+    os.makedirs("native", exist_ok=True)
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        write_json("native", dict(zip(names, pool.map(build_natively, names))))
+        futures = {pool.submit(build_natively, name): name for name in missing_names}
+        for future in as_completed(futures):
+            results[futures[future]] = future.result()
+            write_json("native", results)
     print_report(arguments)
 
 
@@ -404,31 +468,45 @@ def rebuild_sources(arguments: argparse.Namespace) -> None:
     print_report(arguments)
 
 
+def compare_cpu_seconds(checkpoint: dict[str, Any], native: dict[str, float | None]) -> dict[str, float]:
+    """Compares the CPU time of all roles until `checkpoint` with that of one native build for each recorded run."""
+    network_seconds = sum(checkpoint["cpu_seconds"].values())
+    native_seconds = sum((native[name] or 0) * run_count for name, run_count in checkpoint["run_counts"].items())
+    return {
+        "source_count": len(checkpoint["run_counts"]),
+        "network_seconds": round(network_seconds),
+        "native_seconds": round(native_seconds),
+        "ratio": round(network_seconds / native_seconds, 2),
+    }
+
+
 def print_report(_arguments: argparse.Namespace) -> None:
     """Prints the figures of the steps that have run."""
     sample, result = read_json("sample"), read_json("rollout")
     sources = result["sources"]
-    causes = {name: sources[name]["cause"] for name in sample["names"] if sources[name]["cause"]}
+    names = [name for name in sample["names"] if name in sources]
+    causes = {name: sources[name]["cause"] for name in names if sources[name]["cause"]}
+    checkpoint = result["checkpoints"][-1]
     installs = result.get("installs", {})
     report = {
         "seed": sample["seed"],
         "source_count": len(sample["names"]),
-        "accepted_count": len(sample["names"]) - len(causes),
+        "attempted_count": len(names),
+        "accepted_count": len(names) - len(causes),
         "causes": causes,
-        "rollout_seconds": result["rollout_seconds"],
-        "run_count": sum(source["run_count"] for source in sources.values()),
-        "cpu_seconds": {role: round(seconds) for role, seconds in result["cpu_seconds"].items()},
-        "disk_bytes": result["disk_bytes"],
+        "rollout_seconds": checkpoint["seconds"],
+        "run_count": sum(checkpoint["run_counts"].values()),
+        "cpu_seconds": {role: round(seconds) for role, seconds in checkpoint["cpu_seconds"].items()},
         "installed_count": sum(installs.values()),
         "failed_installs": [name for name, is_installed in installs.items() if not is_installed],
         "update": sample["update"] | {"seconds": result.get("update_seconds")},
     }
     if Path("native.json").exists():
         native = read_json("native")
-        native_seconds = sum((seconds or 0) * sources[name]["run_count"] for name, seconds in native.items())
         report["native_failures"] = [name for name, seconds in native.items() if seconds is None]
-        report["native_cpu_seconds"] = round(native_seconds)
-        report["cpu_ratio"] = round(sum(result["cpu_seconds"].values()) / native_seconds, 2)
+        report["cpu_ratios"] = [
+            compare_cpu_seconds(each, native) for each in result["checkpoints"] if each["run_counts"].keys() <= native.keys()
+        ]
     if Path("rebuilds.json").exists():
         rebuilds = read_json("rebuilds")
         report["reproduced_count"] = sum(rebuilds.values())
@@ -458,9 +536,16 @@ def main() -> None:
     rollout = parsers["rollout"]
     rollout.add_argument("--slots", type=int, default=max(1, core_count // OPERATOR_COUNT), help="of each builder")
     rollout.add_argument("--cache-gb", type=float, default=40, help="`max_cache_bytes` of each builder")
+    rollout.add_argument(
+        "--builder-directories", type=Path, nargs="*", default=[], help="absolute and empty; the first builders' data"
+    )
+    rollout.add_argument("--batch-size", type=int, default=100, help="sources that each release adds")
     rollout.add_argument("--install-count", type=int, default=100, help="sources that apt installs")
-    rollout.add_argument("--timeout", type=int, default=43_200, help="seconds for each release")
+    rollout.add_argument(
+        "--timeout", type=int, default=43_200, help="seconds for the sample, which SIGUSR1 ends earlier, and for the update"
+    )
     rollout.add_argument("--port", type=int, default=7400, help="the first of the nodes' ports")
+    parsers["native"].add_argument("--count", type=int, help="build only the sample's first sources")
     parsers["rebuild"].add_argument("--count", type=int, default=100, help="sources to rebuild")
     for name in ("rollout", "native", "rebuild"):
         parsers[name].add_argument("--jobs", type=int, default=core_count, help="installs or builds at once")
