@@ -65,6 +65,11 @@ Now the build leaves the entry out. To refuse it would break every patch that `d
 they would be wrong without their version: a later upstream release, and a literal relation to the entry. The costs: any update by Debian removes a
 patch until the next import, and a dependent that fails to rebuild no longer holds back its library.
 
+The first cost left a dependent that was built for the patch beside the archive's library. The method now records which dependencies of a build its root had from
+the channel. When the archive's update replaces such a patched dependency, the dependent returns to the archive's file too. It does so even if the patch did not
+change its file, which only a build without the patch would show. A dependent's own patch is not given up for that. The second cost stays: holding a library back for
+a dependent that fails would let one bad build hide a security patch.
+
 A backport still changes the version. The first design checked no upgrade at all, and `apt full-upgrade` then removed an installed binary that
 required `(<< 1.1)`. A source above the machine's archive is now withheld for such a binary, without any prediction of pins or providers.
 
