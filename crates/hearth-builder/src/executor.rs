@@ -27,7 +27,7 @@ const DERIVED_SPACE_DIVISOR: u64 = 4;
 pub(crate) struct HostExecutor(Arc<Machine>);
 
 struct Machine {
-    inputs: InputCache,
+    inputs: Arc<InputCache>,
     derived: DerivedCache,
     served_cache: OnceLock<Arc<VolunteerCache>>,
     disk: DiskSpace,
@@ -41,7 +41,7 @@ type PrivateCache = (DerivedCache, TemporaryTree);
 
 impl Machine {
     fn list_caches(&self) -> Vec<&dyn Evictable> {
-        let mut caches: Vec<&dyn Evictable> = vec![&self.inputs, &self.derived];
+        let mut caches: Vec<&dyn Evictable> = vec![&*self.inputs, &self.derived];
         if let Some(cache) = self.served_cache.get() {
             caches.push(&**cache);
         }
@@ -92,7 +92,7 @@ impl HostExecutor {
             served_cache: OnceLock::new(),
             disk: DiskSpace::new(data_directory.to_owned()),
             local_inputs: LocalInputs::default(),
-            inputs,
+            inputs: inputs.into(),
             limits,
         })))
     }

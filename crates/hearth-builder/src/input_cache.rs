@@ -4,7 +4,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
@@ -22,6 +22,7 @@ use tempfile::TempDir;
 use tokio::sync::Semaphore;
 
 use crate::disk_space::{Evictable, measure_free_bytes};
+use crate::shared_download::share_download;
 use crate::{Run, RunError};
 
 /// The most trees that are verified or normalized at once.
@@ -44,6 +45,7 @@ pub struct CachedInput {
     directory: Arc<PathBuf>,
     blob: BlobRef,
     is_fetched: AtomicBool,
+    pub(crate) waiting_run_count: AtomicU32,
     /// The latest verification by this process. It is locked while the tree is checked or replaced.
     verified: tokio::sync::Mutex<Option<VerifiedTree>>,
 }
@@ -52,6 +54,11 @@ impl CachedInput {
     pub fn get_path(&self) -> PathBuf {
         self.directory
             .join(format!("{}-{}", self.blob.id, self.blob.size))
+    }
+
+    /// Whether this process has never verified the tree.
+    pub(crate) fn is_missing(&self) -> bool {
+        !self.is_fetched.load(Relaxed)
     }
 
     /// Returns `None` if the tree has been found damaged since it was fetched.
@@ -211,7 +218,10 @@ impl InputCache {
     }
 
     /// Fetches every blob in the closure of `run`, outside its lease.
-    pub async fn fetch_closure(&self, run: &Run) -> Result<Vec<Arc<CachedInput>>, RunError> {
+    pub async fn fetch_closure(
+        self: &Arc<Self>,
+        run: &Run,
+    ) -> Result<Vec<Arc<CachedInput>>, RunError> {
         let (blobs, nodes): (Vec<_>, Vec<_>) = list_input_nodes(run).unzip();
         let find_name = |index: usize| Some(get_output_name(nodes[index]));
         run.run_fetch_phase(self.download_inputs(run, &blobs, find_name))
@@ -220,7 +230,7 @@ impl InputCache {
 
     /// Returns the tree of each of `blobs`, which are inputs and sources of `run`.
     pub(crate) async fn fetch_inputs(
-        &self,
+        self: &Arc<Self>,
         run: &Run,
         blobs: Vec<BlobRef>,
     ) -> Result<Vec<Arc<CachedInput>>, RunError> {
@@ -230,13 +240,27 @@ impl InputCache {
     }
 
     async fn download_inputs(
-        &self,
+        self: &Arc<Self>,
         run: &Run,
         blobs: &[BlobRef],
         find_name: impl Fn(usize) -> Option<OutputRef>,
     ) -> Result<Vec<Arc<CachedInput>>, RunError> {
         let inputs = self.pin_inputs(blobs);
-        let download = self.fetch_trees(run.get_fetcher(), &inputs, find_name);
+        // A deduplicated cache verifies a tree only when it downloads it.
+        let (unchecked_inputs, names): (Vec<_>, Vec<_>) = inputs
+            .iter()
+            .enumerate()
+            .filter(|(_, input)| !self.is_deduplicated || input.is_missing())
+            .map(|(index, input)| (input.clone(), find_name(index)))
+            .unzip();
+        if unchecked_inputs.is_empty() {
+            return Ok(inputs);
+        }
+        let awaited_inputs = Arc::from(unchecked_inputs.as_slice());
+        let cache = self.clone();
+        let fetcher = run.get_fetcher().clone();
+        let download = async move { cache.fetch_trees(&fetcher, &unchecked_inputs, names).await };
+        let download = share_download(&run.builder, awaited_inputs, Box::pin(download));
         run.run_download(download, || count_missing_bytes(&inputs))
             .await?;
         Ok(inputs)
@@ -265,6 +289,7 @@ impl InputCache {
                     directory: self.directory.clone(),
                     blob,
                     is_fetched: AtomicBool::new(false),
+                    waiting_run_count: AtomicU32::new(0),
                     verified: Default::default(),
                 });
                 inputs.insert(blob, input.clone(), blob.size);
@@ -274,21 +299,15 @@ impl InputCache {
         blobs.iter().map(pin_input).collect()
     }
 
-    /// Gives each of `inputs` a verified tree. `find_name` takes an index into them, and returns `None`
+    /// Gives each of `inputs` a verified tree. `names` has the output name of each, or `None`
     /// for a source. Concurrent calls share one download of each.
     async fn fetch_trees(
         &self,
         fetcher: &VolunteerFetcher,
         inputs: &[Arc<CachedInput>],
-        find_name: impl Fn(usize) -> Option<OutputRef>,
+        names: Vec<Option<OutputRef>>,
     ) -> Result<(), RunError> {
-        // A deduplicated cache verifies a tree only when it downloads it.
-        let mut remaining: Vec<_> = inputs
-            .iter()
-            .enumerate()
-            .filter(|(_, input)| !(self.is_deduplicated && input.is_fetched.load(Relaxed)))
-            .map(|(index, input)| (input, find_name(index)))
-            .collect();
+        let mut remaining = Vec::from_iter(inputs.iter().zip(names));
         let mut awaited_guard = None;
         loop {
             // It waits for a lock only while it holds none, so calls cannot deadlock.
@@ -517,18 +536,22 @@ impl Evictable for InputCache {
 pub(crate) fn count_missing_bytes(inputs: &[Arc<CachedInput>]) -> u64 {
     inputs
         .iter()
-        .filter(|input| !input.is_fetched.load(Relaxed))
+        .filter(|input| input.is_missing())
         .fold(0, |sum, input| input.blob.size.saturating_add(sum))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use futures::FutureExt;
     use hearth_blob::{BlobDirectory, Durability, Tree};
     use hearth_io::{CancellationToken, Listener};
     use hearth_transfer::server::BlobServer;
     use hearth_transfer::{Fetcher, Source};
 
     use super::*;
+    use crate::builder::tests::{create_assignment, create_builder};
 
     impl InputCache {
         async fn fetch_input(
@@ -539,8 +562,7 @@ mod tests {
         ) -> Result<Arc<CachedInput>, RunError> {
             let fetcher = VolunteerFetcher::from_fallback(fetcher.clone());
             let mut inputs = self.pin_inputs(&[blob]);
-            self.fetch_trees(&fetcher, &inputs, |_| name.clone())
-                .await?;
+            self.fetch_trees(&fetcher, &inputs, vec![name]).await?;
             Ok(inputs.remove(0))
         }
     }
@@ -585,7 +607,7 @@ mod tests {
             let blobs = Vec::from_iter(indexes.into_iter().map(|index| blobs[index]));
             let inputs = cache.pin_inputs(&blobs);
             cache
-                .fetch_trees(&fetcher, &inputs, |_| None)
+                .fetch_trees(&fetcher, &inputs, vec![None; inputs.len()])
                 .await
                 .unwrap();
             for (input, blob) in inputs.iter().zip(blobs) {
@@ -598,6 +620,46 @@ mod tests {
         );
         batch_lengths.lock().sort_unstable();
         assert_eq!(*batch_lengths.lock(), [20, 40]);
+    }
+
+    #[tokio::test]
+    async fn a_run_continues_the_download_of_a_cancelled_run() {
+        let directory = tempfile::tempdir().unwrap();
+        let source =
+            BlobDirectory::open(directory.path().join("source"), Durability::Unsynced).unwrap();
+        let blob = source.insert_nar(&Tree::from_contents("input").to_nar());
+        let blobs = vec![blob.unwrap()];
+        // Only the first request is answered, and only after the cancellation.
+        let (request_sender, mut requests) = tokio::sync::mpsc::unbounded_channel();
+        let hold_request = move |request: axum::extract::Request| {
+            let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
+            request_sender.send(sender).unwrap();
+            receiver.map(|_| request)
+        };
+        let router = BlobServer::new(source, 0, Arc::new(())).create_router();
+        let router = router.layer(axum::middleware::map_request(hold_request));
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+        let builder = create_builder(&listener.get_url(), None);
+        tokio::spawn(listener.serve(router, CancellationToken::new()));
+        let cache = InputCache::open_deduplicated(directory.path(), u64::MAX).unwrap();
+        let cache = Arc::new(cache);
+        let run = Run::new(builder, create_assignment(0));
+
+        let mut cancelled_fetch = Box::pin(cache.fetch_inputs(&run, blobs.clone()));
+        let first_request = tokio::select! {
+            _ = &mut cancelled_fetch => panic!("the request is held"),
+            request = requests.recv() => request.unwrap(),
+        };
+        drop(cancelled_fetch);
+        let mut fetch = Box::pin(cache.fetch_inputs(&run, blobs.clone()));
+        assert!(futures::poll!(&mut fetch).is_pending());
+        drop(first_request);
+        let inputs = tokio::time::timeout(Duration::from_secs(60), fetch).await;
+        let inputs = inputs.expect("the first response was discarded").unwrap();
+        assert_eq!(
+            hearth_blob::hash_path(&inputs[0].get_path()).unwrap(),
+            blobs[0]
+        );
     }
 
     #[tokio::test]

@@ -17,6 +17,7 @@ mod probes;
 mod publisher;
 mod reservation;
 mod run;
+mod shared_download;
 
 pub use builder::{Builder, BuilderOptions};
 pub use hearth_transfer::Content;
