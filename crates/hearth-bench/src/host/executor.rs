@@ -19,7 +19,8 @@ use hearth_transfer::run_blocking;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 
-use super::script::{DriverState, PackageTable};
+use super::packages::EncodedPackages;
+use super::script::DriverState;
 use crate::behaviour::{
     OutputVariant, RunScript, choose_honest_variant, choose_run_script, sample_work_ms,
 };
@@ -28,7 +29,7 @@ use crate::workload::{Behaviour, Package, strip_rename_suffix};
 
 /// What the machines of one host share.
 pub(super) struct HostContext {
-    pub(super) packages: PackageTable,
+    pub(super) packages: EncodedPackages,
     pub(super) node_pool: NodePool,
     pub(super) setup_time_factor: f64,
     pub(super) state: watch::Receiver<DriverState>,
@@ -139,8 +140,10 @@ impl ScriptedExecutor {
         Ok(())
     }
 
-    fn get_package(&self, build: &Build) -> &Package {
-        &self.host.packages[strip_rename_suffix(build.recipe.name.as_str())]
+    fn get_package(&self, build: &Build) -> anyhow::Result<Package> {
+        let name = strip_rename_suffix(build.recipe.name.as_str());
+        let package = self.host.packages.find_package(name);
+        package.with_context(|| format!("the workload has no package {name}"))
     }
 
     /// Fetches the closure, and builds the local inputs of which this machine has no copy.
@@ -191,11 +194,11 @@ impl ScriptedExecutor {
         build: &Build,
         inputs: &RunInputs,
     ) -> anyhow::Result<SyntheticInput> {
-        let package = self.get_package(build);
+        let package = &self.get_package(build)?;
         let inputs = inputs.read_direct_inputs(build, package)?;
         let variant = choose_honest_variant(package, build.level, &mut rand::rng());
         let nars = self
-            .run_build(build, &inputs, variant, &self.host.local_work_us)
+            .run_build(build, package, &inputs, variant, &self.host.local_work_us)
             .await;
         Ok(SyntheticInput {
             interface: Some(compute_interface(&build.recipe, &inputs)),
@@ -206,14 +209,12 @@ impl ScriptedExecutor {
     async fn run_build(
         &self,
         build: &Build,
+        package: &Package,
         inputs: &[SyntheticInput],
         variant: OutputVariant,
         total_us: &AtomicU64,
     ) -> BTreeMap<OutputName, Vec<u8>> {
-        let (package, is_setup) = (
-            self.get_package(build),
-            !self.host.state.borrow().is_setup_complete,
-        );
+        let is_setup = !self.host.state.borrow().is_setup_complete;
         let mut duration_ms = sample_work_ms(package, is_setup, &mut rand::rng()) / self.speed;
         if is_setup {
             duration_ms *= self.host.setup_time_factor;
@@ -241,7 +242,7 @@ impl Executor for ScriptedExecutor {
         let host = &self.host;
         let action = run.action;
         let build = &run.assignment.task.build;
-        let package = self.get_package(build);
+        let package = &self.get_package(build)?;
         let (is_setup_complete, has_collusion_started) = {
             let state = host.state.borrow();
             (state.is_setup_complete, state.has_collusion_started)
@@ -279,7 +280,7 @@ impl Executor for ScriptedExecutor {
         let inputs = run_inputs.read_direct_inputs(build, package)?;
         let start = Instant::now();
         let mut build_result = BuildResult::from_nars(
-            self.run_build(build, &inputs, variant, &host.run_work_us)
+            self.run_build(build, package, &inputs, variant, &host.run_work_us)
                 .await,
         );
         if is_setup_complete && package.cpu_ms > 0.0 {

@@ -4,6 +4,7 @@
 mod cache;
 mod executor;
 mod links;
+pub(crate) mod packages;
 pub(crate) mod script;
 
 use std::path::PathBuf;
@@ -69,8 +70,8 @@ impl HostCommand {
         let script: HostScript = serde_json::from_slice(&script)?;
         tokio::time::sleep(START_INTERVAL * self.host_index).await;
         let packages_url = format!("{}{PACKAGES_PATH}", self.driver_url);
-        let packages = retry_request(|| fetch_bytes(http.get(&packages_url), MAX_MESSAGE_BYTES));
-        let packages = serde_json::from_slice(&packages.await?)?;
+        let packages =
+            retry_request(|| fetch_borsh(http.get(&packages_url), MAX_MESSAGE_BYTES)).await?;
         let (state_sender, state) = watch::channel(DriverState::default());
         let host = Arc::new(HostContext {
             packages,

@@ -12,7 +12,7 @@ use crate::workload::{Behaviour, EventKind, Machine, Package, Workload};
 
 /// `GET <path>/<host index>`: a [`HostScript`] as JSON.
 pub(crate) const SCRIPT_PATH: &str = "/script";
-/// `GET`: a [`PackageTable`] as JSON.
+/// `GET`: [`super::packages::EncodedPackages`].
 pub(crate) const PACKAGES_PATH: &str = "/packages";
 /// `POST`: a [`HostReport`] to a [`DriverState`].
 pub(crate) const REPORT_PATH: &str = "/report";

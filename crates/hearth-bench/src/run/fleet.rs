@@ -13,10 +13,12 @@ use bytes::Bytes;
 use hearth_api::caches::{MAX_CACHE_COUNT, MAX_CACHES_PER_OPERATOR};
 use hearth_core::{ActionId, Charter, SecretKey, hash_in_domain};
 use hearth_devnet::DevnetOperator;
+use hearth_io::wire::encode;
 use hearth_io::{Borsh, HttpError};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
+use crate::host::packages::EncodedPackages;
 use crate::host::script::*;
 use crate::link::Link;
 use crate::network::create_operator;
@@ -114,9 +116,7 @@ impl FleetDriver {
             machines,
             genesis: SetOnce::new(),
             setup_time_factor,
-            encoded_packages: serde_json::to_vec(&create_package_table(workload))
-                .expect("the keys are strings")
-                .into(),
+            encoded_packages: encode(&EncodedPackages::new(&create_package_table(workload))).into(),
             max_cache_bytes: workload.compute_cache_bytes(input_cache_gib),
             size_factor: workload.get_size_factor(),
             is_restored,

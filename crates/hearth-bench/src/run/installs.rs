@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use hearth_blob::hash_path;
 use hearth_client::{Client, ClientError, Directories, InstallOptions, Settings, Store};
-use hearth_core::{BlobRef, ChannelName, Charter, Content, OutputName};
+use hearth_core::{BlobRef, ChannelName, Charter, Content, OutputName, Platform};
 use hearth_executor::synthetic::SyntheticInput;
 use hearth_io::{SourceLocation, remove_tree};
 use hearth_state::PackageStatus;
@@ -216,6 +216,8 @@ impl Installer {
         let revision = driver.ground_truth.final_revision;
         let packages = driver.submitter.list_recipes(revision)?;
         let mut roots = Vec::from_iter((0..packages.len()).rev());
+        // A client builds only for its own platform.
+        roots.retain(|&root| packages[root].recipe.platform == Platform::get_host());
         {
             let observations = driver.observer.observations.lock();
             let observed = &observations.revisions[&revision];

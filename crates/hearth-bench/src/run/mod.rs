@@ -59,8 +59,10 @@ const MACHINES_PER_HOST: usize = 80;
 /// The connections between builders and caches that one host holds. Some pairs have several, and a
 /// process may be limited to 20,000 descriptors.
 const MAX_CACHE_SOCKETS_PER_HOST: usize = 10_000;
+/// A cache keeps 512 connections open, and closes any further one after its response.
+const MAX_SOCKETS_PER_CACHE: usize = 2_000;
 
-/// Each builder has three sockets for each cache, with its proxy's, and each cache one for each builder.
+/// Each builder has three sockets for each cache, with its proxy's, and each cache one for each reader.
 fn choose_host_count(fleet: &Fleet) -> usize {
     let serves_caches = Vec::from_iter(
         fleet
@@ -69,11 +71,12 @@ fn choose_host_count(fleet: &Fleet) -> usize {
     );
     let machine_count = serves_caches.len();
     let cache_count = serves_caches.iter().filter(|&&serves| serves).count();
+    let reader_count = machine_count.min(MAX_SOCKETS_PER_CACHE);
     let is_sufficient = |&host_count: &usize| {
         (0..host_count).all(|host_index| {
             let machines = serves_caches.iter().skip(host_index).step_by(host_count);
             let socket_counts =
-                machines.map(|&serves| 3 * cache_count + usize::from(serves) * machine_count);
+                machines.map(|&serves| 3 * cache_count + usize::from(serves) * reader_count);
             socket_counts.sum::<usize>() <= MAX_CACHE_SOCKETS_PER_HOST
         })
     };
@@ -454,5 +457,21 @@ impl RunCommand {
             key_owners,
             watchers,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::generate::{GenerateOptions, Shape, generate_workload};
+
+    #[test]
+    fn the_whole_fleet_of_large_shares_a_few_hundred_hosts() {
+        let options = GenerateOptions {
+            operator_count: Some(1_000),
+            ..GenerateOptions::new(Shape::Large, 0.002)
+        };
+        let host_count = choose_host_count(&generate_workload(&options).unwrap().fleet);
+        assert!((125..500).contains(&host_count), "{host_count}");
     }
 }

@@ -127,6 +127,9 @@ impl Driver {
         planner.is_some_and(|(_, status)| status.open_action_count == 0) && {
             let observations = self.observer.observations.lock();
             let observed = &observations.revisions[&revision];
+            if !observed.is_published() {
+                return false;
+            }
             observed.count_statuses().is_settled() || {
                 let revisions = self.ground_truth.revisions.clone();
                 let ground_truth =
@@ -136,14 +139,13 @@ impl Driver {
                 else {
                     return false;
                 };
-                observed.is_published()
-                    && propagation
-                        .is_deferred
-                        .iter()
-                        .enumerate()
-                        .all(|(index, &is_deferred)| {
-                            is_deferred || observed.get_status(index) != PackageStatus::Building
-                        })
+                propagation
+                    .is_deferred
+                    .iter()
+                    .enumerate()
+                    .all(|(index, &is_deferred)| {
+                        is_deferred || observed.get_status(index) != PackageStatus::Building
+                    })
             }
         }
     }
