@@ -22,6 +22,7 @@ BOOTSTRAP_STAGE_COUNT = 60
 BOOTSTRAP_STAGE_MS = 120_000
 DOMINANT_MACHINE_SHARE = 0.7
 OVERLAPPING_CHANGE_SIZES = (800, 30)
+FAULT_DURATION_MS = 15_000
 # As in `generate deep`, only packages with at most this many dependents are nondeterministic.
 MAX_NONDETERMINISTIC_DEPENDENTS = 60
 
@@ -116,6 +117,21 @@ def add_overlapping_releases(workload: Workload) -> None:
     workload.bounds["final_revision"] = change["revision"]
 
 
+def add_returning_machines(workload: Workload) -> None:
+    """Keeps every third machine offline until peak load, when all of those return at once."""
+    names = [machine["name"] for operator in workload.fleet["operators"] for machine in operator["machines"]][::3]
+    returning_names = set(names)
+    workload.events = [each for each in workload.events if each.get("machine") not in returning_names]
+    for event_type, at_ms in (("machine_offline", 0), ("machine_online", workload.get_peak_ms())):
+        workload.events += [{"phase": "rebuild", "at_ms": at_ms, "type": event_type, "machine": name} for name in names]
+
+
+def crash_both_leaders(workload: Workload) -> None:
+    """Kills the planner and the log's leader together at peak load."""
+    fault = {"phase": "rebuild", "at_ms": workload.get_peak_ms(), "type": "node_fault", "kind": "crash"}
+    workload.events += [fault | {"role": role, "duration_ms": FAULT_DURATION_MS} for role in ("scheduler", "storage")]
+
+
 def parse_debian_index(text: str) -> dict[str, dict[str, str]]:
     stanzas = (re.findall(r"^([\w-]+): (.*)$", each, re.MULTILINE) for each in text.split("\n\n"))
     return {fields["Package"]: fields for fields in map(dict, stanzas) if fields}
@@ -178,6 +194,8 @@ VARIANTS: dict[str, Callable[[Workload], None]] = {
     "bootstrap": add_bootstrap,
     "dominant": add_dominant_operator,
     "overlapping": add_overlapping_releases,
+    "returning": add_returning_machines,
+    "both-leaders": crash_both_leaders,
     "debian": use_debian_graph,
 }
 
