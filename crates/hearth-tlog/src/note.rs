@@ -1,7 +1,9 @@
 //! C2SP `signed-note` keys and signature lines, including `tlog-cosignature` v1.
 
+use std::collections::VecDeque;
 use std::fmt;
 use std::str::FromStr;
+use std::sync::{Mutex, PoisonError};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey};
@@ -13,6 +15,10 @@ use crate::Error;
 pub const MAX_NOTE_BYTES: usize = 256 * 1024;
 /// The most signature lines in one note.
 pub const MAX_NOTE_SIGNATURES: usize = 64;
+
+/// The hash of the key, the signature and the message of the latest valid signatures. A checkpoint is
+/// checked by each layer that it passes, and again whenever it gains a signer (journal/run-cost.md).
+static VALID_SIGNATURES: Mutex<VecDeque<[u8; 32]>> = Mutex::new(VecDeque::new());
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
@@ -73,8 +79,24 @@ impl NoteKey {
             }
         };
         let signature = Signature::from_slice(signature).ok()?;
-        let key = VerifyingKey::from_bytes(&self.public_key).ok()?;
-        key.verify(message.as_bytes(), &signature).ok()
+        let hash = Sha256::new_with_prefix(self.public_key)
+            .chain_update(signature.to_bytes())
+            .chain_update(&message)
+            .finalize()
+            .into();
+        let lock_hashes = || {
+            VALID_SIGNATURES
+                .lock()
+                .unwrap_or_else(PoisonError::into_inner)
+        };
+        if !lock_hashes().contains(&hash) {
+            let key = VerifyingKey::from_bytes(&self.public_key).ok()?;
+            key.verify(message.as_bytes(), &signature).ok()?;
+            let mut hashes = lock_hashes();
+            hashes.truncate(MAX_NOTE_SIGNATURES);
+            hashes.push_front(hash);
+        }
+        Some(())
     }
 }
 
@@ -231,6 +253,21 @@ impl NoteSigner {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_remembered_signature_is_valid_only_for_its_key_and_text() {
+        let signers = [1, 2].map(|byte| NoteSigner::new("log", [byte; 32]));
+        let [key, other_key] = signers
+            .each_ref()
+            .map(|signer| signer.get_key(KeyType::Ed25519));
+        let bytes = signers[0].sign("text\n").bytes;
+        for _ in 0..2 {
+            assert!(key.verify_bytes("text\n", &bytes).is_some());
+            assert!(key.verify_bytes("other\n", &bytes).is_none());
+            assert!(key.verify_bytes("text\n", &[0; 64]).is_none());
+            assert!(other_key.verify_bytes("text\n", &bytes).is_none());
+        }
+    }
 
     #[test]
     fn a_noncanonical_signature_is_invalid() {
