@@ -20,6 +20,7 @@ pub mod status;
 mod confirmation;
 mod follower;
 mod log_client;
+mod preferred_majority;
 mod regressions;
 pub mod relay;
 mod release_report;
@@ -34,6 +35,7 @@ pub use follower::{
 };
 pub use hearth_io::Backoff;
 pub use log_client::{LogClient, LogError};
+pub use preferred_majority::PreferredMajority;
 pub use regressions::list_regressions;
 pub use release_report::{UnknownName, report_lost, report_package, report_release};
 pub use state_rebuild::run_with_state_rebuilds;

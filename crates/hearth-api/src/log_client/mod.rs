@@ -91,6 +91,8 @@ struct Replicas {
     next_refresh_time: tokio::sync::Mutex<Instant>,
     /// By replica id.
     attestation_permits: Mutex<BTreeMap<u64, Arc<Semaphore>>>,
+    /// For the pages of a follower.
+    page_majority: crate::PreferredMajority,
     overrides: UrlOverrides,
     set: ReplicaSet,
     /// The replicas to try first, as indexes modulo the number of endpoints.
@@ -122,6 +124,7 @@ impl LogClient {
             refresh_request: Notify::new(),
             next_refresh_time: Instant::now().into(),
             attestation_permits: Mutex::default(),
+            page_majority: Default::default(),
             overrides,
             set: ReplicaSet::default(),
             leader_index: AtomicUsize::new(0),

@@ -148,7 +148,12 @@ impl LogClient {
                 backoff.wait().await;
             }
         };
+        let page_majority =
+            matches!(claim, Claim::Leaves { .. }).then_some(&self.replicas.page_majority);
         let ask_replica = |index: usize| async move {
+            if let Some(page_majority) = page_majority {
+                page_majority.delay_hedge(charter.replicas[index].id).await;
+            }
             let attestation = tokio::select! {
                 attestation = ask_directly(index) => attestation,
                 attestation = ask_followers(index) => attestation,
@@ -161,17 +166,20 @@ impl LogClient {
         let start_time = Instant::now();
         let majority = charter.get_majority();
         let mut deadline = start_time + self.timeout;
-        let mut supporters = Vec::new();
+        let mut supporters = BTreeMap::new();
         let mut count = 0;
         while let Ok(Some((id, attestation))) = timeout_at(deadline, responses.next()).await {
             if attestation.charter_sequence > charter.sequence {
                 self.request_charter_refresh();
             }
             if attestation.is_true && is_sufficient(id, &attestation) {
-                supporters.push(attestation);
+                supporters.insert(id, attestation);
             }
             if supporters.len() == majority {
-                return Ok(Some(supporters));
+                if let Some(page_majority) = page_majority {
+                    page_majority.set_replicas(supporters.keys().copied().collect());
+                }
+                return Ok(Some(supporters.into_values().collect()));
             }
             count += 1;
             if count == majority {

@@ -1,14 +1,15 @@
 //! Collects a majority's attestations of the records that one commit has added, once for all of
 //! their clients. A client that gets no proof asks each replica itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hearth_api::attestation::Attestation;
+use hearth_api::PreferredMajority;
+use hearth_api::attestation::{Attestation, AttestationRequest};
 use hearth_api::receipt_proof::{LeafRange, ReceiptProof};
 use hearth_core::Signed;
 use hearth_tlog::{MemoryTree, MultiProof, hash_leaf, split_bundle};
@@ -26,14 +27,18 @@ const MAX_RANGE_BYTES: u64 = 4 << 20;
 const MAX_REQUESTS_PER_PEER: usize = 64;
 const ATTESTATION_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// By replica id.
+/// Decides which peers are asked.
 #[derive(Default)]
-pub(super) struct PeerPermits(Mutex<BTreeMap<u64, Arc<Semaphore>>>);
+pub(super) struct PeerPermits {
+    /// By replica id.
+    semaphores: Mutex<BTreeMap<u64, Arc<Semaphore>>>,
+    majority: PreferredMajority,
+}
 
 impl PeerPermits {
     fn try_acquire(&self, peer_id: u64) -> Option<OwnedSemaphorePermit> {
         let create_permits = || Arc::new(Semaphore::new(MAX_REQUESTS_PER_PEER));
-        let mut table = self.0.lock();
+        let mut table = self.semaphores.lock();
         let permits = table.entry(peer_id).or_insert_with(create_permits);
         permits.clone().try_acquire_owned().ok()
     }
@@ -68,6 +73,25 @@ impl Node {
     }
 }
 
+/// Returns `peer_id` and its attestation, if it finds the claim of `request` true.
+async fn request_attestation(
+    node: &Arc<Node>,
+    peer_id: u64,
+    request: AttestationRequest,
+) -> Option<(u64, Signed<Attestation>)> {
+    node.attestation_permits.majority.delay_hedge(peer_id).await;
+    let permit = node.attestation_permits.try_acquire(peer_id)?;
+    let task_node = node.clone();
+    // The request outlives a call that has its majority, since cancelling it closes the connection.
+    let task = node.spawn(async move {
+        let _permit = permit;
+        let request = PeerRequest::Attest(request);
+        task_node.call_peer(peer_id, &request).await
+    });
+    let signed: Signed<Attestation> = task.await.ok()??.ok()?;
+    signed.body.is_true.then_some((peer_id, signed))
+}
+
 /// A range of leaves that a majority has attested.
 pub(super) struct AttestedRange {
     tree: RangeTree,
@@ -96,27 +120,22 @@ impl AttestedRange {
             let mut replicas = charter.replicas.iter();
             replicas.any(|replica| replica.key == signed.signer)
         });
-        let mut responses = FuturesUnordered::new();
-        for peer_id in charter.replicas.iter().map(|replica| replica.id) {
-            if peer_id != node.id
-                && let Some(permit) = node.attestation_permits.try_acquire(peer_id)
-            {
-                let request = PeerRequest::Attest(attested.tree.range.to_request());
-                let task_node = node.clone();
-                // The request outlives a call that has its majority, since cancelling it closes the connection.
-                responses.push(node.spawn(async move {
-                    let _permit = permit;
-                    let response = task_node.call_peer::<Signed<Attestation>>(peer_id, &request);
-                    response.await.ok().filter(|signed| signed.body.is_true)
-                }));
-            }
-        }
+        let request = attested.tree.range.to_request();
+        let peer_ids = charter.replicas.iter().map(|replica| replica.id);
+        let mut responses: FuturesUnordered<_> = peer_ids
+            .filter(|peer_id| *peer_id != node.id)
+            .map(|peer_id| request_attestation(node, peer_id, request.clone()))
+            .collect();
         let deadline = tokio::time::Instant::now() + ATTESTATION_TIMEOUT;
+        let mut signer_ids = BTreeSet::new();
         while attested.attestations.len() < charter.get_majority() {
             let response = tokio::time::timeout_at(deadline, responses.next());
-            let signed = response.await.ok()??.ok().flatten().flatten();
-            attested.attestations.extend(signed);
+            if let Some((peer_id, signed)) = response.await.ok()?? {
+                signer_ids.insert(peer_id);
+                attested.attestations.push(signed);
+            }
         }
+        node.attestation_permits.majority.set_replicas(signer_ids);
         Some(attested)
     }
 
