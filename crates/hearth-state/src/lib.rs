@@ -20,6 +20,7 @@ mod members;
 mod objects;
 mod progress;
 mod propagations;
+mod read_ahead;
 mod registry;
 mod release;
 mod release_plan;
@@ -32,6 +33,7 @@ mod slice_budget;
 mod state;
 mod tables;
 mod tracker;
+mod trie_walk;
 mod votes;
 mod yanks;
 

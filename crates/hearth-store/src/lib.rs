@@ -33,7 +33,7 @@ pub enum StoreError {
 }
 
 /// Reads observe every earlier write.
-pub trait Store {
+pub trait Store: Sync {
     /// Passes the row's value to `decode`, if the row exists.
     fn read_row<T>(
         &self,
