@@ -89,7 +89,7 @@ command = { root = "shell", script = "echo compiled; echo >\$out/file" }
 [[package]]
 name = "broken"
 description = "$markup"
-command = { root = "shell", script = "echo '$markup'; echo 'in \\u001b[31mred\\u001b[0m'; exit 1" }
+command = { root = "shell", script = "echo 'error: $markup'; echo 'in \\u001b[31mred\\u001b[0m'; exit 1" }
 TOML
 sed -i 's/"1.0"/"2.0"/' network/collection/core.toml
 "$HEARTH" publish network/collection --channel stable --message "$markup" --wait --timeout 120 >/dev/null
@@ -100,12 +100,22 @@ wait_until has_text / '<b>1</b>failed'
 wait_until shows_text '19\ninstallable'
 check_expression "$field.value == 'half typed' && document.activeElement == $field" ||
   report_failure "a refresh cleared the search field"
-for path in / /channels/stable /channels/stable/{disputes,releases/2,packages/clock} /operators{,/operator-1} /cluster; do
+for path in / /channels/stable /channels/stable/{disputes,failures,releases/2,packages/{clock,broken/history},watch?packages=broken} \
+  /operators{,/operator-1} /cluster /trends; do
   open_page "$path"
   check_expression "[...document.querySelectorAll('html, .table, pre')].every(each => each.scrollWidth <= 390)" ||
     report_failure "page $path is wider than 390 px"
 done
-open_page /
+
+# A refresh keeps the selected text, and then the focused link.
+open_page /channels/stable/releases
+link="document.querySelector('#content a[href\$=\"/1\"]')"
+check_expression "$link.focus(), getSelection().selectAllChildren($link), true"
+check_expression "document.querySelector('#content').append('outdated'), true"
+wait_until shows_text 'Updates wait while text is selected'
+check_expression "getSelection().toString() == 'release 1' && (getSelection().empty(), true)" || report_failure "a refresh dropped the selection"
+wait_until check_expression "!document.body.innerText.includes('outdated')"
+check_expression "document.activeElement == $link" || report_failure "a refresh dropped the focus"
 
 load_page overview /
 expect_text overview "$escaped"
@@ -128,6 +138,15 @@ load_page log "$(find_link failed /logs/)"
 expect_text log "$escaped"
 expect_text log 'in red'
 expect_text log 'Build log of broken'
+wait_until has_text /channels/stable/failures "error: $escaped"
+load_page failures '/channels/stable/failures?text=alert'
+expect_text failures "error: $escaped"
+load_page watch '/channels/stable/watch?packages=broken,c*,%3Cimg%3E'
+expect_text watch "error: $escaped"
+wait_until has_text /channels/stable/packages/core/history '>2.0<'
+load_page changes /channels/stable/packages/core/history
+load_page trends /trends
+expect_text trends '<rect'
 load_page disputes /channels/stable/disputes
 load_page disputed "$(find_link disputes /packages/time)"
 expect_text disputed '<h1>timestamped</h1>'

@@ -1,5 +1,6 @@
 //! The writers of the log's state.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use hearth_api::LogFollower;
@@ -78,7 +79,9 @@ fn apply_entries(
     let start = state.get_size();
     for entry in entries {
         state.apply_entry(entry)?;
-        if let Entry::Amendment(_) = entry {
+        if let Entry::Record(_) = entry {
+            dashboard.unsampled_record_count.fetch_add(1, Relaxed);
+        } else if let Entry::Amendment(_) = entry {
             dashboard.fetcher.set_sources(Source::list_nodes(
                 state.get_registry().get_charter(),
                 str::to_owned,

@@ -6,13 +6,18 @@
 mod activity;
 mod catalog;
 mod cluster;
+mod error_lines;
 mod follower;
+mod indexer;
+mod observations;
+mod package_history;
 mod pages;
 mod reports;
 mod server;
 mod shared_requests;
 mod snapshot;
 mod timeline;
+mod trends;
 
 pub use server::serve_dashboard;
 

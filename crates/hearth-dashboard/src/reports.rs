@@ -7,28 +7,25 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use hearth_api::mirror::ReleaseAvailability;
-use hearth_api::report_release;
 use hearth_api::scheduler::POLL_WAIT_MS;
 use hearth_api::status::{
-    LoggedStatus, MACHINES_PATH, MAX_STATUS_BYTES, ReleaseDisputes, ReleaseQuery, ReleaseStatus,
+    MACHINES_PATH, MAX_STATUS_BYTES, ReleaseDisputes, ReleaseQuery, ReleaseStatus,
 };
-use hearth_core::{ChannelName, KeyIndex, Platform};
-use hearth_inspect::{FailureCauses, FailureGroup};
+use hearth_core::{ChannelName, KeyIndex, PackageName};
 use hearth_io::wire::fetch_borsh;
-use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout};
 
 use crate::server::Dashboard;
 use crate::shared_requests::SharedRequests;
-use crate::snapshot::UnfinishedStatuses;
+use crate::snapshot::{Snapshot, UnfinishedStatuses};
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 const LOG_SIZE_INTERVAL: Duration = Duration::from_millis(5);
 /// Of each kind of report, at most this many requests start in each [`REPORT_INTERVAL`].
 const MAX_REPORT_COUNT: usize = 4;
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
-/// The logs that take longer are downloaded by the next request.
-const FAILURE_LOG_TIMEOUT: Duration = Duration::from_secs(3);
+/// Above this size a report can take seconds, so the next refresh of a page shows it.
+const MAX_AWAITED_PACKAGE_COUNT: u32 = 10_000;
 const MACHINES_TIMEOUT: Duration = Duration::from_secs(1);
 /// A machine that has not polled for this long is offline.
 const OFFLINE_TIMEOUT: Duration = Duration::from_millis(2 * POLL_WAIT_MS);
@@ -42,12 +39,30 @@ pub(crate) struct ReportKey {
     pub(crate) yank_indexes: Vec<u64>,
     /// The number of accepted packages, once nothing is being built.
     pub(crate) final_count: Option<u32>,
+    pub(crate) package_count: u32,
+}
+
+impl ReportKey {
+    fn is_slow(&self) -> bool {
+        self.package_count > MAX_AWAITED_PACKAGE_COUNT
+    }
 }
 
 pub(crate) struct MirrorReport {
     pub(crate) availability: ReleaseAvailability,
     /// As of before the request. The report says nothing about a package that was accepted later.
     pub(crate) unfinished: Arc<UnfinishedStatuses>,
+    unavailable_names: foldhash::HashSet<PackageName>,
+}
+
+impl MirrorReport {
+    /// [`ReleaseAvailability::is_served`] in constant time.
+    pub(crate) fn is_served(&self, name: &PackageName) -> Option<bool> {
+        let is_complete = self.availability.unavailable_count as usize
+            == self.availability.unavailable_packages.len();
+        let is_listed = self.unavailable_names.contains(name);
+        (is_listed || is_complete).then_some(!is_listed)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -66,8 +81,6 @@ pub(crate) struct Reports {
     package_availability: SharedRequests<ReportKey, Arc<MirrorReport>>,
     planner_status: SharedRequests<ReportKey, Arc<ReleaseStatus>>,
     disputes: SharedRequests<ReportKey, Arc<ReleaseDisputes>>,
-    failure_groups: SharedRequests<ReportKey, Arc<Vec<FailureGroup>>>,
-    failure_causes: FailureCauses,
     machines: SharedRequests<(), Arc<Machines>>,
 }
 
@@ -79,8 +92,6 @@ impl Default for Reports {
             package_availability: SharedRequests::new(MAX_REPORT_COUNT, REPORT_INTERVAL),
             planner_status: SharedRequests::new(MAX_REPORT_COUNT, REPORT_INTERVAL),
             disputes: SharedRequests::new(MAX_REPORT_COUNT, REPORT_INTERVAL),
-            failure_groups: SharedRequests::new(MAX_REPORT_COUNT, REPORT_INTERVAL),
-            failure_causes: FailureCauses::default(),
             machines: SharedRequests::new(1, REPORT_INTERVAL),
         }
     }
@@ -103,34 +114,19 @@ impl Dashboard {
         timeout(CATCH_UP_TIMEOUT, wait).await == Ok(Some(()))
     }
 
-    fn read_logged_status(&self, key: &ReportKey) -> Option<LoggedStatus> {
-        let platform = key
-            .query
-            .platform
-            .clone()
-            .unwrap_or_else(Platform::get_host);
-        let status = block_in_place(|| {
-            report_release(|| self.state.read(), &key.channel, &key.query, &platform)
-        });
-        Some(LoggedStatus {
-            status: status.ok()?.ok()?,
-            log_size: self.read_state(|state| state.get_size()),
-            regressions: Default::default(),
-        })
-    }
-
     pub(crate) async fn fetch_mirror_report(
-        self: &Arc<Self>,
-        key: &ReportKey,
-        unfinished: Arc<UnfinishedStatuses>,
+        &self,
+        snapshot: &Snapshot,
     ) -> Option<Arc<MirrorReport>> {
-        let dashboard = self.clone();
-        let owned_key = key.clone();
+        let key = &snapshot.key;
+        let client = self.create_status_client();
+        let logged = snapshot.to_logged_status();
+        let query = key.query.clone();
+        let unfinished = snapshot.unfinished.clone();
         let request = async move {
-            let client = dashboard.create_status_client();
-            let logged = dashboard.read_logged_status(&owned_key)?;
-            let availability = client.fetch_availability(&logged, &owned_key.query).await?;
+            let availability = client.fetch_availability(&logged, &query).await?;
             Some(Arc::new(MirrorReport {
+                unavailable_names: availability.unavailable_packages.iter().cloned().collect(),
                 availability,
                 unfinished,
             }))
@@ -139,7 +135,7 @@ impl Dashboard {
             Some(_) => &self.reports.package_availability,
             None => &self.reports.release_availability,
         };
-        requests.fetch_recent(key, request).await
+        requests.fetch_recent(key, key.is_slow(), request).await
     }
 
     pub(crate) async fn fetch_planner_status(&self, key: &ReportKey) -> Option<Arc<ReleaseStatus>> {
@@ -154,39 +150,21 @@ impl Dashboard {
             };
             status.map(Arc::new)
         };
-        self.reports.planner_status.fetch_recent(key, request).await
+        self.reports
+            .planner_status
+            .fetch_recent(key, key.is_slow(), request)
+            .await
     }
 
-    pub(crate) async fn fetch_disputes(
-        self: &Arc<Self>,
-        key: &ReportKey,
-    ) -> Option<Arc<ReleaseDisputes>> {
-        let dashboard = self.clone();
-        let owned_key = key.clone();
-        let request = async move {
-            let logged = dashboard.read_logged_status(&owned_key)?;
-            dashboard
-                .create_status_client()
-                .fetch_disputes(&logged)
-                .await
-                .map(Arc::new)
-        };
-        self.reports.disputes.fetch_recent(key, request).await
-    }
-
-    pub(crate) async fn fetch_failure_groups(
-        self: &Arc<Self>,
-        key: &ReportKey,
-    ) -> Option<Arc<Vec<FailureGroup>>> {
-        let dashboard = self.clone();
-        let owned_key = key.clone();
-        let request = async move {
-            let blockers = dashboard.read_logged_status(&owned_key)?.status.blockers;
-            let causes = &dashboard.reports.failure_causes;
-            let groups = causes.group_failures(&dashboard.fetcher, &blockers, FAILURE_LOG_TIMEOUT);
-            Some(Arc::new(groups.await))
-        };
-        self.reports.failure_groups.fetch_recent(key, request).await
+    pub(crate) async fn fetch_disputes(&self, snapshot: &Snapshot) -> Option<Arc<ReleaseDisputes>> {
+        let key = &snapshot.key;
+        let client = self.create_status_client();
+        let logged = snapshot.to_logged_status();
+        let request = async move { client.fetch_disputes(&logged).await.map(Arc::new) };
+        self.reports
+            .disputes
+            .fetch_recent(key, key.is_slow(), request)
+            .await
     }
 
     /// Returns `None` if no scheduler answers.
@@ -223,6 +201,9 @@ impl Dashboard {
             });
             Some(Arc::new(machines.collect()))
         };
-        self.reports.machines.fetch_recent(&(), request).await
+        self.reports
+            .machines
+            .fetch_recent(&(), false, request)
+            .await
     }
 }

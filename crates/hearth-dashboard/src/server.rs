@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -14,7 +15,7 @@ use hearth_io::{
     CancellationToken, ClientOptions, HttpClient, Listener, Registry, build_client,
     create_monitoring_router,
 };
-use hearth_state::YankFinder;
+use hearth_state::{LoggedRelease, ReleaseView, YankFinder};
 use hearth_transfer::{Fetcher, Source};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, watch};
@@ -24,16 +25,19 @@ use crate::LogState;
 use crate::activity::open_dashboard_state;
 use crate::catalog::{Catalog, Catalogs};
 use crate::cluster::{NodeHealth, Role, poll_nodes};
+use crate::error_lines::{FailedActions, download_error_lines};
 use crate::follower::{backfill_activity, follow_log};
+use crate::indexer::index_channels;
+use crate::observations::{Observations, sample_progress};
 use crate::reports::{ReportKey, Reports};
-use crate::snapshot::Snapshot;
-use crate::timeline::{Timeline, sample_progress};
+use crate::trends::Reproducibility;
 
 /// Diffs and logs that are downloaded at once. Further requests are refused.
 const MAX_DOWNLOAD_COUNT: usize = 4;
 /// Each holds up to one result for every package of a release.
 const MAX_YANK_FINDER_COUNT: usize = 8;
 const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_EARLIER_VIEW_COUNT: usize = 32;
 
 pub(crate) struct Dashboard {
     genesis: Charter,
@@ -41,7 +45,14 @@ pub(crate) struct Dashboard {
     pub(crate) applied_size: watch::Sender<u64>,
     catalogs: Catalogs,
     pub(crate) yank_finders: quick_cache::sync::Cache<ReportKey, Arc<Mutex<YankFinder>>>,
-    pub(crate) timelines: Mutex<HashMap<ChannelName, Timeline>>,
+    /// By channel and sequence, with the log's size at which each was read.
+    pub(crate) earlier_views: quick_cache::sync::Cache<(ChannelName, u64), (u64, Arc<ReleaseView>)>,
+    pub(crate) failed_actions: Mutex<FailedActions>,
+    /// Of each channel's latest applied release.
+    pub(crate) reproducibility: Mutex<HashMap<ChannelName, Reproducibility>>,
+    pub(crate) unsampled_record_count: AtomicU64,
+    pub(crate) observations: Mutex<Observations>,
+    pub(crate) has_tls: bool,
     pub(crate) reports: Reports,
     pub(crate) nodes: RwLock<Vec<NodeHealth>>,
     pub(crate) http: HttpClient,
@@ -56,11 +67,8 @@ impl Dashboard {
         block_in_place(|| read(&self.state.read()))
     }
 
-    pub(crate) fn get_catalog(&self, snapshot: &Snapshot) -> anyhow::Result<Arc<Catalog>> {
-        block_in_place(|| {
-            self.catalogs
-                .get_catalog(&self.state, &snapshot.logged.release)
-        })
+    pub(crate) fn get_catalog(&self, logged: &LoggedRelease) -> anyhow::Result<Arc<Catalog>> {
+        block_in_place(|| self.catalogs.get_catalog(&self.state, &logged.release))
     }
 
     pub(crate) fn get_charter(&self) -> Arc<Charter> {
@@ -107,7 +115,12 @@ pub async fn serve_dashboard(
         state: RwLock::new(state),
         catalogs: Catalogs::default(),
         yank_finders: quick_cache::sync::Cache::new(MAX_YANK_FINDER_COUNT),
-        timelines: Mutex::default(),
+        earlier_views: quick_cache::sync::Cache::new(MAX_EARLIER_VIEW_COUNT),
+        failed_actions: Mutex::default(),
+        reproducibility: Mutex::default(),
+        unsampled_record_count: AtomicU64::new(0),
+        observations: Mutex::new(Observations::open(state_path)?),
+        has_tls: listener.get_url().starts_with("https:"),
         reports: Reports::default(),
         nodes: RwLock::default(),
         log: log.clone(),
@@ -115,7 +128,15 @@ pub async fn serve_dashboard(
         downloads: Semaphore::new(MAX_DOWNLOAD_COUNT),
         http,
     });
-    let [monitored, followed, backfilled, sampled, polled] = [(); 5].map(|()| dashboard.clone());
+    let [
+        monitored,
+        followed,
+        backfilled,
+        sampled,
+        polled,
+        indexed,
+        downloaded,
+    ] = [(); 7].map(|()| dashboard.clone());
     let check_health = move || {
         monitored
             .log
@@ -136,12 +157,17 @@ pub async fn serve_dashboard(
     ));
     // Separate tasks, so that the blocking work of one delays no other.
     let mut tasks = JoinSet::new();
-    tasks.spawn(async move { follow_log(&followed).await });
-    tasks.spawn(async move { backfill_activity(&backfilled).await });
-    tasks.spawn(async move { sample_progress(&sampled).await });
+    tasks.spawn(async move { anyhow::Ok(follow_log(&followed).await?) });
+    tasks.spawn(async move { anyhow::Ok(backfill_activity(&backfilled).await?) });
+    tasks.spawn(async move { anyhow::Ok(sample_progress(&sampled).await?) });
+    tasks.spawn(async move { anyhow::Ok(download_error_lines(&downloaded).await?) });
+    tasks.spawn(async move { index_channels(&indexed).await });
     tasks.spawn(async move { match poll_nodes(&polled).await {} });
     let result = tokio::select! {
-        () = listener.serve(router, shutdown) => return Ok(()),
+        () = listener.serve(router, shutdown) => {
+            dashboard.observations.lock().save();
+            return Ok(block_in_place(|| dashboard.state.write().save().sync())?);
+        }
         Some(result) = tasks.join_next() => result?,
     };
     // The caller may open the state again.
@@ -149,5 +175,6 @@ pub async fn serve_dashboard(
     while Arc::strong_count(&dashboard) > 1 {
         tokio::time::sleep(CLOSE_POLL_INTERVAL).await;
     }
-    Ok(result?)
+    dashboard.observations.lock().save();
+    result
 }

@@ -90,17 +90,21 @@ impl<K: Eq + Hash + Clone, T: Clone + Send + 'static> SharedRequests<K, T> {
     }
 
     /// Returns a response that is younger than [`REFRESH_AGE`] or, if `request` is slow, [`MAX_AGE`].
+    /// A request that `is_slow` is not waited for, even if there is no earlier response.
     pub(crate) async fn fetch_recent(
         &self,
         key: &K,
+        is_slow: bool,
         request: impl Future<Output = Option<T>> + Send + 'static,
     ) -> Option<T> {
         let slot = self.get_slot(key);
         let now = Instant::now();
         let fallback = slot.get_response_since(now - MAX_AGE);
-        let duration = fallback
-            .as_ref()
-            .map_or(RESPONSE_TIMEOUT, |_| REFRESH_TIMEOUT);
+        let duration = if is_slow || fallback.is_some() {
+            REFRESH_TIMEOUT
+        } else {
+            RESPONSE_TIMEOUT
+        };
         let response = timeout(duration, self.fetch_since(key, now - REFRESH_AGE, request)).await;
         response.ok().or(fallback)?
     }
@@ -126,7 +130,7 @@ mod tests {
         let count = Arc::default();
         let fetch_key = async |key| {
             requests
-                .fetch_recent(&key, count_request(Arc::clone(&count)))
+                .fetch_recent(&key, false, count_request(Arc::clone(&count)))
                 .await
         };
         assert_eq!(

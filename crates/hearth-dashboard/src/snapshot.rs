@@ -1,18 +1,19 @@
 //! The status of a release and of its packages, for one page: the log's state at one size, with what
 //! a mirror and the planner say.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
 use std::sync::Arc;
 
-use hearth_api::status::{PackageReport, ReleaseQuery, ReleaseStatus};
+use foldhash::HashMap;
+use hearth_api::status::{DisputeCost, LoggedStatus, PackageReport, ReleaseQuery, ReleaseStatus};
 use hearth_core::{ActionId, Advisory, DerivationId, PackageName, Platform};
-use hearth_state::{
-    Conditions, Derivation, LoggedRelease, PackageStatus, Progress, ReleaseView, YankFinder,
-};
+use hearth_state::{Conditions, LoggedRelease, PackageStatus, Progress, ReleaseView, YankFinder};
 use hearth_store::StoreError;
 use parking_lot::Mutex;
+use tokio::task::block_in_place;
 
 use crate::LogState;
+use crate::catalog::{Catalog, Member, read_dispute};
 use crate::reports::{MirrorReport, ReportKey};
 use crate::server::Dashboard;
 
@@ -22,25 +23,60 @@ pub(crate) type UnfinishedStatuses = HashMap<DerivationId, (PackageStatus, Optio
 pub(crate) struct Snapshot {
     pub(crate) logged: LoggedRelease,
     pub(crate) is_latest: bool,
-    pub(crate) view: ReleaseView,
+    pub(crate) view: Arc<ReleaseView>,
+    log_size: u64,
     pub(crate) key: ReportKey,
     pub(crate) yanks: Arc<Mutex<YankFinder>>,
-    unfinished: Arc<UnfinishedStatuses>,
+    pub(crate) unfinished: Arc<UnfinishedStatuses>,
     /// `None` if no mirror was asked, or none answered.
     pub(crate) mirror_report: Option<Arc<MirrorReport>>,
     /// `None` if no planner was asked, or none had anything to add.
     pub(crate) planned: Option<Arc<ReleaseStatus>>,
 }
 
+/// Reads the view of `logged`. That of an earlier release is kept, because its first read visits every
+/// derivation that was replaced since.
+fn read_view(
+    dashboard: &Dashboard,
+    logged: &LoggedRelease,
+) -> Result<Arc<ReleaseView>, StoreError> {
+    let release = &logged.release;
+    let state = dashboard.state.read();
+    if state.get_channels()[&release.channel].release.body.sequence == release.sequence
+        || !logged.is_applied
+    {
+        return state.view_release(logged).map(Arc::new);
+    }
+    let log_size = state.get_size();
+    drop(state);
+    let key = (release.channel.clone(), release.sequence);
+    let lock_state = || dashboard.state.read();
+    let view = Arc::new(match dashboard.earlier_views.get(&key) {
+        Some((size, view)) if size == log_size => return Ok(view),
+        Some((_, view)) => view.read_again(lock_state)?,
+        None => ReleaseView::read(lock_state, logged)?,
+    });
+    dashboard
+        .earlier_views
+        .insert(key, (log_size, view.clone()));
+    Ok(view)
+}
+
 impl Snapshot {
-    pub(crate) fn new(
+    /// The caller must not hold the state's lock.
+    pub(crate) fn load(dashboard: &Dashboard, logged: LoggedRelease) -> Result<Self, StoreError> {
+        let view = block_in_place(|| read_view(dashboard, &logged))?;
+        dashboard.read_state(|state| Self::new(dashboard, state, logged, view))
+    }
+
+    fn new(
         dashboard: &Dashboard,
         state: &LogState,
         logged: LoggedRelease,
+        view: Arc<ReleaseView>,
     ) -> Result<Self, StoreError> {
         let channel = &logged.release.channel;
         let sequence = logged.release.sequence;
-        let view = state.view_release(&logged)?;
         let advisories = state.list_advisories(channel)?;
         let mut key = ReportKey {
             channel: channel.clone(),
@@ -50,6 +86,7 @@ impl Snapshot {
             },
             yank_indexes: advisories.iter().map(|(index, _)| *index).collect(),
             final_count: None,
+            package_count: logged.package_count,
         };
         let create_finder = || {
             YankFinder::new(state, channel)
@@ -72,6 +109,7 @@ impl Snapshot {
             unfinished: Arc::new(statuses.collect()),
             mirror_report: None,
             planned: None,
+            log_size: state.get_size(),
             logged,
             view,
             key,
@@ -92,9 +130,33 @@ impl Snapshot {
         self.key.query.platform = Some(platform.clone());
     }
 
+    /// Returns what a request to a mirror needs: the release, its counts and the log's size.
+    pub(crate) fn to_logged_status(&self) -> LoggedStatus {
+        let status = ReleaseStatus {
+            channel: self.logged.release.channel.clone(),
+            sequence: self.logged.release.sequence,
+            is_superseded: false,
+            is_pending: !self.logged.is_applied,
+            error: None,
+            progress: self.view.progress,
+            package: None,
+            blockers: Vec::new(),
+            building: Vec::new(),
+            lost: Vec::new(),
+            unbuildable_actions: Default::default(),
+            yanks: Vec::new(),
+            estimated_remaining_ms: None,
+        };
+        LoggedStatus {
+            status,
+            log_size: self.log_size,
+            regressions: Default::default(),
+        }
+    }
+
     /// Adds the planner's and a mirror's reports on `self.key`.
     pub(crate) async fn fetch_reports(&mut self, dashboard: &Arc<Dashboard>) {
-        let mirror_report = dashboard.fetch_mirror_report(&self.key, self.unfinished.clone());
+        let mirror_report = dashboard.fetch_mirror_report(self);
         (self.mirror_report, self.planned) =
             tokio::join!(mirror_report, self.fetch_planned(dashboard));
         // Only the planner knows whether an output that no mirror has is lost.
@@ -152,33 +214,46 @@ impl Snapshot {
         )
     }
 
-    fn is_unbuildable(&self, id: &DerivationId) -> bool {
-        let action = self.unfinished.get(id).and_then(|(_, action)| *action);
-        self.planned
+    /// Returns `None` for a final package.
+    fn get_unfinished_status(&self, member: &Member) -> Option<PackageStatus> {
+        let (status, action) = self.unfinished.get(&member.derivation)?;
+        let is_unbuildable = self
+            .planned
             .as_ref()
-            .zip(action)
-            .is_some_and(|(planned, action)| planned.unbuildable_actions.contains(&action))
+            .zip(*action)
+            .is_some_and(|(planned, action)| planned.unbuildable_actions.contains(&action));
+        Some(status.refine(Conditions {
+            is_unbuildable,
+            ..Conditions::default()
+        }))
     }
 
-    /// Returns the status of the package `id` without its yanks and the mirrors: `Installable` stands
-    /// for every accepted package that needs no local build.
+    /// Returns the status of `member` without its yanks and the mirrors: `Installable` stands
+    /// for every accepted package whose `out` needs no local build.
     pub(crate) fn get_build_status(
         &self,
         state: &LogState,
-        id: &DerivationId,
+        member: &Member,
     ) -> Result<PackageStatus, StoreError> {
-        let status = match self.unfinished.get(id) {
-            Some((status, _)) => *status,
-            // Only a final package's row tells the two final statuses apart.
+        Ok(match self.get_unfinished_status(member) {
+            Some(status) => status,
             None if self.view.progress.needs_local_build_count > 0 => {
-                state.get_derivation(id)?.status
+                member.read_final_result(state)?.status
             }
             None => PackageStatus::Installable,
-        };
-        Ok(status.refine(Conditions {
-            is_unbuildable: self.is_unbuildable(id),
-            ..Conditions::default()
-        }))
+        })
+    }
+
+    pub(crate) fn find_dispute(
+        &self,
+        state: &LogState,
+        member: &Member,
+    ) -> Result<Option<DisputeCost>, StoreError> {
+        match self.unfinished.get(&member.derivation) {
+            None => Ok(member.read_final_result(state)?.dispute.as_deref().cloned()),
+            Some((_, None)) => Ok(None),
+            Some(_) => read_dispute(state, &*state.get_derivation(&member.derivation)?),
+        }
     }
 
     /// Whether a mirror serves the closure of the accepted package `id`, if that is known.
@@ -193,10 +268,7 @@ impl Snapshot {
         }
         // The mirror lists the package of the query first.
         let is_queried = self.key.query.package.as_ref() == Some(name);
-        report
-            .availability
-            .is_served(name)
-            .or(is_queried.then_some(true))
+        report.is_served(name).or(is_queried.then_some(true))
     }
 
     pub(crate) fn find_yank(
@@ -212,10 +284,20 @@ impl Snapshot {
     pub(crate) fn get_status(
         &self,
         state: &LogState,
-        id: &DerivationId,
-        name: &PackageName,
+        member: &Member,
     ) -> Result<PackageStatus, StoreError> {
-        let status = self.get_build_status(state, id)?;
+        let id = &member.derivation;
+        let name = &member.entry.name;
+        let mut status = self.get_build_status(state, member)?;
+        if self.key.query.package.is_none()
+            && status.is_accepted()
+            && member
+                .final_result
+                .get()
+                .is_some_and(|result| result.is_counted_as_local_build)
+        {
+            status = PackageStatus::NeedsLocalBuild;
+        }
         Ok(status.refine(Conditions {
             is_yanked: status.is_accepted() && self.find_yank(state, id)?.is_some(),
             is_unserved: self.is_served(id, name) != Some(true),
@@ -225,17 +307,45 @@ impl Snapshot {
     }
 
     /// Returns the packages that cannot be built, each with its number of unfinished
-    /// dependents, the largest number first.
-    pub(crate) fn rank_blockers(&self) -> Vec<(DerivationId, &Arc<Derivation>, u32)> {
-        let is_unbuildable = |action| {
-            self.planned
-                .as_ref()
-                .is_some_and(|planned| planned.unbuildable_actions.contains(&action))
-        };
-        self.view.rank_by_dependents(|derivation| {
-            derivation.status.is_blocker()
-                || derivation.status == PackageStatus::Building
-                    && derivation.action.is_some_and(is_unbuildable)
+    /// dependents, the largest number first. The caller must not hold the state's lock.
+    pub(crate) fn rank_blockers<'a>(
+        &self,
+        dashboard: &Dashboard,
+        catalog: &'a Catalog,
+    ) -> Result<Vec<Blocker<'a>>, StoreError> {
+        let mut blockers = Vec::new();
+        block_in_place(|| {
+            for member in &catalog.members {
+                if let Some(status) = self.get_unfinished_status(member)
+                    && (status.is_blocker() || status == PackageStatus::Unbuildable)
+                {
+                    let derivation = dashboard.state.read().get_derivation(&member.derivation)?;
+                    let blocked_count = if derivation.outputs.is_empty() {
+                        *member
+                            .dependent_count
+                            .get_or_init(|| catalog.count_dependents(member, |_| true))
+                    } else {
+                        catalog.count_dependents(member, |each| {
+                            self.unfinished.contains_key(&each.derivation)
+                        })
+                    };
+                    blockers.push(Blocker {
+                        member,
+                        status,
+                        action: derivation.action,
+                        blocked_count,
+                    });
+                }
+            }
+            blockers.sort_by_key(|blocker| Reverse(blocker.blocked_count));
+            Ok(blockers)
         })
     }
+}
+
+pub(crate) struct Blocker<'a> {
+    pub(crate) member: &'a Member,
+    pub(crate) status: PackageStatus,
+    pub(crate) action: Option<ActionId>,
+    pub(crate) blocked_count: u32,
 }

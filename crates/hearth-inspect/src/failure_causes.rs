@@ -67,7 +67,7 @@ impl FailureGroup {
 }
 
 /// Returns the last line of `log` that states an error of its own, or else its last informative line.
-fn extract_error_line(log: &str) -> String {
+pub fn extract_error_line(log: &str) -> String {
     let lines = log.lines().rev().take(MAX_SEARCHED_LINE_COUNT).map(|line| {
         let line = ESCAPE_SEQUENCE.replace_all(line, "");
         String::from_iter(line.trim().chars().take(MAX_LINE_CHARACTERS))
@@ -79,7 +79,8 @@ fn extract_error_line(log: &str) -> String {
     line.cloned().unwrap_or_default()
 }
 
-fn normalize_line(line: &str, package: &PackageName) -> String {
+/// Returns a key that is equal for the lines of two packages that fail with the same error.
+pub fn normalize_error_line(line: &str, package: &PackageName) -> String {
     let line = VARIABLE_TEXT.replace_all(line, "*");
     let is_name_character = |character: char| character.is_alphanumeric() || character == '-';
     let words = line.split(|character| !is_name_character(character));
@@ -94,7 +95,7 @@ fn group_lines(lines: Vec<(PackageName, Option<String>)>) -> Vec<FailureGroup> {
     for (package, error_line) in lines {
         let key = error_line
             .as_ref()
-            .map(|line| normalize_line(line, &package));
+            .map(|line| normalize_error_line(line, &package));
         let index = *group_indexes.entry(key).or_insert(groups.len());
         if index == groups.len() {
             groups.push(FailureGroup {

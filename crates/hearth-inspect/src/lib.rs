@@ -12,7 +12,7 @@ pub use explain::{
     Answer, DrawExplanation, DrawStep, Explanation, ResultGroup, explain_output, group_outputs,
     group_outputs_at,
 };
-pub use failure_causes::{FailureCauses, FailureGroup};
+pub use failure_causes::{FailureCauses, FailureGroup, extract_error_line, normalize_error_line};
 pub use finding::{Finding, LogCheck, list_findings};
 pub use provenance::{add_replacement, export_provenance};
 

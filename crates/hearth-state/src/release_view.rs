@@ -94,21 +94,61 @@ impl ReleaseView {
         for batch in removed.chunks(REMOVED_DERIVATIONS_PER_LOCK) {
             let state = lock_state();
             for (id, _) in batch {
-                let derivation = state.evaluate_graph(id, &mut evaluations)?;
-                if derivation.is_counted_as_local_build() {
-                    local_build_count += 1;
-                } else {
-                    let is_built = state.get_open_derivation(id).is_some();
-                    view.add_derivation(*id, state.view_derivation(derivation, is_built)?);
-                }
+                local_build_count +=
+                    i64::from(view.add_current_row(&state, *id, &mut evaluations)?);
             }
         }
-        let progress = &mut view.progress;
-        progress.needs_local_build_count += local_build_count as u32;
-        progress.installable_count +=
-            logged.package_count - progress.package_count - local_build_count as u32;
-        progress.package_count = logged.package_count;
+        view.add_final_counts(logged.package_count, local_build_count as u32);
         Ok(view)
+    }
+
+    /// Returns what [`Self::read`] gives now for the same applied release. A final row never changes,
+    /// so it reads only the others.
+    pub fn read_again<S: Store, G: Deref<Target = State<S>>>(
+        &self,
+        lock_state: impl Fn() -> G,
+    ) -> Result<Self, StoreError> {
+        let statuses = self
+            .unfinished
+            .iter()
+            .map(|(_, derivation)| derivation.status);
+        let mut local_build_count = self.progress.needs_local_build_count
+            - Progress::count_statuses(statuses).needs_local_build_count;
+        let mut view = Self::default();
+        let mut evaluations = Evaluations::new();
+        for batch in self.unfinished.chunks(REMOVED_DERIVATIONS_PER_LOCK) {
+            let state = lock_state();
+            for (id, _) in batch {
+                local_build_count +=
+                    u32::from(view.add_current_row(&state, *id, &mut evaluations)?);
+            }
+        }
+        view.add_final_counts(self.progress.package_count, local_build_count);
+        Ok(view)
+    }
+
+    /// Returns true, and adds nothing, if the derivation is counted as a local build.
+    fn add_current_row(
+        &mut self,
+        state: &State<impl Store>,
+        id: DerivationId,
+        evaluations: &mut Evaluations,
+    ) -> Result<bool, StoreError> {
+        let derivation = state.evaluate_graph(&id, evaluations)?;
+        let is_local_build = derivation.is_counted_as_local_build();
+        if !is_local_build {
+            let is_built = state.get_open_derivation(&id).is_some();
+            self.add_derivation(id, state.view_derivation(derivation, is_built)?);
+        }
+        Ok(is_local_build)
+    }
+
+    /// Counts the rest of `package_count` as installable, except for `local_build_count`.
+    fn add_final_counts(&mut self, package_count: u32, local_build_count: u32) {
+        let progress = &mut self.progress;
+        progress.needs_local_build_count += local_build_count;
+        progress.installable_count += package_count - progress.package_count - local_build_count;
+        progress.package_count = package_count;
     }
 
     /// Returns the unfinished derivations that `filter` selects, each with the number of unfinished

@@ -4,15 +4,17 @@ use std::collections::HashMap;
 
 use axum::extract::{Path, Query};
 use hearth_core::{ActionId, Content, Job, Level, Outcome, Outputs, VoteStatus};
-use hearth_state::{Action, ActionStatus, Conditions, PackageStatus, RecordSummary};
+use hearth_state::{Action, ActionStatus, Conditions, LoggedRelease, PackageStatus, RecordSummary};
 use maud::{Markup, html};
 
 use super::frame::{Page, PageError, PageResult};
 use super::table::{Pager, render_table};
-use super::widgets::{render_badge, render_operator_link, render_package_link, render_status};
+use super::widgets::{
+    render_badge, render_operator_link, render_package_link, render_status, render_text,
+};
 use super::{PageQuery, State};
 use crate::LogState;
-use crate::server::Dashboard;
+use crate::error_lines::read_error_line;
 use crate::snapshot::Snapshot;
 use hearth_core::Package;
 use std::sync::Arc;
@@ -36,24 +38,17 @@ pub(super) fn format_subject(
 }
 
 /// Returns the package of the action `id`, with each channel's latest release that builds it so.
-fn list_uses(
-    dashboard: &Dashboard,
-    state: &LogState,
-    id: &ActionId,
-) -> PageResult<Vec<(Snapshot, Arc<Package>)>> {
+fn list_uses(state: &LogState, id: &ActionId) -> PageResult<Vec<(LoggedRelease, Arc<Package>)>> {
     let mut uses = Vec::new();
     if let Some(origin) = find_action(state, id)?.origin {
         let package = state.get_package(&origin.package)?;
-        let name = &package.recipe.name;
-        let platform = &package.recipe.platform;
         for channel in state.get_channels().keys() {
-            if let Some((_, derivation)) = state.find_member(channel, name, platform)?
+            if let Some((_, derivation)) =
+                state.find_member(channel, &package.recipe.name, &package.recipe.platform)?
                 && state.get_derivation(&derivation)?.action == Some(*id)
                 && let Some(logged) = state.get_applied_release(channel)?
             {
-                let mut snapshot = Snapshot::new(dashboard, state, logged)?;
-                snapshot.select_package(name, platform);
-                uses.push((snapshot, package.clone()));
+                uses.push((logged, package.clone()));
             }
         }
     }
@@ -65,7 +60,12 @@ pub(super) async fn show_action(
     Path(id): Path<ActionId>,
     Query(query): Query<PageQuery>,
 ) -> PageResult {
-    let uses = dashboard.read_state(|state| list_uses(&dashboard, state, &id))?;
+    let mut uses = Vec::new();
+    for (logged, package) in dashboard.read_state(|state| list_uses(state, &id))? {
+        let mut snapshot = Snapshot::load(&dashboard, logged)?;
+        snapshot.select_package(&package.recipe.name, &package.recipe.platform);
+        uses.push((snapshot, package));
+    }
     let planned = match uses.first() {
         Some((snapshot, _)) => snapshot.fetch_planned(&dashboard).await,
         None => None,
@@ -144,6 +144,7 @@ pub(super) fn render_action(
     Ok(html! {
         dl {
             dt { "Action" } dd { a href={ "/actions/" (id) } { code { (id) } } }
+            @if let Some(line) = read_error_line(state, Some(*id))? { dt { "Error" } dd { code { (render_text(&line.text)) } } }
             @for (name, content) in &action.bound_outputs {
                 dt { "Output " (name) }
                 dd {

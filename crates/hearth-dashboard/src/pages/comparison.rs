@@ -1,9 +1,7 @@
 //! One release, and how it differs from another in recipes and in results.
 
-use std::collections::BTreeMap;
-
 use axum::extract::{Path, Query};
-use hearth_api::status::{DisputeCost, DisputeStage, describe_dispute};
+use hearth_api::status::{DisputeCost, DisputeStage};
 use hearth_core::ChannelName;
 use hearth_state::{Conditions, PackageStatus, Progress};
 use maud::{Markup, html};
@@ -16,7 +14,7 @@ use super::widgets::{
     find_release, load_snapshot, render_counts, render_package_link, render_status, render_text,
 };
 use crate::LogState;
-use crate::catalog::{Catalog, Member};
+use crate::catalog::{Catalog, Member, pair_members};
 use crate::server::Dashboard;
 use crate::snapshot::Snapshot;
 
@@ -61,16 +59,10 @@ fn is_adverse(status: PackageStatus) -> bool {
 }
 
 fn find_dispute(state: &LogState, side: Option<Side>) -> PageResult<Option<DisputeCost>> {
-    if let Some(Side { member, .. }) = side
-        && let Some(id) = state.get_derivation(&member.derivation)?.action
-        && let Some(action) = state.get_action(&id)?
-    {
-        return Ok(describe_dispute(
-            &state.get_package(&member.entry.package)?.recipe,
-            &action,
-        ));
-    }
-    Ok(None)
+    Ok(side
+        .map(|side| side.snapshot.find_dispute(state, side.member))
+        .transpose()?
+        .flatten())
 }
 
 fn classify_change(state: &LogState, sides: &[Option<Side>; 2]) -> PageResult<Effect> {
@@ -93,9 +85,7 @@ fn compare_statuses(sides: &[Option<Side>; 2]) -> Effect {
     match sides.map(|side| side.map(|side| side.status)) {
         [before, after] if before == after => Effect::None,
         [_, Some(PackageStatus::Blocked)] => Effect::Blocked,
-        [Some(before), Some(after)] if is_adverse(before) && after.is_accepted() => {
-            Effect::Recovery
-        }
+        [Some(before), Some(PackageStatus::Installable)] if is_adverse(before) => Effect::Recovery,
         [_, Some(after)] if is_adverse(after) => Effect::Regression,
         _ => Effect::None,
     }
@@ -106,16 +96,11 @@ fn list_changes<'a>(
     state: &LogState,
     releases: [Option<(&'a Snapshot, &'a Catalog)>; 2],
 ) -> PageResult<Vec<(Effect, [Option<Side<'a>>; 2])>> {
-    let mut pairs = BTreeMap::<_, [Option<_>; 2]>::new();
-    for (index, release) in releases.into_iter().enumerate() {
-        if let Some((snapshot, catalog)) = release {
-            for member in &catalog.members {
-                pairs.entry(member.entry.get_key()).or_default()[index] = Some((snapshot, member));
-            }
-        }
-    }
+    let [left, right] =
+        releases.map(|release| release.map_or(&[][..], |(_, catalog)| &catalog.members));
+    let snapshots = releases.map(|release| release.map(|(snapshot, _)| snapshot));
     let create_side = |(snapshot, member): (&'a Snapshot, &'a Member)| -> PageResult<_> {
-        let status = snapshot.get_build_status(state, &member.derivation)?;
+        let status = snapshot.get_build_status(state, member)?;
         Ok(Side {
             snapshot,
             member,
@@ -123,7 +108,8 @@ fn list_changes<'a>(
         })
     };
     let mut changes = Vec::new();
-    for pair in pairs.into_values() {
+    for members in pair_members(left, right) {
+        let pair = [0, 1].map(|index| snapshots[index].zip(members[index]));
         let [before, after] =
             pair.map(|side| side.map(|(_, member)| (member.entry.package, member.derivation)));
         if before != after {
@@ -141,7 +127,11 @@ fn list_changes<'a>(
     Ok(changes)
 }
 
-fn render_change(state: &LogState, sides: &[Option<Side>; 2]) -> PageResult<[Markup; 4]> {
+fn render_change(
+    state: &LogState,
+    effect: Effect,
+    sides: &[Option<Side>; 2],
+) -> PageResult<[Markup; 4]> {
     let render_side = |side: Option<Side>| -> PageResult<_> {
         // No mirror is asked, so no package is called installable.
         let conditions = |side: Side| Conditions {
@@ -170,7 +160,7 @@ fn render_change(state: &LogState, sides: &[Option<Side>; 2]) -> PageResult<[Mar
         link,
         html! { (change) },
         render_side(sides[0])?,
-        render_side(sides[1])?,
+        html! { (render_side(sides[1])?) @if effect == Effect::Dispute { " " (render_status(PackageStatus::Disputed)) } },
     ])
 }
 
@@ -215,9 +205,9 @@ pub(super) async fn show_release(
     tokio::join!(snapshot.fetch_reports(&dashboard), plan_base);
     let base_catalog = base
         .as_ref()
-        .map(|base| dashboard.get_catalog(base))
+        .map(|base| dashboard.get_catalog(&base.logged))
         .transpose()?;
-    let catalog = dashboard.get_catalog(&snapshot)?;
+    let catalog = dashboard.get_catalog(&snapshot.logged)?;
     dashboard.read_state(|state| {
         let changes = list_changes(state, [base.as_ref().zip(base_catalog.as_deref()), Some((&snapshot, &catalog))])?;
         let regressions = changes.iter().filter(|(effect, _)| *effect <= Effect::Blocked);
@@ -243,7 +233,7 @@ pub(super) async fn show_release(
                 @for (status, count) in regressions.list_counts().filter(|(_, count)| *count > 0) { span.option { b { (count) } " " (render_status(status)) } " " }
                 @if open_count > 0 { "Packages without a result yet: " (open_count) "." }
             }
-            (render_table(["Package", "Change", "Before", "After"], &changes, pager, |(_, sides)| render_change(state, sides))?)
+            (render_table(["Package", "Change", "Before", "After"], &changes, pager, |(effect, sides)| render_change(state, *effect, sides))?)
         };
         Ok(Page::new(format!("{channel} release {sequence}"), body).with_form(form))
     })

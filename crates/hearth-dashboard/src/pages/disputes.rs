@@ -1,45 +1,46 @@
-//! The packages of a channel's latest release that block others or do not reproduce.
+//! The packages of a channel's latest release that do not reproduce.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
 
 use axum::extract::{Path, Query};
-use hearth_api::status::{Dispute, DisputeCost, DisputeStage};
-use hearth_core::{ChannelName, Platform};
-use hearth_inspect::FailureGroup;
+use hearth_api::status::{DisputeCost, DisputeStage};
+use hearth_core::{ChannelName, DerivationId};
 use maud::{Markup, html};
 
 use super::frame::{Page, PageResult};
 use super::table::{Pager, render_table};
-use super::widgets::{load_snapshot, render_package_link, render_status, render_text_cell};
+use super::widgets::{load_snapshot, render_member_link, render_package_link};
 use super::{PageQuery, State};
 use crate::LogState;
 use crate::snapshot::Snapshot;
 
-/// Lists the first `max_count` packages that block others, those that block the most first.
-pub(super) fn render_blockers(
+const SHOWN_INPUT_COUNT: usize = 5;
+
+/// Says how the dispute of the derivation `id` was settled, and what a maintainer can do.
+pub(super) fn explain_dispute(
     state: &LogState,
     snapshot: &Snapshot,
-    max_count: usize,
-    page: usize,
+    id: &DerivationId,
+    cost: &DisputeCost,
 ) -> PageResult<Markup> {
-    render_table(
-        ["Package", "Status", "Packages blocked"],
-        snapshot.rank_blockers().into_iter().take(max_count),
-        Pager::new(page),
-        |(id, derivation, blocked_count)| {
-            let recipe = &state.get_package(&derivation.package)?.recipe;
-            Ok([
-                render_package_link(snapshot, &recipe.name, &recipe.platform),
-                render_status(snapshot.get_build_status(state, &id)?),
-                html! { (blocked_count) },
-            ])
-        },
-    )
-}
-
-/// Says how a dispute was settled, and what the package's maintainer can do.
-pub(super) fn explain_dispute(cost: &DisputeCost) -> Markup {
+    let derivation = state.get_derivation(id)?;
+    let recipe = &state.get_package(&derivation.package)?.recipe;
+    let mut local_inputs = Vec::new();
+    for (input, id) in recipe.dependencies.keys().zip(&derivation.dependencies) {
+        if state
+            .get_derivation(id)?
+            .outputs
+            .get(&input.output)
+            .is_some_and(|output| output.needs_local_build)
+        {
+            local_inputs.push(&input.package);
+        }
+    }
+    local_inputs.dedup();
     let local_outputs =
         Vec::from_iter(cost.local_outputs.iter().map(|name| name.as_str())).join(", ");
-    html! {
+    Ok(html! {
         span.text {
             @match cost.stage {
                 DisputeStage::Escalating => "Operators built different outputs, and now build it again on one CPU.",
@@ -48,10 +49,21 @@ pub(super) fn explain_dispute(cost: &DisputeCost) -> Markup {
                 DisputeStage::LocalBuild => "Operators built different outputs, and none is accepted.",
             }
             @if !local_outputs.is_empty() { " Each user who needs " code { (local_outputs) } " builds it." }
-            " A maintainer can remove the cause of the difference from the recipe, and publish again."
-            @if cost.is_serial_wasted { " The serial round settled nothing: the recipe line " code { "skip_serial = true" } " saves it." }
+            // Operators who agree on one CPU have no difference from their inputs.
+            @if local_inputs.is_empty() || local_outputs.is_empty() {
+                " A maintainer can remove the cause of the difference from the recipe, and publish again."
+                @if cost.is_serial_wasted { " The serial round settled nothing: the recipe line " code { "skip_serial = true" } " saves it." }
+            } @else {
+                " Each operator built it with other bytes of "
+                @for (index, name) in local_inputs.iter().take(SHOWN_INPUT_COUNT).enumerate() {
+                    @if index > 0 { ", " }
+                    (render_package_link(snapshot, name, &recipe.platform))
+                }
+                @if local_inputs.len() > SHOWN_INPUT_COUNT { " and " (local_inputs.len() - SHOWN_INPUT_COUNT) " more" }
+                ". Make that reproduce first: this package's own recipe may need no change."
+            }
         }
-    }
+    })
 }
 
 pub(super) async fn show_disputes(
@@ -59,56 +71,46 @@ pub(super) async fn show_disputes(
     Path(channel): Path<ChannelName>,
     Query(query): Query<PageQuery>,
 ) -> PageResult {
-    let mut snapshot = load_snapshot(&dashboard, &channel, None)?;
-    let (report, failure_groups);
-    (report, failure_groups, snapshot.planned) = tokio::join!(
-        dashboard.fetch_disputes(&snapshot.key),
-        dashboard.fetch_failure_groups(&snapshot.key),
-        snapshot.fetch_planned(&dashboard)
-    );
-    let render_dispute = |Dispute { package, cost }: &Dispute| {
-        Ok([
-            render_package_link(&snapshot, &package.name, &Platform::get_host()),
-            html! { @if let Some(cost) = cost { (cost.stage.get_label()) } },
-            html! { @if let Some(cost) = cost { (cost.affected_count) } },
-            html! { @if let Some(cost) = cost { (explain_dispute(cost)) } },
-        ])
-    };
-    let render_group = |group: &FailureGroup| {
-        let links = group.packages.iter();
-        let links = links.map(|name| render_package_link(&snapshot, name, &Platform::get_host()));
-        Ok([
-            html! { (group.packages.len()) },
-            render_text_cell(group.get_cause()),
-            html! { span.text { @for link in links { (link) " " } } },
-        ])
-    };
-    let headings = [
-        "Package",
-        "Settled by",
-        "Installs that build it",
-        "Explanation",
-    ];
-    let body = html! {
-        @if let Some(groups) = failure_groups.filter(|groups| !groups.is_empty()) {
-            h2 { "Failures by cause" }
-            (render_table(["Failed", "Cause", "Packages"], groups.iter(), Pager::new(query.page), render_group)?)
-        }
-        h2 { "Packages that block others" }
-        (dashboard.read_state(|state| render_blockers(state, &snapshot, usize::MAX, query.page))?)
-        h2 { "Packages that do not reproduce" }
-        @match &report {
-            Some(report) => {
-                (render_table(headings, &report.disputes, Pager::new(0), render_dispute)?)
-                @if report.dispute_count as usize > report.disputes.len() {
-                    p.muted { "These are the first " (report.disputes.len()) " of " (report.dispute_count) "." }
-                }
+    let snapshot = load_snapshot(&dashboard, &channel, None)?;
+    let report = dashboard.fetch_disputes(&snapshot).await;
+    let catalog = dashboard.get_catalog(&snapshot.logged)?;
+    // A mirror computes the costs of the most costly disputes.
+    let ranked = report
+        .iter()
+        .flat_map(|report| &report.disputes)
+        .enumerate();
+    let costs: HashMap<_, _> = ranked
+        .filter_map(|(rank, each)| {
+            Some((
+                each.package.action?,
+                (rank, each.cost.as_ref()?.affected_count),
+            ))
+        })
+        .collect();
+    dashboard.read_state(|state| {
+        let mut disputes = Vec::new();
+        for member in &catalog.members {
+            if let Some(dispute) = snapshot.find_dispute(state, member)? {
+                let is_ranked = report.iter().flat_map(|report| &report.disputes).any(|each| each.package.name == member.entry.name);
+                let action = is_ranked.then(|| state.get_derivation(&member.derivation)).transpose()?.and_then(|derivation| derivation.action);
+                disputes.push((member, dispute, action.and_then(|action| costs.get(&action))));
             }
-            None => p.warning { "This list is not known yet, because no mirror has answered." },
         }
-    };
-    Ok(Page::new(
-        format!("Disputes and failures of {channel}"),
-        body,
-    ))
+        disputes.sort_by_key(|(_, dispute, cost)| (cost.map_or(usize::MAX, |(rank, _)| *rank), Reverse(dispute.stage)));
+        let headings = ["Package", "Settled by", "Installs that build it", "Explanation"];
+        let table = render_table(headings, &disputes, Pager::new(query.page), |(member, dispute, cost)| {
+            Ok([
+                render_member_link(&snapshot, member),
+                html! { (dispute.stage.get_label()) },
+                html! { @if let Some((_, affected_count)) = cost { (affected_count) } },
+                explain_dispute(state, &snapshot, &member.derivation, dispute)?,
+            ])
+        })?;
+        let body = html! {
+            p { "Packages that do not reproduce: " b { (disputes.len()) } ". " a href={ "/channels/" (channel) "/failures" } { "Failures" } " lists those that block others." }
+            @if report.is_none() && !disputes.is_empty() { p.warning { "The most costly are not known yet, because no mirror has answered." } }
+            (table)
+        };
+        Ok(Page::new(format!("Disputes of {channel}"), body))
+    })
 }

@@ -56,6 +56,10 @@ pub(super) struct PageError(HttpError);
 pub(super) type PageResult<T = Page> = Result<T, PageError>;
 
 impl PageError {
+    pub(super) fn bad_request(message: impl std::fmt::Display) -> Self {
+        Self(HttpError::bad_request(message))
+    }
+
     pub(super) fn not_found(message: impl std::fmt::Display) -> Self {
         Self(HttpError::not_found(message))
     }
@@ -108,11 +112,12 @@ pub(super) async fn render_frame(dashboard: State, request: Request, next: Next)
             body {
                 nav {
                     a.brand href="/" { "Hearth" }
-                    a href="/search" { "Search" } a href="/operators" { "Operators" } a href="/cluster" { "Cluster" }
+                    a href="/search" { "Search" } a href="/trends" { "Trends" } a href="/operators" { "Operators" } a href="/cluster" { "Cluster" }
                     span #position.muted data-region { (dashboard.get_origin()) " · " (log_size) " log entries" }
                 }
                 main {
                     p #disconnected.warning hidden { "The current status is not known: the dashboard does not answer. This page keeps trying." }
+                    p #paused.warning hidden { "Updates wait while text is selected." }
                     div #heading data-region {
                         @if !is_current {
                             p.warning {

@@ -5,7 +5,9 @@ mod blobs;
 mod cluster;
 mod comparison;
 mod disputes;
+mod failures;
 mod frame;
+mod history;
 mod operators;
 mod overview;
 mod package;
@@ -13,6 +15,8 @@ mod packages;
 mod releases;
 mod replacement;
 mod table;
+mod trends;
+mod watch;
 mod widgets;
 
 use std::sync::Arc;
@@ -44,6 +48,13 @@ pub(crate) fn create_router(dashboard: Arc<Dashboard>) -> Router {
             "/channels/{channel}/packages/{name}",
             get(package::show_package),
         )
+        .route(
+            "/channels/{channel}/packages/{name}/history",
+            get(history::show_history),
+        )
+        .route("/channels/{channel}/failures", get(failures::show_failures))
+        .route("/channels/{channel}/watch", get(watch::show_selection))
+        .route("/trends", get(trends::show_trends))
         .route("/channels/{channel}/releases", get(releases::show_history))
         .route(
             "/channels/{channel}/releases/{sequence}",
@@ -67,6 +78,7 @@ pub(crate) fn create_router(dashboard: Arc<Dashboard>) -> Router {
             dashboard.clone(),
             frame::render_frame,
         ))
+        .route("/channels/{channel}/feed", get(watch::serve_feed))
         .route("/style.css", get(style))
         .route("/refresh.js", get(script))
         .with_state(dashboard)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use axum::extract::{Path, Query};
-use hearth_api::status::{describe_dispute, format_yank};
+use hearth_api::status::format_yank;
 use hearth_core::{ChannelName, DependencyKind, DerivationId, OutputName, PackageName, Platform};
 use hearth_state::{Derivation, PackageStatus, Phase};
 use maud::{Markup, html};
@@ -16,10 +16,11 @@ use super::frame::{Page, PageError, PageResult};
 use super::replacement::render_package_replacement;
 use super::table::{Pager, render_table};
 use super::widgets::{
-    load_snapshot, render_package_link, render_release_notice, render_status, render_text,
+    format_package_label, format_package_path, load_snapshot, render_member_link,
+    render_package_link, render_release_notice, render_status, render_text,
 };
 use crate::LogState;
-use crate::catalog::Member;
+use crate::catalog::{Member, read_dispute};
 use crate::snapshot::Snapshot;
 
 /// The most packages in each list.
@@ -39,28 +40,39 @@ pub(super) async fn show_package(
     Path((channel, name)): Path<(ChannelName, PackageName)>,
     Query(query): Query<PackageQuery>,
 ) -> PageResult {
-    let platform = query.platform.clone().unwrap_or_else(Platform::get_host);
     let mut snapshot = load_snapshot(&dashboard, &channel, query.release)?;
-    let catalog = dashboard.get_catalog(&snapshot)?;
+    let catalog = dashboard.get_catalog(&snapshot.logged)?;
     let sequence = snapshot.logged.release.sequence;
-    let member = catalog.find_member(&name, &platform).ok_or_else(|| {
-        PageError::not_found(format!(
-            "{channel} release {sequence} has no package {name} for {platform}"
-        ))
-    })?;
+    let variants = Vec::from_iter(
+        catalog
+            .list_by_prefix(name.as_str())
+            .take_while(|each| each.entry.name == name),
+    );
+    let platform = query.platform.clone().unwrap_or_else(Platform::get_host);
+    let other_member = variants
+        .first()
+        .copied()
+        .filter(|_| query.platform.is_none());
+    let member = catalog
+        .find_member(&name, &platform)
+        .or(other_member)
+        .ok_or_else(|| {
+            PageError::not_found(format!(
+                "{channel} release {sequence} has no package {name} for {platform}"
+            ))
+        })?;
+    let platform = member.entry.platform.clone();
     snapshot.select_package(&name, &platform);
     snapshot.fetch_reports(&dashboard).await;
     dashboard.read_state(|state| {
         let package = state.get_package(&member.entry.package)?;
         let derivation = state.get_derivation(&member.derivation)?;
-        let status = snapshot.get_status(state, &member.derivation, &name)?;
-        let dependents = catalog.members.iter().map(|each| &each.entry)
-            .filter(|entry| entry.dependencies.binary_search(&name).is_ok() && entry.platform == platform);
+        let status = snapshot.get_status(state, member)?;
         let lists = [
             (if derivation.phase == Phase::Open { "Waiting for" } else { "Blocked by" }, list_causes(state, &derivation)?),
             ("Lost below it", snapshot.planned.iter().flat_map(|planned| &planned.lost).map(|each| each.name.clone()).filter(|other| *other != name).collect()),
             ("Dependencies", member.entry.dependencies.iter().cloned().collect()),
-            ("Dependents", dependents.map(|entry| entry.name.clone()).collect()),
+            ("Dependents", catalog.list_dependents(member).map(|each| each.entry.name.clone()).collect()),
         ];
         let metadata = &package.metadata;
         let texts = [("Version", &package.recipe.version), ("License", &metadata.license), ("Homepage", &metadata.homepage)];
@@ -87,6 +99,15 @@ pub(super) async fn show_package(
                 @for (label, text) in texts.into_iter().filter(|(_, text)| !text.is_empty()) { dt { (label) } dd { (render_text(text)) } }
                 dt { "Channel" }
                 dd { a href={ "/channels/" (channel) } { (channel) } ", " a href={ "/channels/" (channel) "/releases/" (sequence) } { "release " (sequence) } }
+                dt { "Over time" }
+                dd.links {
+                    a href=(format_package_path(&channel, &name, &platform, None, "/history")) { "History" } " "
+                    a href={ "/channels/" (channel) "/watch?" (serde_urlencoded::to_string([("packages", &name)])?) } { "Watch" }
+                }
+                @if variants.len() > 1 {
+                    dt { "Other platforms" }
+                    dd.links { @for other in variants.iter().filter(|other| other.entry.platform != platform) { (render_member_link(&snapshot, other)) " " } }
+                }
                 @for (label, names) in lists.iter().filter(|(_, names)| !names.is_empty()) {
                     dt { (label) }
                     dd.links {
@@ -101,7 +122,7 @@ pub(super) async fn show_package(
                 (render_action(state, &id, &action, Pager { query: &serde_urlencoded::to_string(&query)?, ..Pager::new(query.page) })?)
             }
         };
-        Ok(Page::new(&name, body))
+        Ok(Page::new(format_package_label(&name, &platform), body))
     })
 }
 
@@ -170,13 +191,8 @@ fn render_disputes(
     for id in list_local_builds(state, root)? {
         let derivation = state.get_derivation(&id)?;
         let recipe = &state.get_package(&derivation.package)?.recipe;
-        let action = derivation
-            .action
-            .map(|id| state.get_action(&id))
-            .transpose()?
-            .flatten();
-        if let Some(cost) = action.and_then(|action| describe_dispute(recipe, &action)) {
-            disputes.insert((recipe.name.clone(), recipe.platform.clone()), cost);
+        if let Some(cost) = read_dispute(state, &derivation)? {
+            disputes.insert((recipe.name.clone(), recipe.platform.clone()), (id, cost));
         }
     }
     if disputes.is_empty() {
@@ -189,9 +205,9 @@ fn render_disputes(
         headings,
         disputes.iter().take(MAX_LINK_COUNT),
         Pager::new(0),
-        |((name, platform), cost)| {
+        |((name, platform), (id, cost))| {
             let explanation = html! {
-                (explain_dispute(cost))
+                (explain_dispute(state, snapshot, id, cost)?)
                 span.text {
                     code { "hearth diff " (name) " " span.option { "--channel " (channel) } @if !snapshot.is_latest { " " span.option { "--release " (sequence) } } }
                     " shows the bytes that differ."

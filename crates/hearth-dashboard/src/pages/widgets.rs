@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use hearth_core::{ChannelName, OperatorId, PackageName, Platform};
+use hearth_core::{ActionId, ChannelName, OperatorId, PackageName, Platform};
 use hearth_io::hint::escape_control_characters;
 use hearth_state::{LoggedRelease, PackageStatus};
 use maud::{Markup, html};
 
 use super::frame::{PageError, PageResult};
 use crate::LogState;
+use crate::catalog::Member;
+use crate::error_lines::read_error_line;
 use crate::server::Dashboard;
 use crate::snapshot::Snapshot;
 
@@ -44,13 +46,8 @@ pub(super) fn load_snapshot(
     channel: &ChannelName,
     sequence: Option<u64>,
 ) -> PageResult<Snapshot> {
-    dashboard.read_state(|state| {
-        Ok(Snapshot::new(
-            dashboard,
-            state,
-            find_release(state, channel, sequence)?,
-        )?)
-    })
+    let logged = dashboard.read_state(|state| find_release(state, channel, sequence))?;
+    Ok(Snapshot::load(dashboard, logged)?)
 }
 
 /// Renders free text. Markup is escaped by `html!`, and characters that reorder text here.
@@ -61,6 +58,13 @@ pub(super) fn render_text(text: &str) -> Markup {
 /// Renders free text that may take several lines of a table's cell.
 pub(super) fn render_text_cell(text: &str) -> Markup {
     html! { @if !text.is_empty() { span.text { (render_text(text)) } } }
+}
+
+/// Renders the error line of `action`, if its log has been read.
+pub(super) fn render_error_line(state: &LogState, action: Option<ActionId>) -> PageResult<Markup> {
+    Ok(
+        html! { @if let Some(line) = read_error_line(state, action)? { code.text { (render_text(&line.text)) } } },
+    )
 }
 
 /// Rounds up to seconds, or beyond ten minutes to minutes.
@@ -111,6 +115,30 @@ pub(super) fn render_release_notice(snapshot: &Snapshot) -> Markup {
     }
 }
 
+/// Returns the path of a package's page, or of the page `suffix` below it.
+pub(super) fn format_package_path(
+    channel: &ChannelName,
+    name: &PackageName,
+    platform: &Platform,
+    release: Option<u64>,
+    suffix: &str,
+) -> String {
+    let platform = (*platform != Platform::get_host()).then_some(platform);
+    let query = serde_urlencoded::to_string((("platform", platform), ("release", release)))
+        .unwrap_or_default();
+    let separator = if query.is_empty() { "" } else { "?" };
+    format!("/channels/{channel}/packages/{name}{suffix}{separator}{query}")
+}
+
+/// Names the platform only if it is not this machine's.
+pub(super) fn format_package_label(name: &PackageName, platform: &Platform) -> String {
+    if *platform == Platform::get_host() {
+        name.to_string()
+    } else {
+        format!("{name} ({platform})")
+    }
+}
+
 /// Links to a package of the release of `snapshot`.
 pub(super) fn render_package_link(
     snapshot: &Snapshot,
@@ -118,17 +146,12 @@ pub(super) fn render_package_link(
     platform: &Platform,
 ) -> Markup {
     let release = &snapshot.logged.release;
-    let platform = (*platform != Platform::get_host()).then_some(platform);
-    let parameters = (
-        ("platform", platform),
-        ("release", (!snapshot.is_latest).then_some(release.sequence)),
-    );
-    let query = serde_urlencoded::to_string(parameters).unwrap_or_default();
-    html! {
-        a.name href={ "/channels/" (release.channel) "/packages/" (name) @if !query.is_empty() { "?" (query) } } {
-            (name) @if let Some(platform) = platform { " (" (platform) ")" }
-        }
-    }
+    let sequence = (!snapshot.is_latest).then_some(release.sequence);
+    html! { a.name href=(format_package_path(&release.channel, name, platform, sequence, "")) { (format_package_label(name, platform)) } }
+}
+
+pub(super) fn render_member_link(snapshot: &Snapshot, member: &Member) -> Markup {
+    render_package_link(snapshot, &member.entry.name, &member.entry.platform)
 }
 
 pub(super) fn render_operator_link(state: &LogState, id: OperatorId) -> Markup {

@@ -1,7 +1,7 @@
 //! The dashboard's pages, as HTML. `tests/interop/dashboard.sh` loads them in a browser.
 
 use std::io::{BufRead, BufReader};
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use hearth_blob::Tree;
@@ -13,7 +13,7 @@ use crate::build::{ROOT_RECIPE, format_command, write_root};
 use crate::harness::{TestNetwork, format_recipe, list_sample_recipes};
 use crate::inspect::{append_record, get_action, read_builder_key};
 
-const UNIQUE: &str = "nondeterminism_probability = 1.0\nnondeterminism_kind = 'unique'";
+pub(crate) const UNIQUE: &str = "nondeterminism_probability = 1.0\nnondeterminism_kind = 'unique'";
 
 pub(crate) struct Dashboard {
     process: Child,
@@ -48,6 +48,19 @@ impl Dashboard {
         }
     }
 
+    /// Stops the process with SIGTERM. A drop uses SIGKILL.
+    pub(crate) fn terminate(mut self) {
+        let script = format!("kill {}", self.process.id());
+        assert!(
+            Command::new("sh")
+                .args(["-c", &script])
+                .status()
+                .unwrap()
+                .success()
+        );
+        assert!(self.process.wait().unwrap().success());
+    }
+
     /// Waits for a current page that contains `expected`. A slow node makes a page say "not known".
     pub(crate) fn wait_for_text(&self, path: &str, expected: &str) -> String {
         let deadline = Instant::now() + Duration::from_secs(60);
@@ -72,19 +85,19 @@ impl Dashboard {
         }
     }
 
-    fn fetch_page(&self, path: &str) -> String {
+    pub(crate) fn fetch_page(&self, path: &str) -> String {
         self.wait_for_text(path, "<h1>")
     }
 
     /// Returns the page of a package, whose first badge is its status.
-    fn wait_for_status(&self, name: &str, status: &str) -> String {
+    pub(crate) fn wait_for_status(&self, name: &str, status: &str) -> String {
         let path = format!("/channels/stable/packages/{name}");
         self.wait_for_text(&path, &format!("<p><span class=\"badge {status}\">"))
     }
 }
 
 /// Returns the text of each table row, with one space between its parts.
-fn list_rows(page: &str) -> Vec<String> {
+pub(crate) fn list_rows(page: &str) -> Vec<String> {
     let strip_tags = |row: &str| {
         let parts = row
             .split('<')
@@ -96,7 +109,7 @@ fn list_rows(page: &str) -> Vec<String> {
         .collect()
 }
 
-fn find_link(page: &str, pattern: &str) -> String {
+pub(crate) fn find_link(page: &str, pattern: &str) -> String {
     let mut links = page
         .split("href=\"")
         .filter_map(|part| Some(part.split_once('"')?.0));
@@ -105,7 +118,7 @@ fn find_link(page: &str, pattern: &str) -> String {
         .replace("&amp;", "&")
 }
 
-fn publish_without_waiting(network: &TestNetwork, recipes: &[String]) {
+pub(crate) fn publish_without_waiting(network: &TestNetwork, recipes: &[String]) {
     network.write_file("recipes/all.toml", recipes.concat());
     network.run("publish recipes --channel stable");
 }
@@ -230,7 +243,7 @@ fn pages_and_commands_agree_on_packages_that_cannot_be_installed() {
         dashboard.wait_for_text("/", &format!("<b>1</b>{status}"));
     }
     dashboard.wait_for_text("/channels/stable/packages/huge", "4096000 MiB of memory");
-    dashboard.wait_for_text("/channels/stable/disputes", "badge unbuildable");
+    dashboard.wait_for_text("/channels/stable/failures", "badge unbuildable");
 
     recipes.truncate(3);
     network.publish(&recipes);
@@ -243,28 +256,6 @@ fn pages_and_commands_agree_on_packages_that_cannot_be_installed() {
         assert_eq!(progress[format!("{status}_count")], 0);
     }
     dashboard.wait_for_status("viewer?release=1", "abandoned");
-}
-
-#[test]
-fn failures_are_grouped_by_cause() {
-    let network = TestNetwork::start();
-    let dashboard = Dashboard::start(&network);
-    write_root(&network);
-    let format_failure = |name, error| {
-        let script = format!("echo \"{name}.c:1: error: {error}\"; exit 1");
-        format_command(name, "", &script, "")
-    };
-    network.publish(&[
-        ROOT_RECIPE.to_owned(),
-        format_failure("first", "<b> is missing"),
-        format_failure("other", "invalid syntax"),
-        format_failure("second", "<b> is missing"),
-    ]);
-    let page = dashboard.wait_for_text("/channels/stable/disputes", "invalid syntax");
-    assert_eq!(page.matches("error: &lt;b&gt; is missing").count(), 1);
-    let groups = &network.run_json("disputes")["failure_groups"];
-    assert_eq!(groups[0]["packages"].as_array().unwrap().len(), 2);
-    assert_eq!(groups[1]["error_line"], "other.c:1: error: invalid syntax");
 }
 
 #[test]

@@ -152,6 +152,15 @@ impl TestNetwork {
     }
 
     fn start_with_policy(operator_count: usize, target_policy: DrawPolicy) -> Self {
+        Self::start_with_edit(operator_count, target_policy, |_| {})
+    }
+
+    /// Calls `edit` before any node starts.
+    pub(crate) fn start_with_edit(
+        operator_count: usize,
+        target_policy: DrawPolicy,
+        edit: impl FnOnce(&mut Devnet),
+    ) -> Self {
         let workspace = Workspace::new();
         let runtime = tokio::runtime::Runtime::new().unwrap();
         let options = DevnetOptions {
@@ -161,7 +170,9 @@ impl TestNetwork {
             target_policy,
             ..DevnetOptions::new(workspace.get_path("network"), PROGRAM)
         };
-        let devnet = runtime.block_on(Devnet::launch(options)).unwrap();
+        let mut devnet = runtime.block_on(async { Devnet::create(options) }).unwrap();
+        edit(&mut devnet);
+        runtime.block_on(devnet.start()).unwrap();
         workspace.run("init --trust-file network/trust.toml");
         Self {
             devnet,

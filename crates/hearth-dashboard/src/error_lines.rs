@@ -1,0 +1,115 @@
+//! The error line of each failed action. It is stored with the log's state, so each log is downloaded once.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::StreamExt;
+use hearth_core::{ActionId, BlobRef, Outcome, PackageName};
+use hearth_inspect::{extract_error_line, fetch_log, normalize_error_line};
+use hearth_store::{Key, StoreError};
+use tokio::task::block_in_place;
+use tokio::time::timeout;
+
+use crate::LogState;
+use crate::server::Dashboard;
+
+const MAX_CONCURRENT_DOWNLOADS: usize = 8;
+/// The number of operators' logs that are tried for one action.
+const MAX_ATTEMPT_COUNT: usize = 3;
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
+
+/// The actions that block a package of some channel's latest two releases, with that package's name.
+pub(crate) type FailedActions = HashMap<ActionId, PackageName>;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct ErrorLine {
+    pub(crate) text: String,
+    /// Equal for two packages that fail with the same error.
+    pub(crate) cause: String,
+}
+
+#[derive(BorshSerialize)]
+struct ErrorLineKey(ActionId);
+
+impl Key for ErrorLineKey {
+    const TABLE: u8 = 136;
+    type Row = ErrorLine;
+}
+
+pub(crate) fn read_error_line(
+    state: &LogState,
+    action: Option<ActionId>,
+) -> Result<Option<ErrorLine>, StoreError> {
+    action.map_or(Ok(None), |action| {
+        ErrorLineKey(action).read_row(state.get_store())
+    })
+}
+
+/// Returns the failure logs of `action`, unless it has its line.
+fn list_unread_logs(state: &LogState, action: ActionId) -> Result<Vec<BlobRef>, StoreError> {
+    if read_error_line(state, Some(action))?.is_some() {
+        return Ok(Vec::new());
+    }
+    let outcomes = state
+        .get_action(&action)?
+        .into_iter()
+        .flat_map(|action| action.outcomes);
+    let logs = outcomes.filter_map(|outcome| match outcome {
+        Outcome::Failure { log } => Some(log),
+        Outcome::Success { .. } => None,
+    });
+    Ok(logs.take(MAX_ATTEMPT_COUNT).collect())
+}
+
+async fn store_error_line(
+    dashboard: &Dashboard,
+    action: ActionId,
+    name: PackageName,
+) -> Result<(), StoreError> {
+    for log in dashboard.read_state(|state| list_unread_logs(state, action))? {
+        if let Ok(Ok(log)) = timeout(DOWNLOAD_TIMEOUT, fetch_log(&dashboard.fetcher, log)).await {
+            let text = extract_error_line(&log);
+            let row = ErrorLine {
+                cause: normalize_error_line(&text, &name),
+                text,
+            };
+            block_in_place(|| {
+                ErrorLineKey(action).write_row(dashboard.state.write().get_store_mut(), &row)
+            });
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Returns only if the state cannot be read. The follower flushes the rows.
+pub(crate) async fn download_error_lines(dashboard: &Dashboard) -> Result<(), StoreError> {
+    // For each action, the time of its next attempt and the delay after that.
+    let mut attempts = HashMap::new();
+    loop {
+        let now = Instant::now();
+        let mut due_actions = Vec::new();
+        {
+            let actions = dashboard.failed_actions.lock();
+            attempts.retain(|action, _| actions.contains_key(action));
+            for (action, name) in actions.iter() {
+                let (time, delay) = attempts.entry(*action).or_insert((now, MIN_RETRY_DELAY));
+                if *time <= now {
+                    *time = now + *delay;
+                    *delay = MAX_RETRY_DELAY.min(*delay * 2);
+                    due_actions.push(store_error_line(dashboard, *action, name.clone()));
+                }
+            }
+        }
+        let mut downloads =
+            futures::stream::iter(due_actions).buffer_unordered(MAX_CONCURRENT_DOWNLOADS);
+        while let Some(result) = downloads.next().await {
+            result?;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,179 @@
+//! The releases of a channel that added, changed, rebuilt or removed each package. The rows are
+//! committed with the log's state, and form a list for each package from its latest change.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_core::{ChannelName, DerivationId, ObjectId, PackageName, Platform, hash_in_domain};
+use hearth_state::{Conditions, PackageStatus};
+use hearth_store::{Key, StoreError};
+use parking_lot::RwLockWriteGuard;
+
+use crate::LogState;
+use crate::catalog::{Member, pair_members};
+use crate::server::Dashboard;
+
+const MEMBERS_PER_LOCK: usize = 256;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Change {
+    pub(crate) sequence: u64,
+    /// `None` if the release removed the package.
+    pub(crate) ids: Option<(ObjectId, DerivationId)>,
+    pub(crate) previous_sequence: Option<u64>,
+}
+
+impl Change {
+    /// Returns the status of `out` without yanks. No mirror is asked, so it is never `Installable`.
+    pub(crate) fn read_status(
+        state: &LogState,
+        id: &DerivationId,
+    ) -> Result<PackageStatus, StoreError> {
+        let status = state.get_derivation(id)?.get_default_output_status();
+        Ok(status.refine(Conditions {
+            is_abandoned: state.get_open_derivation(id).is_none(),
+            is_unserved: status == PackageStatus::Installable,
+            ..Conditions::default()
+        }))
+    }
+}
+
+#[derive(BorshSerialize)]
+struct ChangeKey([u8; 32]);
+
+impl Key for ChangeKey {
+    const TABLE: u8 = 137;
+    type Row = Change;
+}
+
+/// The row is the last release of a channel that the lists cover.
+#[derive(BorshSerialize)]
+struct IndexedSequenceKey([u8; 32]);
+
+impl Key for IndexedSequenceKey {
+    const TABLE: u8 = 138;
+    type Row = u64;
+}
+
+impl IndexedSequenceKey {
+    fn new(channel: &ChannelName) -> Self {
+        Self(hash_in_domain("dashboard-channel", channel))
+    }
+}
+
+pub(crate) fn read_indexed_sequence(
+    state: &LogState,
+    channel: &ChannelName,
+) -> Result<u64, StoreError> {
+    Ok(IndexedSequenceKey::new(channel)
+        .read_row(state.get_store())?
+        .unwrap_or(0))
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct PackageHistory<'a> {
+    pub(crate) channel: &'a ChannelName,
+    pub(crate) name: &'a PackageName,
+    pub(crate) platform: &'a Platform,
+}
+
+impl PackageHistory<'_> {
+    /// The latest change has the `sequence` `None`.
+    fn compute_key(self, sequence: Option<u64>) -> ChangeKey {
+        ChangeKey(hash_in_domain(
+            "dashboard-change",
+            &(self.channel, self.name, self.platform, sequence),
+        ))
+    }
+
+    /// Returns up to `max_count` changes, from that of release `start` or the latest backwards.
+    pub(crate) fn list_changes(
+        self,
+        state: &LogState,
+        start: Option<u64>,
+        max_count: usize,
+    ) -> Result<Vec<Change>, StoreError> {
+        let mut next = self.compute_key(start).read_row(state.get_store())?;
+        let mut changes = Vec::new();
+        while let Some(change) = next.take().filter(|_| changes.len() < max_count) {
+            if change.previous_sequence.is_some() {
+                next = Some(
+                    self.compute_key(change.previous_sequence)
+                        .require_row(state.get_store())?,
+                );
+            }
+            changes.push(change);
+        }
+        Ok(changes)
+    }
+
+    /// Does nothing if an interrupted run has added the change.
+    fn append_change(
+        self,
+        state: &mut LogState,
+        sequence: u64,
+        ids: Option<(ObjectId, DerivationId)>,
+    ) -> Result<(), StoreError> {
+        let latest_key = self.compute_key(None);
+        let previous = latest_key.read_row(state.get_store())?;
+        let previous_sequence = previous.as_ref().map(|change| change.sequence);
+        if previous_sequence < Some(sequence) {
+            if let Some(previous) = previous {
+                self.compute_key(previous_sequence)
+                    .write_row(state.get_store_mut(), &previous);
+            }
+            latest_key.write_row(
+                state.get_store_mut(),
+                &Change {
+                    sequence,
+                    ids,
+                    previous_sequence,
+                },
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Adds the changes of the next release of `channel`, and returns whether there was one. It blocks.
+pub(crate) fn index_next_release(
+    dashboard: &Dashboard,
+    channel: &ChannelName,
+) -> anyhow::Result<bool> {
+    let read_release = |sequence| dashboard.state.read().get_release(channel, Some(sequence));
+    let sequence = read_indexed_sequence(&dashboard.state.read(), channel)? + 1;
+    let Some(logged) = read_release(sequence)?.filter(|logged| logged.is_applied) else {
+        return Ok(false);
+    };
+    if logged.has_derivations() {
+        let mut earlier_releases = (1..sequence)
+            .rev()
+            .filter_map(|earlier| read_release(earlier).transpose());
+        let base = earlier_releases
+            .find(|each| each.as_ref().map_or(true, |each| each.has_derivations()))
+            .transpose()?;
+        let base = base.map(|base| dashboard.get_catalog(&base)).transpose()?;
+        let catalog = dashboard.get_catalog(&logged)?;
+        let get_ids = |member: Option<&Member>| {
+            member.map(|member| (member.entry.package, member.derivation))
+        };
+        let pairs = pair_members(
+            base.as_ref().map_or(&[], |base| &base.members),
+            &catalog.members,
+        );
+        let changes = Vec::from_iter(pairs.filter(|[old, new]| get_ids(*old) != get_ids(*new)));
+        for batch in changes.chunks(MEMBERS_PER_LOCK) {
+            let mut state = dashboard.state.write();
+            for [old, new] in batch {
+                let (name, platform) = new.or(*old).expect("a pair has a member").entry.get_key();
+                PackageHistory {
+                    channel,
+                    name,
+                    platform,
+                }
+                .append_change(&mut state, sequence, get_ids(*new))?;
+            }
+            RwLockWriteGuard::unlock_fair(state);
+        }
+    }
+    IndexedSequenceKey::new(channel).write_row(dashboard.state.write().get_store_mut(), &sequence);
+    Ok(true)
+}
