@@ -115,7 +115,7 @@ def main() -> None:
     run_hearth("devnet up --directory network --operators 3 --slots 32")
     with subprocess.Popen(["hearth", "dashboard"], stdout=subprocess.DEVNULL) as dashboard:
         try:
-            run_hearth("publish collection --channel setup --wait")
+            run_hearth("publish collection --channel stable --allow-removals --wait")
             for version in (1, 2):
                 write_collection(version)
                 run_hearth("publish collection --channel staging")
