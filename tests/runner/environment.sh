@@ -23,7 +23,7 @@ run_scripts() (
   scratch_directory=$(mktemp -d -p /dev/shm XXXX)
   mount -t tmpfs -o mode=1777 tmpfs "$scratch_directory"
   trap 'umount --lazy "$scratch_directory" && rmdir "$scratch_directory"' EXIT
-  install -D -t "$scratch_directory/bin" target/release/hearth target/release/hearth-bench
+  install -D -t "$scratch_directory/bin" target/release/hearth{,-bench,-simulation}
   TMPDIR=$scratch_directory PATH=$scratch_directory/bin:$python_directory/bin:$PATH tests/system/run "$@"
 )
 

@@ -118,7 +118,7 @@ async fn tls_requires_a_trusted_certificate() {
             ..ClientOptions::default()
         })
         .unwrap();
-        let result = fetch_bytes(client.get(&url), 100).await;
+        let result = fetch_bytes(client.get(&url), 1_000).await;
         assert_eq!(result.is_ok(), is_trusted);
         assert!(!result.is_err_and(|error| error.is_transient()));
     }
