@@ -1,7 +1,6 @@
 //! The machines of a run. Each is a simulated process that runs one real role.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -9,17 +8,18 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use futures::future::{join_all, try_join_all};
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use hearth_api::UrlOverrides;
 use hearth_api::log::{ReplicaStatus, STATUS_PATH};
 use hearth_api::status::MAX_STATUS_BYTES;
 use hearth_bench::faults::fleet::{Fleet, OPERATOR_COUNT};
 use hearth_bench::faults::history::{Event, Recorder};
 use hearth_bench::faults::truth::Truth;
+use hearth_core::SecretKey;
 use hearth_devnet::{Devnet, DevnetOptions, Role};
 use hearth_io::wire::fetch_bytes;
-use hearth_io::{CancellationToken, ClientOptions, HttpClient, build_client};
+use hearth_io::{ClientOptions, HttpClient, build_client, write_key_file};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -27,6 +27,11 @@ use crate::kernel::{self, ProcessId};
 
 /// Lets a hung run's lease expire within a short run.
 const MIN_LEASE_MS: i64 = 2_000;
+const CONFIG_FILE_NAME: &str = "config.toml";
+const DATA_DIRECTORY_NAME: &str = "data";
+const KEY_FILE_NAME: &str = "node.key";
+/// Below the ports of a devnet.
+const FIRST_ADDED_PORT: usize = 5_000;
 const MIN_SYNC_LATENCY: Duration = Duration::from_micros(100);
 const MAX_SYNC_LATENCIES_MS: [u64; 3] = [1, 5, 30];
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -36,13 +41,17 @@ const HEALTH_TIMEOUT: Duration = Duration::from_secs(120);
 pub(crate) struct Machine {
     pub process: ProcessId,
     pub role: Role,
-    /// Among the machines of its role. A builder's is its operator's.
+    /// Among the machines of its role, retired ones included. A builder's is its operator's.
     pub index: usize,
     /// Empty for a builder, as are the next two.
     pub url: String,
     pub directory: PathBuf,
-    pub config: toml::Table,
+    config: toml::Table,
     is_running: Cell<bool>,
+    /// Whether an amendment has removed it. It may still run.
+    pub is_retired: Cell<bool>,
+    /// Whether it has not been healthy since its disk was damaged.
+    pub has_damaged_disk: Cell<bool>,
 }
 
 impl fmt::Debug for Machine {
@@ -53,11 +62,23 @@ impl fmt::Debug for Machine {
 
 impl Machine {
     pub(crate) fn get_data_directory(&self) -> PathBuf {
-        self.directory.join("data")
+        self.directory.join(DATA_DIRECTORY_NAME)
     }
 
     pub(crate) fn get_key_path(&self) -> PathBuf {
-        self.directory.join("node.key")
+        self.directory.join(KEY_FILE_NAME)
+    }
+
+    fn write_config(&self) -> Result<()> {
+        fs_err::create_dir_all(&self.directory)?;
+        Ok(fs_err::write(
+            self.directory.join(CONFIG_FILE_NAME),
+            self.config.to_string(),
+        )?)
+    }
+
+    pub(crate) fn resume(&self) {
+        kernel::set_paused(self.process, false);
     }
 
     pub(crate) fn kill(&self) {
@@ -70,23 +91,31 @@ pub(crate) struct Cluster {
     /// Supplies the keys and the configurations. None of its nodes is started.
     pub devnet: Devnet,
     pub fleet: Arc<Fleet>,
-    pub machines: RefCell<Vec<Rc<Machine>>>,
-    /// The indexes of the replicas whose disks were damaged, and that have not been healthy since.
-    pub damaged_replicas: RefCell<BTreeSet<usize>>,
+    machines: RefCell<Vec<Rc<Machine>>>,
+    max_sync_latency: Duration,
     /// Runs the operators' commands.
     command_process: ProcessId,
     recorder: Arc<Recorder>,
     http: HttpClient,
 }
 
-async fn run_role(role: Role, index: usize, config: toml::Table, fleet: &Fleet) -> Result<()> {
-    let shutdown = CancellationToken::new();
-    match role {
-        Role::Log => hearth_log::run(config.try_into()?, shutdown).await,
-        Role::Scheduler => hearth_scheduler::run(config.try_into()?, shutdown).await,
-        Role::Mirror => hearth_mirror::run(config.try_into()?, shutdown).await,
-        Role::Builder => Ok(fleet.create_machine(index)?.await?),
+/// Blocks until the machine's program ends by itself, and returns the cause.
+fn run_program(role: Role, index: usize, config_path: &Path, fleet: &Fleet) -> Result<String> {
+    if role == Role::Builder {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        runtime.block_on(async { anyhow::Ok(fleet.create_machine(index)?.await?) })?;
+    } else {
+        hearth::run([
+            "hearth",
+            "node",
+            role.as_str(),
+            "--config",
+            &config_path.to_string_lossy(),
+        ]);
     }
+    Ok(kernel::get_last_output())
 }
 
 impl Cluster {
@@ -107,7 +136,9 @@ impl Cluster {
             fleet: Arc::new(Fleet::new(&devnet.genesis, UrlOverrides::default(), truth)),
             devnet,
             machines: RefCell::default(),
-            damaged_replicas: RefCell::default(),
+            max_sync_latency: Duration::from_millis(
+                MAX_SYNC_LATENCIES_MS[rng.random_range(0..MAX_SYNC_LATENCIES_MS.len())],
+            ),
             command_process: kernel::create_process("operator".to_owned()),
             recorder: recorder.clone(),
             http: build_client(&ClientOptions::default())?,
@@ -122,15 +153,7 @@ impl Cluster {
             }
             let url = node.url.clone().unwrap_or_default();
             let machine = cluster.add_machine(node.role, url, node.directory.clone(), config);
-            // A mirror that was killed in a sync would keep a permit of `hearth-transfer`, which all share.
-            if node.role == Role::Log {
-                let max_latency_ms =
-                    MAX_SYNC_LATENCIES_MS[rng.random_range(0..MAX_SYNC_LATENCIES_MS.len())];
-                kernel::set_sync_latency(
-                    machine.process,
-                    MIN_SYNC_LATENCY..Duration::from_millis(max_latency_ms),
-                );
-            }
+            machine.write_config()?;
         }
         cluster.start_machines(&cluster.list_machines(Role::Log));
         cluster
@@ -153,17 +176,18 @@ impl Cluster {
         Ok(cluster)
     }
 
-    pub(crate) fn add_machine(
+    fn add_machine(
         &self,
         role: Role,
         url: String,
         directory: PathBuf,
         config: toml::Table,
     ) -> Rc<Machine> {
-        let index = self
-            .list_machines(role)
-            .last()
-            .map_or(0, |machine| machine.index + 1);
+        let mut machines = self.machines.borrow_mut();
+        let index = machines
+            .iter()
+            .filter(|machine| machine.role == role)
+            .count();
         let machine = Rc::new(Machine {
             process: kernel::create_process(format!("{}-{index}", role.as_str())),
             role,
@@ -172,18 +196,55 @@ impl Cluster {
             directory,
             config,
             is_running: Cell::new(false),
+            is_retired: Cell::new(false),
+            has_damaged_disk: Cell::new(false),
         });
-        self.machines.borrow_mut().push(machine.clone());
+        // A mirror that was killed in a sync would keep a permit of `hearth-transfer`, which all share.
+        if role == Role::Log {
+            kernel::set_sync_latency(machine.process, MIN_SYNC_LATENCY..self.max_sync_latency);
+        }
+        machines.push(machine.clone());
         machine
     }
 
-    pub(crate) fn list_machines(&self, role: Role) -> Vec<Rc<Machine>> {
+    /// Adds a stopped node that is configured like `model`, with a new URL, `key` and an empty disk.
+    pub(crate) fn add_node(&self, model: &Machine, key: &SecretKey) -> Result<Rc<Machine>> {
+        let port = FIRST_ADDED_PORT + self.machines.borrow().len();
+        let address = format!("127.0.0.1:{port}");
+        let url = format!("http://{address}");
+        let directory = model.directory.with_file_name(format!("port-{port}"));
+        let format_path = |name| directory.join(name).to_string_lossy().into_owned();
+        let mut config = model.config.clone();
+        for (name, value) in [
+            ("listen", address),
+            ("url", url.clone()),
+            ("data_directory", format_path(DATA_DIRECTORY_NAME)),
+            ("key_file", format_path(KEY_FILE_NAME)),
+        ] {
+            if let Some(setting) = config.get_mut(name) {
+                *setting = value.into();
+            }
+        }
+        let machine = self.add_machine(model.role, url, directory, config);
+        write_key_file(&machine.get_key_path(), key)?;
+        machine.write_config()?;
+        Ok(machine)
+    }
+
+    /// Returns the machines that are not retired.
+    pub(crate) fn list_all_machines(&self) -> Vec<Rc<Machine>> {
         let machines = self.machines.borrow();
         machines
             .iter()
-            .filter(|machine| machine.role == role)
+            .filter(|machine| !machine.is_retired.get())
             .cloned()
             .collect()
+    }
+
+    pub(crate) fn list_machines(&self, role: Role) -> Vec<Rc<Machine>> {
+        let mut machines = self.list_all_machines();
+        machines.retain(|machine| machine.role == role);
+        machines
     }
 
     /// Returns the machines that listen and have a disk.
@@ -212,22 +273,14 @@ impl Cluster {
                 index,
                 ..
             } = **machine;
-            let config = machine.config.clone();
+            let config_path = machine.directory.join(CONFIG_FILE_NAME);
             let fleet = self.fleet.clone();
             let recorder = self.recorder.clone();
             std::thread::spawn(move || {
                 kernel::enter_process(process);
-                let mut builder = match role {
-                    Role::Builder => tokio::runtime::Builder::new_current_thread(),
-                    _ => tokio::runtime::Builder::new_multi_thread(),
-                };
-                let result = builder
-                    .enable_all()
-                    .build()
-                    .map_err(anyhow::Error::from)
-                    .and_then(|runtime| runtime.block_on(run_role(role, index, config, &fleet)));
-                let cause = result.err().unwrap_or_else(|| anyhow!("no error"));
-                let description = format!("{} exited: {cause:#}", kernel::get_process_name());
+                let cause = run_program(role, index, &config_path, &fleet)
+                    .unwrap_or_else(|error| format!("{error:#}"));
+                let description = format!("{} exited: {cause}", kernel::get_process_name());
                 tracing::error!("{description}");
                 recorder.record_event(Instant::now(), Event::NodeExited { description });
             });
@@ -236,14 +289,14 @@ impl Cluster {
 
     /// Ends every pause, and starts every stopped machine.
     pub(crate) fn resume_machines(&self) {
-        let machines = self.machines.borrow();
-        for machine in machines.iter() {
-            kernel::set_paused(machine.process, false);
+        let machines = self.list_all_machines();
+        for machine in &machines {
+            machine.resume();
         }
         self.start_machines(&machines);
     }
 
-    async fn fetch_path(&self, machine: &Machine, path: &str) -> Result<Vec<u8>> {
+    pub(crate) async fn fetch_path(&self, machine: &Machine, path: &str) -> Result<Vec<u8>> {
         let request = self
             .http
             .get(format!("{}{path}", machine.url))
@@ -251,12 +304,10 @@ impl Cluster {
         Ok(fetch_bytes(request, MAX_STATUS_BYTES).await?.into())
     }
 
-    /// Returns the status of each replica that answers, by index.
-    pub(crate) async fn fetch_statuses(&self) -> Vec<Option<ReplicaStatus>> {
-        let fetch_status = async |machine: Rc<Machine>| {
-            serde_json::from_slice(&self.fetch_path(&machine, STATUS_PATH).await.ok()?).ok()
-        };
-        join_all(self.list_machines(Role::Log).into_iter().map(fetch_status)).await
+    pub(crate) async fn fetch_status(&self, replica: &Machine) -> Result<ReplicaStatus> {
+        Ok(serde_json::from_slice(
+            &self.fetch_path(replica, STATUS_PATH).await?,
+        )?)
     }
 
     pub(crate) async fn wait_until_healthy(&self, machines: &[Rc<Machine>]) -> Result<()> {
@@ -269,9 +320,7 @@ impl Cluster {
                 );
                 tokio::time::sleep(HEALTH_POLL_INTERVAL).await;
             }
-            if machine.role == Role::Log {
-                self.damaged_replicas.borrow_mut().remove(&machine.index);
-            }
+            machine.has_damaged_disk.set(false);
             Ok(())
         };
         try_join_all(machines.iter().map(wait_for_machine))

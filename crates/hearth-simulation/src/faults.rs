@@ -16,7 +16,8 @@ use crate::kernel::{self, BlockedFlows, DRIVER_PROCESS, Flow, ProcessId};
 use crate::scenario::Scenario;
 
 const RANDOM_FAULTS_DURATION: Duration = Duration::from_secs(10);
-const FAULT_DURATIONS: Range<Duration> = Duration::from_millis(100)..Duration::from_secs(5);
+pub(crate) const FAULT_DURATIONS: Range<Duration> =
+    Duration::from_millis(100)..Duration::from_secs(5);
 const GAP_DURATIONS: Range<Duration> = Duration::ZERO..Duration::from_millis(1_500);
 /// Long enough for a recovery, an election and a few commits.
 const RECOVERY_DURATION: Duration = Duration::from_secs(6);
@@ -72,31 +73,41 @@ impl Scenario<'_> {
         machines.iter().for_each(|machine| machine.kill());
     }
 
-    fn pause_machines(&self, machines: &[Rc<Machine>]) {
+    pub(crate) fn pause_machines(&self, machines: &[Rc<Machine>]) {
         self.cluster.record_fault(format!("pause {machines:?}"));
         machines
             .iter()
             .for_each(|machine| kernel::set_paused(machine.process, true));
     }
 
-    /// Damages the disks of stopped `machines`, but leaves a majority of the replicas intact.
+    /// Whether `machine` may lose its disk now, which a majority of the replicas must not. If so, it counts as damaged.
+    fn reserve_disk_loss(&self, machine: &Machine) -> bool {
+        let replicas = self.cluster.list_machines(Role::Log);
+        let damaged_count = replicas
+            .iter()
+            .filter(|replica| replica.has_damaged_disk.get())
+            .count();
+        let is_allowed = match machine.role {
+            Role::Log => {
+                machine.has_damaged_disk.get() || damaged_count < count_minority(replicas.len())
+            }
+            role => role != Role::Builder,
+        };
+        machine.has_damaged_disk.set(is_allowed);
+        is_allowed
+    }
+
+    /// Damages the disks of stopped `machines`, as far as [`Self::reserve_disk_loss`] allows.
     pub(crate) fn damage_disks(
         &mut self,
         machines: &[Rc<Machine>],
         damages: &[Damage],
     ) -> Result<()> {
-        let max_damaged_count = count_minority(self.cluster.list_machines(Role::Log).len());
-        let mut damaged = self.cluster.damaged_replicas.borrow_mut();
         for machine in machines {
             let damage = *damages
                 .choose(&mut self.rng)
                 .context("no damage is given")?;
-            let may_be_damaged = match machine.role {
-                Role::Log if damaged.contains(&machine.index) => true,
-                Role::Log => damaged.len() < max_damaged_count && damaged.insert(machine.index),
-                role => role != Role::Builder,
-            };
-            if may_be_damaged {
+            if self.reserve_disk_loss(machine) {
                 let files =
                     damage_directory(&machine.get_data_directory(), damage, &mut self.fork().rng)?;
                 self.cluster
@@ -116,7 +127,7 @@ impl Scenario<'_> {
         self.cluster.record_fault(format!(
             "cut {machines:?}: {cut:?}, from the clients: {cuts_clients}"
         ));
-        let all_machines = self.cluster.machines.borrow();
+        let all_machines = self.cluster.list_all_machines();
         let others = all_machines
             .iter()
             .map(|other| other.process)
@@ -130,37 +141,48 @@ impl Scenario<'_> {
         kernel::block_flows(others.flat_map(list_flows).collect())
     }
 
-    /// Gives a random share of the links of `machine` a cut of its own.
+    /// Cuts a random share of the links of `machine`, either all alike or each in its own way.
     fn cut_links(&mut self, machine: &Machine) -> BlockedFlows {
-        let probability = self.rng.random_range(0.2..1.0);
+        let probability = self.rng.random_range(0.3..1.0);
+        let common_cut = Some(self.draw_cut()).filter(|_| self.rng.random());
+        let machines = self.cluster.list_all_machines();
+        let others = machines
+            .iter()
+            .map(|other| (other.process, format!("{other:?}")));
         let mut flows = Vec::new();
-        let mut cuts = Vec::new();
-        for other in self.cluster.machines.borrow().iter() {
-            let cut = CUTS[self.rng.random_range(0..CUTS.len())];
-            if self.rng.random_bool(probability) && other.process != machine.process {
-                flows.extend(cut.list_flows(machine.process, other.process));
-                cuts.push((other.clone(), cut));
+        let mut descriptions = Vec::new();
+        for (other, name) in others.chain([(DRIVER_PROCESS, "clients".to_owned())]) {
+            let cut = common_cut.unwrap_or_else(|| self.draw_cut());
+            if self.rng.random_bool(probability) && other != machine.process {
+                flows.extend(cut.list_flows(machine.process, other));
+                descriptions.push(format!("{name} {cut:?}"));
             }
         }
-        self.cluster
-            .record_fault(format!("cut the links of {machine:?}: {cuts:?}"));
+        self.cluster.record_fault(format!(
+            "cut the links of {machine:?}: {}",
+            descriptions.join(", ")
+        ));
         kernel::block_flows(flows)
+    }
+
+    fn draw_cut(&mut self) -> Cut {
+        CUTS[self.rng.random_range(0..CUTS.len())]
     }
 
     /// Kills, pauses or cuts `machines`. A cut ends when the result is dropped.
     fn inject_fault(&mut self, machines: &[Rc<Machine>]) -> Option<BlockedFlows> {
-        let cut = CUTS[self.rng.random_range(0..CUTS.len())];
+        let cut = self.draw_cut();
         let cuts_clients = self.rng.random();
-        match self.rng.random_range(0..8) {
+        match self.rng.random_range(0..10) {
             0 => self.kill_machines(machines),
             1 => self.pause_machines(machines),
-            2 | 3 => return Some(self.cut_links(&machines[0])),
+            2..6 => return Some(self.cut_links(&machines[0])),
             _ => return Some(self.isolate_machines(machines, cut, cuts_clients)),
         }
         None
     }
 
-    async fn sleep_randomly(&mut self, durations: Range<Duration>) {
+    pub(crate) async fn sleep_randomly(&mut self, durations: Range<Duration>) {
         sleep(self.rng.random_range(durations)).await;
     }
 
@@ -177,7 +199,7 @@ impl Scenario<'_> {
             };
             machines.truncate(self.rng.random_range(1..=max_count));
             let mut blocked_flows = None;
-            match self.rng.random_range(0..5) {
+            match self.rng.random_range(0..7) {
                 0 => {
                     self.kill_machines(&machines);
                     if role != Role::Builder {
@@ -188,14 +210,17 @@ impl Scenario<'_> {
                     self.kill_machines(&machines);
                     self.damage_disks(&machines, &DAMAGES)?;
                 }
+                3 if role == Role::Log && self.reserve_disk_loss(&machines[0]) => {
+                    self.cluster
+                        .record_fault(format!("delete the blobs of the running {:?}", machines[0]));
+                    hearth_io::remove_tree(&machines[0].get_data_directory().join("blobs"))?;
+                }
                 _ => blocked_flows = self.inject_fault(&machines),
             }
             self.sleep_randomly(FAULT_DURATIONS).await;
             tracing::info!("heal {machines:?}");
             drop(blocked_flows);
-            machines
-                .iter()
-                .for_each(|machine| kernel::set_paused(machine.process, false));
+            machines.iter().for_each(|machine| machine.resume());
             self.cluster.start_machines(&machines);
         }
         Ok(())
@@ -235,7 +260,15 @@ impl Scenario<'_> {
         machines.truncate(self.rng.random_range(1..=max_count));
         let _blocked_flows = self.inject_fault(&machines);
         self.sleep_randomly(GAP_DURATIONS).await;
-        self.check_progress().await
+        self.check_progress().await?;
+        match role {
+            Role::Mirror => self.check_health_report(&machines[0]).await,
+            // The first release may have been complete before any node noticed the fault.
+            _ => {
+                sleep(RECOVERY_DURATION).await;
+                self.check_progress().await
+            }
+        }
     }
 
     pub(crate) async fn run_amnesia(&mut self) -> Result<()> {

@@ -23,7 +23,7 @@ use crate::scenario::{Scenario, ScenarioKind};
 use crate::{LOG_VARIABLE, kernel};
 
 /// The clients of `hearth-bench faults` run this many times slower, so that faults can last longer.
-const INTERVAL_FACTOR: u32 = 6;
+const INTERVAL_FACTOR: u32 = 10;
 const MAX_RELEASE_COUNT_PER_SCENARIO: usize = 6;
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(120);
 const MIN_NETWORK_LATENCY: Duration = Duration::from_micros(50);
@@ -36,8 +36,11 @@ pub(crate) struct Arguments {
     /// With the same binary and options, a seed repeats its run exactly.
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Draw the latencies, the order of threads and the keys from another seed than the faults.
+    #[arg(long, value_name = "SEED")]
+    timing_seed: Option<u64>,
     /// How many scenarios follow each other.
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(..=100))]
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=100))]
     scenario_count: u8,
     /// Draw only these kinds of scenario [default: all].
     #[arg(long = "scenario", value_name = "KIND", value_delimiter = ',')]
@@ -88,7 +91,7 @@ impl Arguments {
             std::process::id()
         ));
         fs_err::create_dir(&directory)?;
-        kernel::set_seed(self.seed);
+        kernel::set_seed(self.timing_seed.unwrap_or(self.seed));
         let mut rng = StdRng::seed_from_u64(self.seed);
         let kinds = match &self.scenario_kinds[..] {
             [] => ScenarioKind::value_variants(),

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use hearth_bench::faults::disk::save_backup;
 use hearth_bench::faults::final_state::retry_until;
 use hearth_bench::faults::load::Load;
@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;
-use tokio::time::timeout_at;
+use tokio::time::timeout;
 
 use crate::cluster::{Cluster, Machine};
 
@@ -21,6 +21,8 @@ use crate::cluster::{Cluster, Machine};
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
 /// For every mirror to store every output.
 const COPY_TIMEOUT: Duration = Duration::from_secs(120);
+/// For the download of the outputs that a mirror has.
+pub(crate) const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// The share of the faults of the log that hit its leader first.
 const LEADER_PROBABILITY: f64 = 0.7;
 
@@ -37,16 +39,22 @@ pub(crate) enum ScenarioKind {
     DeclareLost,
     /// A majority loses its disks, and `--accept-data-loss` starts an epoch from the others.
     AcceptDataLoss,
-    /// `hearth replica replace`, sometimes while another replica is down.
-    ReplaceReplica,
-    /// Each mirror gets a new or an old disk once the previous one is healthy.
+    /// `hearth replica replace` for up to all replicas in turn, sometimes while another is paused.
+    ReplaceReplicas,
+    /// Each mirror gets an empty disk once the previous one is healthy.
     ReplaceMirrorDisks,
+    /// An amendment replaces up to all mirrors. The old ones stop once the listed ones are healthy.
+    ReplaceMirrors,
+    /// Every scheduler stops, and an amendment lists new ones.
+    ReplaceSchedulers,
 }
 
 impl ScenarioKind {
     pub(crate) fn get_weight(self) -> u32 {
         match self {
-            Self::RandomFaults | Self::ToleratedFault => 4,
+            Self::ToleratedFault => 8,
+            Self::RandomFaults => 5,
+            Self::ReplaceReplicas => 2,
             _ => 1,
         }
     }
@@ -73,7 +81,8 @@ impl Scenario<'_> {
         cluster
             .run_command(&["init", "--trust-file", &trust_path.to_string_lossy()])
             .await?;
-        self.check_progress().await.context("without a fault")?;
+        // Its builds overlap the first faults.
+        self.publish_release().await?;
         for machine in cluster.list_nodes() {
             save_backup(&machine.get_data_directory())?;
         }
@@ -99,7 +108,9 @@ impl Scenario<'_> {
             ScenarioKind::Amnesia => self.run_amnesia().await,
             ScenarioKind::DeclareLost => self.declare_lost().await,
             ScenarioKind::AcceptDataLoss => self.accept_data_loss().await,
-            ScenarioKind::ReplaceReplica => self.replace_replica().await,
+            ScenarioKind::ReplaceReplicas => self.replace_replicas().await,
+            ScenarioKind::ReplaceMirrors => self.replace_mirrors().await,
+            ScenarioKind::ReplaceSchedulers => self.replace_schedulers().await,
             ScenarioKind::ReplaceMirrorDisks => self.replace_mirror_disks().await,
         }
     }
@@ -110,12 +121,16 @@ impl Scenario<'_> {
         machines.shuffle(&mut self.rng);
         match (role, self.rng.random_bool(LEADER_PROBABILITY)) {
             (Role::Log, true) => {
-                let statuses = self.cluster.fetch_statuses().await;
-                machines.sort_by_key(|machine| {
-                    statuses[machine.index]
-                        .as_ref()
-                        .is_none_or(|status| status.role != "leader")
-                });
+                let statuses = join_all(
+                    machines
+                        .iter()
+                        .map(|machine| self.cluster.fetch_status(machine)),
+                )
+                .await;
+                let leader_index = statuses
+                    .iter()
+                    .position(|status| status.as_ref().is_ok_and(|status| status.role == "leader"));
+                machines.swap(0, leader_index.unwrap_or(0));
             }
             (Role::Scheduler, true) => machines.sort_by_key(|machine| machine.index),
             _ => {}
@@ -123,17 +138,27 @@ impl Scenario<'_> {
         machines
     }
 
-    /// Publishes a release, and fails unless it becomes installable.
-    pub(crate) async fn check_progress(&self) -> Result<()> {
-        let deadline = Instant::now() + PROGRESS_TIMEOUT;
-        let publication = timeout_at(deadline.into(), self.load.publish_next_release()).await;
+    async fn publish_release(&self) -> Result<()> {
+        let publication = timeout(PROGRESS_TIMEOUT, self.load.publish_next_release()).await;
         let is_published = publication
             .map_err(|_| anyhow!("no release was logged within {PROGRESS_TIMEOUT:?}"))??;
         ensure!(is_published, "the run has no release left");
-        let result = self.load.wait_for_install(deadline).await;
+        Ok(())
+    }
+
+    pub(crate) async fn wait_for_install(&self) -> Result<()> {
+        let start = Instant::now();
+        let result = self.load.wait_for_install(start + PROGRESS_TIMEOUT).await;
+        tracing::info!("waited {:.1?} for an install", start.elapsed());
         result.map_err(|cause| {
             anyhow!("a release does not install within {PROGRESS_TIMEOUT:?}: {cause}")
         })
+    }
+
+    /// Publishes a release, and fails unless it becomes installable.
+    pub(crate) async fn check_progress(&self) -> Result<()> {
+        self.publish_release().await?;
+        self.wait_for_install().await
     }
 
     /// Fails unless `mirror` serves every output of the last release by `deadline`.
@@ -147,6 +172,23 @@ impl Scenario<'_> {
             .map_err(|cause| anyhow!("{mirror:?} lacks the output {}: {cause}", output.id))?;
         }
         Ok(())
+    }
+
+    /// Fails if `mirror` passes its health check for long although it lacks an output of the last release.
+    pub(crate) async fn check_health_report(&self, mirror: &Machine) -> Result<()> {
+        let check_mirror = || async {
+            match self.cluster.fetch_path(mirror, "/health").await {
+                Ok(_) => {
+                    self.check_copies(mirror, Instant::now() + DOWNLOAD_TIMEOUT)
+                        .await
+                }
+                Err(_) => Ok(()),
+            }
+        };
+        let result = retry_until(Instant::now() + COPY_TIMEOUT, check_mirror).await;
+        result.map_err(|cause| {
+            anyhow!("{mirror:?} is still healthy after {COPY_TIMEOUT:?}, but {cause}")
+        })
     }
 
     pub(crate) async fn wait_for_copies(&self) -> Result<()> {

@@ -59,7 +59,7 @@ impl Load {
             self.query_action(replica, action, None).await
         };
         let query_mirror = async |mirror: usize| {
-            let url = self.genesis.services.mirror_urls[mirror].clone();
+            let url = self.list_mirror_urls().swap_remove(mirror);
             let client = self.open_client(FIRST_FRESH_CLIENT + 1 + mirror, vec![url], false)?;
             anyhow::Ok(
                 client
@@ -71,7 +71,7 @@ impl Load {
             )
         };
         let replicas = (0..self.genesis.replicas.len()).map(|index| ("log", index));
-        let mirrors = (0..self.genesis.services.mirror_urls.len()).map(|index| ("mirror", index));
+        let mirrors = (0..self.list_mirror_urls().len()).map(|index| ("mirror", index));
         let measure = async |(role, index): (&str, usize)| {
             let query = || async {
                 let answer_size = if role == "log" {
@@ -219,7 +219,7 @@ impl Load {
             for source in &sources {
                 let fetcher = Fetcher::new(
                     self.http.clone(),
-                    vec![Source::parse(&self.genesis.replicas[replica].url)],
+                    vec![Source::parse(&self.get_replica_url(replica))],
                 );
                 let nar = tokio::time::timeout(READ_TIMEOUT, fetcher.fetch_nar(*source)).await;
                 state.sources.extend(

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::BoxFuture;
 use hearth_api::UrlOverrides;
 use hearth_builder::{BuildResult, Executor, Run, RunError};
 use hearth_core::{ActionId, BlobRef, Charter, OutputName, SecretKey};
@@ -164,7 +165,7 @@ impl Fleet {
     pub fn create_machine(
         &self,
         operator: usize,
-    ) -> Result<impl Future<Output = std::io::Result<()>> + use<>> {
+    ) -> Result<BoxFuture<'static, std::io::Result<()>>> {
         let builder = create_builder(
             self.genesis.clone(),
             self.keys[operator][0].clone(),
@@ -178,7 +179,9 @@ impl Fleet {
             held_blobs: Arc::default(),
             ..self.executors[operator].clone()
         });
-        Ok(async move { builder.run(executor, CancellationToken::new()).await })
+        Ok(Box::pin(async move {
+            builder.run(executor, CancellationToken::new()).await
+        }))
     }
 
     /// Ends the machine abruptly. Its runs and unsent records are lost.

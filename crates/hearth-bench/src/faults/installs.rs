@@ -100,7 +100,7 @@ impl Load {
             let (sources, name, sequence) = {
                 let rng = &mut rand::rng();
                 let mut sources: Vec<_> = bad_sources.locations.sample(rng, 2).cloned().collect();
-                sources.extend(self.genesis.services.mirror_urls.choose(rng).cloned());
+                sources.extend(self.list_mirror_urls().choose(rng).cloned());
                 let name = self.truth.releases[0].0.keys().choose(rng).cloned();
                 let sequence = self
                     .observations
@@ -223,17 +223,12 @@ impl Load {
         locations: &[String],
         use_mirrors: bool,
     ) -> Result<()> {
-        let mirror_urls = self
-            .genesis
-            .services
-            .mirror_urls
-            .iter()
-            .filter(|_| use_mirrors);
+        let mirror_urls = self.list_mirror_urls();
         let fetcher = Fetcher::new(
             self.http.clone(),
             locations
                 .iter()
-                .chain(mirror_urls)
+                .chain(mirror_urls.iter().filter(|_| use_mirrors))
                 .map(|location| Source::parse(location))
                 .collect(),
         );

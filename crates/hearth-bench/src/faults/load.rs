@@ -55,6 +55,8 @@ pub(super) struct Observations {
 
 pub struct Load {
     pub(super) genesis: Charter,
+    /// Has the URLs that the clients ask directly. The number of replicas must not change.
+    pub charter: Mutex<Charter>,
     pub(super) channel: ChannelName,
     pub(super) http: HttpClient,
     pub(super) truth: Arc<Truth>,
@@ -91,6 +93,7 @@ impl Load {
         let http = build_client(&ClientOptions::default())?;
         Ok(Self {
             genesis: devnet.genesis.clone(),
+            charter: devnet.genesis.clone().into(),
             channel: CHANNEL.parse()?,
             publisher: create_publisher(devnet, &http),
             http,
@@ -103,9 +106,17 @@ impl Load {
         })
     }
 
+    pub(super) fn get_replica_url(&self, replica: usize) -> String {
+        self.charter.lock().replicas[replica].url.clone()
+    }
+
+    pub(super) fn list_mirror_urls(&self) -> Vec<String> {
+        self.charter.lock().services.mirror_urls.clone()
+    }
+
     fn create_get(&self, replica: usize, path: &str) -> hearth_io::RequestBuilder {
         self.http
-            .get([&self.genesis.replicas[replica].url, path].concat())
+            .get(self.get_replica_url(replica) + path)
             .timeout(REQUEST_TIMEOUT)
     }
 
@@ -290,9 +301,7 @@ impl Load {
             .cloned()
             .map(Submission::Record)
             .collect::<Vec<_>>();
-        let request = self
-            .http
-            .post([&self.genesis.replicas[replica].url, APPEND_PATH].concat());
+        let request = self.http.post(self.get_replica_url(replica) + APPEND_PATH);
         let results: Vec<AppendResult> = match fetch_borsh(
             request.body(encode(&submissions)).timeout(REQUEST_TIMEOUT),
             MAX_BODY_BYTES,

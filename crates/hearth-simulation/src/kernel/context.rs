@@ -96,6 +96,8 @@ pub(super) fn allocate_thread_storage() -> pthread_t {
         let create_thread = std::mem::transmute::<*mut c_void, CreateThread>(symbol);
         libc::pthread_attr_init(attributes.as_mut_ptr());
         libc::pthread_attr_setstacksize(attributes.as_mut_ptr(), STORAGE_THREAD_STACK_BYTES);
+        // Without guards the mappings merge, and stay below `vm.max_map_count`.
+        libc::pthread_attr_setguardsize(attributes.as_mut_ptr(), 0);
         create_thread(&mut handle, attributes.as_ptr(), exit_thread, null_mut())
     };
     assert_eq!(status, 0, "cannot start a real thread");

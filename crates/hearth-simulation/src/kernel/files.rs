@@ -55,12 +55,13 @@ impl Kernel {
         let Some(file) = &self.files.log_file else {
             return false;
         };
-        let name = &self.processes[self.threads.get_current().process].name;
-        let text = String::from_utf8_lossy(bytes);
+        let process = &mut self.processes[self.threads.get_current().process];
+        process.last_output = String::from_utf8_lossy(bytes).trim().to_owned();
         let line = format!(
-            "{:10.6} {name:11} {}\n",
+            "{:10.6} {:11} {}\n",
             self.now.as_secs_f64(),
-            text.trim()
+            process.name,
+            process.last_output
         );
         let arguments = [
             file.as_raw_fd() as usize,

@@ -39,6 +39,8 @@ static KERNEL: LazyLock<Mutex<Kernel>> = LazyLock::new(|| Mutex::new(Kernel::new
 struct Process {
     name: String,
     is_paused: bool,
+    /// Its last write to the log.
+    last_output: String,
     /// The threads that became runnable during the pause.
     deferred_threads: Vec<ThreadId>,
     /// The duration of an `fsync`. If the range is empty, the call does not block.
@@ -137,6 +139,15 @@ pub(crate) fn get_process_name() -> String {
     with_kernel(|kernel| {
         kernel.processes[kernel.threads.get_current().process]
             .name
+            .clone()
+    })
+}
+
+/// Returns what the calling thread's process last wrote to the log.
+pub(crate) fn get_last_output() -> String {
+    with_kernel(|kernel| {
+        kernel.processes[kernel.threads.get_current().process]
+            .last_output
             .clone()
     })
 }

@@ -173,6 +173,20 @@ extern "C" fn pthread_detach(_: pthread_t) -> c_int {
     0
 }
 
+/// Installs no handler, so that SIGINT and SIGTERM end the simulation and not one of its nodes.
+#[unsafe(no_mangle)]
+extern "C" fn sigaction(
+    _: c_int,
+    _: *const libc::sigaction,
+    previous: *mut libc::sigaction,
+) -> c_int {
+    if !previous.is_null() {
+        // SAFETY: the caller passes a valid pointer, and all zeros is the default action.
+        unsafe { previous.write_bytes(0, 1) };
+    }
+    0
+}
+
 /// glibc does not know a simulated thread's stack. The standard library then reports no stack overflow.
 #[unsafe(no_mangle)]
 extern "C" fn pthread_getattr_np(_: pthread_t, _: *mut pthread_attr_t) -> c_int {

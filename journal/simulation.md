@@ -1,0 +1,44 @@
+# The real nodes in deterministic simulation
+
+**Problem.** Most bugs of the log, the scheduler and the mirrors needed a cut in one direction, a restart or an operator's procedure at one moment.
+`hearth-bench faults` repeats a seed's faults but not their timing, and the liveness simulator has models for the log, the mirrors and the builders.
+
+## Where to put the seam
+
+| Option | Result |
+|---|---|
+| tokio's paused clock, direct calls of the routers, and inline blocking work | A 103-line prototype for consensus repeated 35 of 36 traces. The whole product has 257 clock reads, 133 blocking calls and 21 thread starts to convert. The log's state thread, the scheduler's worker and the mirror's eviction block on futures, so they cannot run inline. Not built further |
+| madsim or turmoil | They need the same conversions, and replacements for reqwest and the listener. Not built |
+| Real loopback sockets under a virtual clock | The kernel decides when bytes arrive. Not built |
+| A preloaded library in one process for each node, as in Shadow | A kill would be exact, but every switch is a real one, and the state is in shared memory. Not built |
+| **Define libc's functions in the simulation's binary** | One edit to the product: `Report` read its CPU clock through rustix, which calls the vDSO. hyper, the connection pools and every timeout run as they are. The first build repeated its seeds |
+
+The production binary links none of this.
+
+## Threads
+
+Real threads that pass a token would need two system calls for each switch, and a wait for a core on a busy machine.
+Ordinary coroutines share thread-local storage, which tokio and the standard library keep across blocking calls. So a switch also loads the FS register.
+Only glibc can lay out that storage: each simulated thread takes it from a real thread that exits at once.
+
+## What failed
+
+| Attempt | What went wrong |
+|---|---|
+| Using that storage before its real thread had run | glibc sets the tables of `isspace` when a thread starts. One run crashed on the null pointer, under load. Each simulated thread now calls `uselocale` first |
+| Running CI's seeds in the debug build | 74 CPU-seconds for 19 virtual seconds, against about 0.3 for each in release. CI runs a script with the release build |
+| Calling `hearth_log::run` and its kin from the simulation | Their futures were compiled a second time, and the nodes had another runtime than in production. They now start through `hearth::run` |
+
+## Other sources of nondeterminism
+
+| Source | Treatment |
+|---|---|
+| `HashMap`, `rand`, keys, `select!` | They draw from `getrandom` |
+| foldhash | Its seeds are addresses, so the program executes itself again without address randomization, and keeps the heap away from the stacks |
+| File times | `statx` reports the virtual time at which a real one was first read |
+| The number of CPUs | Always 1, because a cgroup's quota could lower any other |
+
+## What one process costs
+
+A killed node never unwinds, so it must hold nothing that the others share: rayon's pool, and the two static semaphores of `hearth-transfer`.
+A kill or a pause therefore waits until every thread is blocked, and only the replicas' syncs block. Its memory is never freed.
