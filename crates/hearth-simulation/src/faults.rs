@@ -30,7 +30,7 @@ pub(crate) enum Cut {
     ReceivesNothing,
     CannotDial,
     CannotBeDialed,
-    /// Requests arrive on the connections that are open.
+    /// It accepts connections, and requests arrive.
     LosesResponses,
 }
 
@@ -117,6 +117,16 @@ impl Scenario<'_> {
         Ok(())
     }
 
+    /// Deletes the blobs of the running `replica`, if [`Self::reserve_disk_loss`] allows it.
+    fn delete_blobs(&self, replica: &Machine) -> Result<()> {
+        if self.reserve_disk_loss(replica) {
+            self.cluster
+                .record_fault(format!("delete the blobs of {replica:?}"));
+            hearth_io::remove_tree(&replica.get_data_directory().join("blobs"))?;
+        }
+        Ok(())
+    }
+
     /// Cuts `machines` from every other machine, and from the clients if `cuts_clients`.
     pub(crate) fn isolate_machines(
         &self,
@@ -165,6 +175,33 @@ impl Scenario<'_> {
         kernel::block_flows(flows)
     }
 
+    /// `machine` cannot dial half of the machines of its role, and the others cannot dial it.
+    fn cut_peers_oppositely(&self, machine: &Machine) -> BlockedFlows {
+        self.cluster.record_fault(format!(
+            "cut {machine:?} from its peers in opposite directions"
+        ));
+        let mut peers = self.cluster.list_machines(machine.role);
+        peers.retain(|peer| peer.process != machine.process);
+        let cuts = [Cut::CannotDial, Cut::CannotBeDialed].into_iter().cycle();
+        let flows = peers
+            .iter()
+            .zip(cuts)
+            .flat_map(|(peer, cut)| cut.list_flows(machine.process, peer.process));
+        kernel::block_flows(flows.collect())
+    }
+
+    /// Builders and clients still reach `machine`.
+    fn cut_from_nodes(&self, machine: &Machine, cut: Cut) -> BlockedFlows {
+        self.cluster
+            .record_fault(format!("cut {machine:?} from the other nodes: {cut:?}"));
+        let mut nodes = self.cluster.list_nodes();
+        nodes.retain(|node| node.process != machine.process);
+        let flows = nodes
+            .iter()
+            .flat_map(|node| cut.list_flows(machine.process, node.process));
+        kernel::block_flows(flows.collect())
+    }
+
     fn draw_cut(&mut self) -> Cut {
         CUTS[self.rng.random_range(0..CUTS.len())]
     }
@@ -176,7 +213,9 @@ impl Scenario<'_> {
         match self.rng.random_range(0..10) {
             0 => self.kill_machines(machines),
             1 => self.pause_machines(machines),
-            2..6 => return Some(self.cut_links(&machines[0])),
+            2 => return Some(self.cut_peers_oppositely(&machines[0])),
+            3 => return Some(self.cut_from_nodes(&machines[0], cut)),
+            4 | 5 => return Some(self.cut_links(&machines[0])),
             _ => return Some(self.isolate_machines(machines, cut, cuts_clients)),
         }
         None
@@ -210,11 +249,7 @@ impl Scenario<'_> {
                     self.kill_machines(&machines);
                     self.damage_disks(&machines, &DAMAGES)?;
                 }
-                3 if role == Role::Log && self.reserve_disk_loss(&machines[0]) => {
-                    self.cluster
-                        .record_fault(format!("delete the blobs of the running {:?}", machines[0]));
-                    hearth_io::remove_tree(&machines[0].get_data_directory().join("blobs"))?;
-                }
+                3 if role == Role::Log => self.delete_blobs(&machines[0])?,
                 _ => blocked_flows = self.inject_fault(&machines),
             }
             self.sleep_randomly(FAULT_DURATIONS).await;
@@ -269,6 +304,17 @@ impl Scenario<'_> {
                 self.check_progress().await
             }
         }
+    }
+
+    pub(crate) async fn run_deleted_blobs(&mut self) -> Result<()> {
+        // No later upload creates the directory again.
+        self.wait_for_install().await?;
+        let replicas = self.shuffle_machines(Role::Log).await;
+        self.delete_blobs(&replicas[0])?;
+        let restarted = &replicas[1..2];
+        self.kill_machines(restarted);
+        self.cluster.start_machines(restarted);
+        self.cluster.wait_until_healthy(restarted).await
     }
 
     pub(crate) async fn run_amnesia(&mut self) -> Result<()> {

@@ -25,6 +25,8 @@ const REACTION_DURATION: Duration = Duration::from_secs(2);
 const QUIESCENCE_DURATION: Duration = Duration::from_secs(3);
 /// Longer than the minute after which a mirror reports an output as lost.
 const LONG_PAUSE_DURATION: Duration = Duration::from_secs(75);
+/// A builder refreshes its charter once within this time of its start.
+const BUILDER_SETTLING_DURATION: Duration = Duration::from_secs(20);
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Scenario<'_> {
@@ -322,11 +324,13 @@ impl Scenario<'_> {
             new_mirrors.push(cluster.add_node(mirror, &SecretKey::generate())?);
             mirror.is_retired.set(true);
         }
+        if self.rng.random() {
+            cluster.start_machines(&new_mirrors);
+        }
         // Builders that start now have no output, and know only the old mirrors.
-        for machines in [&new_mirrors, &cluster.list_machines(Role::Builder)] {
-            if self.rng.random() {
-                cluster.start_machines(machines);
-            }
+        if self.rng.random() {
+            cluster.start_machines(&cluster.list_machines(Role::Builder));
+            sleep(BUILDER_SETTLING_DURATION).await;
         }
         self.sleep_randomly(FAULT_DURATIONS).await;
         let mirrors = cluster.list_machines(Role::Mirror);

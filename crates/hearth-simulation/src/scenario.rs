@@ -35,6 +35,8 @@ pub(crate) enum ScenarioKind {
     ToleratedFault,
     /// Only a bare majority stores new entries. It is killed, and only its damaged members return at first.
     Amnesia,
+    /// A running replica loses its blobs, and another restarts.
+    DeletedBlobs,
     /// After an outage a minority stays down, and `hearth replica declare-lost` resumes the log.
     DeclareLost,
     /// A majority loses its disks, and `--accept-data-loss` starts an epoch from the others.
@@ -106,6 +108,7 @@ impl Scenario<'_> {
             ScenarioKind::RandomFaults => self.run_random_faults().await,
             ScenarioKind::ToleratedFault => self.run_tolerated_fault().await,
             ScenarioKind::Amnesia => self.run_amnesia().await,
+            ScenarioKind::DeletedBlobs => self.run_deleted_blobs().await,
             ScenarioKind::DeclareLost => self.declare_lost().await,
             ScenarioKind::AcceptDataLoss => self.accept_data_loss().await,
             ScenarioKind::ReplaceReplicas => self.replace_replicas().await,

@@ -339,11 +339,19 @@ impl Kernel {
             receiver: socket.process,
             is_request: receiver.is_server,
         };
-        if network
-            .block_counts
-            .get(&flow)
-            .is_some_and(|count| *count > 0)
-        {
+        let is_blocked = |flow| {
+            network
+                .block_counts
+                .get(&flow)
+                .is_some_and(|count| *count > 0)
+        };
+        // A process that loses only its responses still accepts connections.
+        let is_accepting = matches!(socket.in_flight.front(), Some((_, Packet::Accept)))
+            && !is_blocked(Flow {
+                is_request: true,
+                ..flow
+            });
+        if is_blocked(flow) && !is_accepting {
             network.blocked_endpoints.insert(receiver);
             return;
         }
@@ -352,7 +360,12 @@ impl Kernel {
         {
             match packet {
                 Packet::Open => self.open_connection(receiver),
-                Packet::Accept => socket.is_connected = true,
+                Packet::Accept => {
+                    socket.is_connected = true;
+                    self.report_socket_change(receiver);
+                    // The next packet may be blocked.
+                    return self.deliver_packets(receiver);
+                }
                 Packet::Data(_) if socket.is_closed => {
                     self.send_packet(receiver, Packet::Reset(libc::ECONNRESET))
                 }
