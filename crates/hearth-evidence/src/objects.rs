@@ -7,13 +7,16 @@ use std::sync::Arc;
 
 use hearth_core::{
     ChannelName, Entry, Object, ObjectId, ObjectSource, Package, PackageName, Platform, Release,
-    TrieError, TrieLink, TrieProof, find_package, list_packages,
+    TrieError, TrieLink, TrieProof, find_package,
 };
 use hearth_verify::{BundleRequest, Leaf};
 
 use crate::cache::Cache;
 use crate::layout::{FileName, Key};
 use crate::{LookupError, ReadError, Snapshot};
+
+/// Bounds the buffers of one read.
+const MAX_READ_OBJECT_COUNT: usize = 16_384;
 
 pub(crate) type IdentifiedPackage = (ObjectId, Arc<Package>);
 
@@ -67,30 +70,30 @@ impl Snapshot {
         }
     }
 
-    /// Reads each of `ids` from the files into `pinned` and the cache.
-    fn load_objects(
+    /// Passes each of `ids` from the files to `visit` and the cache.
+    fn visit_stored_objects(
         &mut self,
-        pinned: &mut PinnedObjects,
-        ids: &HashSet<ObjectId>,
+        mut ids: HashSet<ObjectId>,
+        mut visit: impl FnMut(ObjectId, Object),
     ) -> Result<(), ReadError> {
-        if ids.is_empty() {
-            return Ok(());
-        }
         let keys: Vec<_> = ids.iter().map(|id| Key::Object(*id)).collect();
-        let locations = self.find_locations(&keys)?.into_iter().flatten();
-        let ranges: Vec<_> = locations
-            .map(|location| (FileName::Leaves, location.get_range()))
-            .collect();
-        let objects = pinned.objects.get_mut();
-        for bytes in self.read_ranges(&ranges)? {
-            let object: Object = borsh::from_slice(&bytes).map_err(ReadError::corrupt)?;
-            let id = object.compute_id();
-            if ids.contains(&id) {
-                self.cache.objects.insert(id, object.clone());
-                objects.insert(id, object);
+        let mut locations = self.find_locations(&keys)?.concat();
+        // Neighboring objects then share a read.
+        locations.sort_unstable();
+        for locations in locations.chunks(MAX_READ_OBJECT_COUNT) {
+            let ranges = locations
+                .iter()
+                .map(|location| (FileName::Leaves, location.get_range()));
+            for bytes in self.read_ranges(&Vec::from_iter(ranges))? {
+                let object: Object = borsh::from_slice(&bytes).map_err(ReadError::corrupt)?;
+                let id = object.compute_id();
+                if ids.remove(&id) {
+                    self.cache.objects.insert(id, object.clone());
+                    visit(id, object);
+                }
             }
         }
-        match ids.iter().find(|id| !objects.contains_key(id)) {
+        match ids.iter().next() {
             Some(id) => Err(ReadError::corrupt(TrieError::MissingObject(*id))),
             None => Ok(()),
         }
@@ -135,7 +138,8 @@ impl Snapshot {
                     Err(error) => return Err(ReadError::corrupt(error)),
                 }
             }
-            self.load_objects(pinned, &missing_ids)?;
+            let objects = pinned.objects.get_mut();
+            self.visit_stored_objects(missing_ids, |id, object| drop(objects.insert(id, object)))?;
         }
         Ok(packages)
     }
@@ -168,33 +172,36 @@ impl Snapshot {
         Ok((packages, proof))
     }
 
-    /// Reads the trie under `root` level by level.
-    pub(crate) fn read_all_packages(
+    /// Reads the trie under `root` level by level, and holds no package after its visit.
+    pub(crate) fn visit_packages(
         &mut self,
         root: TrieLink,
-    ) -> Result<Vec<IdentifiedPackage>, ReadError> {
-        let mut pinned = PinnedObjects::new(self.cache.clone());
+        mut visit: impl FnMut(&Package),
+    ) -> Result<(), ReadError> {
+        // Each object is visited once, even if a malformed trie shares subtrees.
+        let mut seen_ids = HashSet::new();
         let mut links = vec![root];
         while !links.is_empty() {
-            // Each object is visited once, even if a malformed trie shares subtrees.
-            let ids: HashSet<_> = links
-                .drain(..)
+            let ids = std::mem::take(&mut links)
+                .into_iter()
                 .filter_map(|link| match link {
                     TrieLink::Empty => None,
-                    TrieLink::Package(id) | TrieLink::Node(id) => Some(id),
-                })
-                .filter(|id| !pinned.objects.borrow().contains_key(id))
-                .collect();
-            let missing_ids = ids
-                .iter()
-                .copied()
-                .filter(|id| pinned.get_object(id).is_none())
-                .collect();
-            self.load_objects(&mut pinned, &missing_ids)?;
-            let nodes = ids.iter().filter_map(|id| pinned.get_node(id).ok());
-            links.extend(nodes.flat_map(|node| node.children));
+                    TrieLink::Package(id) | TrieLink::Node(id) => seen_ids.insert(id).then_some(id),
+                });
+            let mut visit_object = |_, object| match object {
+                Object::Node(node) => links.extend(node.children),
+                Object::Package(package) => visit(&package),
+            };
+            let mut missing_ids = HashSet::new();
+            for id in ids {
+                match self.cache.objects.get(&id) {
+                    Some(object) => visit_object(id, object),
+                    None => _ = missing_ids.insert(id),
+                }
+            }
+            self.visit_stored_objects(missing_ids, visit_object)?;
         }
-        list_packages(&pinned, root).map_err(ReadError::corrupt)
+        Ok(())
     }
 }
 

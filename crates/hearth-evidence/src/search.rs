@@ -119,16 +119,16 @@ impl Snapshot {
         }
         let mut packages = Vec::new();
         let mut byte_count = 0;
-        for (_, package) in self.read_all_packages(root)? {
+        self.visit_packages(root, |package| {
             let recipe = &package.recipe;
             let description = &package.metadata.description;
             let text = format_searched_text(&recipe.name, description);
-            let summary = PackageSummary::new(&package);
+            let summary = PackageSummary::new(package);
             byte_count += size_of::<(Platform, String, PackageSummary)>()
                 + 2 * text.len()
                 + summary.version.len();
             packages.push((recipe.platform.clone(), text, summary));
-        }
+        })?;
         packages.sort_unstable_by(|(.., left), (.., right)| left.name.cmp(&right.name));
         let listing = Arc::new(Listing {
             root,
