@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: tests/runner/isolate benchmarks/log_length.sh DIRECTORY RECORD_COUNT
-# Fills three replicas, and times a restart and the join of an empty replica, scheduler and dashboard.
-# It needs `hearth` and `hearth-bench` in PATH, and about 1.6 kB in the new DIRECTORY for each record.
+# Fills three replicas, and times a restart and the join of an empty replica, scheduler, dashboard and mirror.
+# It needs `hearth` and `hearth-bench` in PATH, and about 1.9 kB in the new DIRECTORY for each record.
 set -uo pipefail
 mkdir "$1" && cd "$1" || exit 2
 record_count=$2
@@ -57,3 +57,11 @@ time_start 'empty scheduler' 3 "has_text 7003/v1/status $size" hearth node sched
 stop_process 3
 rm -r scheduler
 HEARTH_HOME=$PWD/home time_start 'empty dashboard' 3 "has_text 7003/operators $size" hearth dashboard --listen 127.0.0.1:7003 --trust-file "$node/trust.toml"
+stop_process 3
+rm -r home
+
+# The records name blobs that do not exist, so the mirror never becomes healthy.
+printf 'listen = "127.0.0.1:7003"\ndata_directory = "mirror"\ntrust_file = "%s"\n' "$node/trust.toml" >mirror.toml
+time_start 'empty mirror' 3 "has_text 7003/metrics ^hearth_mirror_log_size.$size" hearth node mirror --config mirror.toml
+du --summarize --block-size=1M mirror
+grep RssAnon "/proc/${pids[3]}/status"

@@ -27,6 +27,21 @@ pub struct LeafPage {
 }
 
 impl EvidenceService {
+    /// Returns the root of the first `size` leaves. It fails unless they are served within `wait`.
+    pub async fn compute_root(&self, size: u64, wait: Duration) -> Result<Hash, ReadError> {
+        self.wait_for_size(size, wait).await;
+        let head = self.0.head.borrow().clone();
+        let head = head.filter(|head| head.get_size() >= size).ok_or_else(|| {
+            std::io::Error::other(format!("the evidence has fewer than {size} leaves"))
+        })?;
+        let mut snapshot = self.create_snapshot(head);
+        let compute =
+            move || snapshot.create_proof(|reader| hearth_tlog::compute_root(reader, size));
+        tokio::task::spawn_blocking(compute)
+            .await
+            .map_err(std::io::Error::other)?
+    }
+
     /// Returns the leaves from byte `offset` of the leaf file, which is 0 or an earlier page's
     /// `next_offset`. After a second without any, the page is empty. Unless `was_current`, a current
     /// page is returned at once.

@@ -161,7 +161,7 @@ impl EvidenceService {
         self.0.mirror_directory.join(EVIDENCE_DIRECTORY)
     }
 
-    async fn wait_for_size(&self, min_size: u64, wait: Duration) {
+    pub(crate) async fn wait_for_size(&self, min_size: u64, wait: Duration) {
         let mut receiver = self.0.head.subscribe();
         let has_size =
             |head: &Option<Arc<Head>>| head.as_ref().map_or(0, |head| head.get_size()) >= min_size;

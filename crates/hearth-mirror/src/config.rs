@@ -48,6 +48,9 @@ pub struct Config {
     /// grows with the store.
     #[serde(default, deserialize_with = "hearth_io::deserialize_size")]
     pub scrub_bytes_per_second: Option<NonZeroU64>,
+    /// A mirror replays up to this many entries, and may copy a snapshot if it lacks more. The default
+    /// is 200,000.
+    pub min_snapshot_lag: Option<u64>,
 }
 
 impl Config {
@@ -66,6 +69,7 @@ impl Config {
             min_free_bytes: None,
             memory_cache_bytes: get_default_memory_cache_bytes(),
             scrub_bytes_per_second: None,
+            min_snapshot_lag: None,
         }
     }
 }

@@ -83,7 +83,7 @@ pub struct Mirror {
     pub(crate) source_fetcher: Fetcher,
     /// Asks the mirrors that only earlier charters list, and the current ones.
     pub(crate) handover_fetcher: Fetcher,
-    log: LogClient,
+    pub(crate) log: LogClient,
     /// The number of applied log entries.
     pub(crate) log_size: watch::Sender<u64>,
     /// Held from the commit of log entries until their blobs are queued.

@@ -3,10 +3,12 @@
 //! Each of the two stores its own position. After a crash or damage they may differ, and the one that
 //! is behind catches up from the local files.
 
+mod join;
 mod releases;
 mod retention;
 
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -20,6 +22,7 @@ use hearth_io::fs::ignore_not_found;
 use hearth_state::State;
 use hearth_store::{DiskStore, Key, StoreError};
 use parking_lot::RwLock;
+use rayon::prelude::*;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::Mirror;
@@ -31,6 +34,8 @@ pub(crate) use retention::{find_recomputable_output, find_variant_retention, lis
 
 pub(crate) const STATE_FILE: &str = "state.redb";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A mirror that cannot copy a snapshot replays for this long before it tries again.
+const SNAPSHOT_RETRY_INTERVAL: Duration = Duration::from_secs(600);
 /// How long an upload by an unknown key waits for its delegation to arrive from the log.
 const DELEGATION_WAIT: Duration = Duration::from_secs(2);
 
@@ -50,6 +55,7 @@ struct Position {
     offset: u64,
 }
 
+/// The state has applied every leaf before it. After the copy of a snapshot it has applied more.
 #[derive(BorshSerialize)]
 struct StatePositionKey;
 
@@ -105,11 +111,21 @@ impl StateFile {
             let mut slot = self.state.write();
             *slot = None;
             *slot = Some(
-                hearth_api::open_state(&self.path, &self.genesis)
+                self.open_state()
                     .map_err(|error| self.record_error(error))?,
             );
         }
         Ok(())
+    }
+
+    fn open_state(&self) -> Result<LogState, StoreError> {
+        let mut state = hearth_api::open_state(&self.path, &self.genesis)?;
+        // A snapshot has none of the mirror's tables.
+        if StatePositionKey.read_row(state.get_store())?.is_none() {
+            releases::derive_buckets(&mut state)?;
+            StatePositionKey.write_row(state.get_store_mut(), &Position::default());
+        }
+        Ok(state)
     }
 
     fn record_error(&self, error: StoreError) -> io::Error {
@@ -160,34 +176,67 @@ pub(crate) fn replay_evidence(
     store.mark_complete()
 }
 
+/// Returns the changes of those `leaves` from `min_index` on. `state` has applied all of them.
+fn derive_applied_changes(
+    state: &LogState,
+    start_index: u64,
+    leaves: &[Vec<u8>],
+    min_index: u64,
+) -> Result<Vec<Change>, StoreError> {
+    let derive = |(offset, leaf): (usize, &Vec<u8>)| {
+        let index = start_index + offset as u64;
+        let mut changes = Vec::new();
+        if index >= min_index {
+            let entry = decode(leaf).map_err(io::Error::other)?;
+            retention::derive_changes(state, (index, &entry), &mut changes)?;
+        }
+        Ok(changes)
+    };
+    let changes: Result<Vec<_>, StoreError> = leaves.par_iter().enumerate().map(derive).collect();
+    Ok(changes?.into_iter().flatten().collect())
+}
+
 fn create_closed_error() -> io::Error {
     io::Error::other(format!("{STATE_FILE} is not open"))
 }
 
 impl Mirror {
     pub(crate) async fn follow_log(self: &Arc<Self>) {
+        let mut snapshot_time = Instant::now();
         loop {
-            if let Err(error) = self.apply_next_page().await {
+            if let Err(error) = self.apply_next_page(&mut snapshot_time).await {
                 self.report_disk_error(&error);
                 sleep(RETRY_DELAY).await;
             }
         }
     }
 
-    async fn apply_next_page(self: &Arc<Self>) -> io::Result<()> {
+    /// From `snapshot_time` on, it may copy a snapshot instead.
+    async fn apply_next_page(self: &Arc<Self>, snapshot_time: &mut Instant) -> io::Result<()> {
         let (start, table_position) = self.run_blocking(Self::load_positions).await?;
         let page = self
             .evidence
             .read_leaves(start.offset, self.has_caught_up.load(Relaxed))
             .await
             .map_err(io::Error::other)?;
+        if Instant::now() >= *snapshot_time
+            && let Some(own_size) = self.find_lagging_size().await
+        {
+            if let Err(error) = self.import_snapshot(own_size).await {
+                tracing::warn!("cannot copy a snapshot, so the log will be replayed: {error:#}");
+            }
+            *snapshot_time = Instant::now() + SNAPSHOT_RETRY_INTERVAL;
+            return Ok(());
+        }
         self.run_blocking(move |mirror| {
             let end = Position {
                 index: start.index + page.leaves.len() as u64,
                 offset: page.next_offset,
             };
             let changes = mirror.apply_page(&page, end, table_position)?;
-            let is_applied = mirror.apply_changes(changes, table_position, end)?;
+            // A queue of the whole history would slow the replay. The scan that follows it finds the rest.
+            let should_queue = page.is_current || mirror.has_caught_up.load(Relaxed);
+            let is_applied = mirror.apply_changes(changes, table_position..end, should_queue)?;
             if is_applied && page.is_current && !mirror.has_caught_up.load(Relaxed) {
                 mirror.load_positions()?;
                 mirror.finish_catch_up()?;
@@ -284,16 +333,18 @@ impl Mirror {
         end: Position,
         table_position: Position,
     ) -> io::Result<Vec<Change>> {
-        let mut changes = Vec::new();
-        let mut leaves = (end.index - page.leaves.len() as u64..).zip(&page.leaves);
+        let start_index = end.index - page.leaves.len() as u64;
+        let (applied_count, mut changes) = self.state.read(|state| {
+            let count = state.get_size().clamp(start_index, end.index) - start_index;
+            let leaves = &page.leaves[..count as usize];
+            let changes = derive_applied_changes(state, start_index, leaves, table_position.index)?;
+            Ok((leaves.len(), changes))
+        })?;
+        let mut leaves = (start_index..).zip(&page.leaves).skip(applied_count);
         let mut apply_leaves = |state: &mut LogState| {
             for (index, leaf) in &mut leaves {
                 let entry = decode(leaf).map_err(io::Error::other)?;
-                let events = if index == state.get_size() {
-                    state.apply_entry(&entry)?
-                } else {
-                    Vec::new()
-                };
+                let events = state.apply_entry(&entry)?;
                 if index >= table_position.index {
                     retention::derive_changes(state, (index, &entry), &mut changes)?;
                 }
@@ -307,7 +358,7 @@ impl Mirror {
                     return Ok(false);
                 }
             }
-            if !page.leaves.is_empty() && state.get_size() == end.index {
+            if StatePositionKey.require_row(state.get_store())? < end {
                 StatePositionKey.write_row(state.get_store_mut(), &end);
             }
             Ok(true)
@@ -321,8 +372,8 @@ impl Mirror {
     fn apply_changes(
         &self,
         changes: Vec<Change>,
-        start: Position,
-        end: Position,
+        Range { start, end }: Range<Position>,
+        should_queue: bool,
     ) -> io::Result<bool> {
         let is_at_start = |row: Option<(NetworkId, Position)>| {
             row.map_or(Position::default(), |row| row.1) == start
@@ -353,7 +404,7 @@ impl Mirror {
         };
         for (id, row) in missing_rows {
             // A scan verifies a file that the table does not list yet.
-            if !self.store.directory.contains(id) {
+            if should_queue && !self.store.directory.contains(id) {
                 self.queue_blob(id, row, cause);
             }
         }

@@ -1,10 +1,12 @@
-//! A scheduler and a dashboard whose state is damaged where no start reads it.
+//! Followers of the log whose state is damaged or lost.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use hearth_api::mirror::{AVAILABILITY_PATH, ReleaseAvailability};
 use hearth_devnet::Role;
+use hearth_io::wire::fetch_borsh;
 use hearth_store::DiskStore;
 
 use crate::dashboard::Dashboard;
@@ -62,4 +64,36 @@ fn a_damaged_run_is_rebuilt_without_an_exit() {
         old_file.metadata().unwrap().nlink() == 0 && path.exists()
     });
     dashboard.wait_for_text("/channels/stable/packages/zlib", "badge installable");
+}
+
+#[test]
+fn an_empty_mirror_copies_a_snapshot_and_knows_every_release() {
+    let mut network = TestNetwork::start();
+    let names = ["zlib", "curl", "jq", "git"];
+    let recipes = names.map(|name| format_recipe(name, "1", &[], ""));
+    network.publish(&recipes[..1]);
+    network.publish(&recipes[..3]);
+    let directory = network.get_data_directory(Role::Mirror);
+    let index = network.devnet.list_indexes(Role::Mirror)[0];
+    let config = &mut network.devnet.nodes[index].config;
+    config.insert("min_snapshot_lag".to_owned(), 1.into());
+    network.restart_after(|_| {
+        for name in ["evidence", "state.redb", "blobs.redb"] {
+            hearth_io::remove_tree(&directory.join(name)).unwrap();
+        }
+    });
+    // Only a state that was copied from a snapshot has a run at this size.
+    assert!(directory.join("state.runs").exists());
+    let count_installable = |sequence| {
+        let url = &network.devnet.genesis.services.mirror_urls[0];
+        let http = hearth_io::build_client(&Default::default()).unwrap();
+        let request = http.get(format!("{url}{AVAILABILITY_PATH}/stable/{sequence}"));
+        let response = fetch_borsh(request, 1 << 20);
+        let availability: ReleaseAvailability = network.runtime.block_on(response).unwrap();
+        availability.installable_count
+    };
+    assert_eq!([1, 2].map(count_installable), [1, 3]);
+    network.publish(&recipes[2..]);
+    assert_eq!([1, 2, 3].map(count_installable), [1, 3, 2]);
+    network.run("install jq git");
 }
