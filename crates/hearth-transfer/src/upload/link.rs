@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use hearth_io::Backoff;
+use hearth_io::{Backoff, RequestError};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
@@ -15,6 +15,10 @@ use crate::chunk::{MAX_CHUNK_BYTES, STREAM_COUNT};
 
 /// The queueing delay that uploads may add to other traffic.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
+/// For one chunk, which flow control sizes to take a fraction of a second.
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// On a congested link the timeout grows to this, after which a server ends a small body itself.
+const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(40);
 /// Half a second at 1 Mbit/s.
 const INITIAL_WINDOW_BYTES: u64 = 64 << 10;
 /// Below this size a request's headers would be over a tenth of it.
@@ -93,6 +97,7 @@ pub(super) struct Server {
     pub(super) queued_bytes: AtomicU64,
     pub(super) single_request_permits: Semaphore,
     congested_until: Mutex<Option<Instant>>,
+    request_timeout: Mutex<Duration>,
     /// Lowered when the server, or a proxy before it, refuses a body.
     max_chunk_bytes: AtomicU64,
     stream_permits: [Semaphore; SIZE_CLASS_BYTES.len()],
@@ -115,7 +120,34 @@ impl Server {
     }
 
     pub(super) fn record_congestion(&self) {
-        *self.congested_until.lock() = Some(Instant::now() + CONGESTION_DURATION);
+        self.extend_congestion(CONGESTION_DURATION);
+    }
+
+    fn extend_congestion(&self, duration: Duration) {
+        let mut congested_until = self.congested_until.lock();
+        *congested_until = congested_until.max(Some(Instant::now() + duration));
+    }
+
+    /// Sends a request of `body_size` bytes with the timeout that `send` gets. A timeout discards the
+    /// body, so a fixed one would let a fleet fill a mirror's link with retries that never arrive. It
+    /// therefore doubles, and the server gets no hedged upload meanwhile (journal/congested-mirrors.md).
+    pub(super) async fn send_request<T, F: Future<Output = Result<T, RequestError>>>(
+        &self,
+        body_size: u64,
+        send: impl FnOnce(Duration) -> F,
+    ) -> Result<T, RequestError> {
+        let timeout = *self.request_timeout.lock();
+        let started_at = Instant::now();
+        let result = send(timeout).await;
+        let duration = started_at.elapsed();
+        if body_size > 0 && (result.is_ok() || duration >= timeout) {
+            let next_timeout = (2 * duration).clamp(REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT);
+            *self.request_timeout.lock() = next_timeout;
+            if result.is_err() {
+                self.extend_congestion(next_timeout);
+            }
+        }
+        result
     }
 
     pub(super) fn is_congested(&self) -> bool {
@@ -171,6 +203,7 @@ impl Link {
             queued_bytes: AtomicU64::new(0),
             single_request_permits: Semaphore::new(MAX_SINGLE_REQUEST_COUNT),
             congested_until: Mutex::default(),
+            request_timeout: Mutex::new(REQUEST_TIMEOUT),
             max_chunk_bytes: AtomicU64::new(MAX_CHUNK_BYTES),
             stream_permits: std::array::from_fn(|index| Semaphore::new(get_stream_limit(index))),
         };
@@ -278,6 +311,31 @@ mod tests {
             link.record_success();
             let retry_count = count_retries(Duration::from_millis(1)).await;
             assert_eq!(retry_count, RETRY_PERMITS_PER_SUCCESS);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_that_needs_longer_than_the_first_timeout_arrives_with_a_retry() {
+        let link = Link::new([String::new()]);
+        let server = &link.servers[0];
+        let send_request = async |seconds| {
+            let send = |timeout| async move {
+                let transfer = tokio::time::sleep(Duration::from_secs(seconds));
+                let result = tokio::time::timeout(timeout, transfer).await;
+                result.map_err(|_| RequestError::TimedOut(timeout))
+            };
+            server.send_request(1, send).await.is_ok()
+        };
+        for (seconds, expected) in [
+            (30, false),
+            (30, false),
+            (30, true),
+            (35, true),
+            (1, true),
+            (11, false),
+        ] {
+            assert_eq!(send_request(seconds).await, expected, "{seconds} s");
+            assert!(expected || server.is_congested());
         }
     }
 

@@ -22,8 +22,8 @@ use crate::error::format_failures;
 use crate::{SourceFailure, UploadAuthorization, rank_mirrors};
 pub use content::Content;
 use content::EncodedBlob;
-use link::{Link, Server};
-use sender::{REQUEST_TIMEOUT, SendError, Sender, Upload};
+use link::{Link, REQUEST_TIMEOUT, Server};
+use sender::{SendError, Sender, Upload};
 
 /// While no mirror has responded, the next is asked after this delay, plus the time that the blob
 /// needs at the rate: vouchers that choose different mirrors each send the whole blob.

@@ -20,8 +20,6 @@ use crate::chunk::{CHUNK_HEADER, ChunkRequest, ChunkResponse, STREAM_COUNT};
 
 /// Sending a stored file of this size costs less than first asking whether the server needs it.
 const MAX_SINGLE_REQUEST_BYTES: u64 = 16 << 10;
-/// For one chunk, which flow control sizes to take a fraction of a second.
-pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_RESPONSE_BYTES: usize = 1024;
 /// A server that fails or stalls is given the time that its part of the blob would take to send again
 /// at this rate, up to the maximum.
@@ -187,7 +185,9 @@ impl<'a> Sender<'a> {
         if stored_size <= MAX_SINGLE_REQUEST_BYTES {
             let _permit = self.server.single_request_permits.acquire().await;
             let request = self.create_request(Method::PUT, 0..stored_size);
-            return Ok(fetch_bytes(request, MAX_RESPONSE_BYTES).await.map(drop)?);
+            let send = |timeout| fetch_bytes(request.timeout(timeout), MAX_RESPONSE_BYTES);
+            self.server.send_request(stored_size, send).await?;
+            return Ok(());
         }
         const _: () = assert!(STREAM_COUNT == 2);
         let second_stream = async {
@@ -212,7 +212,6 @@ impl<'a> Sender<'a> {
             .header(AUTHORIZATION_HEADER, &self.upload.authorization_header)
             .header(header::CONTENT_LENGTH, range.end - range.start)
             .body(self.upload.encoded.create_body(range))
-            .timeout(REQUEST_TIMEOUT)
     }
 
     /// Announces the upload while its streams are queued. Returns if others complete it.
@@ -280,7 +279,8 @@ impl<'a> Sender<'a> {
             .create_request(Method::PATCH, range)
             .header(CHUNK_HEADER, chunk.to_header_value());
         self.has_sent_request.store(true, Relaxed);
-        let response = fetch_borsh(request, MAX_RESPONSE_BYTES);
+        let send = |timeout| fetch_borsh(request.timeout(timeout), MAX_RESPONSE_BYTES);
+        let response = self.server.send_request(chunk_size, send);
         match self
             .link
             .measure_request(self.server, chunk_size, response)
