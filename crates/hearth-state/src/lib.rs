@@ -10,6 +10,7 @@ mod action;
 mod action_cache;
 mod advisories;
 mod build_counts;
+mod current_uses;
 mod dependent_counts;
 mod derivation;
 mod derivation_updates;

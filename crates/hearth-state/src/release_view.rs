@@ -55,8 +55,8 @@ impl ReleaseView {
     /// Returns the status of `logged`, in time that depends on its unfinished work and on the number
     /// of later releases, and not on the number of packages. All packages of a pending release wait.
     ///
-    /// The derivations that later releases have replaced may be on disk, so the state is locked for
-    /// one batch of them at a time.
+    /// The state is locked to copy the channel's uses, and for one batch at a time of the derivations
+    /// that later releases have replaced, which may be on disk.
     pub fn read<S: Store, G: Deref<Target = State<S>>>(
         lock_state: impl Fn() -> G,
         logged: &LoggedRelease,
@@ -76,10 +76,8 @@ impl ReleaseView {
             view.progress.waiting_count = logged.package_count;
             return Ok(view);
         }
-        for (id, derivation) in state.tracker.list_current(name, *sequence) {
-            let derivation = state.view_derivation(derivation.clone(), is_open(derivation))?;
-            view.add_derivation(id, derivation);
-        }
+        let current_uses = state.tracker.copy_current_uses(name);
+        let may_lag = state.has_deferred_updates();
         let mut local_build_count = channel.local_build_count;
         let mut removed = Vec::new();
         for later in sequence + 1..=channel.release.body.sequence {
@@ -89,6 +87,10 @@ impl ReleaseView {
             removed.extend(state.list_removed(channel.index, later)?);
         }
         drop(state);
+        for (id, derivation) in current_uses.into_derivations(*sequence) {
+            let is_built = is_open(&derivation);
+            view.add_derivation(id, view_row(&lock_state, derivation, is_built, may_lag)?);
+        }
         removed.retain(|(_, first_sequence)| first_sequence <= sequence);
         let mut evaluations = Evaluations::new();
         for batch in removed.chunks(REMOVED_DERIVATIONS_PER_LOCK) {
@@ -196,6 +198,38 @@ impl ReleaseView {
     }
 }
 
+/// Gives `derivation` the status of its unbound outputs, if it has any. Unless
+/// it `is_built`, those are abandoned. The row `may_lag` if it was read while updates were deferred.
+fn view_row<S: Store, G: Deref<Target = State<S>>>(
+    lock_state: impl Fn() -> G,
+    mut derivation: Arc<Derivation>,
+    is_built: bool,
+    may_lag: bool,
+) -> Result<Arc<Derivation>, StoreError> {
+    let status = match derivation.action {
+        Some(action) if derivation.status.is_accepted() && derivation.phase != Phase::Final => {
+            match lock_state().require_action(&action)?.status {
+                ActionStatus::Failed => PackageStatus::Failed,
+                ActionStatus::Inconclusive => PackageStatus::Inconclusive,
+                _ => PackageStatus::Building,
+            }
+        }
+        _ => derivation.status,
+    };
+    let status = match status {
+        // The row may lag behind a dependency that was bound after all.
+        PackageStatus::Blocked if may_lag => PackageStatus::Waiting,
+        _ => status.refine(Conditions {
+            is_abandoned: !is_built,
+            ..Conditions::default()
+        }),
+    };
+    if status != derivation.status {
+        Arc::make_mut(&mut derivation).status = status;
+    }
+    Ok(derivation)
+}
+
 impl Derivation {
     /// Whether `output` and every input in its build graph are bound.
     pub fn is_output_accepted(&self, output: &OutputName) -> bool {
@@ -279,35 +313,13 @@ impl<S: Store> State<S> {
         previous.map_or(Ok(false), |last| self.view_release(&last).map(is_undecided))
     }
 
-    /// Gives the current row `derivation` the status of its unbound outputs, if it has any. Unless
-    /// it `is_built`, those are abandoned.
+    /// [`view_row`] for a current row.
     fn view_derivation(
         &self,
-        mut derivation: Arc<Derivation>,
+        derivation: Arc<Derivation>,
         is_built: bool,
     ) -> Result<Arc<Derivation>, StoreError> {
-        let status = match derivation.action {
-            Some(action) if derivation.status.is_accepted() && derivation.phase != Phase::Final => {
-                match self.require_action(&action)?.status {
-                    ActionStatus::Failed => PackageStatus::Failed,
-                    ActionStatus::Inconclusive => PackageStatus::Inconclusive,
-                    _ => PackageStatus::Building,
-                }
-            }
-            _ => derivation.status,
-        };
-        let status = match status {
-            // The row may lag behind a dependency that was bound after all.
-            PackageStatus::Blocked if self.has_deferred_updates() => PackageStatus::Waiting,
-            _ => status.refine(Conditions {
-                is_abandoned: !is_built,
-                ..Conditions::default()
-            }),
-        };
-        if status != derivation.status {
-            Arc::make_mut(&mut derivation).status = status;
-        }
-        Ok(derivation)
+        view_row(|| self, derivation, is_built, self.has_deferred_updates())
     }
 
     pub fn has_package(

@@ -9,6 +9,7 @@ use foldhash::HashMap;
 use hearth_core::{ActionId, ChannelName, DerivationId, Format, ObjectId};
 use hearth_store::{Key, Store, StoreError};
 
+use crate::current_uses::CurrentUses;
 use crate::tables::{DerivationKey, UsesKey};
 use crate::{Derivation, Event, Phase, Speculation, State};
 
@@ -43,16 +44,10 @@ pub(crate) struct Tracker {
 /// So that a report on one channel takes no time for the work of another.
 #[derive(Default)]
 struct ChannelUses {
-    /// The `first_sequence` and the row of each use without a `last_sequence`.
-    current: HashMap<DerivationId, (u64, Arc<Derivation>)>,
+    /// The uses without a `last_sequence`.
+    current: CurrentUses,
     /// The `first_sequence`, the `ordinal` and the derivation of each other use.
     replaced: BTreeSet<(u64, u32, DerivationId)>,
-}
-
-fn shrink_sparse_map<V>(map: &mut HashMap<DerivationId, V>) {
-    if map.len() < map.capacity() / 8 {
-        map.shrink_to(2 * map.len());
-    }
 }
 
 fn list_paired<K: Ord + Copy>(pairs: &BTreeSet<(K, DerivationId)>, key: K) -> Vec<DerivationId> {
@@ -101,16 +96,9 @@ impl Tracker {
             .map(|(first_sequence, _, id)| (*first_sequence, *id))
     }
 
-    /// Returns the derivations that `channel` has held since its release `max_sequence` or earlier.
-    pub(crate) fn list_current(
-        &self,
-        channel: &ChannelName,
-        max_sequence: u64,
-    ) -> impl Iterator<Item = (DerivationId, &Arc<Derivation>)> {
-        let uses = self.channels.get(channel).into_iter();
-        uses.flat_map(|uses| &uses.current)
-            .filter(move |(_, (first_sequence, _))| *first_sequence <= max_sequence)
-            .map(|(id, (_, derivation))| (*id, derivation))
+    pub(crate) fn copy_current_uses(&self, channel: &ChannelName) -> CurrentUses {
+        let uses = self.channels.get(channel);
+        uses.map(|uses| uses.current.clone()).unwrap_or_default()
     }
 
     fn insert(&mut self, id: DerivationId, tracked: Tracked) {
@@ -127,7 +115,7 @@ impl Tracker {
                     .insert((usage.first_sequence, usage.ordinal, id));
             } else {
                 uses.current
-                    .insert(id, (usage.first_sequence, tracked.derivation.clone()));
+                    .insert(id, usage.first_sequence, tracked.derivation.clone());
             }
         }
         self.derivations.insert(id, tracked);
@@ -145,7 +133,6 @@ impl Tracker {
                     .remove(&(usage.first_sequence, usage.ordinal, id));
             } else {
                 uses.current.remove(&id);
-                shrink_sparse_map(&mut uses.current);
             }
         }
         Some(tracked)
@@ -162,7 +149,9 @@ impl Tracker {
         for dependency in &derivation.dependencies {
             self.dependents.remove(&(*dependency, id));
         }
-        shrink_sparse_map(&mut self.derivations);
+        if self.derivations.len() < self.derivations.capacity() / 8 {
+            self.derivations.shrink_to(2 * self.derivations.len());
+        }
     }
 }
 
