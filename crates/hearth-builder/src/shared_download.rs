@@ -1,7 +1,7 @@
 //! Lets a download outlive its run while another run waits for the same inputs.
 //!
-//! The planner cancels runs that are slow, which every run is while the mirrors are congested. If each
-//! cancellation discarded the bytes received so far, no download would end (journal/congested-mirrors.md).
+//! The planner cancels surplus runs that are slow, which every run is while the mirrors are congested.
+//! Each cancellation would otherwise discard the bytes received so far (journal/congested-mirrors.md).
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

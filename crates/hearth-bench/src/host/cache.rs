@@ -129,6 +129,7 @@ async fn handle_request(
     if !script.state.borrow().is_setup_complete {
         return Ok(next.run(request).await);
     }
+    script.shaper.count_cache_request();
     let (behaviour, size_factor) = match request.uri().path() {
         CACHE_PROBE_PATH => (SourceBehaviour::Honest, script.size_factor),
         _ => (script.behaviour, 1.0),

@@ -64,6 +64,8 @@ pub(super) struct MirrorLinks {
     pub(super) egress_bytes: AtomicU64,
     /// The same for caches.
     pub(super) cache_egress_bytes: AtomicU64,
+    /// The requests that this host's caches have received since then.
+    pub(super) cache_request_count: AtomicU64,
 }
 
 impl MirrorLinks {
@@ -74,6 +76,7 @@ impl MirrorLinks {
             reservations,
             egress_bytes: AtomicU64::new(0),
             cache_egress_bytes: AtomicU64::new(0),
+            cache_request_count: AtomicU64::new(0),
         };
         (Arc::new(links), receiver)
     }
@@ -282,6 +285,10 @@ impl TrafficShaper {
     fn reserve_bytes(&self, direction: Direction, byte_count: u64, size_factor: f64) -> f64 {
         let now_ms = self.created_at.elapsed().as_secs_f64() * 1e3;
         self.links.lock()[direction as usize].reserve_scaled_bytes(now_ms, byte_count, size_factor)
+    }
+
+    pub(super) fn count_cache_request(&self) {
+        self.mirrors.cache_request_count.fetch_add(1, Relaxed);
     }
 
     /// Waits until the machine's link has transmitted `byte_count` bytes of its cache.

@@ -181,6 +181,7 @@ impl HostCommand {
                     totals: HostTotals {
                         mirror_egress_bytes: mirrors.egress_bytes.load(Relaxed),
                         cache_egress_bytes: mirrors.cache_egress_bytes.load(Relaxed),
+                        cache_request_count: mirrors.cache_request_count.load(Relaxed),
                         fleet_work_us: host.run_work_us.load(Relaxed)
                             + host.local_work_us.load(Relaxed),
                         local_work_us: host.local_work_us.load(Relaxed),

@@ -108,6 +108,7 @@ pub(crate) struct HostReport {
 pub(crate) struct HostTotals {
     pub(crate) mirror_egress_bytes: u64,
     pub(crate) cache_egress_bytes: u64,
+    pub(crate) cache_request_count: u64,
     pub(crate) fleet_work_us: u64,
     pub(crate) local_work_us: u64,
 }

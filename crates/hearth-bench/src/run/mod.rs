@@ -156,6 +156,8 @@ struct RunReport {
     log_size: u64,
     /// The CPU time of all roles during `rebuild`, over `run_count`, if they run on this machine.
     cpu_us_per_run: Option<f64>,
+    /// What volunteers' caches received during `rebuild`, also from each other.
+    cache_request_count: u64,
     /// By role. CPU time covers the `rebuild` phase, and memory the whole run until its end.
     usage: BTreeMap<&'static str, Usage>,
 }
@@ -285,7 +287,7 @@ impl RunCommand {
 
         let ground_truth = &driver.ground_truth;
         let (mut measurements, node_faults) = driver.collect_measurements(start);
-        for host in totals {
+        for host in &totals {
             measurements.mirror_egress_bytes += host.mirror_egress_bytes;
             measurements.cache_egress_bytes += host.cache_egress_bytes;
             measurements.fleet_work_ms += host.fleet_work_us as f64 / 1000.0;
@@ -344,6 +346,7 @@ impl RunCommand {
             mirror_count: self.get_node_count(Role::Mirror),
             host_count: self.get_host_count(&workload),
             log_size: observations.state.get_size(),
+            cache_request_count: totals.iter().map(|host| host.cache_request_count).sum(),
             usage,
         }))
     }

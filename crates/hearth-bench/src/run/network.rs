@@ -32,6 +32,8 @@ pub(super) struct Usage {
     pub(super) cpu_seconds: f64,
     /// The highest peak resident size of one process.
     pub(super) peak_memory_bytes: u64,
+    /// The sum of those peaks.
+    pub(super) total_memory_bytes: u64,
 }
 
 pub(super) struct Network {
@@ -232,6 +234,7 @@ impl Network {
                 usage.process_count += 1;
                 usage.cpu_seconds += cpu_seconds - earlier_times.get(&pid).unwrap_or(&0.0);
                 usage.peak_memory_bytes = usage.peak_memory_bytes.max(peak_bytes);
+                usage.total_memory_bytes += peak_bytes;
             }
         }
         usages
