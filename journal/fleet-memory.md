@@ -20,3 +20,16 @@ Creating connection pools was not among the hosts' 70 most sampled functions, so
 
 **Not built.** Giving each builder one cache for all small blobs would spare the mirrors, but each cache would then fill every small blob singly.
 At the real size distribution, blobs of up to 4 KiB are a negligible share of the bytes. At a size factor of 0.01 they are about 3% (computed).
+
+## `large` on real processes
+
+Its first run, at scale 0.02, ended with six violations, all in the benchmark: the check of local builds installed packages of the other
+platform. Two more faults were found by reading, and would have appeared only at scale 1.
+
+| Fault | Change |
+|---|---|
+| The number of hosts assumed that a cache keeps a socket for each builder. No count sufficed for 10,000, so each machine got a process | A cache counts for 2,000, because it keeps only 512 |
+| Each host decoded a table of 240,000 packages, about 100 MB (computed) | The table stays encoded, and a run decodes one row |
+
+The fixed limits that 10,000 machines and 240,000 packages exceed are raised. These are unchanged and suffice: 32,768 waiting polls or appends,
+`MAX_OPERATOR_COUNT`, and `dispute_budget`, which is 400 against a count clause of 101.

@@ -56,8 +56,25 @@ Afterwards `status` took 0.9 to 2.0 s. The heaps were 0.79 to 0.88 GB on schedul
 which had answered those calls. With the planner and the log's leader paused together, the successor requested its first draw after 2.3 to 2.4 s.
 At scale 2.5 the first run started after **33 s**, and the run was stopped at 170 s, before the release was applied.
 
-The causes of the slowest confirmations and of the mirror's heap were not found. In a profile of a replica that wrote a release, the largest
-items were the store's random reads.
+## Reading ahead
+
+A profile of one replica at scale 0.5 showed that planning is the store's random reads. The change renames a tenth of the packages, so nearly
+half of the trie differs, and it is compared once in each direction.
+
+| Share of planning the change | Trie nodes and packages | Members | Dependents | Of all those: zstd; `pread` |
+|---|---|---|---|---|
+| | 62% | 19% | 7% | 27%; 15% |
+
+| Option | Verdict |
+|---|---|
+| Keep the first comparison's nodes for the second | Not built. At most 24% (computed), for 30 MB |
+| A cache of rows that a second traversal fills | Not built. The two traversals drift apart, and unused rows accumulate |
+| Rayon's global pool | Wrong. A mirror's jobs in it wait for the state's lock, which the plan holds |
+| **A list of the next visits, of which 256 are read at once on a pool of eight threads** | Chosen. The steps and their costs are unchanged, so no rule changes |
+
+**The slowest confirmations.** No step of the state's thread took over 25 ms in that profile, growing maps included. But the first report after a
+release visited all 200,000 unfinished rows under the lock, and the benchmark asks for one every 0.2 s. A channel's uses are now 4,096 shards that
+are copied on write, and a report holds the lock only to copy the list of shards.
 
 ## The CPU cost of a run
 

@@ -181,3 +181,24 @@ now mounts the copies that its plan verified, and does not look each up again.
 | | runtime | 0.11; 5.4 to 6.7 | 0.08; 2.9 to 3.8 | 43 |
 
 A runtime chain stays quadratic. Build n has n packages under `/pkg`, and each costs a command about 200 µs to check, watch and mount.
+
+## Third round: the fixed cost of a commit
+
+`deep` costs three times as much for each run as `noop`, because its commits are smaller. The leader commits up to 62 times a second
+whatever the load. One `strace` of a follower at about 100 runs/s counted, in one second, 257 requests from the leader, 119 attestations for schedulers,
+122 `fdatasync`s and 4,381 `futex` calls. A profile with frame pointers of `deep --scale 0.03 --operator-count 64`, during its setup and at a load of 130:
+
+| Share of the role's samples | HTTP server | System calls | Checkpoints' signatures | Attestations' signatures | Seeds | Applying entries |
+|---|---|---|---|---|---|---|
+| Log | 25% | 15% | 6% | 3% | 6% | 4% |
+| Mirrors | 20% | 22% | 13% | | | 7% |
+
+The columns overlap. The work that a record needs is under a tenth of a replica's time, and the rest is spread over hyper, tokio and the allocator with cold caches.
+
+| Change | Effect, by count |
+|---|---|
+| `NoteKey::verify` remembers the last 64 valid signatures | A mirror checked each checkpoint in four layers, and a follower again for each late signer. Each signature is now checked once |
+| The last majority is asked first for an attestation, and the others after 10 ms | 3 requests for each page instead of 5, and 2 for each commit instead of 4 |
+
+Not built: answering attestations and short pages on the async thread, which could read a cold block there; and a longer interval between
+commits, which each level of a chain would pay three times.
