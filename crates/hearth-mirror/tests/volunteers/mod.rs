@@ -535,7 +535,7 @@ async fn a_cache_refuses_beyond_its_slots_and_its_monthly_limit_even_after_a_res
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn tiny_blobs_come_from_a_mirror_in_one_batch_or_else_from_the_caches() {
+async fn small_blobs_that_the_caches_hold_cost_no_request_to_a_mirror() {
     let fleet = Fleet::start(&[0, 1, 2, 3]);
     let create_job = |size| (fleet.insert_blob(size), PlacementKey(size as u64));
     let blobs = Vec::from_iter((1000..1020).map(create_job));
@@ -548,18 +548,13 @@ async fn tiny_blobs_come_from_a_mirror_in_one_batch_or_else_from_the_caches() {
         }
     };
     let fetch_blobs = async |reader| fleet.fetch_blobs(&reader, &blobs, None).await.unwrap();
-    fetch_blobs(create_reader()).await;
-    assert_eq!(fleet.mirror.request_count.load(Relaxed), 1);
-    assert_eq!(fleet.list_request_counts(), [0; 4]);
-
     // Every cache gets every blob, from a reader of its own operator.
     for operator in 0..4 {
         fetch_blobs(fleet.create_reader(operator)).await;
     }
-    for fault in [Fault::Stalls, Fault::Answers(StatusCode::TOO_MANY_REQUESTS)] {
-        *fleet.mirror.fault.lock() = fault;
-        fetch_blobs(create_reader()).await;
-    }
+    let request_count = fleet.mirror.request_count.load(Relaxed);
+    fetch_blobs(create_reader()).await;
+    assert_eq!(fleet.mirror.request_count.load(Relaxed), request_count);
 }
 
 /// journal/bugs/mirror/starved_builders_demote_caches.md

@@ -2,7 +2,6 @@
 
 mod attempt;
 mod health;
-mod tiny_blobs;
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
@@ -16,7 +15,7 @@ use hearth_api::caches::CacheEntry;
 use hearth_blob::MAX_BLOB_BYTES;
 use hearth_core::{BlobRef, OperatorId, PublicKey};
 use hearth_io::HttpClient;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
 
@@ -28,7 +27,6 @@ use crate::{
 use attempt::CacheClient;
 pub(crate) use attempt::CacheRequestOptions;
 use health::{Availability, VolunteerState};
-use tiny_blobs::{IndexedJob, fetch_tiny_blobs, take_tiny_jobs};
 
 /// How long a volunteer's cache holds a request for a blob that it is fetching. It then answers 202.
 pub const CACHE_HOLD_DURATION: Duration = Duration::from_millis(250);
@@ -155,18 +153,7 @@ impl VolunteerFetcher {
             requests: VecDeque::new(),
             fallback_downloads: Vec::new(),
         };
-        let mut jobs = Vec::from_iter(jobs.into_iter().enumerate());
-        let tiny_jobs = take_tiny_jobs(&mut jobs, caches.states.len());
-        let shared_callback = Mutex::new(&mut on_complete);
-        let report_job = |index| shared_callback.lock()(index);
-        let (result, remaining_jobs) = tokio::join!(
-            session.fetch_from_caches(jobs, report_job),
-            fetch_tiny_blobs(&self.fallback.engine, tiny_jobs, report_job)
-        );
-        result?;
-        session
-            .fetch_from_caches(remaining_jobs?, report_job)
-            .await?;
+        session.fetch_from_caches(jobs, &mut on_complete).await?;
         let downloads = &session.fallback_downloads;
         let started_at = Instant::now();
         let jobs = downloads.iter().map(|download| download.job.clone());
@@ -232,16 +219,16 @@ struct Session<'a> {
 impl Session<'_> {
     async fn fetch_from_caches(
         &mut self,
-        jobs: Vec<IndexedJob>,
+        jobs: Vec<PlacedJob>,
         mut on_complete: impl FnMut(usize),
     ) -> Result<(), FetchError> {
-        let create_download = |(index, job): IndexedJob| Download {
+        let create_download = |(index, job): (usize, PlacedJob)| Download {
             index,
             order: CacheOrder::new(&self.caches.identities, job.placement),
             job,
             failures: Vec::new(),
         };
-        let mut downloads = Vec::from_iter(jobs.into_iter().map(create_download));
+        let mut downloads = Vec::from_iter(jobs.into_iter().enumerate().map(create_download));
         downloads.sort_by_key(|download| Reverse(download.job.blob.size));
         self.requests = self.plan_requests(downloads).into();
         let mut attempts = FuturesUnordered::new();
