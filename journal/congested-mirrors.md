@@ -23,6 +23,22 @@ so only the last row shows admission.
 | `deep --scale 0.05 --seed 61 --cache-share 0`, mirrors of 3 Mbit/s: p99; egress. The simulator has 236 s; 205 MB | 322 s; 343 MB | 262 s; 234 MB |
 | `full_link_starves_installs`: an install of 2 MB; builders' share of the link | over 200 s; 98% | 6.2 s; 97% |
 
+## The collapse at half the rate
+
+**Wrong guess.** The planner cancelled a run every two seconds, and each cancellation discarded its batch. A download now outlives its run while
+another waits for the same input (`shared_download.rs`). By itself that changed nothing: still no vote in 190 s.
+
+A packet capture then showed that the inputs had never reached a mirror. Three vouchers each sent each library of 12 kB to three mirrors, every request
+took longer than its fixed timeout of 10 s, and the retries kept the links full. That timeout now doubles up to 40 s, and such a mirror gets no hedge.
+
+| Half the rate, one run each, at a load of 100 to 300 | Result |
+|---|---|
+| Before | no program in 190 s |
+| Downloads that outlive their runs | no program in 190 s |
+| Also the doubling timeout (debug build) | every program after 131 s, the first after about 105 s. The driver still reports a stall at 94 s |
+
+The goodput is not measured. A mirror ends a body of 16 KiB after 46 s, so small uploads still collapse below about 400 bytes/s a request (computed).
+
 ## What failed or was left out
 
 - Raising the limit by the ratio of the peak to the current rate. With 50 kB/s readers and 4% of noise, the model's link stayed at 59%, because each

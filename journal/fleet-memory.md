@@ -18,6 +18,10 @@ requests and the CPU time for each run were not measured afterwards: an alternat
 **Profile.** At the start, hosts and mirrors each spent about 45% in the kernel and libc, 10% in the allocator and 10% in tokio, and no function of Hearth took over 1%.
 Creating connection pools was not among the hosts' 70 most sampled functions, so discarded pools are no large cost. The profile had no call graphs, and the mirrors were not changed.
 
+**Reverted.** The batch from a mirror was removed again. At a size factor of 0.01 most inputs are under 4 KiB. On `deep --scale 0.15 --time-factor 0.02`,
+three alternating runs on 32 idle cores, a version with it had 513 to 549 MB of mirror egress against 106 to 123 MB for c4c34014, and took no less CPU time.
+The versions differ in more than that batch.
+
 **Not built.** Giving each builder one cache for all small blobs would spare the mirrors, but each cache would then fill every small blob singly.
 At the real size distribution, blobs of up to 4 KiB are a negligible share of the bytes. At a size factor of 0.01 they are about 3% (computed).
 
@@ -30,6 +34,8 @@ platform. Two more faults were found by reading, and would have appeared only at
 |---|---|
 | The number of hosts assumed that a cache keeps a socket for each builder. No count sufficed for 10,000, so each machine got a process | A cache counts for 2,000, because it keeps only 512 |
 | Each host decoded a table of 240,000 packages, about 100 MB (computed) | The table stays encoded, and a run decodes one row |
+
+With both changes and the variant `returning`, scale 0.02 ended without a violation, at a load of 250. Its hosts had at most 9.6 MB for each builder.
 
 The fixed limits that 10,000 machines and 240,000 packages exceed are raised. These are unchanged and suffice: 32,768 waiting polls or appends,
 `MAX_OPERATOR_COUNT`, and `dispute_budget`, which is 400 against a count clause of 101.
