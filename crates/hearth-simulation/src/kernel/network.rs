@@ -386,7 +386,11 @@ impl Kernel {
             && let Ok(Object::Listener { backlog, .. }) = self.descriptors.get_object(listener)
         {
             backlog.push_back(server);
-            self.network.get_socket(server).is_connected = true;
+            // The listener may have bound the port after the client's call.
+            let process = self.network.port_owners[&port];
+            let socket = self.network.get_socket(server);
+            socket.process = process;
+            socket.is_connected = true;
             self.send_packet(server, Packet::Accept);
             self.report_change(listener);
         } else {
