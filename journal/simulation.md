@@ -42,3 +42,33 @@ Only glibc can lay out that storage: each simulated thread takes it from a real 
 
 A killed node never unwinds, so it must hold nothing that the others share: rayon's pool, and the two static semaphores of `hearth-transfer`.
 A kill or a pause therefore waits until every thread is blocked, and only the replicas' syncs block. Its memory is never freed.
+
+## Reverted fixes
+
+All reverts were compiled into one binary, each behind a condition on the environment. A revert counts as found if a seed fails with it and passes
+without it, under `--scenario-count 1`. The seeds were chosen by their faults, and change with the scenarios. `tests/planted_bugs` has the same edits as patches,
+which have not been built one by one.
+
+| Bug | Scenario | Seed |
+|---|---|---|
+| log/unreachable_leader | `tolerated-fault` | 107 |
+| log/lost_responses_keep_leader | `tolerated-fault` | 173 |
+| log/opposite_one_way_cuts_stop_log | `tolerated-fault` | 20 |
+| log/replaced_leader_stops_checkpoints | `replace-replicas` | 25 |
+| scheduler/unreachable_planner | `tolerated-fault` | 183 |
+| scheduler/isolated_scheduler_keeps_builders | `tolerated-fault` | 41 |
+| mirror/health_ok_while_lagging | `tolerated-fault` | 65 |
+| mirror/replaced_mirrors_hand_over_nothing | `replace-mirrors` | 27 |
+| mirror/builders_ignore_moved_mirrors | `replace-mirrors` | 13 |
+
+None of these breaks a promise after healing alone, so the scenarios demand progress while the fault lasts. Four were missed at first.
+A process that lost its responses also accepted no connection. Random cuts of single links rarely gave two opposite ones, or cut a scheduler from every node
+and from no builder. A builder that has just started refreshes its charter anyway.
+
+These were not found in one to five seeds each, for causes that were not determined: log/partial_partition_refuses_sources, log/partial_partition_fails_status,
+log/missed_replacement_blocks_election, scheduler/unreachable_follower_stalls_schedulers, mirror/health_ok_before_handover and mirror/rolling_mirror_removal_loses_blobs.
+
+## The one violation without a revert
+
+An undialable leader kept its role for 90 s. Two connections had been opened just before their listener bound its port, so the simulated network
+attributed them to the port's previous owner, and the cut missed them. A connection now belongs to the process that accepts it.
