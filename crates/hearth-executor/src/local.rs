@@ -14,6 +14,7 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::Context as _;
 use hearth_api::scheduler::Task;
@@ -50,7 +51,8 @@ pub struct LocalStore {
     scratch_directory: PathBuf,
     derived: DerivedCache,
     scratch_lock: Option<DirectoryLock>,
-    verified_trees: Mutex<HashMap<BlobRef, VerifiedTree>>,
+    /// Each with the time of its latest verification.
+    verified_trees: Mutex<HashMap<BlobRef, (VerifiedTree, Instant)>>,
     /// Keeps parallel builds from each copying the same toolchain.
     copy_lock: Mutex<()>,
 }
@@ -117,11 +119,26 @@ impl LocalStore {
             return Ok(None);
         }
         let previous = self.verified_trees.lock().get(&blob).cloned();
-        let Some(tree) = VerifiedTree::verify(&path, blob, previous) else {
+        let Some(tree) = VerifiedTree::verify(&path, blob, previous.map(|(tree, _)| tree)) else {
+            self.verified_trees.lock().remove(&blob);
             return remove_tree(&path).map(|()| None);
         };
-        self.verified_trees.lock().insert(blob, tree.clone());
+        self.record_tree(blob, tree.clone());
         Ok(Some(tree))
+    }
+
+    fn record_tree(&self, blob: BlobRef, tree: VerifiedTree) {
+        let entry = (tree, Instant::now());
+        self.verified_trees.lock().insert(blob, entry);
+    }
+
+    /// As [`Self::find_tree`], but does not repeat a verification for `plan`. Its run checks the tree again.
+    fn find_input(&self, blob: BlobRef, plan: &Plan) -> io::Result<Option<VerifiedTree>> {
+        let entry = self.verified_trees.lock().get(&blob).cloned();
+        match entry {
+            Some((tree, verified_at)) if verified_at > plan.created_at => Ok(Some(tree)),
+            _ => self.find_tree(blob),
+        }
     }
 
     fn verify_tree(&self, blob: BlobRef) -> io::Result<bool> {
@@ -135,7 +152,7 @@ impl LocalStore {
             match fs_err::rename(path, self.get_tree_path(blob)) {
                 Ok(()) => {
                     let tree = VerifiedTree::new(self.get_tree_path(blob), blob)?;
-                    self.verified_trees.lock().insert(blob, tree);
+                    self.record_tree(blob, tree);
                 }
                 // Another process inserted the same tree between the check and the rename.
                 Err(_) if self.verify_tree(blob)? => {}
@@ -257,7 +274,7 @@ impl LocalStore {
     ) -> anyhow::Result<T> {
         let mut trees = HashMap::new();
         for blob in plan.list_blobs() {
-            let tree = self.find_tree(blob)?.with_context(|| {
+            let tree = self.find_input(blob, plan)?.with_context(|| {
                 let path = self.get_tree_path(blob);
                 format!(
                     "the input {} was damaged or deleted; run the command again",

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
+use std::time::Instant;
 
 use hearth_api::scheduler::{Build, Task};
 use hearth_core::{ActionId, BlobRef, Content, Resources};
@@ -21,6 +22,7 @@ pub struct Plan {
     pub(crate) copies: Arc<LocalCopies>,
     blobs: BTreeSet<BlobRef>,
     needs: Resources,
+    pub(crate) created_at: Instant,
     /// The copies that were cached and intact when the plan was made. They are not evicted.
     pub(crate) cached_copies: HashMap<ActionId, DerivedTrees>,
     /// The cached part of each build's root, by the keys of its layers and unpacked inputs. It is not evicted.
@@ -53,6 +55,7 @@ impl Plan {
             copies: copies.clone(),
             blobs: BTreeSet::new(),
             needs: Resources::default(),
+            created_at: Instant::now(),
             cached_copies: HashMap::new(),
             cached_roots: HashMap::new(),
             independent_cache: None,
