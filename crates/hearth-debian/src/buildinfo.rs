@@ -116,6 +116,13 @@ impl BuildInfo {
             .collect()
     }
 
+    /// Whether this build was a binary-only rebuild of `source`, such as `+b1`.
+    pub(crate) fn is_rebuild_of(&self, source: &Source) -> bool {
+        self.version
+            .parse::<Version>()
+            .is_ok_and(|version| version != source.version)
+    }
+
     /// Returns the binaries of the recorded root that `base` lacks.
     pub(crate) fn resolve_root(
         &self,

@@ -261,7 +261,9 @@ impl<'a> Formatter<'a> {
             None => source.binaries.clone(),
         };
         let binaries = Vec::from_iter(outputs.iter().map(|binary| self.get_binary(*binary)));
-        let rebuild = find_rebuild(&binaries);
+        let recorded_build = overrides.recorded_build.as_ref();
+        let rebuild = find_rebuild(&binaries)
+            .filter(|_| recorded_build.is_none_or(|build| build.is_rebuild_of(source)));
         let archive_version = format_archive_version(self.resolver.index, source, &outputs);
         let version = archive_version.clone() + patch_suffix.map_or("", String::as_str);
         let main_binary = binaries

@@ -82,6 +82,24 @@ fn patch_gets_a_test_suite_if_the_recorded_build_has_none() {
 }
 
 #[test]
+fn archive_rebuild_sets_the_version_only_if_the_recorded_build_has_it() {
+    for (version, expected) in [("1", None), ("1+b1", Some("1+b1"))] {
+        let text = BUILDINFO
+            .replace("Binary: app", "Binary: app-tool app")
+            .replace("Version: 1", &format!("Version: {version}"));
+        let mut fixture = create_fixture(&text);
+        let other_binaries = std::mem::take(&mut fixture.binaries);
+        fixture.add_binary("app-tool", "Source: app (1)");
+        let stanza = fixture.binaries.replace("Version: 1\n", "Version: 1+b1\n");
+        fixture.binaries = other_binaries + &stanza;
+        fixture.import_all();
+        let arguments = &fixture.read_package("app")["command"]["arguments"];
+        let rebuild_version = arguments.get("rebuild_version");
+        assert_eq!(rebuild_version.and_then(toml::Value::as_str), expected);
+    }
+}
+
+#[test]
 fn unusable_buildinfo_is_an_error() {
     for (old, new, expected) in [
         ("library (= 1)", "library (= 0)", "its buildinfo: library 0"),
