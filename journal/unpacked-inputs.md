@@ -41,3 +41,20 @@ twelve roots took 11 s of the 153. With an empty cache, those roots take 2.2 GB 
 
 An input of 100,000 files took a warm `hearth build` a median of 1.0 s inside its run, and takes 0.3 s now that its metadata is checked in parallel. With the checks
 before the run it was 1.25 s and is 0.95 s, under a load of 200 on 32 cores. The CPU time stays near 0.9 s: the local store traverses the input several times.
+
+A further build of one `hearth build` then still read the input's metadata three times, and listed it once more for inotify. It now does so twice, and the list of directories
+is kept: 30,700 calls of `stat` became 20,400 for 10,000 files, and 1,700 of `getdents` 1,050. Under a load of 270 the times of `benchmarks/large_input.sh` varied more than
+that, so the target of 0.5 s is not shown. Only change notifications could replace the two traversals, and those miss a write through a mapping or another hard link.
+
+## A profile of real builders
+
+`perf` sampled four builders during the first 100 sources of `debian_sample.py`, in windows of about a minute with different builds. The sandbox's own processes took 9 to 20% of the
+samples, the builder's 4 to 11%, and `dpkg-deb` 4 to 11%.
+
+| Change | Gain by itself |
+|---|---|
+| the bytecode pass reads only the directories that a layer changed, not all of `/usr` through up to 480 layers | `stat` in init fell from 2.8% of the samples to 0.1% |
+| the disk meter waits up to 0.8 s between scans | none was visible: 1.1% before and 1.4% after, with other builds |
+
+No other single cause exceeded 2%: the supervisor's stops, checks of metadata, samples of free space, and hashing. With 5 GB for roots, each builder's cache was full after 100 sources, so
+later ones unpack some binaries again.
