@@ -134,7 +134,6 @@ impl Selector<'_> {
         mut class: Class,
     ) -> Option<Timing> {
         let mut max_queue_ms = f32::INFINITY;
-        let mut queued_at = now;
         match job.find_run(operator).map(|run| (run, run.get_state())) {
             Some((run, RunState::Running)) => {
                 let finish_ms = run
@@ -147,7 +146,6 @@ impl Selector<'_> {
             Some((_, RunState::Queued(entry))) if entry.class <= class => {
                 class = entry.class;
                 max_queue_ms = entry.expected_start_at.abs_diff(now) as f32;
-                queued_at = entry.queued_at;
             }
             _ => {}
         }
@@ -161,27 +159,9 @@ impl Selector<'_> {
             requirements,
             failed_machines: &job.failed_machines,
             max_queue_ms,
-            mean_work_ms: self.estimates.get_mean_work(),
-            can_preempt_young_runs: class == Class::Express
-                && self
-                    .fleet
-                    .preemption_charges
-                    .is_below_limit(now, job, operator, pool),
-            min_victim_age_ms: pool.compute_min_victim_age_ms(
-                &self.fleet.machines,
-                requirements,
-                job,
-            ),
+            victim: self.find_victim(now, job, (operator, requirements), class, now),
         };
         let mut timing = pool.estimate_timing(&self.fleet.machines, &request)?;
-        let preemptor = job.create_preemptor(class, queued_at, self.estimates);
-        if let Some(victim) =
-            pool.find_blocking_run(&self.fleet.machines, request.requirements, job, &preemptor)
-        {
-            let gain_ms = (timing.wait_ms - victim.preempt_at.saturating_sub(now) as f32).max(0.0);
-            (timing.wait_ms, timing.finish_ms) =
-                (timing.wait_ms - gain_ms, timing.finish_ms - gain_ms);
-        }
         timing.finish_ms += (local.wait_ms - timing.wait_ms).max(0.0);
         Some(timing)
     }

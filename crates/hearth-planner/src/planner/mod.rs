@@ -39,6 +39,7 @@ mod subscriptions;
 mod tally;
 mod task;
 mod tickets;
+mod victim;
 
 use std::collections::BTreeSet;
 

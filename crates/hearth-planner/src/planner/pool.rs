@@ -6,7 +6,7 @@ use hearth_api::scheduler::{POLL_WAIT_MS, RunPhase};
 use hearth_core::{KeyIndex, OperatorId};
 
 use super::constants::{MAX_BACKOFF_MS, MAX_SCANNED_MACHINE_COUNT};
-use super::preemption::Tenure;
+use super::victim::{Tenure, Victim};
 use crate::Millis;
 use crate::protocol::{
     CLASS_COUNT, Class, JobId, NodeIndex, Offer, Requirements, estimate_remaining_ms,
@@ -77,6 +77,10 @@ impl Machine {
         self.waiting_runs.get(&job).copied()
     }
 
+    pub(super) fn is_waiting_for_resources(&self, job: JobId) -> bool {
+        self.find_waiting_phase(job) == Some(RunPhase::WaitingForResources)
+    }
+
     pub(super) fn count_idle_slots(&self) -> u32 {
         let slot_count = self.offer.slot_count * u32::from(self.offer.is_accepting_runs);
         slot_count.saturating_sub(self.occupants.len() as u32)
@@ -135,11 +139,8 @@ pub(super) struct Request<'a> {
     pub failed_machines: &'a [KeyIndex],
     /// The most queued work that is ahead of it. It is finite for a run that is queued already.
     pub max_queue_ms: f32,
-    pub mean_work_ms: f32,
-    /// Whether it is of [`Class::Express`], and the pool is within its rate of preemptions.
-    pub can_preempt_young_runs: bool,
-    /// It preempts no younger run.
-    pub min_victim_age_ms: Millis,
+    /// The run whose slot it may take first.
+    pub victim: Option<Victim>,
 }
 
 /// Times from now.
@@ -149,8 +150,8 @@ pub(super) struct Timing {
     pub wait_ms: f32,
     /// Until the run would end, on the machine where that is soonest.
     pub finish_ms: f32,
-    /// The run that it would preempt.
-    pub victim: Option<JobId>,
+    /// Whether that is the machine of a victim that it need not wait for.
+    pub uses_victim: bool,
 }
 
 impl Timing {
@@ -158,7 +159,7 @@ impl Timing {
         Self {
             wait_ms,
             finish_ms,
-            victim: None,
+            uses_victim: false,
         }
     }
 }
@@ -233,31 +234,33 @@ impl Pool {
         let waiting_count = (queued_count + 1).saturating_sub(self.idle_slot_count);
         let waiting_share = (waiting_count as f32 / queued_count.max(1) as f32).min(1.0);
         let queue_ms = (queued_ms * waiting_share / self.total_speed).min(request.max_queue_ms);
+        let victim_ms = request.victim.map_or(f32::INFINITY, |victim| {
+            (victim.preempt_at - request.now) as f32
+        });
         let mut best = Timing::new(f32::INFINITY, f32::INFINITY);
-        let mut consider_slot = |wait_ms: f32, speed: f32, victim| {
+        let mut consider_slot = |wait_ms: f32, speed: f32, uses_victim| {
             best.wait_ms = best.wait_ms.min(wait_ms);
             if wait_ms + request.work_ms / speed < best.finish_ms {
                 best.finish_ms = wait_ms + request.work_ms / speed;
-                best.victim = victim;
+                best.uses_victim = uses_victim;
             }
         };
         for (index, machine) in preferred.enumerate() {
             if !machine.offer.is_accepting_runs {
-                consider_slot(queue_ms + MAX_BACKOFF_MS as f32, machine.speed, None);
+                consider_slot(queue_ms + MAX_BACKOFF_MS as f32, machine.speed, false);
                 continue;
             }
             if machine.count_idle_slots() > 0 || index == MAX_SCANNED_MACHINE_COUNT {
-                consider_slot(queue_ms, machine.speed, None);
+                consider_slot(queue_ms, machine.speed, false);
                 if has_free_slot || index == MAX_SCANNED_MACHINE_COUNT {
                     break;
                 }
             }
-            let victims = machine
-                .occupants
-                .iter()
-                .filter(|each| request.can_preempt(each, has_free_slot));
-            if let Some(victim) = victims.max_by_key(|each| (each.class, each.times.leased_at)) {
-                consider_slot(0.0, machine.speed, Some(victim.job));
+            if request
+                .victim
+                .is_some_and(|victim| victim.machine_index == Some(index))
+            {
+                consider_slot(victim_ms, machine.speed, true);
                 break;
             }
             // A dispatcher starts an express run on any idle machine, however slow.
@@ -268,10 +271,13 @@ impl Pool {
                         .estimate_remaining_ms(request.now, each.expected_ms);
                     // A fetch that has taken long is expected to take as long again.
                     let fetch_ms = each.times.get_fetch_ms(request.now);
-                    consider_slot(queue_ms + fetch_ms + remaining_ms, machine.speed, None);
+                    consider_slot(queue_ms + fetch_ms + remaining_ms, machine.speed, false);
                 }
             }
         }
+        let gain_ms = (best.wait_ms - victim_ms).max(0.0);
+        best.wait_ms -= gain_ms;
+        best.finish_ms -= gain_ms;
         best.finish_ms.is_finite().then_some(best)
     }
 }

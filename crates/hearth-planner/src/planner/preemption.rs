@@ -1,43 +1,31 @@
-//! Bounded preemption.
+//! Bounded preemption. [`super::victim`] chooses the run.
 //!
-//! A run can take the slot of an idle-class run, of a young bulk run, or of an overdue or waiting run. Each
-//! preemption doubles the victim's *interval*: the age up to which its next protected attempt keeps
+//! Each preemption doubles the victim's *interval*: the age up to which its next protected attempt keeps
 //! its slot. Work that a release needs and that is not demoted is always protected for its interval.
 //! Any other work is protected only by a [`super::reservation`], which its flow pays for.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use hearth_api::scheduler::RunPhase;
 use hearth_core::{KeyIndex, OperatorId, Resources};
 
 use super::constants::{
-    FIRST_BUILD_INTERVAL_MS, GRACE_MS, MAX_BACKOFF_MS, MAX_SCANNED_MACHINE_COUNT,
-    MAX_SCANNED_WAITER_COUNT, MAX_VICTIM_AGE_FACTOR, OVERDUE_FACTOR, PREEMPTION_CHARGE_FACTOR,
-    PREEMPTIONS_PER_SLOT, RETRY_INTERVAL_MS,
+    FIRST_BUILD_INTERVAL_MS, GRACE_MS, MAX_BACKOFF_MS, MAX_SCANNED_WAITER_COUNT,
+    MAX_VICTIM_AGE_FACTOR, OVERDUE_FACTOR, PREEMPTION_CHARGE_FACTOR, PREEMPTIONS_PER_SLOT,
+    RETRY_INTERVAL_MS,
 };
+use super::cost::Selector;
 use super::estimates::Estimates;
 use super::fleet::{Fleet, PlatformIndex};
 use super::graph::ReleaseIndex;
 use super::hedging::double_duration;
 use super::job::Job;
 use super::job_table::JobTable;
-use super::pool::{Machine, Occupant, Pool, Request};
-use super::run::{Run, RunState};
+use super::pool::{Machine, Occupant, Pool};
+use super::run::Run;
+use super::victim::{Preemptor, Rank, Tenure, Victim};
 use crate::Millis;
 use crate::protocol::{Class, JobId, Requirements};
-
-/// What decides whether a running run can be preempted, apart from its class.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct Tenure {
-    pub protected_until: Millis,
-    /// Whether the run is overdue, or its job is stalled.
-    pub is_overdue: bool,
-    pub is_suspended: bool,
-    /// Since when no mirror has confirmed an input, if the run is still fetching.
-    pub missing_input_since: Option<Millis>,
-    pub release: Option<ReleaseIndex>,
-}
 
 /// The release for which a young run was preempted, and until when that counts.
 type PreemptionCharge = (Option<ReleaseIndex>, Millis);
@@ -53,17 +41,11 @@ impl PreemptionCharges {
         let charge = (job.release, now + PREEMPTION_CHARGE_FACTOR * lost_ms);
         let charges = self.0.entry((job.platform, victim.operator)).or_default();
         charges.retain(|(_, expires_at)| now < *expires_at);
-        charges.extend((victim.class != Class::Idle).then_some(charge));
+        charges.push(charge);
     }
 
     /// Whether `job` may preempt a young run in `pool`, which is that of `operator`.
-    pub(super) fn is_below_limit(
-        &self,
-        now: Millis,
-        job: &Job,
-        operator: OperatorId,
-        pool: &Pool,
-    ) -> bool {
+    fn is_below_limit(&self, now: Millis, job: &Job, operator: OperatorId, pool: &Pool) -> bool {
         let charges = self
             .0
             .get(&(job.platform, operator))
@@ -74,126 +56,19 @@ impl PreemptionCharges {
     }
 }
 
-impl Request<'_> {
-    /// Whether a new run takes the slot of `occupant` at once.
-    pub(super) fn can_preempt(&self, occupant: &Occupant, has_free_slot: bool) -> bool {
-        let age_ms = (self.now - occupant.times.leased_at) as f32;
-        let is_young = age_ms <= MAX_VICTIM_AGE_FACTOR * self.mean_work_ms;
-        match (self.class, occupant.class) {
-            _ if self.max_queue_ms.is_finite() => false,
-            _ if self.now < occupant.tenure.protected_until => false,
-            _ if age_ms < self.min_victim_age_ms as f32 => false,
-            (Class::Express | Class::Urgent, Class::Idle) => true,
-            (Class::Reserved | Class::Bulk, Class::Idle) => !has_free_slot,
-            (Class::Express, Class::Urgent | Class::Bulk) => {
-                !has_free_slot && is_young && self.can_preempt_young_runs
-            }
-            _ => false,
-        }
-    }
-}
-
-/// A run that waits for a slot or for resources.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct Preemptor {
-    class: Class,
-    /// An overdue run of this release may be a long build that the release waits for, and is no victim.
-    pub release: Option<ReleaseIndex>,
-    waiting_since: Millis,
-    /// In the idle class, the job must be expected to finish, or hung builds would preempt each other.
-    can_preempt_overdue_runs: bool,
-    is_suspended: bool,
-}
-
-/// A run to preempt. The earliest comes first, and then the youngest.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Victim {
-    pub preempt_at: Millis,
-    leased_at: Reverse<Millis>,
-    pub job: JobId,
-}
-
-impl Victim {
-    fn new(occupant: &Occupant, preempt_at: Millis) -> Self {
-        Self {
-            preempt_at,
-            leased_at: Reverse(occupant.times.leased_at),
-            job: occupant.job,
-        }
-    }
-}
-
-impl Preemptor {
-    fn has_same_release(&self, occupant: &Occupant) -> bool {
-        self.release.is_some() && occupant.tenure.release == self.release
-    }
-
-    /// Returns the first victim if each of `occupants` is overdue, or of the idle class while
-    /// `self.class` is another.
-    fn find_overdue_victim<'a>(
-        &self,
-        occupants: impl Iterator<Item = &'a Occupant>,
-    ) -> Option<Victim> {
-        let wait_ms = match self.class {
-            _ if !self.can_preempt_overdue_runs => return None,
-            Class::Idle => MAX_BACKOFF_MS,
-            _ => GRACE_MS,
-        };
-        let mut first = None;
-        for occupant in occupants {
-            let tenure = occupant.tenure;
-            let is_victim = match occupant.class {
-                Class::Idle => tenure.is_overdue || self.class != Class::Idle,
-                _ if tenure.is_overdue && self.has_same_release(occupant) => continue,
-                _ => tenure.is_overdue,
-            };
-            if !is_victim {
-                return None;
-            }
-            let preempt_at = tenure.protected_until.max(self.waiting_since + wait_ms);
-            let victim = Victim::new(occupant, preempt_at);
-            first = Some(first.map_or(victim, |other| victim.min(other)));
-        }
-        first
-    }
-
-    fn check_suspended_run(&self, occupant: &Occupant) -> Option<Victim> {
-        let preempt_at = occupant
-            .tenure
-            .protected_until
-            .max(self.waiting_since + GRACE_MS);
-        (occupant.tenure.is_suspended && !self.is_suspended)
-            .then(|| Victim::new(occupant, preempt_at))
-    }
-
-    /// Returns `occupant` if it holds its slot on `machine` only to wait.
-    fn check_waiting_run(&self, machine: &Machine, occupant: &Occupant) -> Option<Victim> {
-        // A preempted express run would take the slot of a run that makes progress.
-        let is_outranked = self.class > Class::Express && occupant.class <= Class::Express;
-        if self.class == Class::Idle || is_outranked || self.has_same_release(occupant) {
-            return None;
-        }
-        let waiting_since = match machine.find_waiting_phase(occupant.job) {
-            // It would lose its position in the machine's queue, so its protection applies.
-            Some(RunPhase::WaitingForResources) => occupant.tenure.protected_until,
-            Some(_) => occupant.times.leased_at,
-            None => occupant.tenure.missing_input_since?,
-        };
-        let preempt_at = waiting_since.max(self.waiting_since);
-        Some(Victim::new(occupant, preempt_at.saturating_add(GRACE_MS)))
-    }
-}
-
 impl Pool {
     /// Returns the age below which `job` preempts no run. It is 0 unless `job` has had a host error on
     /// every capable machine and one of them is idle. The busy one may still be the only one that works,
     /// but each further error makes that less likely.
-    pub(super) fn compute_min_victim_age_ms(
+    fn compute_min_victim_age_ms(
         &self,
         machines: &[Option<Machine>],
         requirements: &Requirements,
         job: &Job,
     ) -> Millis {
+        if job.machine_error_counts.is_empty() {
+            return 0;
+        }
         let mut capable = self
             .list_capable_machines(machines, requirements)
             .filter(|each| each.offer.is_accepting_runs && each.offer.slot_count > 0);
@@ -210,41 +85,54 @@ impl Pool {
                 double_duration(first_ms, (count - 1).saturating_mul(2))
             })
     }
+}
 
-    /// If no slot of a preferred machine is idle, returns the run whose slot `preemptor` may take first.
-    pub(super) fn find_blocking_run(
+impl Selector<'_> {
+    /// Returns the run whose slot the operator's run of `class` may take first, unless a slot is free for it.
+    /// Without a ticket, it has waited since `queued_at`.
+    pub(super) fn find_victim(
         &self,
-        machines: &[Option<Machine>],
-        requirements: &Requirements,
+        now: Millis,
         job: &Job,
-        preemptor: &Preemptor,
+        (operator, requirements): (OperatorId, &Requirements),
+        class: Class,
+        queued_at: Millis,
     ) -> Option<Victim> {
-        let preferred = self.list_preferred_machines(machines, requirements, &job.failed_machines);
-        let list_machines = || preferred.clone();
-        let inactive_runs = list_machines()
-            .take(MAX_SCANNED_MACHINE_COUNT)
-            .flat_map(|machine| {
-                machine.occupants.iter().filter_map(|occupant| {
-                    preemptor
-                        .check_waiting_run(machine, occupant)
-                        .or_else(|| preemptor.check_suspended_run(occupant))
-                })
-            });
-        let occupants = list_machines().flat_map(|machine| &machine.occupants);
-        let victims = [
-            inactive_runs.min(),
-            preemptor.find_overdue_victim(occupants),
-        ];
-        let mut victim = victims
-            .into_iter()
-            .flatten()
-            .min_by_key(|each| each.preempt_at)
-            .filter(|_| list_machines().all(|machine| machine.count_idle_slots() == 0))?;
-        let min_age_ms = self.compute_min_victim_age_ms(machines, requirements, job);
-        victim.preempt_at = victim
-            .preempt_at
-            .max(victim.leased_at.0.saturating_add(min_age_ms));
-        Some(victim)
+        let Self { fleet, estimates } = self;
+        let pool = fleet.get_pool(job.platform, operator)?;
+        let machines =
+            pool.list_preferred_machines(&fleet.machines, requirements, &job.failed_machines);
+        let has_idle_slot = pool.idle_slot_count > 0
+            && machines
+                .clone()
+                .any(|machine| machine.count_idle_slots() > 0);
+        if has_idle_slot && pool.backlog.sum_through(class).0 < pool.idle_slot_count {
+            return None;
+        }
+        let run = job.find_run(operator);
+        let entry = run.and_then(Run::get_queue_entry);
+        // A timeout starts once no slot is idle.
+        let waiting_since = if has_idle_slot {
+            now
+        } else {
+            entry.map_or(queued_at, |entry| entry.queued_at)
+        };
+        let mut preemptor = job.create_preemptor(class, waiting_since, estimates);
+        preemptor
+            .release
+            .take_if(|_| run.is_some_and(|run| run.is_reserved));
+        preemptor.is_new = entry.is_none_or(|entry| class < entry.class);
+        preemptor.min_victim_age_ms =
+            pool.compute_min_victim_age_ms(&fleet.machines, requirements, job);
+        if class == Class::Express
+            && fleet
+                .preemption_charges
+                .is_below_limit(now, job, operator, pool)
+        {
+            let max_age_ms = MAX_VICTIM_AGE_FACTOR * estimates.get_mean_work();
+            preemptor.min_lease_time = now.saturating_sub(max_age_ms as Millis);
+        }
+        preemptor.find_victim(now, machines, |_| true)
     }
 }
 
@@ -255,7 +143,47 @@ fn has_common_resource(left: Resources, right: Resources) -> bool {
 }
 
 impl JobTable {
-    /// Preempts a run on the machine `key` whose resources another waits for, by the rule for slots.
+    /// Returns the run on `machine` whose resources `waiter` may take now, by the rule for slots.
+    fn find_resource_victim(
+        &self,
+        now: Millis,
+        machine: &Machine,
+        waiter: JobId,
+        estimates: &Estimates,
+    ) -> Option<JobId> {
+        let job = self.get_job(&waiter)?;
+        let needs = self.get_resources(waiter)?;
+        let run = job.find_run(machine.operator)?;
+        let waiting_since = run.times.leased_at.max(run.last_preemption_at);
+        let mut preemptor = job.create_preemptor(run.class, waiting_since, estimates);
+        let is_rival = |occupant: &Occupant| {
+            !machine.is_waiting_for_resources(occupant.job)
+                && self
+                    .get_resources(occupant.job)
+                    .is_some_and(|other| has_common_resource(needs, other))
+        };
+        let mut rivals = machine.occupants.iter().filter(|each| is_rival(each));
+        let has_timed_out = |holder: &Occupant| {
+            let other = self.get_job(&holder.job)?;
+            let started_at = holder.times.build_started_at?;
+            // The holder loses at most twice the time that this run has waited for it.
+            let timeout_ms = job
+                .get_resource_timeout_ms(other, estimates)
+                .max(waiting_since.saturating_sub(started_at));
+            Some(now >= waiting_since.max(started_at).saturating_add(timeout_ms))
+        };
+        if rivals.clone().all(|each| has_timed_out(each) == Some(true)) {
+            preemptor.release = None;
+        }
+        // While one holder stays, preempting another may free nothing that the waiter lacks.
+        if rivals.any(|each| preemptor.has_same_release(each) || preemptor.can_wait_for(each)) {
+            preemptor.rank = preemptor.rank.min(Rank::Overdue);
+        }
+        let victim = preemptor.find_victim(now, [machine].into_iter(), is_rival)?;
+        (victim.preempt_at <= now).then_some(victim.job)
+    }
+
+    /// Preempts a run on the machine `key` whose resources another waits for.
     pub(super) fn preempt_resource_holder(
         &mut self,
         now: Millis,
@@ -265,48 +193,13 @@ impl JobTable {
     ) -> Option<()> {
         let machine = fleet.get_machine(key)?;
         let operator = machine.operator;
-        let (waiters, holders): (Vec<&Occupant>, Vec<_>) =
-            machine.occupants.iter().partition(|each| {
-                machine.find_waiting_phase(each.job) == Some(RunPhase::WaitingForResources)
-            });
-        let (waiter, victim) =
-            waiters
-                .iter()
-                .take(MAX_SCANNED_WAITER_COUNT)
-                .find_map(|waiter| {
-                    let (job, needs) =
-                        (self.get_job(&waiter.job)?, self.get_resources(waiter.job)?);
-                    let run = job.find_run(operator)?;
-                    let waiting_since = run.times.leased_at.max(run.last_preemption_at);
-                    let mut preemptor = job.create_preemptor(run.class, waiting_since, estimates);
-                    let rivals = holders.iter().copied().filter(|holder| {
-                        self.get_resources(holder.job)
-                            .is_some_and(|other| has_common_resource(needs, other))
-                    });
-                    let has_timed_out = |holder: &Occupant| {
-                        let other = self.get_job(&holder.job)?;
-                        let started_at = holder.times.build_started_at?;
-                        // The holder loses at most twice the time that this run has waited for it.
-                        let timeout_ms = job
-                            .get_resource_timeout_ms(other, estimates)
-                            .max(waiting_since.saturating_sub(started_at));
-                        Some(now >= waiting_since.max(started_at).saturating_add(timeout_ms))
-                    };
-                    if rivals.clone().all(|each| has_timed_out(each) == Some(true)) {
-                        preemptor.release = None;
-                    }
-                    let suspended_runs = rivals
-                        .clone()
-                        .filter_map(|each| preemptor.check_suspended_run(each));
-                    // A holder of the waiter's release stays, so preempting another may free nothing that it lacks.
-                    let has_own_holder =
-                        rivals.clone().any(|each| preemptor.has_same_release(each));
-                    let overdue_run = preemptor
-                        .find_overdue_victim(rivals)
-                        .filter(|_| !has_own_holder);
-                    let victim = suspended_runs.chain(overdue_run).min()?;
-                    (victim.preempt_at <= now).then_some((waiter.job, victim.job))
-                })?;
+        let (waiter, victim) = machine
+            .occupants
+            .iter()
+            .map(|occupant| occupant.job)
+            .filter(|id| machine.is_waiting_for_resources(*id))
+            .take(MAX_SCANNED_WAITER_COUNT)
+            .find_map(|id| Some((id, self.find_resource_victim(now, machine, id, estimates)?)))?;
         self.edit_job(waiter)?
             .get_or_add_run(operator)
             .last_preemption_at = now;
@@ -380,18 +273,24 @@ impl Job {
             .max(holder_ms.unwrap_or(0))
     }
 
-    pub(super) fn create_preemptor(
+    /// Returns a queued run that preempts no run that makes progress, except background work.
+    fn create_preemptor(
         &self,
         class: Class,
         waiting_since: Millis,
         estimates: &Estimates,
     ) -> Preemptor {
         Preemptor {
-            class,
+            rank: match class {
+                Class::Idle if self.is_suspended() => Rank::Suspended,
+                Class::Idle if !self.is_expected_to_finish(estimates) => Rank::Overdue,
+                _ => class.into(),
+            },
             release: self.release.filter(|_| self.rebuild_index.is_none()),
             waiting_since,
-            can_preempt_overdue_runs: class != Class::Idle || self.is_expected_to_finish(estimates),
-            is_suspended: self.is_suspended(),
+            is_new: false,
+            min_lease_time: Millis::MAX,
+            min_victim_age_ms: 0,
         }
     }
 
@@ -402,7 +301,10 @@ impl Job {
     }
 
     pub(super) fn suspend_runs(&mut self, now: Millis, fleet: &mut Fleet) {
-        let is_blocked = |run: &Run| matches!(run.get_state(), RunState::Queued(entry) if now >= entry.queued_at + GRACE_MS);
+        let is_blocked = |run: &Run| {
+            run.get_queue_entry()
+                .is_some_and(|entry| now >= entry.queued_at + GRACE_MS)
+        };
         self.stop_runs(fleet, |run| is_blocked(run) && !run.is_reserved);
     }
 
@@ -414,6 +316,13 @@ impl Job {
             let protected_ms =
                 run.protected_ms * Millis::from(run.is_reserved || !self.is_suspended());
             let min_duration_ms = protected_ms * Millis::from(is_overdue);
+            let rank = if self.is_suspended() {
+                Rank::Suspended
+            } else if is_overdue {
+                Rank::Overdue
+            } else {
+                run.class.into()
+            };
             let occupant = Occupant {
                 job: self.id,
                 class: run.class,
@@ -421,8 +330,7 @@ impl Job {
                 expected_ms: (self.work_ms / run.speed).max(min_duration_ms as f32),
                 tenure: Tenure {
                     protected_until: run.times.leased_at.saturating_add(protected_ms),
-                    is_overdue,
-                    is_suspended: self.is_suspended(),
+                    rank,
                     missing_input_since: self
                         .missing_input_since
                         .filter(|_| run.times.build_started_at.is_none()),
@@ -431,38 +339,5 @@ impl Job {
             };
             fleet.set_occupant(machine, self.id, Some(occupant));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use hearth_core::{ActionId, Level};
-
-    use super::*;
-
-    #[test]
-    fn an_overdue_run_of_the_same_release_protects_no_run_of_another() {
-        let occupants = [0, 1].map(|release: u8| Occupant {
-            job: JobId::new(ActionId([release; 32]), Level::Base),
-            class: Class::Bulk,
-            times: Default::default(),
-            expected_ms: 1.0,
-            tenure: Tenure {
-                protected_until: 0,
-                is_overdue: true,
-                is_suspended: false,
-                missing_input_since: None,
-                release: Some(release.into()),
-            },
-        });
-        let preemptor = Preemptor {
-            class: Class::Bulk,
-            release: Some(0),
-            waiting_since: 0,
-            can_preempt_overdue_runs: true,
-            is_suspended: false,
-        };
-        let victim = preemptor.find_overdue_victim(occupants.iter());
-        assert_eq!(victim.map(|victim| victim.job), Some(occupants[1].job));
     }
 }

@@ -145,6 +145,13 @@ impl Run {
         self.state
     }
 
+    pub(super) fn get_queue_entry(&self) -> Option<QueueEntry> {
+        match self.state {
+            RunState::Queued(entry) => Some(entry),
+            _ => None,
+        }
+    }
+
     pub(super) fn is_queued(&self) -> bool {
         matches!(self.state, RunState::Queued(_))
     }

@@ -14,6 +14,7 @@ use super::priority::Priority;
 use super::reservation::Reservations;
 use super::run::{Run, RunState};
 use super::selection::Quorum;
+use super::victim::Victim;
 use crate::protocol::{Class, NodeIndex, Order, Requirements, Ticket};
 use crate::{Limits, Millis};
 
@@ -158,6 +159,23 @@ impl TicketIssuer<'_> {
         Some(best_node)
     }
 
+    /// Frees the slot of `victim` for the operator's run of `job`. Returns the node of that slot.
+    fn preempt_victim(
+        &mut self,
+        now: Millis,
+        job: &Job,
+        operator: OperatorId,
+        victim: Victim,
+    ) -> Option<NodeIndex> {
+        let other = self.jobs.reselect_job(victim.job)?;
+        let run = *other.find_run(operator)?;
+        if victim.is_charged {
+            self.fleet.preemption_charges.add_charge(now, job, &run);
+        }
+        other.preempt_run(now, operator, self.fleet);
+        Some(self.fleet.get_machine(run.get_machine()?)?.node)
+    }
+
     /// Returns a ticket and its node, unless the run is started or queued as it should be.
     fn enqueue_run(
         &mut self,
@@ -197,41 +215,33 @@ impl TicketIssuer<'_> {
         {
             return None;
         }
-        let mut preemptor = job.create_preemptor(class, queued_at, self.estimates);
-        preemptor.release.take_if(|_| run.is_reserved);
-        let mut victim = None;
-        match pool.find_blocking_run(&self.fleet.machines, &requirements, job, &preemptor) {
-            Some(blocker) if blocker.preempt_at <= now => {
-                (class, victim) = (Class::Reserved, Some(blocker.job))
-            }
-            Some(blocker) => job.reselect_at = job.reselect_at.min(blocker.preempt_at),
+        let selector = self.get_selector();
+        let mut victim =
+            selector.find_victim(now, job, (operator, &requirements), class, queued_at);
+        if let Some(later) = victim.take_if(|victim| victim.preempt_at > now) {
+            job.reselect_at = job.reselect_at.min(later.preempt_at);
+        } else if victim.is_none() && priority.is_small {
             // The runs ahead of it may become overdue at any time.
-            None if priority.is_small => job.reselect_at = job.reselect_at.min(now + GRACE_MS),
-            None => {}
+            job.reselect_at = job.reselect_at.min(now + GRACE_MS);
+        }
+        // A run that has waited for its victim goes ahead of the queue, to take the slot that it frees.
+        let has_waited = victim.is_some_and(|victim| victim.machine_index.is_none());
+        if has_waited {
+            class = Class::Reserved;
         }
         let mut node = self.choose_node(pool, &run, &requirements)?;
         let is_current = |entry: QueueEntry| {
             entry.node == node
                 && (class == entry.class || (entry.class..Class::Idle).contains(&class))
         };
-        if victim.is_none() && previous.is_some_and(is_current) {
+        if !has_waited && previous.is_some_and(is_current) {
             return None;
         }
-        let timing = self
-            .get_selector()
-            .estimate_run(now, job, operator, class)?;
-        if let Some(other) = victim
-            .or(timing.victim)
-            .and_then(|id| self.jobs.reselect_job(id))
-        {
-            let key = other.find_run(operator).and_then(Run::get_machine);
-            node = key
-                .and_then(|key| self.fleet.get_machine(key))
-                .map_or(node, |each| each.node);
-            if let Some(run) = other.find_run(operator).filter(|_| victim.is_none()) {
-                self.fleet.preemption_charges.add_charge(now, job, run);
-            }
-            other.preempt_run(now, operator, self.fleet);
+        let timing = selector.estimate_run(now, job, operator, class)?;
+        if let Some(victim) = victim.filter(|_| has_waited || timing.uses_victim) {
+            node = self
+                .preempt_victim(now, job, operator, victim)
+                .unwrap_or(node);
         }
         if previous.is_some_and(|entry| entry.node != node) {
             job.get_or_add_run(operator).stop(self.fleet);
@@ -242,8 +252,7 @@ impl TicketIssuer<'_> {
             operator,
             class,
             rank: match class {
-                // It takes the slot that it has freed.
-                Class::Reserved if victim.is_some() => 0,
+                Class::Reserved if has_waited => 0,
                 Class::Urgent => priority.latest_start_at,
                 _ => job.admitted_at,
             },
@@ -261,7 +270,7 @@ impl TicketIssuer<'_> {
                 + job.estimate_local_work(now, self.fleet, operator).work_ms
                 + self.estimates.get_overhead_ms(),
             // It frees no other slot before that one has had time to start it.
-            queued_at: victim.map_or(queued_at, |_| now),
+            queued_at: if has_waited { now } else { queued_at },
             expected_start_at: now + (timing.wait_ms as Millis).min(self.limits.max_lease_ms),
         };
         let protected_ms =
