@@ -152,8 +152,13 @@ impl DemandInput<'_> {
         if self.has_disputed_history() && tally.get_leader_support() <= 1 {
             return 0;
         }
-        // A proof leaves out one voucher, and takes one more to make up for it.
-        let proof_size = self.draw.rule.quorum_size() as usize + 2;
+        // A proof leaves out one voucher, and takes one more to make up for it. Colluders who vote
+        // unasked shorten it, because their votes pass the count clause with a few honest ones.
+        let rule = &self.draw.rule;
+        let count_clause_size = rule
+            .count_threshold()
+            .saturating_sub(tally.count_doubtful_votes());
+        let proof_size = count_clause_size.min(rule.quorum_size() as usize) + 2;
         tally.count_tolerated_votes(self.dispute_budget, proof_size)
     }
 

@@ -224,8 +224,13 @@ impl JobTable {
 impl Job {
     /// Returns the interval that follows an attempt of `age_ms`.
     pub(super) fn compute_interval_ms(&self, age_ms: Millis) -> Millis {
+        // Without a build time, `work_ms` is a mean, which one long build of another release may dominate.
+        let mut work_ms = self.work_ms;
+        if !self.prior.is_package_measured() && self.measure_work().is_none() {
+            work_ms = work_ms.min(self.prior.release_work_ms.max(MAX_BACKOFF_MS as f32));
+        }
         let doubled_ms = age_ms
-            .max(self.work_ms as Millis)
+            .max(work_ms as Millis)
             .max(GRACE_MS)
             .saturating_mul(2);
         self.interval_ms.max(doubled_ms)

@@ -23,7 +23,8 @@ use crate::protocol::{Class, JobId};
 enum Status {
     #[default]
     Unrequested,
-    /// The interval is fixed, so that a cost cannot grow faster than the credit.
+    /// The interval is fixed, so that a cost cannot grow faster than the credit. The request is
+    /// repeated if the job is preempted, or turns out to need less than half.
     Requested {
         interval_ms: Millis,
     },
@@ -144,7 +145,10 @@ impl Reservations {
         match (job.reservation.status, job.reservation.start_tag) {
             (Status::Granted { .. }, _) => return,
             (Status::Requested { interval_ms }, _)
-                if is_requested && is_same_flow && interval_ms >= job.interval_ms =>
+                if is_requested
+                    && is_same_flow
+                    && (job.interval_ms..=job.compute_interval_ms(0).saturating_mul(2))
+                        .contains(&interval_ms) =>
             {
                 return;
             }

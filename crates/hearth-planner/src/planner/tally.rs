@@ -196,6 +196,12 @@ impl Tally {
         self.groups.first().map_or(0, |group| group.support)
     }
 
+    /// Returns the number of votes that are not credible.
+    pub(super) fn count_doubtful_votes(&self) -> usize {
+        let vote_count: usize = self.groups.iter().map(|group| group.operators.len()).sum();
+        vote_count - self.total_support
+    }
+
     /// Returns how many more votes may dissent before the leader is given up. If all differ, the
     /// `proof_size` dissenters that the serial level needs for a local build count too.
     pub(super) fn count_tolerated_votes(&self, budget: usize, proof_size: usize) -> usize {

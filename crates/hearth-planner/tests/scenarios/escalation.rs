@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hearth_core::{DrawPolicy, Level, Package};
+use hearth_core::{BlobRef, DrawPolicy, KeyIndex, Level, Outcome, Package, Record};
 use hearth_state::PackageStatus::{Installable, NeedsLocalBuild};
 
 use crate::network::{Builder, Ending, Network, Script, create_package, get_name};
@@ -186,4 +186,44 @@ fn a_recipe_that_now_reproduces_is_accepted_and_loses_its_history() {
         network.wait_until_idle(5_000);
     }
     assert_eq!(count_serial_runs(&network), 0);
+}
+
+/// Appends the same forged record of each of the first ten operators, which have no machine online.
+fn append_forged_records(network: &mut Network, channel: &str, name: &str, level: Level) {
+    let action = network.get_action(channel, name);
+    for index in 0..10 {
+        let outputs = BlobRef::from_nar(b"forged").into();
+        let record = Record::new(action, level, Outcome::Success { outputs });
+        let events = network.log.append_record(KeyIndex(index), record);
+        network.deliver_events(events.unwrap());
+    }
+}
+
+#[test]
+fn colluders_who_vote_unasked_do_not_shorten_the_base_level() {
+    let operators = Vec::from_iter(0..100);
+    let mut network = Network::with_roster(&operators, &[1; 100], DrawPolicy::DEFAULT, |_, _| {
+        create_script(0)
+    });
+    for builder in &mut network.builders[..10] {
+        builder.is_online = false;
+    }
+    // The planner suspects the colluders from then on.
+    for name in ["first", "second"] {
+        network.publish("staging", [create_package(name, &[])]);
+        network.advance(1_000);
+        append_forged_records(&mut network, "staging", name, Level::Base);
+        network.wait_until_idle(10 * BUILD_MS);
+    }
+    let mut run_count = 0;
+    set_variants(&mut network, move |index, _| {
+        run_count += 1;
+        index * u64::from(run_count <= 12)
+    });
+    network.publish("stable", [create_package("library", &[])]);
+    network.advance(1_000);
+    for level in [Level::Base, Level::Serial] {
+        append_forged_records(&mut network, "stable", "library", level);
+    }
+    network.wait_for_status("stable", "library", Installable, 20 * BUILD_MS);
 }
