@@ -11,7 +11,7 @@ use super::constants::{
     GRACE_MS, HALF_SLACK_DEMAND_SHARE, LATENESS_COST, MIN_DEMAND_RATE_SHARE, REVIEW_INTERVAL_MS,
     URGENCY_FACTOR, VERTICES_PER_FORECAST_MS,
 };
-use super::estimates::Estimates;
+use super::estimates::{Agreement, Estimates};
 use super::fleet::Fleet;
 use super::graph::{Graph, OpenRelease, ReleaseIndex, Vertex};
 use super::job::{Job, Stage};
@@ -29,6 +29,8 @@ pub(super) struct VertexForecast {
     pub due_at: Millis,
     /// The time until it can finish, after the builds of its inputs.
     finish_ms: f32,
+    /// The longest chain of local builds that its runs are expected to need, by the recipes' histories.
+    local_work_ms: f32,
     /// Its own demand, and an equal part of each dependent's.
     pub demand: f32,
     /// Whether it is in the build graph of an expedited vertex, which counts as a small release.
@@ -72,16 +74,36 @@ impl Remainder {
     ) -> Self {
         let fleet = &fleet.platforms[vertex.platform];
         let mut work_ms = estimates.get_expected_work(vertex.prior);
+        let mut local_work_ms = vertex.forecast.local_work_ms;
         if let Some(job) = jobs.find_job(vertex)
             && let (Stage::Admitted, Some(time)) = (job.stage, job.expected_finish_at)
         {
             work_ms =
                 (time.saturating_sub(now) as f32 * fleet.quorum_speed).min(job.get_total_work());
+            local_work_ms = 0.0;
         }
         Remainder {
-            path_ms: work_ms / fleet.quorum_speed + estimates.get_overhead_ms(),
+            path_ms: (work_ms + local_work_ms) / fleet.quorum_speed + estimates.get_overhead_ms(),
             load_ms: work_ms * fleet.threshold as f32 / fleet.total_speed.max(1.0),
         }
+    }
+}
+
+/// Raises each vertex's `local_work_ms` to what its open dependencies imply. It keeps that once they close.
+fn forecast_local_work(graph: &mut Graph, estimates: &Estimates) {
+    let mut inherited_works = vec![0.0f32; graph.vertices.len()];
+    for (index, vertex) in graph.vertices.iter_mut().enumerate() {
+        let Some(vertex) = vertex else { continue };
+        let works = vertex
+            .dependencies
+            .iter()
+            .map(|&each| inherited_works[each as usize]);
+        let work_ms = works.fold(vertex.forecast.local_work_ms, f32::max);
+        vertex.forecast.local_work_ms = work_ms;
+        inherited_works[index] = match vertex.prior.agreement {
+            Agreement::Unreproducible => work_ms + estimates.get_expected_work(vertex.prior),
+            _ => work_ms,
+        };
     }
 }
 
@@ -115,6 +137,7 @@ impl Forecaster {
                 vertex.prior.apply_slowdown(graph.releases[index].slowdown);
             }
         }
+        forecast_local_work(graph, estimates);
         let mut remainders = BTreeMap::<ReleaseIndex, Remainder>::new();
         let mut forecasts = vec![VertexForecast::default(); graph.vertices.len()];
         // The time until each vertex's dependents can start.
@@ -137,6 +160,7 @@ impl Forecaster {
                 duration_ms: own.path_ms,
                 chain_ms: 0.0,
                 finish_ms,
+                local_work_ms: vertex.forecast.local_work_ms,
                 due_at: Millis::MAX,
                 demand: vertex.demand,
                 is_expedited: vertex.is_expedited,
@@ -210,16 +234,17 @@ impl Priority {
         estimates: &Estimates,
     ) -> Self {
         let fleet = &fleet.platforms[job.platform];
+        let owner = graph.find_owner(job);
         let work_ms = if job.runs.is_empty() {
-            estimates.get_expected_work(job.prior) + job.local_work_ms
+            let forecast_ms = owner.map_or(0.0, |vertex| vertex.forecast.local_work_ms);
+            let local_work_ms = job.task.as_ref().map_or(forecast_ms, |_| job.local_work_ms);
+            estimates.get_expected_work(job.prior) + local_work_ms
         } else {
             job.get_total_work()
         };
         let build_ms = work_ms / fleet.quorum_speed;
         let releases = graph.list_releases(&job.releases);
-        let owner = graph
-            .find_owner(job)
-            .zip(releases.clone().min_by_key(|each| each.due_at));
+        let owner = owner.zip(releases.clone().min_by_key(|each| each.due_at));
         let Some((vertex, release)) = owner.filter(|_| job.stage != Stage::Decided) else {
             // Mirrors list the outputs that readers wait for first.
             return Priority {
