@@ -44,21 +44,32 @@ impl Flow {
 
 /// The runs of one job that count toward its flow.
 #[derive(Debug, Clone, Default, PartialEq)]
-pub(super) struct Charge {
+struct Charge {
     flow: Flow,
     run_count: i32,
     overtaking_count: i32,
 }
 
+/// A job's side of its flow.
+#[derive(Debug, Default)]
+pub(super) struct Share {
+    charge: Charge,
+    pub admitted_at: Millis,
+    /// Whether its flow had less than its share at that time.
+    pub is_within_share: bool,
+    /// Whether its flow could put more runs ahead of the queues at the last selection.
+    pub can_overtake: bool,
+}
+
 impl Job {
     pub(super) fn get_flow(&self) -> &Flow {
-        &self.charge.flow
+        &self.share.charge.flow
     }
 
     pub(super) fn admit(&mut self, now: Millis, is_within_share: bool) {
         self.stage = Stage::Admitted;
-        self.admitted_at = now;
-        self.is_within_share = is_within_share;
+        self.share.admitted_at = now;
+        self.share.is_within_share = is_within_share;
     }
 
     /// Returns the class of a new run.
@@ -71,11 +82,11 @@ impl Job {
     }
 
     pub(super) fn choose_class(&self, priority: &Priority) -> Class {
-        match (self.get_flow(), self.is_within_share) {
+        match (self.get_flow(), self.share.is_within_share) {
             (Flow::Background, _) => Class::Idle,
             (_, true) if priority.is_small => Class::Express,
             (_, true) => Class::Urgent,
-            _ if priority.is_urgent && self.can_overtake => Class::Urgent,
+            _ if priority.is_urgent && self.share.can_overtake => Class::Urgent,
             _ => Class::Bulk,
         }
     }
@@ -216,13 +227,13 @@ impl Admission {
             job.count_runs(|run| (run.is_queued() || run.is_running()) && run.class <= class) as i32
         };
         let charge = Charge {
-            flow: new_flow.unwrap_or_else(|| job.charge.flow.clone()),
+            flow: new_flow.unwrap_or_else(|| job.share.charge.flow.clone()),
             run_count: count_through(Class::Bulk),
             overtaking_count: count_through(Class::Urgent),
         };
-        if charge != job.charge {
-            let previous = std::mem::replace(&mut job.charge, charge);
-            for (charge, sign) in [(&previous, -1), (&job.charge, 1)] {
+        if charge != job.share.charge {
+            let previous = std::mem::replace(&mut job.share.charge, charge);
+            for (charge, sign) in [(&previous, -1), (&job.share.charge, 1)] {
                 let queue = self.get_queue(job.platform, &charge.flow);
                 queue.run_count += sign * charge.run_count;
                 queue.overtaking_count += sign * charge.overtaking_count;
@@ -241,12 +252,12 @@ impl Admission {
             self.charge_flow(job, priority.flows.first().cloned());
         }
         let slot_count = fleet.platforms[job.platform].slot_count;
-        job.can_overtake = self
+        job.share.can_overtake = self
             .0
             .get(&job.platform)
             .is_none_or(|queue| queue.can_overtake(job.get_flow(), slot_count));
         if is_moved {
-            job.is_within_share = priority.is_expedited && job.can_overtake;
+            job.share.is_within_share = priority.is_expedited && job.share.can_overtake;
         }
     }
 

@@ -15,6 +15,16 @@ use super::constants::{BUDGET_PERIOD_MS, PACKAGES_PER_PROPAGATION, PROPAGATION_M
 use super::graph::{Graph, ReleaseIndex, Vertex};
 use crate::{DEFAULT_PROPAGATION_BUDGET, Millis};
 
+/// A job's side of the budget.
+#[derive(Debug, Default)]
+pub(super) struct JobBudget {
+    /// Whether its releases are past the default budget of local builds. It then uses idle slots.
+    /// With a configured budget, whether it is superseded and waits for the budget of such actions.
+    pub is_over_budget: bool,
+    /// Whether the budget of local builds has admitted it since it was last unbuildable.
+    pub has_admission: bool,
+}
+
 /// One release's actions with a direct local input, in the current period.
 #[derive(Debug, Default)]
 struct Account {

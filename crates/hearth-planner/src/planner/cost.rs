@@ -1,14 +1,11 @@
 //! The cost function: what each operator's run of a job would cost, in builds.
 
-use std::sync::Arc;
-
-use hearth_core::{Level, OperatorId, Resources};
-use hearth_state::{Action, Draw};
+use hearth_core::OperatorId;
+use hearth_state::Draw;
 
 use super::constants::{
-    ABSENT_RUN_COST, CONGESTION_COST, CONGESTION_SMOOTHING, DRAW_WINDOW_FACTOR,
-    HEDGES_PER_DOUBLING, OVERDUE_FACTOR, PROBE_SPARE_COUNT, QUEUE_DELAY_PER_FAILURE_MS,
-    QUEUED_RUNS_PER_SLOT, URGENCY_FACTOR,
+    ABSENT_RUN_COST, CONGESTION_COST, CONGESTION_SMOOTHING, HEDGES_PER_DOUBLING, OVERDUE_FACTOR,
+    PROBE_SPARE_COUNT, QUEUE_DELAY_PER_FAILURE_MS, QUEUED_RUNS_PER_SLOT, URGENCY_FACTOR,
 };
 use super::demand::Purpose;
 use super::estimates::Estimates;
@@ -19,87 +16,15 @@ use super::pool::{Request, Timing};
 use super::priority::Priority;
 use super::run::{Run, RunState};
 use super::selection::{Candidate, Goal, Quorum, select_quorum};
-use super::tally::{Tally, list_operators, list_votes};
+use super::tally::{Tally, list_operators};
 use crate::Millis;
-use crate::protocol::{Class, Requirements};
+use crate::protocol::Class;
 
 /// Selection keeps no state of its own, and only reads these.
 #[derive(Clone, Copy)]
 pub(super) struct Selector<'a> {
     pub fleet: &'a Fleet,
     pub estimates: &'a Estimates,
-}
-
-impl Job {
-    /// Finds the capacities that are too small for every operator. The operators that exceeded a limit
-    /// with at least that capacity must pass the draw rule, which colluders do not. A success with no
-    /// more capacity shows that the limit is one that no offer states, such as a timeout.
-    pub(super) fn judge_exceeded_limits(&mut self, action: &Action, draw: &Draw, fleet: &Fleet) {
-        let limits = self
-            .runs
-            .iter()
-            .filter_map(|run| Some((run.operator, run.exceeded_limit?.0)));
-        let mut capacities = Vec::<Resources>::new();
-        for (_, capacity) in limits.clone() {
-            if !capacities.contains(&capacity) {
-                capacities.push(capacity);
-            }
-        }
-        // The serial level is abandoned for good on this evidence, so it takes several quorums.
-        let min_count = match self.id.level {
-            Level::Base => 0,
-            Level::Serial => DRAW_WINDOW_FACTOR * draw.rule.quorum_size() as usize,
-        };
-        // Only the log shows the successes under an earlier planner. An offline machine may be small.
-        let has_inherited_success = |capacity: &Resources| {
-            self.is_inherited
-                && list_votes(action, self.id.level).any(|vote| {
-                    action.get_outcome(vote).get_outputs().is_some()
-                        && fleet
-                            .get_machine(vote.key_index)
-                            .is_none_or(|machine| capacity.covers(&machine.offer.capacity))
-                })
-        };
-        capacities.retain(|capacity| {
-            let operators = limits
-                .clone()
-                .filter_map(|(id, own)| own.covers(capacity).then_some(id));
-            operators.clone().count() >= min_count.max(self.hedging.answer_count + 1)
-                && !self.has_run(|run| run.is_credible && capacity.covers(&run.capacity))
-                && !has_inherited_success(capacity)
-                && draw.create_judge().check_vouchers(operators).is_some()
-        });
-        self.exceeded_capacities = capacities;
-    }
-
-    /// Returns what a machine of `operator` must offer, given the limits that the build exceeded.
-    pub(super) fn get_requirements(
-        &self,
-        fleet: &Fleet,
-        operator: OperatorId,
-    ) -> Option<Arc<Requirements>> {
-        let mut requirements = self.requirements.clone()?;
-        if self.last_error.is_none() {
-            return Some(requirements);
-        }
-        let own_limit = self.find_run(operator).and_then(|run| run.exceeded_limit);
-        // A builder that restarted since then may have raised a limit that no offer states.
-        let pool = fleet.get_pool(self.platform, operator);
-        let joined_at = pool.map_or(0, |pool| pool.joined_at);
-        if own_limit.is_some_and(|(_, time)| time < joined_at) {
-            return Some(requirements);
-        }
-        for &capacity in own_limit
-            .iter()
-            .map(|limit| &limit.0)
-            .chain(&self.exceeded_capacities)
-        {
-            Arc::make_mut(&mut requirements)
-                .exceeded_capacities
-                .push(capacity);
-        }
-        Some(requirements)
-    }
 }
 
 impl Selector<'_> {
@@ -157,7 +82,7 @@ impl Selector<'_> {
             class,
             work_ms: job.work_ms + local.work_ms,
             requirements,
-            failed_machines: &job.failed_machines,
+            failed_machines: &job.failures.failed_machines,
             max_queue_ms,
             victim: self.find_victim(now, job, (operator, requirements), class, now),
         };

@@ -116,7 +116,7 @@ impl DemandInput<'_> {
             || self.job.id.level != Level::Base
             || self.action.status != ActionStatus::Building(Level::Base)
             || self.job.releases.is_empty()
-            || self.job.is_over_budget
+            || self.job.budget.is_over_budget
             || self.job.recipe.skips_serial
             || has_too_few_votes(self.draw)
         {
@@ -140,7 +140,7 @@ impl DemandInput<'_> {
         let is_credible = |operator| {
             !estimates.is_suspected(operator)
                 && (job.find_run(operator).is_some()
-                    || (job.is_inherited && estimates.is_trusted(operator))
+                    || (job.inheritance.is_inherited && estimates.is_trusted(operator))
                     || window.contains(&operator))
         };
         Tally::new(self.action, self.draw, level, is_disputed, is_credible)

@@ -128,7 +128,7 @@ impl Planner {
             // The resource needs may have changed.
             for (action, level) in vertex.action.into_iter().cycle().zip(LEVELS) {
                 if let Some(job) = self.jobs.reselect_job(JobId { action, level }) {
-                    job.task = None;
+                    job.payload.task = None;
                 }
             }
         }
@@ -256,7 +256,7 @@ impl Planner {
         if self
             .jobs
             .find_job(vertex)
-            .is_some_and(|job| job.is_over_budget != is_deferred)
+            .is_some_and(|job| job.budget.is_over_budget != is_deferred)
         {
             self.jobs.reselect_action(action);
         }

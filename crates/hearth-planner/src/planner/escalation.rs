@@ -2,7 +2,7 @@
 
 use std::cell::LazyCell;
 
-use hearth_core::Level;
+use hearth_core::{Level, OperatorId};
 use hearth_state::{Action, ActionStatus, Draw, State, Store};
 
 use super::constants::{
@@ -16,6 +16,17 @@ use super::tally::{Tally, list_operators};
 use super::{Planner, Result};
 use crate::Millis;
 use crate::protocol::JobId;
+
+/// A job's side of a dispute.
+#[derive(Debug, Default)]
+pub(super) struct Escalation {
+    /// They become extra operators if the action is disputed.
+    pub reference_operators: Vec<OperatorId>,
+    /// When the serial level is given up for a lack of capable machines.
+    pub abandon_at: Option<Millis>,
+    /// From when the voters repeat their runs, if absent operators block the level.
+    pub repeat_at: Option<Millis>,
+}
 
 impl Planner {
     /// Opens the job of the level that needs votes. A stricter policy can also return an action from
@@ -80,7 +91,7 @@ impl Planner {
             self.open_job(state, JobId::new(job.id.action, Level::Serial))?;
             job.reselect_at = now;
         } else if !job.is_short_of_operators {
-            job.abandon_at = None;
+            job.escalation.abandon_at = None;
         } else {
             // An outage is waited out. Only a lack of capable machines ends the level.
             let operator_count = draw.latest_rule.table().operator_count();
@@ -92,21 +103,27 @@ impl Planner {
             };
             // Confirming builds only select a vote, so a level that cannot pass does not wait for them,
             // unless a success could refute `exceeded_capacities`.
-            let can_cancel_runs =
-                job.purpose == Purpose::ConfirmedVote && job.exceeded_capacities.is_empty();
+            let can_cancel_runs = job.purpose == Purpose::ConfirmedVote
+                && job.failures.exceeded_capacities.is_empty();
             let is_hopeless = (job.stage == Stage::Starved || can_cancel_runs)
                 && self.fleet.has_majority(operator_count)
                 && list_operators(draw)
                     .any(|operator| self.get_selector().is_incapable(job, operator))
                 && !Tally::new(action, draw, job.id.level, false, |_| true)
                     .can_pass(draw, may_vote);
-            job.abandon_at = is_hopeless.then(|| job.abandon_at.unwrap_or(now + MAX_BACKOFF_MS));
-            if job.abandon_at.take_if(|time| *time <= now).is_some() {
+            job.escalation.abandon_at =
+                is_hopeless.then(|| job.escalation.abandon_at.unwrap_or(now + MAX_BACKOFF_MS));
+            if job
+                .escalation
+                .abandon_at
+                .take_if(|time| *time <= now)
+                .is_some()
+            {
                 self.abandon_escalation(draw);
             }
             job.reselect_at = job
                 .reselect_at
-                .min(job.abandon_at.unwrap_or(now + MAX_BACKOFF_MS));
+                .min(job.escalation.abandon_at.unwrap_or(now + MAX_BACKOFF_MS));
         }
         Ok(())
     }

@@ -141,7 +141,7 @@ impl Graph {
             let operators = releases
                 .clone()
                 .filter_map(|release| release.reference_operator);
-            job.reference_operators = operators.collect();
+            job.escalation.reference_operators = operators.collect();
         }
         if let Some(release) = releases.next() {
             job.prior.apply_slowdown(release.slowdown);

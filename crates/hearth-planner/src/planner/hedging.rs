@@ -5,11 +5,8 @@
 //! may be a long, honest build. Until half of the runs have finished, the expectation itself is in
 //! doubt, so only [`HEDGES_PER_DOUBLING`] runs become overdue each time that their age doubles.
 
-use std::collections::BTreeSet;
-
 use hearth_api::scheduler::{MAX_FINAL_RUN_COUNT, POLL_WAIT_MS, Task};
 use hearth_core::{KeyIndex, Level};
-use hearth_state::{Action, Draw, RecordSummary};
 
 use super::constants::{
     GRACE_MS, HEDGES_PER_DOUBLING, MAX_BACKOFF_MS, MIN_LINK_BYTES_PER_MS, OVERDUE_FACTOR,
@@ -20,7 +17,6 @@ use super::estimates::{Estimates, select_median};
 use super::fleet::Fleet;
 use super::job::Job;
 use super::run::{Run, RunState};
-use super::tally::{Tally, list_votes};
 use crate::{Limits, Millis};
 
 #[derive(Debug, Default)]
@@ -37,16 +33,6 @@ pub(super) struct Hedging {
     pub success_count: usize,
     /// The longest time from a lease to a success that was logged after the planner had given up the attempt.
     pub late_success_ms: Option<f32>,
-    /// The host errors since the last vote that counts in `answer_count`.
-    pub host_error_count: u32,
-    /// Whether they have repeated so often that no machine seems able to finish the job.
-    pub is_failing: bool,
-    /// Whether an assigned run has exceeded a limit. A suspended job then runs only in its reservations.
-    pub has_exceeded_limit: bool,
-    /// Whether builders are told to sign the next failure of a local input.
-    pub is_local_failure_final: bool,
-    /// The longest time from a lease to its host error.
-    pub max_host_error_ms: Millis,
     /// Until then, the job gets no new run without a reservation.
     pub paused_until: Millis,
     /// Until then, it gets none at all, because its runs keep failing.
@@ -151,7 +137,7 @@ impl Job {
         if was_underestimated || self.has_known_duration(estimates) {
             self.hedging.judged_work_ms = release_work_ms;
             self.hedging.hedged_run_count = 0;
-            self.task = None;
+            self.payload.task = None;
             for run in &mut self.runs {
                 run.is_overdue = false;
                 run.is_demoted = false;
@@ -166,55 +152,9 @@ impl Job {
             && self.count_runs(Run::is_stalled) > usize::from(self.prior.is_package_measured())
     }
 
-    /// Marks the job as failing after a few host errors for each of a quorum, or for each failed
-    /// operator if the others have no quorum.
-    pub(super) fn judge_host_errors(&mut self, threshold: u32) {
-        let failed_count = self.count_runs(|run| run.failure_count > 0) as u32;
-        self.hedging.is_failing |= (self.is_short_of_operators || failed_count >= threshold)
-            && self.hedging.host_error_count
-                >= HEDGES_PER_DOUBLING * failed_count.min(threshold).max(1);
-    }
-
-    /// Makes the failure of a local input final once the operators that have seen it repeatedly pass the
-    /// draw rule. Signed failures count with them. It is not final while a run has got past the local
-    /// inputs, or while the level has a success and the other online operators could complete a quorum.
-    pub(super) fn judge_local_failures(&mut self, action: &Action, draw: &Draw, fleet: &Fleet) {
-        let is_failing = |run: &Run| run.local_failure_count >= HEDGES_PER_DOUBLING;
-        let is_success = |vote: &RecordSummary| action.get_outcome(vote).get_outputs().is_some();
-        let runs = self.runs.iter().filter(|run| is_failing(run));
-        let mut votes = list_votes(action, self.id.level);
-        let failures = votes.clone().filter(|vote| !is_success(vote));
-        let operators = runs
-            .clone()
-            .map(|run| run.operator)
-            .chain(failures.map(|vote| vote.operator));
-        let may_succeed = |operator| {
-            fleet
-                .get_pool(self.platform, operator)
-                .zip(self.get_requirements(fleet, operator))
-                .is_some_and(|(pool, needs)| {
-                    pool.list_capable_machines(&fleet.machines, &needs)
-                        .next()
-                        .is_some()
-                })
-                && !self.find_run(operator).is_some_and(is_failing)
-        };
-        self.hedging.is_local_failure_final = runs.count() > 0
-            && !(votes.any(is_success)
-                && Tally::new(action, draw, self.id.level, false, |_| true)
-                    .can_pass(draw, may_succeed))
-            && !self.has_run(|run| {
-                run.is_pending() && run.is_started() && run.times.build_started_at.is_some()
-            })
-            && draw
-                .create_judge()
-                .check_vouchers(BTreeSet::from_iter(operators))
-                .is_some();
-    }
-
     /// Whether further runs are unlikely to finish, and so may use only idle slots and reservations.
     pub(super) fn is_demoted(&self) -> bool {
-        self.is_stalled() || self.hedging.is_failing
+        self.is_stalled() || self.failures.is_failing
     }
 
     /// If `run` is queued beside an idle slot, returns when it fails unless its pool starts some run,
@@ -228,8 +168,11 @@ impl Job {
             .get_pool(self.platform, run.operator)
             .filter(|pool| pool.idle_slot_count > 0)?;
         let requirements = self.get_requirements(fleet, run.operator)?;
-        let machines =
-            pool.list_preferred_machines(&fleet.machines, &requirements, &self.failed_machines);
+        let machines = pool.list_preferred_machines(
+            &fleet.machines,
+            &requirements,
+            &self.failures.failed_machines,
+        );
         let (idle_since, key) = machines
             .filter(|machine| machine.node == entry.node)
             .filter_map(|machine| Some((machine.idle_since?, machine.key)))
@@ -265,7 +208,8 @@ impl Job {
             || self.hedging.late_success_ms.is_some();
         // Successes that this planner did not time give only an upper bound of the build time.
         let max_work_ms = self
-            .inherited_vote_delay_ms
+            .inheritance
+            .vote_delay_ms
             .into_iter()
             .filter(|_| !self.prior.is_recipe_measured())
             .chain(self.hedging.late_success_ms)
@@ -273,7 +217,7 @@ impl Job {
             .filter(|_| self.measure_work().is_none());
         let mut work_ms = self.get_expected_work(estimates);
         if let Some(max_work_ms) =
-            max_work_ms.filter(|_| is_known_to_finish && self.has_sample_before_draw)
+            max_work_ms.filter(|_| is_known_to_finish && self.inheritance.has_sample_before_draw)
         {
             work_ms = work_ms.min(max_work_ms);
         }
@@ -363,7 +307,7 @@ impl Job {
                     if can_restart {
                         run.record_timeout(fleet);
                     }
-                    self.last_error = Some("a run was overdue".into());
+                    self.failures.last_error = Some("a run was overdue".into());
                 }
             }
             if let Some((deadline, key)) = self.get_queue_deadline(&run, fleet)
@@ -372,7 +316,8 @@ impl Job {
                 run.fail_with_timeout(now, fleet);
                 // The dispatcher may avoid that machine for a failure that only an earlier planner saw.
                 run.failed_machine = Some(key);
-                self.last_error = Some("a builder with an idle slot did not start its run".into());
+                self.failures.last_error =
+                    Some("a builder with an idle slot did not start its run".into());
             }
             if matches!(run.get_state(), RunState::Unlisted(time) if is_due(time + record_timeout_ms))
             {
@@ -382,7 +327,7 @@ impl Job {
                 if self.purpose != Purpose::Repeat || run.build_ms.is_none() {
                     run.failed_machine = run.get_machine();
                 }
-                self.last_error = Some("a builder dropped its run".into());
+                self.failures.last_error = Some("a builder dropped its run".into());
             }
             if matches!(run.get_state(), RunState::Backoff(until) if is_due(until)) {
                 run.reset(fleet);

@@ -1,24 +1,27 @@
 //! One level of an action that the planner works on, and its runs.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hearth_api::scheduler::Task;
-use hearth_core::{DerivationId, KeyIndex, OperatorId, Recipe, Resources};
+use hearth_core::{DerivationId, OperatorId, Recipe};
 
-use super::admission::Charge;
+use super::admission::Share;
+use super::budget::JobBudget;
 use super::demand::Purpose;
+use super::escalation::Escalation;
 use super::estimates::Prior;
+use super::failures::Failures;
 use super::fleet::{Fleet, PlatformIndex};
 use super::graph::ReleaseIndex;
 use super::hedging::Hedging;
+use super::job_table::Timer;
+use super::log_times::Inheritance;
 use super::reservation::Reservation;
 use super::run::Run;
 use super::speculation::Speculation;
-use super::task::Needs;
+use super::task::Payload;
 use crate::Millis;
 use crate::local_copies::LocalWork;
-use crate::protocol::{JobId, LocalInput, Requirements};
+use crate::protocol::JobId;
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) enum Stage {
@@ -35,6 +38,7 @@ pub(super) enum Stage {
     Decided,
 }
 
+/// Each mechanism defines its own part of the state.
 #[derive(Debug)]
 pub(super) struct Job {
     pub id: JobId,
@@ -50,49 +54,22 @@ pub(super) struct Job {
     pub prior: Prior,
     pub stage: Stage,
     pub runs: Vec<Run>,
-    pub charge: Charge,
-    pub admitted_at: Millis,
-    /// Whether its flow had less than its share at that time.
-    pub is_within_share: bool,
-    /// Whether its flow could put more runs ahead of the queues at the last selection.
-    pub can_overtake: bool,
+    pub share: Share,
     /// How long a protected attempt keeps its slot. It is 0 until the first preemption.
     pub interval_ms: Millis,
     pub reservation: Reservation,
     pub hedging: Hedging,
     /// The expected duration on a machine of speed 1.
     pub work_ms: f32,
-    /// The same for all local builds of its task, and the longest of those.
-    pub local_work_ms: f32,
-    pub local_inputs: Arc<[LocalInput]>,
     /// When the last needed vote is expected. It is `None` without a sufficient quorum.
     pub expected_finish_at: Option<Millis>,
     /// Operators that build it whether or not the quorum needs them.
     pub extra_operators: Vec<OperatorId>,
-    /// Kept only while the job has runs.
-    pub task: Option<Arc<Task>>,
-    pub requirements: Option<Arc<Requirements>>,
-    /// The capacities that a quorum has shown to be too small.
-    pub exceeded_capacities: Vec<Resources>,
-    pub needs: Needs,
-    /// The machines on which an attempt failed before the latest ticket, the most recent last.
-    pub failed_machines: Vec<KeyIndex>,
-    /// The number of host errors of assigned attempts on each machine.
-    pub machine_error_counts: BTreeMap<KeyIndex, u32>,
-    /// Whether its releases are past the default budget of local builds. It then uses idle slots.
-    /// With a configured budget, whether it is superseded and waits for the budget of such actions.
-    pub is_over_budget: bool,
-    /// Whether the budget of local builds has admitted it since it was last unbuildable.
-    pub has_admission: bool,
-    /// They become extra operators if the action is disputed.
-    pub reference_operators: Vec<OperatorId>,
-    /// When the serial level is given up for a lack of capable machines.
-    pub abandon_at: Option<Millis>,
-    /// Since when no mirror has confirmed some input.
-    pub missing_input_since: Option<Millis>,
+    pub payload: Payload,
+    pub failures: Failures,
+    pub budget: JobBudget,
+    pub escalation: Escalation,
     pub purpose: Purpose,
-    /// From when the voters repeat their runs, if absent operators block the level.
-    pub repeat_at: Option<Millis>,
     /// Whether the last selection found no quorum. Overdue runs do not count toward one.
     pub is_short_of_operators: bool,
     pub has_new_vote: bool,
@@ -100,20 +77,11 @@ pub(super) struct Job {
     pub has_first_build_sample: bool,
     /// When a run was queued that has since been withdrawn from an offline operator.
     pub stranded_queued_at: Option<Millis>,
-    /// Whether an earlier planner may have assigned runs.
-    pub is_inherited: bool,
-    /// The time from the draw to the votes that were logged under earlier planners.
-    pub inherited_vote_delay_ms: Option<f32>,
-    /// Whether that time is an upper bound of the build time.
-    pub has_sample_before_draw: bool,
+    pub inheritance: Inheritance,
     pub speculation: Speculation,
-    pub is_dirty: bool,
+    pub timer: Timer,
     /// When the quorum is selected again. An event that can change it sets this to 0.
     pub reselect_at: Millis,
-    /// The time of the job's earliest timer.
-    pub review_at: Millis,
-    /// The latest reason that a builder gave for ending a run without a record.
-    pub last_error: Option<String>,
 }
 
 impl Job {
@@ -129,49 +97,32 @@ impl Job {
             prior: Prior::default(),
             stage: Stage::Drawing,
             runs: Vec::new(),
-            charge: Charge::default(),
-            admitted_at: 0,
-            is_within_share: false,
-            can_overtake: false,
+            share: Share::default(),
             interval_ms: 0,
             reservation: Reservation::default(),
             hedging: Hedging::default(),
             work_ms: 0.0,
-            local_work_ms: 0.0,
-            local_inputs: Arc::default(),
             expected_finish_at: None,
             extra_operators: Vec::new(),
-            task: None,
-            requirements: None,
-            exceeded_capacities: Vec::new(),
-            needs: Needs::Largest,
-            failed_machines: Vec::new(),
-            machine_error_counts: BTreeMap::new(),
-            is_over_budget: false,
-            has_admission: false,
-            reference_operators: Vec::new(),
-            abandon_at: None,
-            missing_input_since: None,
+            payload: Payload::default(),
+            failures: Failures::default(),
+            budget: JobBudget::default(),
+            escalation: Escalation::default(),
             purpose: Purpose::default(),
-            repeat_at: None,
             is_short_of_operators: false,
             has_new_vote: false,
             has_first_build_sample: false,
             stranded_queued_at: None,
-            is_inherited: false,
-            inherited_vote_delay_ms: None,
-            has_sample_before_draw: false,
+            inheritance: Inheritance::default(),
             speculation: Speculation::Useless,
-            is_dirty: false,
+            timer: Timer::default(),
             reselect_at: 0,
-            review_at: Millis::MAX,
-            last_error: None,
         }
     }
 
     /// Returns the work of a run on a machine that has no local input.
     pub(super) fn get_total_work(&self) -> f32 {
-        self.work_ms + self.local_work_ms
+        self.work_ms + self.payload.local_work_ms
     }
 
     pub(super) fn estimate_local_work(
@@ -180,7 +131,9 @@ impl Job {
         fleet: &Fleet,
         operator: OperatorId,
     ) -> LocalWork {
-        let copies = fleet.local_copies.find_copies(operator, &self.local_inputs);
+        let copies = fleet
+            .local_copies
+            .find_copies(operator, &self.payload.local_inputs);
         copies.estimate_work(now, None)
     }
 

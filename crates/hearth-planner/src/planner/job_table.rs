@@ -12,6 +12,14 @@ use super::job::{Job, Stage};
 use crate::Millis;
 use crate::protocol::JobId;
 
+/// When a job is planned next.
+#[derive(Debug, Default)]
+pub(super) struct Timer {
+    is_dirty: bool,
+    /// The time of the job's earliest timer.
+    review_at: Option<Millis>,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct JobTable {
     jobs: HashMap<JobId, Box<Job>>,
@@ -57,7 +65,7 @@ impl JobTable {
     /// Returns the job, and plans it at the next flush.
     pub(super) fn edit_job(&mut self, id: JobId) -> Option<&mut Job> {
         let job = self.jobs.get_mut(&id)?;
-        if !std::mem::replace(&mut job.is_dirty, true) {
+        if !std::mem::replace(&mut job.timer.is_dirty, true) {
             self.dirty_ids.push_back(id);
         }
         Some(job)
@@ -88,14 +96,14 @@ impl JobTable {
 
     pub(super) fn take_job(&mut self, id: &JobId) -> Option<Box<Job>> {
         let mut job = self.jobs.remove(id)?;
-        job.is_dirty = false;
+        job.timer.is_dirty = false;
         Some(job)
     }
 
     /// Plans the job again at `review_at` at the latest.
     pub(super) fn insert_job(&mut self, mut job: Box<Job>, review_at: Millis) {
-        if review_at < job.review_at {
-            job.review_at = review_at;
+        if review_at < job.timer.review_at.unwrap_or(Millis::MAX) {
+            job.timer.review_at = Some(review_at);
             self.timers.push(Reverse((review_at, job.id)));
         }
         self.jobs.insert(job.id, job);
@@ -104,8 +112,12 @@ impl JobTable {
     pub(super) fn expire_timers(&mut self, now: Millis) {
         while let Some(&Reverse((time, id))) = self.timers.peek().filter(|timer| timer.0.0 <= now) {
             self.timers.pop();
-            if let Some(job) = self.jobs.get_mut(&id).filter(|job| job.review_at == time) {
-                job.review_at = Millis::MAX;
+            if let Some(job) = self
+                .jobs
+                .get_mut(&id)
+                .filter(|job| job.timer.review_at == Some(time))
+            {
+                job.timer.review_at = None;
                 self.edit_job(id);
             }
         }

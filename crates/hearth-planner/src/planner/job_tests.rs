@@ -194,6 +194,28 @@ fn the_position_of_an_unused_reservation_counts_its_new_interval() {
 }
 
 #[test]
+fn a_request_costs_less_once_its_build_turns_out_to_be_short() {
+    let mut queue = ReservationQueue::default();
+    let mut job = Box::new(create_job(0));
+    let id = job.id;
+    for work_ms in [70_000.0, 1_000.0] {
+        job.work_ms = work_ms;
+        queue.reservations.set_request(&mut job, true);
+    }
+    queue.jobs.insert_job(job, Millis::MAX);
+    queue.wait_for_grant(id, 10_000);
+}
+
+#[test]
+fn only_its_own_release_extends_the_interval_of_a_first_build_past_a_minute() {
+    let mut job = create_job(0);
+    job.work_ms = 83_000.0;
+    assert_eq!(job.compute_interval_ms(10_000), 60_000);
+    job.prior.release_work_ms = 83_000.0;
+    assert_eq!(job.compute_interval_ms(10_000), 166_000);
+}
+
+#[test]
 fn a_saturated_fleet_waits_for_an_absent_operator_even_if_the_action_is_due_early() {
     let mut job = create_job(0);
     let mut fleet = create_fleet();
@@ -221,7 +243,7 @@ fn a_saturated_fleet_waits_for_an_absent_operator_even_if_the_action_is_due_earl
     assert!(!fleet.is_online(absent_operator));
     Admission::default().charge_flow(&mut job, Some(Flow::Channel("stable".parse().unwrap())));
     job.work_ms = 5_000.0;
-    job.requirements = Some(Arc::new(Requirements {
+    job.payload.requirements = Some(Arc::new(Requirements {
         platform: Platform::get_host(),
         profiles: Vec::new(),
         resources: Default::default(),

@@ -67,15 +67,15 @@ impl Job {
             }
         }
         // Nobody timed an unassigned vote, unless an earlier planner did.
-        answer_count += if self.is_inherited {
+        answer_count += if self.inheritance.is_inherited {
             unassigned_count
         } else {
             unassigned_count.min((min_work_ms <= 0.0).into())
         };
         let previous_count = std::mem::replace(&mut self.hedging.answer_count, answer_count);
         if answer_count > previous_count {
-            self.hedging.host_error_count = 0;
-            self.hedging.is_failing = false;
+            self.failures.host_error_count = 0;
+            self.failures.is_failing = false;
         }
         // The first answer shows how long the build takes.
         if previous_count == 0 && answer_count > 0 {

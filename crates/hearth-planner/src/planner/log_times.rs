@@ -9,6 +9,17 @@ use super::estimates::select_median;
 use super::tally::list_votes;
 use crate::Millis;
 
+/// What a job knows of the runs under earlier planners.
+#[derive(Debug, Default)]
+pub(super) struct Inheritance {
+    /// Whether an earlier planner may have assigned runs.
+    pub is_inherited: bool,
+    /// The time from the draw to the votes that were logged under earlier planners.
+    pub vote_delay_ms: Option<f32>,
+    /// Whether that time is an upper bound of the build time.
+    pub has_sample_before_draw: bool,
+}
+
 /// Each sample is a time, and the size of the log at that time. The sizes never decrease.
 #[derive(Debug, Default)]
 pub(super) struct LogTimes(Vec<(Millis, u64)>);

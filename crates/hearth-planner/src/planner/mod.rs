@@ -14,6 +14,7 @@ mod demand;
 mod derivations;
 mod escalation;
 mod estimates;
+mod failures;
 mod fleet;
 mod graph;
 mod hedging;
@@ -181,7 +182,7 @@ impl Planner {
             let mut job = Job::new(id, origin.derivation, recipe);
             job.platform = platform;
             job.prior = prior;
-            job.is_inherited = self.warm_up_deadline.is_some();
+            job.inheritance.is_inherited = self.warm_up_deadline.is_some();
             self.jobs.insert_job(Box::new(job), Millis::MAX);
         }
         Ok(self.jobs.reselect_job(id))
@@ -338,13 +339,14 @@ impl Planner {
             .iter()
             .for_each(|id| self.storage.forget_blob(id));
         for id in self.jobs.list_ids(|job| {
-            job.task
+            job.payload
+                .task
                 .iter()
                 .flat_map(|task| task.list_input_blobs())
                 .any(|blob| added_blobs.contains(&blob.id))
         }) {
             if let Some(job) = self.jobs.reselect_job(id) {
-                job.task = None;
+                job.payload.task = None;
             }
         }
     }

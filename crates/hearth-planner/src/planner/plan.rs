@@ -42,7 +42,7 @@ impl Planner {
                 if let Some(draw) = state.get_draw(&id.action, &action) {
                     is_open = self.reconcile_job(now, state, &mut job, &action, &draw)?;
                 }
-                if let Some(repeat_at) = job.repeat_at.filter(|time| *time > now) {
+                if let Some(repeat_at) = job.escalation.repeat_at.filter(|time| *time > now) {
                     job.reselect_at = job.reselect_at.min(repeat_at);
                 }
             }
@@ -174,22 +174,24 @@ impl Planner {
         derivations: &[DerivationId],
     ) {
         self.graph.assign_owners(job, derivations);
-        job.is_over_budget = self.budget.is_over_budget(derivations);
-        job.has_admission |= derivations.iter().any(|id| self.budget.is_charged(id));
+        job.budget.is_over_budget = self.budget.is_over_budget(derivations);
+        job.budget.has_admission |= derivations.iter().any(|id| self.budget.is_charged(id));
         if !matches!(action.status, ActionStatus::Building(_)) && !has_local_output(action) {
             self.budget.refund_superseded_action(&job.id.action);
         }
         job.judge_exceeded_limits(action, draw, &self.fleet);
         if action.status == ActionStatus::Building(Level::Serial) || has_local_output(action) {
-            job.extra_operators.append(&mut job.reference_operators);
+            job.extra_operators
+                .append(&mut job.escalation.reference_operators);
         }
         let owner = self
             .graph
             .find_owner(job)
             .filter(|_| !self.is_speculation_disabled);
         job.update_speculation(owner, &self.fleet.platforms[job.platform]);
-        job.inherited_vote_delay_ms = self.log_times.measure_vote_delay_ms(action, job.id.level);
-        job.has_sample_before_draw = self.log_times.find_earliest_draw_time(action).is_some();
+        job.inheritance.vote_delay_ms = self.log_times.measure_vote_delay_ms(action, job.id.level);
+        job.inheritance.has_sample_before_draw =
+            self.log_times.find_earliest_draw_time(action).is_some();
         job.add_first_build_sample(&self.estimates, &mut self.graph);
         job.adopt_history(&self.estimates);
         job.update_work(now, &self.estimates);
@@ -244,13 +246,13 @@ impl Planner {
             job.stage = Stage::MissingInput;
             job.stop_runs(&mut self.fleet, Run::is_queued);
             // The mirrors are asked again from time to time, which must not cancel a request.
-            if now >= *job.missing_input_since.get_or_insert(now) + GRACE_MS {
+            if now >= *job.payload.missing_input_since.get_or_insert(now) + GRACE_MS {
                 self.reservations.assign_grant(now, job, &[], now);
             }
             job.reselect_at = now + MAX_BACKOFF_MS;
             return Ok(false);
         }
-        job.missing_input_since = None;
+        job.payload.missing_input_since = None;
         Ok(true)
     }
 
@@ -318,7 +320,7 @@ impl Planner {
             return;
         }
         job.stage = Stage::Starved;
-        job.task = None;
+        job.payload.task = None;
         // An escalated action can become local without a further run.
         if (job.id.level, action.status) == (Level::Base, ActionStatus::Building(Level::Base))
             && self.budget.is_hard
@@ -326,7 +328,7 @@ impl Planner {
         {
             self.budget.suspend_admission(&self.graph, derivations);
             self.budget.refund_superseded_action(&job.id.action);
-            job.has_admission = false;
+            job.budget.has_admission = false;
         }
     }
 
@@ -340,17 +342,17 @@ impl Planner {
         derivations: &[DerivationId],
     ) -> Result<bool> {
         if self.budget.is_hard
-            && !job.has_admission
+            && !job.budget.has_admission
             && action.status == ActionStatus::Building(Level::Base)
             && derivations
                 .iter()
                 .all(|id| self.graph.get_vertex(id).is_none())
-            && let Some(task) = &job.task
+            && let Some(task) = &job.payload.task
             && self.tasks.has_local_input(state, &task.build.inputs)?
         {
-            job.has_admission = self.budget.admit_superseded_action(now, job.id.action);
-            job.is_over_budget = !job.has_admission;
-            return Ok(job.has_admission);
+            job.budget.has_admission = self.budget.admit_superseded_action(now, job.id.action);
+            job.budget.is_over_budget = !job.budget.has_admission;
+            return Ok(job.budget.has_admission);
         }
         Ok(self.budget.resume_admission(now, &self.graph, derivations))
     }
@@ -358,11 +360,11 @@ impl Planner {
     /// States only the smallest declared needs from now on, if the largest exclude one of `operators`.
     /// Returns whether that is a change.
     fn relax_needs(&self, job: &mut Job, mut operators: impl Iterator<Item = OperatorId>) -> bool {
-        let is_change = job.needs == Needs::Largest
+        let is_change = job.payload.needs == Needs::Largest
             && operators.any(|id| self.get_selector().is_incapable(job, id));
         if is_change {
-            job.needs = Needs::Smallest;
-            job.task = None;
+            job.payload.needs = Needs::Smallest;
+            job.payload.task = None;
             job.reselect_at = 0;
         }
         is_change
@@ -392,8 +394,8 @@ impl Planner {
         if has_task && !has_new_needs {
             let priority = self.compute_priority(now, job);
             self.admission.assign_flow(job, &priority, &self.fleet);
-            job.admitted_at = now;
-            job.is_within_share = false;
+            job.share.admitted_at = now;
+            job.share.is_within_share = false;
             self.get_ticket_issuer()
                 .update_runs(now, job, &Quorum::default(), &priority);
         }
@@ -407,24 +409,29 @@ impl Planner {
         job: &mut Job,
         action: &Action,
     ) -> Result<bool> {
-        if job.task.is_none() {
-            let task = self.tasks.create_task(state, job.id, action, job.needs)?;
+        if job.payload.task.is_none() {
+            let task = self
+                .tasks
+                .create_task(state, job.id, action, job.payload.needs)?;
             let requirements = Some(Arc::new(compute_requirements(&task)));
-            if std::mem::replace(&mut job.requirements, requirements) != job.requirements {
+            if std::mem::replace(&mut job.payload.requirements, requirements)
+                != job.payload.requirements
+            {
                 job.stop_runs(&mut self.fleet, Run::is_queued);
             }
             let inputs = list_local_inputs(&task, &self.estimates);
-            job.local_work_ms = inputs.iter().map(|input| input.work_ms).sum();
-            job.local_inputs = inputs.into_iter().take(CONSIDERED_INPUT_COUNT).collect();
-            job.hedging.set_fetch_allowance(&task, job.local_work_ms);
+            job.payload.local_work_ms = inputs.iter().map(|input| input.work_ms).sum();
+            job.payload.local_inputs = inputs.into_iter().take(CONSIDERED_INPUT_COUNT).collect();
+            job.hedging
+                .set_fetch_allowance(&task, job.payload.local_work_ms);
             if self.storage.require_blobs(
                 task.list_input_blobs(),
                 Replication::Available,
                 Waiter::Job(job.id),
             ) {
-                job.task = Some(Arc::new(task));
+                job.payload.task = Some(Arc::new(task));
             }
         }
-        Ok(job.task.is_some())
+        Ok(job.payload.task.is_some())
     }
 }

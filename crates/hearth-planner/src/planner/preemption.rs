@@ -66,14 +66,14 @@ impl Pool {
         requirements: &Requirements,
         job: &Job,
     ) -> Millis {
-        if job.machine_error_counts.is_empty() {
+        if job.failures.machine_error_counts.is_empty() {
             return 0;
         }
         let mut capable = self
             .list_capable_machines(machines, requirements)
             .filter(|each| each.offer.is_accepting_runs && each.offer.slot_count > 0);
         let min_error_count = capable.clone().try_fold(u32::MAX, |count, each| {
-            Some(count.min(*job.machine_error_counts.get(&each.key)?))
+            Some(count.min(*job.failures.machine_error_counts.get(&each.key)?))
         });
         let first_ms = match job.hedging.success_count {
             0 if job.purpose.is_vote() => RETRY_INTERVAL_MS,
@@ -100,8 +100,11 @@ impl Selector<'_> {
     ) -> Option<Victim> {
         let Self { fleet, estimates } = self;
         let pool = fleet.get_pool(job.platform, operator)?;
-        let machines =
-            pool.list_preferred_machines(&fleet.machines, requirements, &job.failed_machines);
+        let machines = pool.list_preferred_machines(
+            &fleet.machines,
+            requirements,
+            &job.failures.failed_machines,
+        );
         let has_idle_slot = pool.idle_slot_count > 0
             && machines
                 .clone()
@@ -217,7 +220,7 @@ impl JobTable {
     }
 
     fn get_resources(&self, id: JobId) -> Option<Resources> {
-        Some(self.get_job(&id)?.requirements.as_ref()?.resources)
+        Some(self.get_job(&id)?.payload.requirements.as_ref()?.resources)
     }
 }
 
@@ -259,7 +262,7 @@ impl Job {
 
     /// Whether a new attempt of `run` is protected without a reservation.
     pub(super) fn is_protected(&self, run: &Run) -> bool {
-        self.is_needed() && !self.is_over_budget && !run.is_demoted && !self.is_demoted()
+        self.is_needed() && !self.budget.is_over_budget && !run.is_demoted && !self.is_demoted()
     }
 
     /// Whether the job does not seem to hang, and its build is known to end.
@@ -337,6 +340,7 @@ impl Job {
                     protected_until: run.times.leased_at.saturating_add(protected_ms),
                     rank,
                     missing_input_since: self
+                        .payload
                         .missing_input_since
                         .filter(|_| run.times.build_started_at.is_none()),
                     release: self.release,

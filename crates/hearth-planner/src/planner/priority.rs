@@ -237,7 +237,11 @@ impl Priority {
         let owner = graph.find_owner(job);
         let work_ms = if job.runs.is_empty() {
             let forecast_ms = owner.map_or(0.0, |vertex| vertex.forecast.local_work_ms);
-            let local_work_ms = job.task.as_ref().map_or(forecast_ms, |_| job.local_work_ms);
+            let local_work_ms = job
+                .payload
+                .task
+                .as_ref()
+                .map_or(forecast_ms, |_| job.payload.local_work_ms);
             estimates.get_expected_work(job.prior) + local_work_ms
         } else {
             job.get_total_work()
@@ -288,7 +292,7 @@ impl Priority {
             }
         });
         Priority {
-            flows: if job.is_over_budget {
+            flows: if job.budget.is_over_budget {
                 vec![Flow::Background]
             } else {
                 channels.collect()
@@ -305,7 +309,7 @@ impl Priority {
                 due_ms
             },
             output_due_ms: (has_dependents && can_speculate).then_some(output_due_ms),
-            lateness_cost: f32::from(!is_overhead_bound && !job.is_over_budget)
+            lateness_cost: f32::from(!is_overhead_bound && !job.budget.is_over_budget)
                 * LATENESS_COST
                 * (release.package_count as f32).cbrt()
                 / release_ms,

@@ -47,7 +47,7 @@ impl Job {
     /// Whether only absent operators or repeated runs can end the job's level.
     fn is_blocked_by_absence(&self, action: &Action, draw: &Draw, fleet: &Fleet) -> bool {
         if action.outcomes.len() < 2
-            || self.abandon_at.is_some()
+            || self.escalation.abandon_at.is_some()
             || !draw.create_judge().counts_repeated_runs()
         {
             return false;
@@ -75,8 +75,12 @@ impl Job {
         let is_open = action.status == ActionStatus::Building(self.id.level)
             && self.purpose != Purpose::Repeat;
         let is_blocked = is_open && self.is_blocked_by_absence(action, draw, fleet);
-        self.repeat_at = is_blocked.then(|| self.repeat_at.unwrap_or(now + ABSENCE_TIMEOUT_MS));
-        let is_due = self.repeat_at.is_some_and(|time| time <= now);
+        self.escalation.repeat_at = is_blocked.then(|| {
+            self.escalation
+                .repeat_at
+                .unwrap_or(now + ABSENCE_TIMEOUT_MS)
+        });
+        let is_due = self.escalation.repeat_at.is_some_and(|time| time <= now);
         for run in self.runs.iter_mut().filter(|run| run.is_repeat) {
             let is_finished = run.is_started() && !run.is_running();
             run.repeat_count += u32::from(is_finished);

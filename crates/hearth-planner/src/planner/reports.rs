@@ -274,7 +274,7 @@ impl Reconciler<'_> {
         let speed = machine.speed;
         let capacity = machine.offer.capacity;
         let threshold = self.fleet.platforms[job.platform].threshold.max(1);
-        let local_inputs = job.local_inputs.clone();
+        let local_inputs = job.payload.local_inputs.clone();
         let run = job.get_or_add_run(operator);
         let is_planned = run.is_active();
         run.start(now, self.fleet, (key, speed), listed);
@@ -308,7 +308,7 @@ impl Reconciler<'_> {
             Some(RunResult::InputUnavailable(blob)) => {
                 if has_ticket {
                     self.storage.forget_blob(blob);
-                    job.task = None;
+                    job.payload.task = None;
                 }
                 Some(format!("no source has input {blob}"))
             }
@@ -324,7 +324,7 @@ impl Reconciler<'_> {
         if !is_planned || error.is_some() {
             job.reselect_at = 0;
         }
-        job.last_error = Some(error?);
+        job.failures.last_error = Some(error?);
         let run = job.get_or_add_run(operator);
         let age_ms = run
             .is_started()
@@ -335,12 +335,13 @@ impl Reconciler<'_> {
         }
         let is_local_failure = matches!(listed.result, Some(RunResult::LocalInputFailed(_)));
         run.local_failure_count += u32::from(is_local_failure);
-        job.hedging.has_exceeded_limit |=
+        job.failures.has_exceeded_limit |=
             matches!(listed.result, Some(RunResult::LimitExceeded(_)));
         if is_local_failure || matches!(listed.result, Some(RunResult::HostError(_))) {
-            job.hedging.host_error_count += 1;
-            *job.machine_error_counts.entry(key).or_default() += 1;
-            job.hedging.max_host_error_ms = job.hedging.max_host_error_ms.max(age_ms.unwrap_or(0));
+            job.failures.host_error_count += 1;
+            *job.failures.machine_error_counts.entry(key).or_default() += 1;
+            job.failures.max_host_error_ms =
+                job.failures.max_host_error_ms.max(age_ms.unwrap_or(0));
         }
         // Once a whole quorum has failed, the cause is probably the action and not its operators.
         let earlier_round_count = (job.count_failures() / threshold).checked_sub(1)?;

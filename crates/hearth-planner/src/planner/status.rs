@@ -100,9 +100,9 @@ fn describe_job(kind: WaitKind, job: &Job) -> String {
     let [started_count, queued_count] =
         [Run::is_started, Run::is_queued].map(|predicate| job.count_runs(predicate));
     let runs = format!("{started_count} runs in progress, {queued_count} queued");
-    let characters = job.last_error.iter().flat_map(|text| text.chars());
+    let characters = job.failures.last_error.iter().flat_map(|text| text.chars());
     let error = String::from_iter(characters.take(MAX_ERROR_LENGTH));
-    let text = match (kind, &job.requirements) {
+    let text = match (kind, &job.payload.requirements) {
         (WaitKind::Overdue, _) => format!("{runs}; the build takes longer than expected"),
         (WaitKind::NoCapableMachine, Some(requirements)) => format!(
             "too few operators have a machine with {}",
@@ -114,7 +114,7 @@ fn describe_job(kind: WaitKind, job: &Job) -> String {
         ),
         (WaitKind::HostErrors, _) => format!(
             "{} runs ended with host errors, and it is tried again: {error}",
-            job.hedging.host_error_count
+            job.failures.host_error_count
         ),
         (WaitKind::Retrying, _) => format!("retrying after an error: {error}"),
         (WaitKind::TooFewOperators, _) => format!(
@@ -145,7 +145,7 @@ impl Planner {
         for job in self
             .jobs
             .list_jobs()
-            .filter(|job| !(self.budget.is_hard && job.is_over_budget))
+            .filter(|job| !(self.budget.is_hard && job.budget.is_over_budget))
         {
             counts.open_action_count += 1;
             counts.unrunnable_action_count +=
@@ -233,7 +233,7 @@ impl Planner {
             self.fleet.get_pool(job.platform, id).is_some()
                 && self.get_selector().is_incapable(job, id)
         };
-        let recovery_ms = job.hedging.max_host_error_ms + RECOVERY_MARGIN_MS;
+        let recovery_ms = job.failures.max_host_error_ms + RECOVERY_MARGIN_MS;
         let is_recovering = job.has_run(|run| {
             run.is_started() && run.times.leased_at + recovery_ms < self.next_review_at
         });
@@ -241,16 +241,16 @@ impl Planner {
             Stage::Drawing => WaitKind::Draw,
             Stage::MissingInput => WaitKind::MissingInput,
             _ if fleet.slot_count == 0.0 => WaitKind::TooFewOperators,
-            _ if job.hedging.is_failing && !is_recovering => WaitKind::HostErrors,
+            _ if job.failures.is_failing && !is_recovering => WaitKind::HostErrors,
             Stage::Waiting if has_quorum => WaitKind::Capacity,
             _ if has_quorum && job.is_stalled() => WaitKind::Overdue,
             _ if has_quorum && run_count > 0 => WaitKind::Building,
-            _ if has_quorum && job.last_error.is_none() => WaitKind::Capacity,
+            _ if has_quorum && job.failures.last_error.is_none() => WaitKind::Capacity,
             _ if has_quorum => WaitKind::Retrying,
             _ if lacks_only_overdue_runs => WaitKind::Overdue,
             // A serial level that lacks capable machines is abandoned, which gives a verdict.
             _ if job.id.level == Level::Serial && run_count > 0 => WaitKind::Building,
-            _ if job.abandon_at.is_some() => WaitKind::TooFewOperators,
+            _ if job.escalation.abandon_at.is_some() => WaitKind::TooFewOperators,
             _ if job.has_run(|run| run.exceeded_limit.is_some()) => WaitKind::OverLimit,
             _ if job.has_run(|run| matches!(run.get_state(), RunState::Backoff(_))) => {
                 WaitKind::Retrying

@@ -10,16 +10,32 @@ use hearth_state::{Action, DerivationUse, Event, State, Store, StoreError};
 
 use super::Result;
 use super::estimates::Estimates;
+use crate::Millis;
 use crate::protocol::{JobId, LocalInput, Requirements};
 
 /// Which of the declared resource needs a task states. Channels can declare different ones for an action.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Needs {
     /// Those of every channel, and of the local inputs.
+    #[default]
     Largest,
     /// Only what every channel that needs the action declares, so that none can stop another's build.
     /// Exceeded limits show the rest.
     Smallest,
+}
+
+/// A job's task, and what follows from it.
+#[derive(Debug, Default)]
+pub(super) struct Payload {
+    /// Kept only while the job has runs.
+    pub task: Option<Arc<Task>>,
+    pub requirements: Option<Arc<Requirements>>,
+    pub needs: Needs,
+    /// The expected duration of all local builds on a machine of speed 1, and the longest of those.
+    pub local_work_ms: f32,
+    pub local_inputs: Arc<[LocalInput]>,
+    /// Since when no mirror has confirmed some input.
+    pub missing_input_since: Option<Millis>,
 }
 
 /// Returns the latest use of each channel.

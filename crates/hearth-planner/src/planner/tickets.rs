@@ -108,18 +108,18 @@ impl TicketIssuer<'_> {
         tickets.sort_by_key(|(node, _)| *node);
         for group in tickets.chunk_by(|left, right| left.0 == right.0) {
             let tickets = group.iter().map(|(_, ticket)| ticket.clone()).collect();
-            if let Some(task) = job.task.clone() {
+            if let Some(task) = job.payload.task.clone() {
                 let order = Order::Enqueue {
                     job: job.id,
                     task,
-                    local_inputs: job.local_inputs.clone(),
+                    local_inputs: job.payload.local_inputs.clone(),
                     tickets,
                 };
                 self.fleet.send_order(group[0].0, order);
             }
         }
         let is_final = match job.id.level {
-            Level::Base => job.hedging.is_local_failure_final,
+            Level::Base => job.failures.is_local_failure_final,
             Level::Serial => job.purpose == Purpose::ConfirmedVote,
         };
         for (node, ticket) in tickets.iter().filter(|_| is_final) {
@@ -187,8 +187,8 @@ impl TicketIssuer<'_> {
     ) -> Option<(NodeIndex, Ticket)> {
         let run = *job.find_run(operator)?;
         if let Some(key) = run.failed_machine {
-            job.failed_machines.retain(|other| *other != key);
-            job.failed_machines.push(key);
+            job.failures.failed_machines.retain(|other| *other != key);
+            job.failures.failed_machines.push(key);
         }
         let is_paused = now < job.hedging.paused_until;
         let previous = match run.get_state() {
@@ -202,7 +202,7 @@ impl TicketIssuer<'_> {
         };
         let lead_due_ms = priority.output_due_ms.filter(|_| run.is_lead);
         let mut class = match job.classify_run(&run, priority) {
-            Class::Bulk if lead_due_ms.is_some() && job.can_overtake => Class::Urgent,
+            Class::Bulk if lead_due_ms.is_some() && job.share.can_overtake => Class::Urgent,
             class => class,
         };
         let requirements = job.get_requirements(self.fleet, operator)?;
@@ -211,7 +211,7 @@ impl TicketIssuer<'_> {
         let has_free_slot = pool.backlog.sum_through(Class::Idle).0 < pool.idle_slot_count;
         if job.is_suspended()
             && !run.is_reserved
-            && (job.hedging.has_exceeded_limit || !has_free_slot)
+            && (job.failures.has_exceeded_limit || !has_free_slot)
         {
             return None;
         }
@@ -254,7 +254,7 @@ impl TicketIssuer<'_> {
             rank: match class {
                 Class::Reserved if has_waited => 0,
                 Class::Urgent => priority.latest_start_at,
-                _ => job.admitted_at,
+                _ => job.share.admitted_at,
             },
             requirements,
             work_ms: job.work_ms as Millis,
