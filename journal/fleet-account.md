@@ -67,7 +67,7 @@ form was not measured by itself.
 
 ## What remains
 
-- That probability of 1e-3 beside colluders is far above the 1e-5 that `DISPUTE_DEVIATIONS` aims at. It counts on a serial level that is hard to dispute.
+- That probability of 1e-3 beside colluders is [fixed in part](bugs/scheduler/probes_keep_package_local.md).
 - Builds of over 64 s take 15 runs instead of 11, mostly because their machines go offline. The planner does not learn which do.
 - A run's own output could serve as its machine's local copy.
 - An operator with one slot cannot overlap the levels, because both use the same order.

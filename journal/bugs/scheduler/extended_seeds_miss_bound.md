@@ -12,7 +12,7 @@ Each test fails if only its own fix is disabled.
 | 117067 | The only success came from a machine that had lost its dispatcher, so it did not show that the build ends. The two hung runs were never restarted. | Such a success permits restarts, and the time since its lease bounds the build time. | `hung_runs_are_restarted_after_the_success_of_a_machine_that_was_cut_from_its_dispatcher` |
 
 With those fixes, 1 of 10,000 unused extended seeds failed, and 1 of 32,500 plain ones. Both failed before them too. The plain one
-is open: scheduler/hung_recipes_delay_quick_builds.md.
+is in scheduler/hung_recipes_delay_quick_builds.md.
 
 | Seeds | Cause | Fix | Test |
 |---|---|---|---|

@@ -14,8 +14,8 @@ run_seeds() {
     violation_count=$((violation_count + count)) seed_count=$((seed_count + 1))
   done
 }
-run_seeds "14021891 17019126"
-run_seeds "20854 20869 22797 23945 27103 27205 28220" --extended-faults
+run_seeds "14021891 17019126 20022798"
+run_seeds "20854 20869 22797 23945 27103 27205 28220 216538" --extended-faults
 run_seeds "20869 22656 23945 24461 27103 27108 53669 56173" --extended-faults --machine-cuts
 run_seeds 45000 --extended-faults --replica-count 5
 run_seeds "30923 35193 35857 204815" --extended-faults --machine-cuts --replica-count 5
