@@ -65,6 +65,40 @@ count clause at either level, so only the base level's continuation protects suc
 probability near 1e-3, and the overlap could end it after 6. The trace does not show which did. Only a history starts the overlap now, and that
 form was not measured by itself.
 
+## Local builds in the forecast
+
+A dump of every run of seed 701 showed that 98% of the actions were installable at 456 s, and 99% only at 496 s. Of the last 600, 259 were short builds on local
+inputs or waited for one, and 175 waited for one build of 579 s. Each link of such a chain took 15 to 90 s, and the forecast gave it one. So these chains were admitted last.
+The forecast now counts the longest chain of inputs that were local last time.
+
+These runs replaced each fetch with a delay of 100 ms. Each cell is one run: p99, p100 and demand p90.
+
+| | Seed 701 | 702 | 703 | |
+|---|---|---|---|---|
+| Before | 495, 1,349, 254 | 478, 1,673, 200 | 468, 731, 266 | |
+| With that forecast, and [ranks](preemption-ranks.md) | 474, 1,658, 267 | 463, 1,738, 195 | 460, 859, 234 | kept: 3% at p99, all of it idle time. Each p100 is later, within the spread of the rows below |
+| And twice the time for disputes, a queue's wait for each link, and urgency at 1.8 | 491, 1,125, 245 | | 493, 763, 231 | dropped |
+| And twice the local work, and a discount for copies | | 454, 2,358, 199 | | 0.1 more runs; needs more seeds |
+| And twice the local work, and a fifth of the demand that halves slack | 473, 946, 233 | | | 0.13 more runs; the best lead for demand |
+| And that share, queues of at most 12 s, and popular runs first in them | | | 472, 998, 221 | 9 s more of compensating votes |
+| And 2.5 times the lateness cost, and popular runs first | | | 467, 990, 250 | dropped |
+| And lower costs of lateness and failures, and a steeper congestion cost | 507, 836, 298 | | | dropped |
+| Before, with a window of 1.2 quorums | 496, 1,405, 294 | | | dropped: it saves 12% of the simulator's time |
+
+With fetches, at scale 0.15 on the unused seed 721 and in one run each, six variants took these multiples of the p99 of c4c34014: `largest-forge` 0.97, `largest-abstain` 0.96,
+`late-colluders` 0.99, `bootstrap` 1.00, `dominant` 1.01 and `overlapping` 1.02. The last two took 1.12 and 1.15 times its p100. No unused seed confirms the gain at scale 1.
+
+The fleet is now saturated until about 450 s, so no order gains more than 3% unless it leaves the longest builds until after the p99.
+Builds of under a second, for which little is skipped, take 10.8 runs. If all did, disputes, small releases and the metric's divisor would still make that about 11.6, against the target of 11.5.
+
+For 90% of seed 701's demand, the present order needs 38% of the work, and the best that 32 rounds of balancing demand over dependencies found needs 33%.
+That is about 150 s of the saturated fleet, so most of the remaining loss is in the queues and not in the order.
+
+## The simulator's time
+
+With a saved setup and no fetches, `deep` takes about 200 CPU-seconds on a loaded machine, and with both 527 s. No function has over 13% of any profile, also in the setup of `large`:
+the largest are the estimate of a run's time and the lookups in the machines' caches. No single change reaches 20 minutes for `large`, and none was made.
+
 ## What remains
 
 - That probability of 1e-3 beside colluders is [fixed in part](bugs/scheduler/probes_keep_package_local.md).
