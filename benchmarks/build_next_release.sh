@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Usage: build_next_release.sh DIRECTORY [CARGO_BUILD_OPTION...]
-# Builds a copy of HEAD in DIRECTORY, as a release that implements one more version of the rules.
+# Builds a copy of HEAD in the new DIRECTORY, as a release that implements one more version of the rules.
 set -euo pipefail
-mkdir -p "$1"
+mkdir "$1"
 git -C "$(dirname "$0")/.." archive HEAD | tar -xm -C "$1"
 cd "$1"
 perl -pi -e 's/(const LATEST_RULES_VERSION: u32 = )(\d+)/$1 . ($2 + 1)/e' crates/hearth-core/src/entry.rs

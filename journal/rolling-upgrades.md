@@ -20,3 +20,9 @@ A builder reports its version in a header, because schedulers must still decode 
 
 openraft's own transfer makes the successor campaign without a pre-vote. The voters refuse that, because a candidate learns their fences in the pre-vote. So the leader stops its appends, ends each voter's
 lease, and then asks the most advanced voter for an ordinary campaign. No rule of the election changes.
+
+## What the benchmark found
+
+- A stopped planner paused appends for 1.6 to 2.4 s, because its peers waited 1.5 s for its heartbeat. It now declares itself ineligible, and stops once it follows a successor.
+- A mirror with unknown rules did not stop. It reported a disk error and retried for ever. Its evidence follower reads unattested pages, so it stops only after a majority has attested that leaf.
+- By reading: a follower decoded a whole page first, so a leaf of a new kind would have hidden the `Rules` leaf before it.

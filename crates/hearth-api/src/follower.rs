@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use hearth_core::{Charter, Entry};
+use hearth_core::{Charter, DecodeError, Entry};
 use hearth_state::State;
 use hearth_store::{DiskStore, Key, Store, StoreError};
 use hearth_tlog::{Frontier, hash_leaf};
@@ -186,9 +186,9 @@ impl LogFollower {
     /// Returns the next entries, or an empty page after a second without any. Cancelling the call
     /// loses nothing.
     pub async fn try_fetch_page(&mut self) -> Result<LogPage, LogError> {
-        let page = self.fetch_leaves().await?;
-        let entries = page.leaves.iter().map(|leaf| hearth_core::decode(leaf));
-        let entries: Vec<Entry> = entries.collect::<Result<_, _>>()?;
+        let mut page = self.fetch_leaves().await?;
+        let entries = decode_known_entries(self.next_index, &page.leaves)?;
+        page.leaves.truncate(entries.len());
         for entry in &entries {
             if let Entry::Amendment(amendment) = entry
                 && self.requires_attestation
@@ -225,6 +225,21 @@ impl LogFollower {
             backoff.wait().await;
         }
     }
+}
+
+/// Ends with the first entry that fails [`Entry::check_rules`]. A later leaf may have an unknown
+/// encoding, and that error would hide the cause.
+fn decode_known_entries(start: u64, leaves: &[Vec<u8>]) -> Result<Vec<Entry>, DecodeError> {
+    let mut entries = Vec::with_capacity(leaves.len());
+    for (index, leaf) in (start..).zip(leaves) {
+        let entry: Entry = hearth_core::decode(leaf)?;
+        let is_last = entry.check_rules(index).is_err();
+        entries.push(entry);
+        if is_last {
+            break;
+        }
+    }
+    Ok(entries)
 }
 
 /// The tables from this one on are not those of [`State`].
@@ -381,5 +396,21 @@ impl LogClient {
             }
         };
         tokio::time::timeout(timeout, wait).await == Ok(Some(())) && self.check_divergence().is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::{LATEST_RULES_VERSION, encode};
+
+    use super::*;
+
+    #[test]
+    fn an_unknown_encoding_does_not_hide_the_rules_that_introduce_it() {
+        let decode_after =
+            |version| decode_known_entries(0, &[encode(&Entry::Rules(version)), vec![1, 255]]);
+        assert!(decode_after(LATEST_RULES_VERSION).is_err());
+        let version = LATEST_RULES_VERSION + 1;
+        assert_eq!(decode_after(version).unwrap(), [Entry::Rules(version)]);
     }
 }

@@ -132,7 +132,27 @@ pub enum Entry {
     RosterSnapshot(RosterSnapshotPart),
 }
 
+/// A `Rules` leaf beyond [`LATEST_RULES_VERSION`]. This program cannot interpret the leaves after it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "leaf {index} selects version {version} of the rules, and this program implements up to {LATEST_RULES_VERSION}; upgrade `hearth`"
+)]
+pub struct UnknownRules {
+    pub index: u64,
+    pub version: u32,
+}
+
 impl Entry {
+    /// Refuses this entry, as leaf `index`, if it selects rules that this program lacks.
+    pub fn check_rules(&self, index: u64) -> Result<(), UnknownRules> {
+        match *self {
+            Self::Rules(version) if version > LATEST_RULES_VERSION => {
+                Err(UnknownRules { index, version })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Whether applying the entry can take milliseconds. A follower serves other work after one.
     pub fn is_costly(&self) -> bool {
         matches!(

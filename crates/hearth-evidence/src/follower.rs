@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hearth_api::{LogClient, LogError, LogFollower};
-use hearth_core::Charter;
+use hearth_core::{Charter, UnknownRules};
 use hearth_io::CancellationToken;
 use hearth_tlog::SignedCheckpoint;
 use hearth_verify::{EvidenceError, verify_checkpoint, verify_cosigned_time};
@@ -55,20 +55,28 @@ enum RoundError {
     Signatures(EvidenceError),
     #[error(transparent)]
     Write(#[from] WriteError),
+    #[error(transparent)]
+    Rules(#[from] UnknownRules),
 }
 
 impl EvidenceService {
-    /// Follows the log until `shutdown`. Failures are logged and retried; meanwhile the routes
-    /// serve the last head.
-    pub async fn follow_log(self, log: LogClient, shutdown: CancellationToken) {
-        let tasks = futures::future::join5(
+    /// Follows the log until `shutdown`, or until it selects unknown rules. Other failures are logged
+    /// and retried; meanwhile the routes serve the last head.
+    pub async fn follow_log(
+        self,
+        log: LogClient,
+        shutdown: CancellationToken,
+    ) -> Result<(), UnknownRules> {
+        let tasks = futures::future::join4(
             self.detect_divergence(&log),
-            self.run_rounds(&log),
             self.preload_releases(),
             self.run_checks(),
             self.run_syncs(),
         );
-        shutdown.run_until_cancelled(tasks).await;
+        tokio::select! {
+            error = self.run_rounds(&log) => Err(error),
+            _ = shutdown.run_until_cancelled(tasks) => Ok(()),
+        }
     }
 
     /// Tells an operator why the rounds fail, if the log has lost entries of the served head.
@@ -161,7 +169,7 @@ impl EvidenceService {
         }
     }
 
-    async fn run_rounds(&self, log: &LogClient) {
+    async fn run_rounds(&self, log: &LogClient) -> UnknownRules {
         let mut position = None;
         let mut paced_time = Instant::now();
         let mut attest_until = Instant::now();
@@ -186,6 +194,12 @@ impl EvidenceService {
                 Err(RoundError::Log(error @ LogError::Unavailable { .. })) => {
                     tracing::debug!(%error, "no new checkpoint");
                     false
+                }
+                Err(RoundError::Rules(error)) if requires_attestation => return error,
+                // One replica's answer must not stop the mirror.
+                Err(RoundError::Rules(_)) => {
+                    attest_until = Instant::now() + ATTESTATION_DURATION;
+                    true
                 }
                 // The writer may hold one replica's wrong leaves, so it returns to the last head.
                 Err(RoundError::Write(error)) => {
@@ -264,7 +278,11 @@ impl EvidenceService {
         }
         while size < target_size {
             if next_leaves.is_empty() {
-                *next_leaves = follower.try_fetch_page().await?.leaves;
+                let page = follower.try_fetch_page().await?;
+                for (index, entry) in (page.start..).zip(&page.entries) {
+                    entry.check_rules(index)?;
+                }
+                *next_leaves = page.leaves;
                 if next_leaves.is_empty() {
                     return Ok(());
                 }

@@ -9,7 +9,7 @@ use std::path::Path;
 
 use hearth_api::{LogClient, LogError, LogFollower};
 use hearth_core::{
-    ActionId, Charter, Entry, LATEST_RULES_VERSION, OperatorId, OperatorName, Signed, Submission,
+    ActionId, Charter, Entry, OperatorId, OperatorName, Signed, Submission, UnknownRules,
 };
 use hearth_tlog::{SignedCheckpoint, prove_consistency};
 use hearth_verify::{Consistency, ForkProof};
@@ -34,10 +34,8 @@ pub enum AuditError {
     Fork(Box<ForkProof>),
     #[error("the log has size {size}, but a checkpoint of size {known_size} was verified earlier")]
     RolledBack { size: u64, known_size: u64 },
-    #[error(
-        "leaf {index} selects version {version} of the rules, and this program implements up to {LATEST_RULES_VERSION}"
-    )]
-    UnknownRules { index: u64, version: u32 },
+    #[error(transparent)]
+    UnknownRules(#[from] UnknownRules),
     #[error("no replica serves leaf {0}, which the checkpoint covers")]
     MissingLeaf(u64),
     #[error(transparent)]
@@ -171,11 +169,7 @@ impl<S: LogStore + Send> Auditor<S> {
 
     fn replay_entry(&mut self, leaf: &[u8], entry: &Entry) -> Result<(), AuditError> {
         let index = self.audit.leaf_count;
-        if let Entry::Rules(version) = *entry
-            && version > LATEST_RULES_VERSION
-        {
-            return Err(AuditError::UnknownRules { index, version });
-        }
+        entry.check_rules(index)?;
         // Otherwise the state machine has already derived this leaf.
         if index == self.machine.get_store().count_leaves() {
             let operation = self

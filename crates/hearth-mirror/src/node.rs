@@ -217,10 +217,10 @@ impl Mirror {
     /// Follows the log, replicates and repairs until `shutdown`.
     pub async fn run_tasks(self: Arc<Self>, shutdown: CancellationToken) -> anyhow::Result<()> {
         tokio::select! {
-            () = self.follow_log() => Ok(()),
+            error = self.follow_log() => Err(error.into()),
             never = self.log.follow_charter(drop) => match never {},
             () = self.run_evictions() => Ok(()),
-            () = self.evidence.clone().follow_log(self.log.clone(), shutdown.clone()) => Ok(()),
+            result = self.evidence.clone().follow_log(self.log.clone(), shutdown.clone()) => Ok(result?),
             () = self.run_repairs() => Ok(()),
             () = self.run_scans() => Ok(()),
             () = self.run_sweeps() => Ok(()),

@@ -95,6 +95,7 @@ pub struct Election {
     tick_at: Millis,
     /// When this process started, or resumed after a pause.
     resumed_at: Millis,
+    has_resigned: bool,
 }
 
 impl Election {
@@ -114,7 +115,16 @@ impl Election {
             session_contact_at: now,
             tick_at: now,
             resumed_at: now,
+            has_resigned: false,
         }
+    }
+
+    /// Makes a node that is about to stop ineligible, so that no peer waits for its timeout. Returns
+    /// whether it must keep running, because a live peer can take over and none has.
+    pub fn resign_role(&mut self, now: Millis) -> bool {
+        let has_successor = self.list_live_peers(now).any(|(_, peer)| peer.is_eligible);
+        self.has_resigned |= has_successor;
+        has_successor && !matches!(self.role, Role::Dispatcher(_))
     }
 
     pub fn record_progress(&mut self, now: Millis, duty: Duty) {
@@ -201,9 +211,10 @@ impl Election {
         let mut heartbeat = Heartbeat {
             sequence: self.sequence,
             is_planner: self.role == Role::Planner,
-            is_eligible: self
-                .outranked_since
-                .is_none_or(|time| now < time + HANDOVER_DELAY_MS),
+            is_eligible: !self.has_resigned
+                && self
+                    .outranked_since
+                    .is_none_or(|time| now < time + HANDOVER_DELAY_MS),
             stalled_duties,
             // After a pause the count is outdated, and must not displace a successor.
             machine_count: if has_just_resumed { 0 } else { machine_count },
@@ -368,6 +379,18 @@ mod tests {
                     .filter(|node| self.elections[*node].role == Role::Planner),
             )
         }
+    }
+
+    #[test]
+    fn a_stopping_planner_is_replaced_within_three_heartbeats() {
+        let mut group = Group::start();
+        assert!(group.elections[0].resign_role(group.now));
+        assert_eq!(group.run_for(3 * HEARTBEAT_INTERVAL_MS), [1]);
+        assert!(!group.elections[0].resign_role(group.now));
+
+        let mut single = Election::new(0, 0, 1);
+        assert!(!single.resign_role(0));
+        assert_eq!(single.handle_tick(0, 1).0, Role::Planner);
     }
 
     #[test]

@@ -29,6 +29,8 @@ pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// Marks a heartbeat whose sender got no response to its previous one.
 pub(crate) const RETRY_HEADER: &str = "hearth-retry";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+const RESIGNATION_TIMEOUT: Duration = Duration::from_secs(1);
+const RESIGNATION_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_RESPONSE_BYTES: usize = 1 << 20;
 const FIRST_SESSION_DELAY: Duration = Duration::from_millis(50);
 const MAX_SESSION_DELAY: Duration = Duration::from_secs(1);
@@ -65,6 +67,15 @@ impl SharedElection {
 
     pub(crate) fn record_progress(&self, duty: Duty) {
         self.with_candidate(|candidate, now| candidate.election.record_progress(now, duty));
+    }
+
+    /// Returns once another node plans or none can, and at the latest after [`RESIGNATION_TIMEOUT`].
+    pub(crate) async fn resign_role(&self) {
+        let deadline = Instant::now() + RESIGNATION_TIMEOUT;
+        let resign = |candidate: &mut Candidate, now| candidate.election.resign_role(now);
+        while self.with_candidate(resign) == Some(true) && Instant::now() < deadline {
+            sleep(RESIGNATION_CHECK_INTERVAL).await;
+        }
     }
 
     pub(crate) fn record_session_contact(&self) {

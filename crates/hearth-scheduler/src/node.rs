@@ -142,9 +142,16 @@ async fn run_once(config: Config, shutdown: CancellationToken) -> anyhow::Result
     let listener = Listener::bind(node.config.listen, node.config.tls.as_ref())?;
     tracing::info!("scheduler listens at {}", listener.get_url());
     let serve_and_save = async {
-        listener
-            .serve(routes::create_router(node.clone()), shutdown)
-            .await;
+        let stop = CancellationToken::new();
+        let resign = async {
+            shutdown.cancelled().await;
+            node.election.resign_role().await;
+            stop.cancel();
+        };
+        tokio::join!(
+            resign,
+            listener.serve(routes::create_router(node.clone()), stop.clone())
+        );
         node.driver
             .try_call(|driver| driver.state.save().sync())
             .await;

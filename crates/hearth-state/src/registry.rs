@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashMapExt};
 use hearth_core::{
-    Amendment, Charter, Entry, Format, KeyIndex, LATEST_RULES_VERSION, MultiSigned, OperatorId,
-    Platform, PublicKey, ROOTED_SEED_RULES_VERSION, RiskDivisor, RiskDivisors, Roster,
-    RosterHistory, Signed, Subscription, TrustDomains, UNANIMOUS_SEED_RULES_VERSION,
+    Amendment, Charter, Entry, Format, KeyIndex, MultiSigned, OperatorId, Platform, PublicKey,
+    ROOTED_SEED_RULES_VERSION, RiskDivisor, RiskDivisors, Roster, RosterHistory, Signed,
+    Subscription, TrustDomains, UNANIMOUS_SEED_RULES_VERSION,
 };
 use hearth_store::StoreError;
 use hearth_verify::DrawRule;
@@ -288,13 +288,8 @@ impl Registry {
                 self.subscriptions.insert(body.operator, body.clone());
                 Event::Subscription(body.operator)
             }
-            Entry::Rules(version) if *version > LATEST_RULES_VERSION => {
-                let cause = format!(
-                    "leaf {index} selects version {version} of the rules, and this program implements up to {LATEST_RULES_VERSION}; upgrade `hearth`"
-                );
-                return Err(std::io::Error::other(cause).into());
-            }
             Entry::Rules(version) => {
+                entry.check_rules(index).map_err(std::io::Error::other)?;
                 self.rules_versions.push((index, *version));
                 Event::Charter
             }

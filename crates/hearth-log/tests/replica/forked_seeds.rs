@@ -266,6 +266,6 @@ fn the_monitor_names_a_later_version_of_the_rules() {
     let result = auditor.replay_leaves(&entries.map(|entry| encode(&entry)));
     assert!(matches!(
         result,
-        Err(AuditError::UnknownRules { index: 1, .. })
+        Err(AuditError::UnknownRules(UnknownRules { index: 1, .. }))
     ));
 }

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hearth_core::{Charter, NetworkId, OperatorId, PublicKey, decode};
+use hearth_core::{Charter, NetworkId, OperatorId, PublicKey, UnknownRules, decode};
 use hearth_evidence::{LeafPage, Snapshot};
 use hearth_io::HttpError;
 use hearth_io::fs::ignore_not_found;
@@ -201,10 +201,13 @@ fn create_closed_error() -> io::Error {
 }
 
 impl Mirror {
-    pub(crate) async fn follow_log(self: &Arc<Self>) {
+    pub(crate) async fn follow_log(self: &Arc<Self>) -> UnknownRules {
         let mut snapshot_time = Instant::now();
         loop {
             if let Err(error) = self.apply_next_page(&mut snapshot_time).await {
+                if let Some(rules) = error.get_ref().and_then(|cause| cause.downcast_ref()) {
+                    return *rules;
+                }
                 self.report_disk_error(&error);
                 sleep(RETRY_DELAY).await;
             }

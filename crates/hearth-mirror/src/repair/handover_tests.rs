@@ -35,7 +35,7 @@ async fn open_mirror() -> (Arc<Mirror>, tempfile::TempDir) {
     .unwrap();
     let mut sizes = mirror.log_size.subscribe();
     tokio::select! {
-        () = mirror.follow_log() => {}
+        error = mirror.follow_log() => panic!("{error}"),
         _ = sizes.wait_for(|&size| size == log.leaves.len() as u64) => {}
     }
     mirror.store.mark_complete().unwrap();
