@@ -174,3 +174,18 @@ The 3 s limit was removed after this review. The test makes all 5,000 reads agai
 | scheduler/liveness_seeds_miss_bound | Stricter | It adds a seed. Read only. |
 | `an_override_never_applies_to_a_later_outage` | The same assertions | Its set-up now locks the override's file, since 10e6674 ignores an override whose command has ended. Read only. |
 | The other changes | As strict | They change comments, share a set-up or add cases. Read only. |
+
+## After epochs
+
+A model-run comparison with c4c34014 found these tests weaker. The author of the repairs below did not write the epochs.
+
+| Test | Now | What no longer applies |
+|---|---|---|
+| epoch_model.rs | It again has four lost disks, a growth from one founder, and an accepted loss beside a restored backup | The variants that saved a declaration without its term: a declaration holds none |
+| log/missed_replacement_blocks_election | Two followers miss the replacement again by default, and `FAULT=one_follower` is back | That replacement itself: the leader refuses it during the partition. The script requires the refusal, and then the election |
+| log/recovery_waits_for_unprobed_retired_replica | It requires that replicas 4 and 5 stop, and that no signer does | Resuming without an operator. The signers are no majority of those two replicas' charter, and founder 3 cannot recover without dialing |
+| log/abandoned_voters_start_epoch | Founders 2 and 3 must serve every acknowledged yank and accept an append before any reset. Founder 1 must stop | Founder 1 rejoining by itself. A minority of its charter must not be able to discard its amendments |
+| log/successive_accepted_losses, control | The same | The same |
+| log/empty_disk_forgets_accepted_epoch | It repeats the original command with one replica, which must be refused and save nothing | That command's success: a certificate needs a majority's signatures |
+| log/uncommitted_amendment_blocks_new_replica | Unchanged | Nothing: only the set-up changed, and it requires the same disks and now also that no follower logged the amendment |
+| scheduler/builders_ignore_added_scheduler | It no longer exits at the refusal, and replaces the scheduler after 40 s | A charter without schedulers, which the leader refuses |

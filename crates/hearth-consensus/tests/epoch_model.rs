@@ -235,6 +235,15 @@ impl Scenario {
         }
     }
 
+    /// Returns one running founder, whose first change makes three replicas voters.
+    fn with_one_founder(rule: Rule) -> Self {
+        Self {
+            founders: 0b001,
+            setup_steps: &[(0, Step::Recover(0b001))],
+            ..Self::new(rule)
+        }
+    }
+
     fn get_all_replicas(&self) -> ReplicaSet {
         self.founders | self.later_voters
     }
@@ -289,8 +298,12 @@ impl Scenario {
         if let Some(plan) = leader_plan.filter(|plan| plan.ballot.term >= min_term) {
             return Some(plan);
         }
+        let has_restored_peer = state.has_restored_backup && replica.epoch_index == 0;
+        // No rule detects a restored majority, so the operator accepts the loss before it recovers.
+        (!has_restored_peer || self.max_proposal_count == 0 || state.current_index > 0)
+            .then_some(())?;
         // With a restored voter, only a declaration of retired replicas is a true statement.
-        let declarable = if state.has_restored_backup {
+        let declarable = if has_restored_peer {
             self.founders & !self.later_voters
         } else {
             self.get_all_replicas()
@@ -565,7 +578,8 @@ impl Scenario {
         match fault {
             Step::Restart => {}
             Step::Restore => {
-                (!state.has_restored_backup && state.has_changed_voters).then_some(())?;
+                (!state.has_restored_backup && state.has_changed_voters && state.epochs.len() == 1)
+                    .then_some(())?;
                 state.has_restored_backup = true;
                 *replica = Replica::new(DiskState::Intact);
                 replica.log = vec![*previous.log.first()?];
@@ -577,7 +591,10 @@ impl Scenario {
             }
             _ => {
                 // Beside a restored voter, a wiped one would be an invisible loss of a majority.
-                (is_retired || !self.faults.contains(&Step::Restore)).then_some(())?;
+                (is_retired
+                    || !self.faults.contains(&Step::Restore)
+                    || self.max_proposal_count > 0)
+                    .then_some(())?;
                 *replica = Replica::new(DiskState::Empty);
             }
         }
@@ -680,8 +697,9 @@ impl Model for Scenario {
             for index in 1..state.epochs.len() {
                 steps.extend([Step::Sign(index), Step::Certify(index)]);
             }
-            let sets = (1..=self.get_all_replicas())
-                .filter(|set| set >> id & 1 == 1 && set.count_ones() >= 2);
+            let sets = (1..=self.get_all_replicas()).filter(|set| {
+                set >> id & 1 == 1 && (set.count_ones() >= 2 || *set == self.founders)
+            });
             for set in sets {
                 if replica.phase == Phase::Recovering {
                     steps.extend(self.list_recovery_steps(state, id, set));
@@ -899,6 +917,30 @@ fn each_part_of_a_certificate_is_necessary() {
 }
 
 #[test]
-fn inferred_founding_is_unsafe_after_a_declaration() {
+#[ignore = "needs a release build"]
+fn four_lost_disks_lose_only_what_an_operator_gave_up() {
+    for create_scenario in [Scenario::with_one_founder, Scenario::new] {
+        assert_safe(Scenario {
+            max_fault_count: 4,
+            ..create_scenario(Rule::Certificates)
+        });
+    }
+}
+
+#[test]
+#[ignore = "needs a release build"]
+fn an_accepted_loss_is_safe_with_restored_backups() {
+    assert_safe(Scenario {
+        faults: &[Step::Restart, Step::Wipe, Step::Restore],
+        ..Scenario::new(Rule::Certificates)
+    });
+}
+
+#[test]
+fn inferred_founding_is_unsafe_after_a_growth_or_a_declaration() {
+    assert_violation(
+        Scenario::with_one_founder(Rule::InferredFounding),
+        DURABILITY,
+    );
     assert_violation(Scenario::new(Rule::InferredFounding), DURABILITY);
 }

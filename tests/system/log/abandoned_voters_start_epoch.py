@@ -43,7 +43,12 @@ def check_promise(devnet):
     sides = {"resumed-side": resumed, "abandoned-side": abandoned}
     versions = [version for version, side in sides.items() if acknowledges_append(side, publisher, version, 8)]
     set_partitions()
-    log.wait_until(lambda: is_forked(replicas[0]), 10)
+    if not log.wait_until(lambda: all(serves_version(each, version) for each in resumed for version in versions), 30):
+        return False, f"founders 2 and 3 do not serve the acknowledged yanks {versions}"
+    if not acknowledges_append(resumed, publisher, "unaided", 30):
+        return False, "the log accepts no append before founder 1 is reset"
+    if not log.wait_until(lambda: is_forked(replicas[0]), 10):
+        return False, "founder 1 keeps running with the amendments that the epoch gives up"
     reset_if_forked(replicas[0])
     has_all = log.wait_until(lambda: all(serves_version(each, version) for each in replicas[:3] for version in versions), 30)
     is_live = acknowledges_append(replicas, publisher, "last", 30)

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 # CI: required
 # Promise: O7, L1.
-# Trigger: replica 1 loses its disk, 2 to 4 are restored from backups, and 5 is unavailable. With 1 to 3 up, the operator runs
+# Trigger: replica 1 loses its disk, 2 to 4 are restored from backups, and 5 is unavailable. An acceptance with only replica 1 up
+#   must be refused. With 1 to 3 up, the operator runs
 #   `declare-lost 4 5 --accept-data-loss`. Replicas 2 and 3 are restored again, so only replica 1 has saved it. Then 1 to 4 restart.
 # Expected: the log does not resume in the old epoch. Three disks lack the new one, so it needs another acceptance.
 # Got: the saved declaration resumes it in the old epoch, which the abandoned log of replica 5 can outrank.
@@ -19,6 +20,11 @@ def check_promise(devnet):
     # No replica can distinguish the other disks from restored ones.
     if not IS_CONTROL:
         shutil.rmtree(replicas[0].data_directory)
+    start_replicas(replicas[:1])
+    result = devnet.accept_loss(replicas[0], 5, check=False)
+    if result.returncode in (0, 124) or (replicas[0].data_directory / "raft/absences").exists():
+        return False, f"the acceptance with one replica exited with {result.returncode}, or saved a declaration: {result.stderr}"
+    stop_replicas(replicas[:1])
     for replica in replicas[1:3]:
         shutil.copytree(replica.data_directory, replica.directory / "backup")
     start_replicas(replicas[:3])

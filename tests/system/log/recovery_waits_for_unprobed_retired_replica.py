@@ -34,6 +34,8 @@ def check_promise(devnet):
     for replica in returning:
         replica.start_process()
     log.wait_until(lambda: all(map(is_forked, returning)), 15)
+    if any(map(is_forked, [*wiped, retired])) or not all(map(is_forked, (each for each in returning if each.replica_id in (4, 5)))):
+        return False, f"replicas {[each.replica_id for each in devnet.nodes if is_forked(each)]} have stopped; expected 4 and 5, and no signer of the epoch"
     for replica in returning:
         reset_if_forked(replica)
     # The epoch has given up the replacement, so founder 2 is a member and may lead.

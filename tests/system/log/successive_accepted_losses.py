@@ -22,7 +22,9 @@ def check_promise(devnet):
     log.stop_replicas(replicas)
     for replica in replicas:
         replica.start_process()
-    if log.IS_CONTROL and log.wait_until(lambda: is_forked(replicas[0]), 10):
+    if log.IS_CONTROL:
+        if not log.wait_until(lambda: is_forked(replicas[0]) and all(serves_version(each, "second-loss") for each in replicas[1:3]), 45):
+            return False, "expected that founder 1 stops, and that founders 2 and 3 serve the yank without an operator"
         reset_if_forked(replicas[0])
     has_yank = bool(log.wait_until(lambda: all(serves_version(each, "second-loss") for each in replicas[:3]), 45))
     has_forked = acknowledges_append(replicas[3:], publisher, "abandoned", 5)

@@ -5,6 +5,7 @@ Trigger: the curators remove the only scheduler, for example because its key was
 Expected: the builders poll the new scheduler within seconds, as they do after a single amendment.
 Got: a builder that knows a charter without schedulers stops polling, and so requests no refresh. Nothing is built
 until the periodic refresh, 5 to 10 minutes later.
+If that removal is refused, the scheduler is replaced in one amendment instead.
 CONTROL=1 stops the scheduler for the same time, and replaces it in one amendment.
 """
 
@@ -16,9 +17,7 @@ network = Network(mirror_count=1)
 network.publish([create_package("tool")])
 if not IS_CONTROL:
     result = network.amend_charter(lambda charter: charter["services"].update(schedulers=[]), check=False)
-    if result.returncode in (2, 3):
-        exit_with(0, f"a charter without schedulers is refused: {summarize_result(result)}")
-    assert result.returncode == 0, summarize_result(result)
+    assert result.returncode == 0 or "`schedulers` is empty" in result.stderr, summarize_result(result)
 network.stop_nodes("scheduler-1")
 time.sleep(40)
 scheduler = {"url": network.get_url("scheduler-2"), "key": network.create_node("scheduler-2")}
