@@ -8,7 +8,7 @@ use hearth_api::LogClient;
 use hearth_api::log::MAX_APPEND_LENGTH;
 use hearth_core::{
     Charter, Delegation, MultiSigned, NetworkId, Operator, OperatorId, OperatorName, Platform,
-    PublicKey, Roster, RosterUpdate, SecretKey, Signed, Submission,
+    PublicKey, Roster, RosterChange, SecretKey, Signed, Submission,
 };
 use hearth_io::HttpClient;
 use hearth_io::wire::fetch_bytes;
@@ -17,8 +17,8 @@ use crate::manifest::{PUBLISHER_KEY_PATH, TRUST_FILE_NAME};
 use crate::{DevnetOptions, Manifest, Node, NodeEntry, Role};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
-/// Operators per roster update, so that one fits in a log entry whatever the names' lengths.
-const ROSTER_UPDATE_LENGTH: usize = 256;
+/// Operators per roster change, so that one fits in a log entry whatever the names' lengths.
+const ROSTER_CHANGE_LENGTH: usize = 256;
 
 /// An operator to admit, with the builder keys to delegate.
 #[derive(Debug, Clone)]
@@ -117,23 +117,19 @@ impl Devnet {
 
     /// Appends `operators` to the roster and delegates their keys. Returns the new roster.
     pub async fn admit_operators(&self, operators: &[DevnetOperator]) -> anyhow::Result<Roster> {
-        let (_, mut roster, _) = self.log.fetch_heads().await?;
+        let state = self.log.fetch_state().await?;
+        let mut history = self.log.fetch_roster_history(&state).await?;
         let mut submissions = Vec::new();
         let mut delegations = Vec::new();
-        for chunk in operators.chunks(ROSTER_UPDATE_LENGTH) {
-            let mut changes = BTreeMap::new();
-            for (id, operator) in (roster.operators.len() as u32..).map(OperatorId).zip(chunk) {
-                let name = operator.name.clone();
-                let root_key = operator.root_key.public_key();
-                let weights = operator.weights.clone();
-                changes.insert(
-                    id,
-                    Operator {
-                        name,
-                        root_key,
-                        weights,
-                    },
-                );
+        for chunk in operators.chunks(ROSTER_CHANGE_LENGTH) {
+            let base = history.get_roster();
+            let mut admissions = Vec::new();
+            for (id, operator) in (base.operators.len() as u32..).map(OperatorId).zip(chunk) {
+                admissions.push(Operator {
+                    name: operator.name.clone(),
+                    root_key: operator.root_key.public_key(),
+                    weights: operator.weights.clone(),
+                });
                 delegations.extend(operator.builder_keys.iter().map(|&key| {
                     let delegation = Delegation { operator: id, key };
                     Submission::Delegation(Signed::new(
@@ -143,13 +139,16 @@ impl Devnet {
                     ))
                 }));
             }
-            let update = RosterUpdate {
-                previous: roster.hash,
-                changes,
+            let change = RosterChange {
+                base_sequence: base.sequence,
+                base_hash: base.hash,
+                weight_cap: base.weight_cap,
+                admissions,
+                replacements: BTreeMap::new(),
             };
-            roster = roster.apply_update(&update)?;
-            let signed = MultiSigned::new(&self.network, [&self.curator_key], update);
-            submissions.push(Submission::Roster(signed));
+            history.apply_change(u64::MAX, &change)?;
+            let signed = MultiSigned::new(&self.network, [&self.curator_key], change);
+            submissions.push(Submission::RosterChange(signed));
         }
         submissions.append(&mut delegations);
         for batch in submissions.chunks(MAX_APPEND_LENGTH) {
@@ -157,7 +156,7 @@ impl Devnet {
                 result?;
             }
         }
-        Ok(roster)
+        Ok(history.get_roster().clone())
     }
 
     /// Writes `devnet.json` with the current process ids.

@@ -7,7 +7,7 @@
 # CONTROL=1 installs with the current client.
 # shellcheck source=/dev/null disable=SC2154,SC2016
 . "$(dirname "$0")/../lib/client.sh"
-start_network --operators 3
+start_upgraded_network "$HEARTH_4AE497B" --operators 3
 write_root_package
 publish_version() {
   write_command_recipe demo "$1" 'echo tool >$out/tool; echo data >$out/data' 'outputs = { data = ["data"] }'

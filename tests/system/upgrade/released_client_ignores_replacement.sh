@@ -24,7 +24,7 @@ require_version() {
 
 write_root_package awk cmp comm cut find sha256sum sort
 write_recipes 1 "" ""
-start_network --operators 3
+start_upgraded_network "$released" --operators 3
 publish_collection staging
 run_publisher promote staging stable --allow-removals >/dev/null 2>&1 || fail_setup "first promote"
 mkdir "$WORK/project" && cd "$WORK/project" && echo 'packages = ["application"]' >hearth.toml || fail_setup "project"
