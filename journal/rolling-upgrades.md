@@ -26,3 +26,4 @@ lease, and then asks the most advanced voter for an ordinary campaign. No rule o
 - A stopped planner paused appends for 1.6 to 2.4 s, because its peers waited 1.5 s for its heartbeat. It now declares itself ineligible, and stops once it follows a successor.
 - A mirror with unknown rules did not stop. It reported a disk error and retried for ever. Its evidence follower reads unattested pages, so it stops only after a majority has attested that leaf.
 - By reading: a follower decoded a whole page first, so a leaf of a new kind would have hidden the `Rules` leaf before it.
+- With both handovers, one of two runs at a load average near 300 still had pauses of 3.0 s (a follower's restart) and 4.2 s (a mirror's). Their cause was not established.
