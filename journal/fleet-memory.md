@@ -20,7 +20,8 @@ Creating connection pools was not among the hosts' 70 most sampled functions, so
 
 **Reverted.** The batch from a mirror was removed again. At a size factor of 0.01 most inputs are under 4 KiB. On `deep --scale 0.15 --time-factor 0.02`,
 three alternating runs on 32 idle cores, a version with it had 513 to 549 MB of mirror egress against 106 to 123 MB for c4c34014, and took no less CPU time.
-The versions differ in more than that batch.
+The versions differ in more than that batch, and its removal was not measured on that workload. Without it, one run at scale 0.06 and time factor 0.006 had
+93 MB from mirrors and 506 MB from five caches, 3.7 requests to caches for each run, and 8.7 MB of peak memory for each builder.
 
 **Not built.** Giving each builder one cache for all small blobs would spare the mirrors, but each cache would then fill every small blob singly.
 At the real size distribution, blobs of up to 4 KiB are a negligible share of the bytes. At a size factor of 0.01 they are about 3% (computed).
@@ -36,6 +37,9 @@ platform. Two more faults were found by reading, and would have appeared only at
 | Each host decoded a table of 240,000 packages, about 100 MB (computed) | The table stays encoded, and a run decodes one row |
 
 With both changes and the variant `returning`, scale 0.02 ended without a violation, at a load of 250. Its hosts had at most 9.6 MB for each builder.
+
+With `both-leaders` and time factor 0.006, on shared cores of an otherwise idle machine, the longest gap was 0.3 s between run starts and 1.2 s between acceptances.
+`lost_ms` was 11.6 s, but it assumes a level load, which was not checked.
 
 The fixed limits that 10,000 machines and 240,000 packages exceed are raised. These are unchanged and suffice: 32,768 waiting polls or appends,
 `MAX_OPERATOR_COUNT`, and `dispute_budget`, which is 400 against a count clause of 101.

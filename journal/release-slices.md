@@ -87,3 +87,13 @@ replicas and 1.4 ms in three schedulers. No function has over 4.2% of either rol
 | Schedulers | 19% | 6% | 9% | 5% | 30%, with the planner | 5% |
 
 The dispatcher's thread has 5%, and encoding and compressing closures 6%. At this rate the fixed cost of a commit probably dominates the log's figure.
+
+**Result.** One run at scale 1, on 16 of 32 virtual cores while two other benchmarks used the rest, and without a run of the earlier version beside it:
+
+| | Base | Change |
+|---|---|---|
+| Until the core package is opened | **17.3 s** | **29.6 s** |
+| Until the release is applied | 63.6 s | not reached in the run's 142 s |
+| Confirmations: p99; maximum | 106 ms; **0.22 s** | |
+
+Planning took 1.7 times as long as in the earlier runs, and writing 1.15 times. So reading ahead showed no gain, and may cost time.
