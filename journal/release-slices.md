@@ -70,7 +70,7 @@ half of the trie differs, and it is compared once in each direction.
 | Keep the first comparison's nodes for the second | Not built. At most 24% (computed), for 30 MB |
 | A cache of rows that a second traversal fills | Not built. The two traversals drift apart, and unused rows accumulate |
 | Rayon's global pool | Wrong. A mirror's jobs in it wait for the state's lock, which the plan holds |
-| **A list of the next visits, of which 256 are read at once on a pool of eight threads** | Chosen. The steps and their costs are unchanged, so no rule changes |
+| A list of the next visits, of which 256 are read at once on a pool of eight threads | Built in d6f6f63d, and reverted: see the result below. The steps and their costs were unchanged |
 
 **The slowest confirmations.** No step of the state's thread took over 25 ms in that profile, growing maps included. But the first report after a
 release visited all 200,000 unfinished rows under the lock, and the benchmark asks for one every 0.2 s. A channel's uses are now 4,096 shards that
@@ -88,7 +88,7 @@ replicas and 1.4 ms in three schedulers. No function has over 4.2% of either rol
 
 The dispatcher's thread has 5%, and encoding and compressing closures 6%. At this rate the fixed cost of a commit probably dominates the log's figure.
 
-**Result.** One run at scale 1, on 16 of 32 virtual cores while two other benchmarks used the rest, and without a run of the earlier version beside it:
+**Result with both changes.** One run at scale 1, on 16 of 32 virtual cores while two other benchmarks used the rest, and without a run of the earlier version beside it:
 
 | | Base | Change |
 |---|---|---|

@@ -221,14 +221,6 @@ impl TrieDifference {
         self.stack.is_empty()
     }
 
-    /// Returns one difference for each remaining subtree, in the order of their visits.
-    pub fn split_subtrees(self) -> impl DoubleEndedIterator<Item = Self> {
-        let subtrees = self.stack.into_iter().rev();
-        subtrees.map(|subtree| Self {
-            stack: vec![subtree],
-        })
-    }
-
     /// Visits the next link, and returns its package if that is an added one.
     pub fn visit_link(
         &mut self,

@@ -21,7 +21,6 @@ mod members;
 mod objects;
 mod progress;
 mod propagations;
-mod read_ahead;
 mod registry;
 mod release;
 mod release_plan;
@@ -34,7 +33,6 @@ mod slice_budget;
 mod state;
 mod tables;
 mod tracker;
-mod trie_walk;
 mod votes;
 mod yanks;
 

@@ -9,7 +9,7 @@ use hearth_store::{Key, Store, StoreError};
 use crate::tables::MemberKey;
 use crate::{Channel, State};
 
-pub(crate) type MemberIds = (ObjectId, DerivationId);
+type MemberIds = (ObjectId, DerivationId);
 
 /// What a plan needs of a package. Reading and hashing the package would double its time.
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -7,15 +7,13 @@
 use std::ops::Range;
 
 use foldhash::HashMap;
-use hearth_core::{DerivationId, ObjectId, Release, TrieLink, TriePath};
+use hearth_core::{DerivationId, ObjectId, Release, TrieDifference, TrieLink, TriePath};
 use hearth_store::{Key, Store, StoreError};
 
 use crate::graph::check_output;
-use crate::members::{MemberIds, PackageSummary};
-use crate::read_ahead::{READ_AHEAD_LENGTH, read_steps};
+use crate::members::PackageSummary;
 use crate::slice_budget::{SliceBudget, Step};
 use crate::tables::DependentsKey;
-use crate::trie_walk::{TrieWalk, VisitedPackage};
 use crate::{Channel, Derivation, GraphError, State};
 
 /// An error names only the first package of a longer cycle.
@@ -68,8 +66,8 @@ enum PathState {
 
 #[derive(Default)]
 pub(crate) struct ReleasePlan {
-    new_packages: TrieWalk,
-    old_packages: TrieWalk,
+    new_packages: TrieDifference,
+    old_packages: TrieDifference,
     packages: Vec<AffectedPackage>,
     dependency_paths: Vec<TriePath>,
     paths: HashMap<TriePath, PathState>,
@@ -77,8 +75,6 @@ pub(crate) struct ReleasePlan {
     invalidated_paths: Vec<TriePath>,
     /// The invalidated path whose dependents are being visited, with the remaining ones.
     current_dependents: Option<(TriePath, std::vec::IntoIter<TriePath>)>,
-    /// The rows of the next of those dependents that are not in `paths`.
-    read_members: HashMap<TriePath, Option<(MemberIds, PackageSummary)>>,
     /// The packages of a depth-first search, each with the index of its next dependency path.
     sort_stack: Vec<(u32, usize)>,
     next_root_index: u32,
@@ -111,8 +107,8 @@ impl ReleasePlan {
             TrieLink::Empty
         };
         Self {
-            new_packages: TrieWalk::new(shared_root, release.root),
-            old_packages: TrieWalk::new(release.root, parent_root),
+            new_packages: TrieDifference::new(shared_root, release.root),
+            old_packages: TrieDifference::new(release.root, parent_root),
             ..Self::default()
         }
     }
@@ -219,18 +215,17 @@ impl ReleasePlan {
         budget: &mut SliceBudget,
     ) -> Result<(), PlanError> {
         budget.charge_step(Step::ReadRow);
-        let Some(VisitedPackage {
-            leaf,
-            package,
-            summary,
-        }) = self.new_packages.visit_link(inputs.state)?
-        else {
+        let visited = inputs
+            .state
+            .read_trie(|objects| self.new_packages.visit_link(objects))?;
+        let Some((leaf, package)) = visited.map_err(GraphError::from)? else {
             return Ok(());
         };
         budget.charge_step(Step::DecodePackage(&package));
         if !inputs.release.can_hold(&package.recipe) {
             return Err(GraphError::MixedFormats(package.recipe.name.clone()).into());
         }
+        let summary = PackageSummary::new(&package);
         for dependency in &summary.dependencies {
             let index = *self
                 .dependent_indexes
@@ -251,12 +246,10 @@ impl ReleasePlan {
         budget: &mut SliceBudget,
     ) -> Result<(), PlanError> {
         budget.charge_step(Step::ReadRow);
-        let Some(VisitedPackage {
-            leaf: (path, _),
-            package,
-            summary,
-        }) = self.old_packages.visit_link(inputs.state)?
-        else {
+        let visited = inputs
+            .state
+            .read_trie(|objects| self.old_packages.visit_link(objects))?;
+        let Some(((path, _), package)) = visited.map_err(GraphError::from)? else {
             return Ok(());
         };
         budget.charge_step(Step::DecodePackage(&package));
@@ -264,7 +257,7 @@ impl ReleasePlan {
         if let PathState::Affected(index) = *self.paths.entry(path).or_insert(PathState::Removed) {
             let affected = &mut self.packages[index as usize];
             affected.previous_derivation = Some(previous_id);
-            affected.is_invalidated = affected.recipe != summary.recipe;
+            affected.is_invalidated = affected.recipe != package.recipe.compute_id();
             self.invalidated_paths
                 .extend(affected.is_invalidated.then_some(path));
         } else {
@@ -298,7 +291,10 @@ impl ReleasePlan {
             Some(_) => {}
             None => {
                 budget.charge_step(Step::ReadRow);
-                if let Some(((id, previous_id), summary)) = self.read_member(inputs, dependent)?
+                let member = inputs
+                    .state
+                    .summarize_applied_member(inputs.channel, dependent)?;
+                if let Some(((id, previous_id), summary)) = member
                     && summary.dependencies.contains(&path)
                 {
                     budget.charge_step(Step::ReadRow);
@@ -308,26 +304,6 @@ impl ReleasePlan {
             }
         }
         Ok(())
-    }
-
-    /// Returns the member at `dependent`, and reads those of the next dependents on other cores.
-    fn read_member(
-        &mut self,
-        PlanInputs { state, channel, .. }: &PlanInputs<'_, impl Store>,
-        dependent: TriePath,
-    ) -> Result<Option<(MemberIds, PackageSummary)>, StoreError> {
-        if !self.read_members.contains_key(&dependent) {
-            let remaining = self.current_dependents.iter();
-            let remaining = remaining.flat_map(|(_, dependents)| dependents.as_slice());
-            let unread = remaining.filter(|path| !self.paths.contains_key(path));
-            let paths = std::iter::once(&dependent).chain(unread);
-            let paths = Vec::from_iter(paths.take(READ_AHEAD_LENGTH));
-            let read_count = paths.len();
-            let read = |&path| Ok((path, state.summarize_applied_member(channel, path)?));
-            let members = read_steps(paths, read_count, read).into_iter();
-            self.read_members = members.collect::<Result<_, StoreError>>()?;
-        }
-        Ok(self.read_members.remove(&dependent).flatten())
     }
 
     /// Follows one edge of the depth-first search, or finishes the package on top of its stack.

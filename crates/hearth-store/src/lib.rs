@@ -33,7 +33,7 @@ pub enum StoreError {
 }
 
 /// Reads observe every earlier write.
-pub trait Store: Sync {
+pub trait Store {
     /// Passes the row's value to `decode`, if the row exists.
     fn read_row<T>(
         &self,

@@ -21,7 +21,7 @@ pub struct StoreWithLeaves<R, L> {
     pub(crate) leaves: L,
 }
 
-impl<R: Store, L: Sync> Store for StoreWithLeaves<R, L> {
+impl<R: Store, L> Store for StoreWithLeaves<R, L> {
     fn read_row<T>(
         &self,
         key: &RowKey,
