@@ -55,13 +55,14 @@ which have not been built one by one.
 | log/lost_responses_keep_leader | `tolerated-fault` | 173 |
 | log/opposite_one_way_cuts_stop_log | `tolerated-fault` | 20 |
 | log/replaced_leader_stops_checkpoints | `replace-replicas` | 25 |
+| log/deleted_blob_directory_blocks_recovery | `deleted-blobs` | 2 |
 | scheduler/unreachable_planner | `tolerated-fault` | 183 |
 | scheduler/isolated_scheduler_keeps_builders | `tolerated-fault` | 41 |
 | mirror/health_ok_while_lagging | `tolerated-fault` | 65 |
 | mirror/replaced_mirrors_hand_over_nothing | `replace-mirrors` | 27 |
 | mirror/builders_ignore_moved_mirrors | `replace-mirrors` | 13 |
 
-None of these breaks a promise after healing alone, so the scenarios demand progress while the fault lasts. Four were missed at first.
+Each failed a check of its scenario, such as progress while the fault lasts. Five were missed at first. One revert was wrong.
 A process that lost its responses also accepted no connection. Random cuts of single links rarely gave two opposite ones, or cut a scheduler from every node
 and from no builder. A builder that has just started refreshes its charter anyway.
 
