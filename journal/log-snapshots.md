@@ -20,11 +20,26 @@ rows after one command, and knows nothing of their content. An empty command, wh
 
 The last is what a join in 60 s at 100 million records needs: the copy is linear in the rows, at about 130 stored bytes for each record.
 
-A replica votes only with the whole Raft log, as before, so the recovery rules and their models are unchanged. A mirror still replays, because which blobs it
-retains derives from the state at each entry. A dashboard's own rows need only the final state of each action, so it fills them behind the snapshot.
+A replica votes only with the whole Raft log, as before, so the recovery rules and their models are unchanged. A dashboard's own rows need only the final state of each action, so it fills them behind the snapshot.
 
 At 2 million records an empty scheduler took 2.2 s and a replica 6.4 s, while a dashboard that still replayed took 57 s. The leader first shared its recent snapshot
 without asking whether a majority still held it, so the second of two replaced replicas replayed.
+
+## The mirror
+
+A mirror's table of blobs could always be derived with the state ahead of it, because operators may delete that table. So a mirror imports the same snapshot as a
+scheduler, and derives the table from its own leaves, reading the rows in parallel. A profile of the old replay also showed the repair queue, which received every
+missing blob of the history. Those are now left to the scan, which has backpressure. The two changes were not timed separately.
+
+| 1 million records, no blobs, alternating runs at a load of 125 to 310 | Time | CPU time | Heap |
+|---|---|---|---|
+| Snapshot | 42 s and 68 s | 39 s and 45 s | 0.18 GB |
+| Replay | stopped after 171 s, at 89% | 178 s | 0.55 GB |
+
+Its 490 MB take 4 s at 1 Gbit/s, so the target of 1.5 times that is missed. Of the 42 s, the leaves took 10, the snapshot 4 and the table 28. The table is written to redb by one thread.
+
+The list for searches held every decoded package of a release at once, and now holds none. That did not bring a mirror under 1 GB: in one run of
+`benchmarks/large_release.py` at a load of 200 to 300, its heap was 1.0 to 1.3 GB during the base release, and 1.5 GB and rising when the run was stopped. The rest was not attributed.
 
 ## Backups
 
