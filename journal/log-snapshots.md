@@ -39,7 +39,7 @@ missing blob of the history. Those are now left to the scan, which has backpress
 Its 490 MB take 4 s at 1 Gbit/s, so the target of 1.5 times that is missed. Of the 42 s, the leaves took 10, the snapshot 4 and the table 28. The table is written to redb by one thread.
 
 The list for searches held every decoded package of a release at once, and now holds none. That did not bring a mirror under 1 GB: in one run of
-`benchmarks/large_release.py` at a load of 200 to 300, its heap was 1.0 to 1.3 GB during the base release, and 1.5 GB and rising when the run was stopped. The rest was not attributed.
+`benchmarks/large_release.py` at a load of 200 to 300, its heap was 1.0 to 1.3 GB during the base release, and up to 1.8 GB before the run was stopped. The rest was not attributed.
 
 ## Backups
 
