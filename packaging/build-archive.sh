@@ -15,7 +15,7 @@ trap 'rm -rf "$staging_directory"' EXIT
 root=$staging_directory/$name
 
 install -D --strip "$HEARTH" "$root/hearth"
-cp -r README.md ARCHITECTURE.md CHANGELOG.md LICENSE-APACHE LICENSE-MIT docs examples packaging/systemd "$root"
+cp -r README.md ARCHITECTURE.md CHANGELOG.md LICENSE-APACHE LICENSE-MIT docs examples packaging/{prometheus,systemd} "$root"
 mkdir -p "$root/completions" "$output_directory"
 for shell in bash fish zsh; do
   "$HEARTH" completions "$shell" >"$root/completions/hearth.$shell"

@@ -21,7 +21,7 @@ install -D -m 644 release/completions/hearth.fish root/usr/share/fish/vendor_com
 install -D -m 644 release/completions/hearth.zsh root/usr/share/zsh/vendor-completions/_hearth
 mv release/systemd root/usr/lib/systemd/system
 mkdir root/usr/share/hearth
-mv release/examples root/usr/share/hearth
+mv release/{examples,prometheus} root/usr/share/hearth
 cat release/LICENSE-{APACHE,MIT} >release/copyright
 rm -r release/{hearth,completions} release/LICENSE-*
 mv release root/usr/share/doc/hearth

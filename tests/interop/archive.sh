@@ -11,7 +11,7 @@ package=$(bash "$(dirname "$0")/../../packaging/build-deb.sh" "$archive")
 cd "$directory"
 sha256sum --check "$archive.sha256"
 tar --extract --strip-components=1 --file "$archive"
-ls CHANGELOG.md examples/upstream/base.toml
+ls CHANGELOG.md examples/upstream/base.toml prometheus/hearth.rules.yml
 test -x examples/prepare.sh
 mkdir temporary
 run_as=()
@@ -38,7 +38,7 @@ unshare --mount bash -euc '
 dpkg --install /hearth.deb
 test "$(hearth --version)" = "hearth $(dpkg-query --show --showformat '${Version}' hearth)"
 test -x /usr/share/hearth/examples/prepare.sh
-systemd-analyze verify --man=no hearth@builder.service hearth@log.service
+systemd-analyze verify --man=no hearth@builder.service hearth@log.service hearth-watch.service
 setpriv --reuid=hearth --regid=hearth --clear-groups hearth key generate /var/lib/hearth/node.key
 dpkg --install /hearth.deb
 dpkg --purge hearth

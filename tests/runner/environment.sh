@@ -15,6 +15,13 @@ install_dependencies() {
   # An S3 server, for the tests of backups and of the blob store.
   [ -d target/seaweedfs ] || micromamba create --quiet --yes --no-deps --prefix "$PWD/target/seaweedfs" --channel conda-forge seaweedfs >/dev/null
   ln -sf "$PWD/target/seaweedfs/bin/weed" "$python_directory/bin/weed"
+  # Installing this package would start a server.
+  [ -x "$python_directory/bin/promtool" ] || (
+    cd "$python_directory"
+    apt-get download -qq prometheus
+    dpkg-deb --fsys-tarfile prometheus_*.deb | tar --extract --strip-components=2 ./usr/bin/promtool
+    rm prometheus_*.deb
+  )
 }
 
 # Runs tests/system/run with the arguments "$@" on copies of the release binaries.

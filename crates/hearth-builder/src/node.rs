@@ -10,6 +10,7 @@ use hearth_api::{UrlOverrides, read_trust_file};
 use hearth_core::{Platform, SandboxProfile};
 use hearth_io::fs::DirectoryLock;
 use hearth_io::key_file::read_key_file;
+use hearth_io::metrics::register_host_metrics;
 use hearth_io::{
     CancellationToken, HttpUrl, Listener, MIN_PEER_PORT, Registry, TlsConfig,
     create_monitoring_router,
@@ -163,6 +164,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let probes = repeat_probes(pending_profiles, probe, add_profile);
     tokio::spawn(shutdown.clone().run_until_cancelled_owned(probes));
     let mut registry = builder.metrics.create_registry();
+    register_host_metrics(&mut registry, &config.data_directory, config.tls.as_ref());
     let cache_task = config
         .serve_cache
         .as_ref()

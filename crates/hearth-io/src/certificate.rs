@@ -14,6 +14,7 @@ use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
+use x509_cert::der::Decode;
 
 use crate::tls::read_certificates;
 
@@ -39,6 +40,14 @@ impl TlsConfig {
         CertifiedKey::from_der(certificates, key, &aws_lc_rs::default_provider())
             .map(Arc::new)
             .with_context(|| format!("cannot use certificate {}", self.certificate_file.display()))
+    }
+
+    /// Returns the Unix time at which the certificate expires, if the files hold a valid pair.
+    pub(crate) fn read_expiry(&self) -> Option<i64> {
+        let key = self.read_key().ok()?;
+        let certificate = x509_cert::Certificate::from_der(key.cert.first()?).ok()?;
+        let expiry = certificate.tbs_certificate().validity().not_after;
+        expiry.to_unix_duration().as_secs().try_into().ok()
     }
 
     pub(crate) fn create_acceptor(&self) -> anyhow::Result<TlsAcceptor> {

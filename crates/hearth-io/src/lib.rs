@@ -5,6 +5,7 @@ pub mod fs;
 pub mod hint;
 pub mod key_file;
 pub mod load;
+pub mod metrics;
 pub mod server;
 pub mod thread;
 pub mod toml_file;

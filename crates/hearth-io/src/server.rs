@@ -20,6 +20,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
+use crate::metrics::register_computed_gauge;
 use crate::timeouts::{TimedBody, TimedStream};
 use crate::version::{NodeVersion, VERSION_PATH};
 use crate::{CancellationToken, HttpError, Registry, SendQueue, TlsConfig, WithHint};
@@ -257,6 +258,13 @@ pub fn create_monitoring_router(
     check_health: impl Fn() -> Result<(), String> + Clone + Send + Sync + 'static,
 ) -> Router {
     NodeVersion::get_own().register_metric(&mut registry);
+    let check_scraped_health = check_health.clone();
+    register_computed_gauge(
+        &mut registry,
+        "is_healthy",
+        "1 while /health answers 200.",
+        move || Some(check_scraped_health().is_ok().into()),
+    );
     let registry = Arc::new(registry);
     let get_metrics = move || async move {
         let mut text = String::new();

@@ -194,6 +194,8 @@ impl Mirror {
         let mut registry = Registry::with_prefix("hearth_mirror");
         self.metrics.register(&mut registry);
         self.server.register_metrics(&mut registry);
+        let tls = self.config.tls.as_ref();
+        hearth_io::metrics::register_host_metrics(&mut registry, &self.config.data_directory, tls);
         let mirror = self.clone();
         let log = self.log.clone();
         let get_amendments = axum::routing::get(async move || log.encode_amendments());

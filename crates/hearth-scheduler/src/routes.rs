@@ -13,6 +13,7 @@ use hearth_api::fleet::BuilderVersion;
 use hearth_api::heartbeat::{HEARTBEATS_PATH, Heartbeat};
 use hearth_api::scheduler::{POLL_PATH, Poll, PollResponse, REPLICAS_HASH_HEADER};
 use hearth_core::{PublicKey, Signed, hash_in_domain};
+use hearth_io::metrics::register_host_metrics;
 use hearth_io::version::{NodeVersion, VERSION_HEADER};
 use hearth_io::wire::encode_compressed;
 use hearth_io::{Borsh, HttpError, create_monitoring_router};
@@ -36,7 +37,10 @@ const MIN_POLL_CHARGE_BYTES: usize = 2 << 10;
 
 pub(crate) fn create_router(node: Arc<Node>) -> Router {
     let health_node = node.clone();
-    let monitoring = create_monitoring_router(node.metrics.create_registry(), move || {
+    let mut registry = node.metrics.create_registry();
+    let config = &node.config;
+    register_host_metrics(&mut registry, &config.data_directory, config.tls.as_ref());
+    let monitoring = create_monitoring_router(registry, move || {
         health_node
             .log
             .check_divergence()

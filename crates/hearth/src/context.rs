@@ -136,7 +136,7 @@ pub(crate) fn print_on_stderr(text: &str) {
 
 /// Escapes the non-ASCII characters of `json`, among which are C1 controls and bidirectional
 /// overrides. They occur only inside strings, so the value is unchanged.
-fn escape_json(json: &str) -> String {
+pub(crate) fn escape_json(json: &str) -> String {
     let mut escaped = String::with_capacity(json.len());
     for character in json.chars() {
         if character < '\x7f' {

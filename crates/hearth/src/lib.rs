@@ -27,6 +27,7 @@ mod sample;
 mod selection;
 mod shutdown;
 mod trust_source;
+mod watch;
 
 use std::ffi::OsString;
 use std::io::IsTerminal;

@@ -158,7 +158,7 @@ pub(crate) async fn fetch_status(
     }))
 }
 
-async fn fetch_current_status(
+pub(crate) async fn fetch_current_status(
     client: &StatusClient,
     channel: &ChannelName,
     query: &ReleaseQuery,

@@ -11,6 +11,7 @@ use hearth_consensus::{Consensus, Member, Recovered, RestartReason, Role};
 use hearth_core::{Charter, PublicKey, SecretKey};
 use hearth_io::fs::DirectoryLock;
 use hearth_io::key_file::read_key_file;
+use hearth_io::metrics::{register_computed_gauge, register_host_metrics};
 use hearth_io::{
     CancellationToken, ClientOptions, HttpError, Listener, build_client, create_monitoring_router,
 };
@@ -187,7 +188,7 @@ async fn run_once(process: &mut Process, shutdown: CancellationToken) -> anyhow:
         node.spawn(offloader.run_eviction(move || eviction_node.allows_new_storage()));
     }
     let listen_deadline = Instant::now() + *listen_duration;
-    let router = create_router(&node, discovery.clone(), listen_deadline)
+    let router = create_router(&node, config, discovery.clone(), listen_deadline)
         .merge(discovery.create_router())
         .merge(forks::create_router(node.clone(), discovery.clone()));
     let recovery = async {
@@ -403,6 +404,7 @@ async fn find_own_id(
 
 fn create_router(
     node: &Arc<Node>,
+    config: &Config,
     discovery: Arc<Discovery>,
     listen_deadline: Instant,
 ) -> axum::Router {
@@ -431,6 +433,22 @@ fn create_router(
             None => Ok(()),
         }
     };
+    let mut registry = node.metrics.create_registry();
+    register_host_metrics(&mut registry, &config.data_directory, config.tls.as_ref());
+    let scraped_node = node.clone();
+    register_computed_gauge(
+        &mut registry,
+        "waits_for_operator",
+        "1 while recovery needs an absent replica, a restored disk or `hearth replica declare-lost`.",
+        move || {
+            let cause = scraped_node.consensus.get_status().waiting_for;
+            Some(
+                cause
+                    .is_some_and(|cause| cause.contains("declare-lost"))
+                    .into(),
+            )
+        },
+    );
     routes::create_router(node.clone())
         .merge(blobs::create_router(node.clone()))
         .merge(node.consensus.create_router(move |sender_id, body| {
@@ -442,10 +460,7 @@ fn create_router(
                 body,
             )
         }))
-        .merge(create_monitoring_router(
-            node.metrics.create_registry(),
-            check_health,
-        ))
+        .merge(create_monitoring_router(registry, check_health))
 }
 
 /// Never returns `Ok` once the replica has signed a later epoch.

@@ -19,6 +19,7 @@ use hearth_api::{LogClient, UrlOverrides, read_trust_file};
 use hearth_blob::{BlobDirectory, Durability};
 use hearth_evidence::EVIDENCE_DIRECTORY;
 use hearth_io::fs::DirectoryLock;
+use hearth_io::metrics::register_host_metrics;
 use hearth_io::{
     CancellationToken, ClientOptions, Listener, Registry, SourceLocation, TlsConfig, WithHint,
     build_client, create_monitoring_router,
@@ -150,6 +151,7 @@ pub async fn serve(
     let mut registry = Registry::with_prefix("hearth_cache");
     server.register_metrics(&mut registry);
     store.register_metrics(&mut registry);
+    register_host_metrics(&mut registry, &config.data_directory, config.tls.as_ref());
     let monitored_upstream = upstream.clone();
     let router = limit_downloads(server.create_router(), &mut registry)
         .merge(evidence_router)

@@ -54,6 +54,7 @@ mod status;
 mod sync;
 mod upgrade;
 mod verify;
+mod watch;
 mod why;
 mod yank;
 
@@ -135,6 +136,7 @@ define_commands! {
     Operator => operator,
     Node => node,
     Fleet => fleet,
+    Watch => watch,
     Fsck => fsck,
     Replica => replica,
 
@@ -145,6 +147,9 @@ define_commands! {
 impl Command {
     /// Whether the command serves until a signal, and logs as it does.
     pub(crate) fn is_server(&self) -> bool {
-        matches!(self, Self::Node(_) | Self::Dashboard(_) | Self::Serve(_))
+        matches!(
+            self,
+            Self::Node(_) | Self::Dashboard(_) | Self::Serve(_) | Self::Watch(_)
+        )
     }
 }
