@@ -88,7 +88,8 @@ class Node:
         shutil.rmtree(self.backup_directory, ignore_errors=True)
         self.backup_directory.mkdir()
         if self.data_directory.exists():
-            shutil.copytree(self.data_directory, self.backup_directory, symlinks=True, dirs_exist_ok=True)
+            sockets = shutil.ignore_patterns("control.sock")
+            shutil.copytree(self.data_directory, self.backup_directory, symlinks=True, ignore=sockets, dirs_exist_ok=True)
 
     def restore_disk(self) -> None:
         self.wipe_disk()

@@ -5,6 +5,7 @@
 
 mod builder;
 mod caches;
+mod control;
 mod disk_space;
 mod executor;
 mod input_cache;
@@ -16,12 +17,15 @@ mod poller;
 mod probes;
 mod publisher;
 mod reservation;
+mod restrictions;
 mod run;
 mod shared_download;
 
 pub use builder::{Builder, BuilderOptions};
+pub use control::{BuilderStatus, ControlRequest, send_control_request};
 pub use hearth_transfer::Content;
 pub use input_cache::{CachedInput, InputCache};
 pub use node::{CacheConfig, Config, run};
 pub use publisher::{BuildResult, Publisher};
+pub use restrictions::ActiveHours;
 pub use run::{Executor, Run, RunError};

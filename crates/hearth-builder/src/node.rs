@@ -4,10 +4,9 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use hearth_api::{UrlOverrides, read_trust_file};
-use hearth_core::{Platform, SandboxProfile};
+use hearth_core::Platform;
 use hearth_io::fs::DirectoryLock;
 use hearth_io::key_file::read_key_file;
 use hearth_io::metrics::register_host_metrics;
@@ -20,9 +19,11 @@ use hearth_sandbox::Limits;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 
+use crate::control::bind_control_socket;
 use crate::executor::HostExecutor;
 use crate::probes::{probe_profiles, repeat_probes};
-use crate::{Builder, BuilderOptions};
+use crate::restrictions::apply_restrictions;
+use crate::{ActiveHours, Builder, BuilderOptions};
 
 const DEFAULT_MAX_OUTPUT_BYTES: u64 = 5 << 30;
 const DEFAULT_MAX_MONTHLY_BYTES: u64 = 1 << 40;
@@ -40,6 +41,11 @@ pub struct Config {
     pub key_file: PathBuf,
     /// How many builds run at once.
     pub slot_count: NonZeroU32,
+    /// The local time of day in which the builder takes new runs.
+    pub active_hours: Option<ActiveHours>,
+    /// Takes new runs only while the machine is idle and on mains power, and builds at the lowest priority.
+    #[serde(default)]
+    pub idle_only: bool,
     /// The total size of the unpacked inputs that are kept between builds. The default follows the
     /// free disk space.
     #[serde(default, deserialize_with = "hearth_io::deserialize_size")]
@@ -155,10 +161,19 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         profiles,
         url_overrides: config.url_overrides,
         cache_urls: config.cache_urls,
-        data_directory: Some(directory),
+        data_directory: Some(directory.clone()),
         max_output_bytes: config.max_output_bytes,
     };
     let builder = Builder::new(options, None)?;
+    builder.load_pause(&directory)?;
+    match bind_control_socket(builder.clone(), directory) {
+        Ok(serve) => drop(tokio::spawn(
+            shutdown.clone().run_until_cancelled_owned(serve),
+        )),
+        Err(error) => tracing::warn!(%error, "cannot create the socket for `hearth builder`"),
+    }
+    let restrictions = apply_restrictions(builder.clone(), config.active_hours, config.idle_only)?;
+    tokio::spawn(shutdown.clone().run_until_cancelled_owned(restrictions));
     let probed_builder = builder.clone();
     let add_profile = move |profile| probed_builder.profiles.write().push(profile);
     let probes = repeat_probes(pending_profiles, probe, add_profile);
@@ -181,19 +196,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         .transpose()?;
     if let Some(address) = config.listen {
         let monitored = builder.clone();
-        let check_health = move || {
-            if monitored.metrics.is_disconnected.load(Relaxed) {
-                Err("no scheduler accepts this builder's polls".to_owned())
-            } else if !monitored.has_profile(&SandboxProfile::default()) {
-                Err(
-                    "the sandbox's probe fails, so the builder refuses commands; see its log"
-                        .to_owned(),
-                )
-            } else {
-                Ok(())
-            }
-        };
-        let router = create_monitoring_router(registry, check_health);
+        let router = create_monitoring_router(registry, move || monitored.check_health());
         tokio::spawn(Listener::bind(address, config.tls.as_ref())?.serve(router, shutdown.clone()));
     }
     builder.run(Arc::new(executor), shutdown).await?;

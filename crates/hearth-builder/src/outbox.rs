@@ -34,6 +34,16 @@ impl Outbox {
         ignore_not_found(fs_err::remove_file(self.get_path(record, "record"))).map(drop)
     }
 
+    pub(crate) fn count_records(&self) -> io::Result<usize> {
+        fs_err::read_dir(&self.directory)?.try_fold(0, |count, entry| {
+            let is_record = entry?
+                .path()
+                .extension()
+                .is_some_and(|each| each == "record");
+            Ok(count + usize::from(is_record))
+        })
+    }
+
     /// Returns what an earlier process left, and deletes everything else in the directory. A
     /// version 1 record comes with the path of its output tree.
     pub(crate) fn load(&self) -> io::Result<Vec<(Signed<Record>, Option<PathBuf>)>> {

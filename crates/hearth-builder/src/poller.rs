@@ -38,6 +38,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(10);
 /// After this many consecutive failed polls, the charter may name other schedulers.
 const FAILURES_PER_CHARTER_REFRESH: u32 = 20;
+/// After this many consecutive failed polls, a drain no longer waits for a scheduler.
+const MAX_DRAIN_FAILURE_COUNT: u32 = 8;
 /// Spreads the requests of all builders after a change of the replicas.
 const MAX_CHARTER_REFRESH_DELAY: Duration = Duration::from_secs(15);
 /// Bounds the memory that a scheduler can make a builder use.
@@ -84,6 +86,8 @@ pub(crate) struct Poller<E> {
     polls: JoinSet<AnsweredPoll>,
     sequence: u64,
     answered_sequence: u64,
+    /// The first poll of the current pause.
+    paused_sequence: Option<u64>,
     scheduler_index: usize,
     /// Consecutive polls that failed or were redirected.
     failure_count: u32,
@@ -113,6 +117,7 @@ impl<E: Executor> Poller<E> {
             polls: JoinSet::new(),
             sequence: 0,
             answered_sequence: 0,
+            paused_sequence: None,
             scheduler_index: rand::random::<u16>().into(),
             failure_count: 0,
             replicas_hash: None,
@@ -125,12 +130,17 @@ impl<E: Executor> Poller<E> {
 
     /// Never returns. Dropping the future cancels every run.
     pub(crate) async fn poll_forever(mut self) {
+        let mut suspensions = self.builder.suspension.subscribe();
         loop {
             let poll_at = self
                 .next_poll_at
                 .filter(|_| self.polls.len() < MAX_POLLS_IN_FLIGHT);
             tokio::select! {
                 biased;
+                _ = suspensions.changed() => {
+                    self.paused_sequence = None;
+                    self.request_poll();
+                }
                 Some(run) = self.runs.join_next() => self.finish_run(run.expect("run panicked")),
                 Some(poll) = self.polls.join_next() => self.handle_poll(poll.expect("poll panicked")),
                 () = wait_until(poll_at) => self.send_poll(),
@@ -139,6 +149,24 @@ impl<E: Executor> Poller<E> {
                 .metrics
                 .active_runs
                 .set(self.leases.len() as i64);
+            self.builder
+                .is_poller_drained
+                .store(self.is_drained(), Relaxed);
+        }
+    }
+
+    /// A response repeats every assignment that the builder has not listed, so none follows the first
+    /// response of a pause. Without a scheduler none arrives, and only publications are awaited.
+    fn is_drained(&self) -> bool {
+        let Some(paused_sequence) = self.paused_sequence.filter(|_| self.leases.is_empty()) else {
+            return false;
+        };
+        if self.failure_count >= MAX_DRAIN_FAILURE_COUNT {
+            self.ended_runs
+                .iter()
+                .all(|each| each.publisher.strong_count() == 0)
+        } else {
+            self.answered_sequence >= paused_sequence && self.ended_runs.is_empty()
         }
     }
 
@@ -159,6 +187,10 @@ impl<E: Executor> Poller<E> {
             self.busy_at = Instant::now();
         } else if self.polls.is_empty() && self.busy_at.elapsed() > CLOSURE_RETENTION {
             self.reset_closure_decoder();
+        }
+        let suspension = self.builder.suspension.borrow().clone();
+        if suspension.is_paused {
+            self.paused_sequence.get_or_insert(self.sequence);
         }
         let options = &self.builder.options;
         let describe_lease = |(id, lease): (&LeaseId, &Lease)| {
@@ -182,7 +214,9 @@ impl<E: Executor> Poller<E> {
             profiles: self.builder.profiles.read().clone(),
             slot_count: self.builder.count_offered_slots(),
             capacity: options.capacity,
-            is_accepting_runs: backlog <= MAX_UPLOAD_BACKLOG
+            is_accepting_runs: !suspension.is_paused
+                && suspension.restriction.is_none()
+                && backlog <= MAX_UPLOAD_BACKLOG
                 && self.ended_runs.len() < MAX_FINISHED_RUN_COUNT / 2,
             active_runs: self.leases.iter().map(describe_lease).collect(),
             finished_runs: self
@@ -384,6 +418,10 @@ impl<E: Executor> Poller<E> {
             publisher,
             last_sequence: self.sequence,
         });
+        self.request_poll();
+    }
+
+    fn request_poll(&mut self) {
         // A retry keeps its backoff.
         if self.failure_count == 0 || self.next_poll_at.is_none() {
             self.next_poll_at = Some(Instant::now());

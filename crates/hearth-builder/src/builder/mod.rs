@@ -3,6 +3,7 @@
 use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use hearth_api::{LogClient, UrlOverrides};
@@ -16,6 +17,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, watch};
 
 use crate::caches::ListOffer;
+use crate::control::Suspension;
 use crate::metrics::Metrics;
 use crate::outbox::Outbox;
 use crate::poller::Poller;
@@ -83,6 +85,9 @@ pub struct Shared {
     pub(crate) outbox: Option<Outbox>,
     pub(crate) outputs: OutputStore,
     pub(crate) metrics: Metrics,
+    pub(crate) suspension: watch::Sender<Suspension>,
+    /// Whether the poller has no run, and gets none until the pause ends.
+    pub(crate) is_poller_drained: AtomicBool,
     /// Cancelled when the current [`Builder::run`] call ends.
     stop: Mutex<CancellationToken>,
     charter: RwLock<(Arc<Charter>, Uploader)>,
@@ -160,6 +165,8 @@ impl Builder {
                 options.max_output_bytes,
             )?,
             metrics: Metrics::default(),
+            suspension: watch::Sender::default(),
+            is_poller_drained: AtomicBool::new(false),
             stop: Mutex::default(),
             charter: RwLock::new((
                 charter.clone(),

@@ -21,7 +21,7 @@ use hearth_transfer::server::{BLOB_ROUTE, BlobPath};
 use hearth_transfer::{ChunkRequest, ChunkResponse};
 
 use super::*;
-use crate::{BuildResult, Run, RunError};
+use crate::{BuildResult, ControlRequest, Run, RunError, send_control_request};
 
 /// Returns a builder whose charter names `url` for every role.
 pub(crate) fn create_builder(url: &str, data_directory: Option<&Path>) -> Builder {
@@ -360,6 +360,53 @@ async fn polls_list_a_finished_run_until_the_log_has_its_record() {
     drop(append_guard);
     wait_until(|| count_listed_runs() == Some(0)).await;
     assert!(!node.records.lock().is_empty());
+}
+
+#[tokio::test]
+async fn a_drain_waits_for_a_late_assignment_and_its_record() {
+    let (node, url) = MockNode::start();
+    let append_guard = node.append_lock.lock().await;
+    let directory = tempfile::tempdir().unwrap();
+    // Longer than a socket's address.
+    let path = directory.path().join("x".repeat(120));
+    let builder = create_builder(&url, Some(&path));
+    tokio::spawn(crate::control::bind_control_socket(builder.clone(), path.clone()).unwrap());
+    let send_request = async |request| send_control_request(&path, request).await.unwrap();
+    assert!(!send_request(ControlRequest::Pause).await.is_drained);
+
+    // The scheduler has granted this lease before it learned of the pause.
+    node.assignments.lock().push(create_assignment(1));
+    let running = builder.clone();
+    tokio::spawn(async move {
+        running
+            .run(Arc::new(FailingExecutor), CancellationToken::new())
+            .await
+    });
+    let is_accepting_runs = || {
+        node.last_poll
+            .lock()
+            .as_ref()
+            .map(|poll| poll.is_accepting_runs)
+    };
+    while node.append_lengths.lock().is_empty() {
+        assert!(!send_request(ControlRequest::Status).await.is_drained);
+    }
+    for _ in 0..3 {
+        *node.last_poll.lock() = None;
+        wait_until(|| is_accepting_runs() == Some(false)).await;
+        let status = send_request(ControlRequest::Status).await;
+        assert_eq!(
+            (status.is_drained, status.unpublished_record_count),
+            (false, 1)
+        );
+    }
+    drop(append_guard);
+    wait_until(|| builder.is_poller_drained.load(Relaxed)).await;
+    assert!(send_request(ControlRequest::Status).await.is_drained);
+    assert!(!node.records.lock().is_empty());
+
+    assert!(!send_request(ControlRequest::Resume).await.is_drained);
+    wait_until(|| is_accepting_runs() == Some(true)).await;
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@
 mod audit;
 mod backup;
 mod build;
+mod builder;
 mod challenge;
 mod completions;
 mod dashboard;
@@ -135,6 +136,7 @@ define_commands! {
     Key => key,
     Operator => operator,
     Node => node,
+    Builder => builder,
     Fleet => fleet,
     Watch => watch,
     Fsck => fsck,
