@@ -16,19 +16,18 @@ restart_builder() {
   start_node builder 0
 }
 publish_packages() { hearth -q publish "$COLLECTION" --channel staging >"$WORK/publish.log" 2>&1 || fail_setup "publish: $(cat "$WORK/publish.log")"; }
-# The runner gives this script its own PID namespace.
-list_sleep_pids() { grep -lx 'held-sleep' /proc/[0-9]*/comm 2>/dev/null | cut -d / -f 3; }
-is_building_everywhere() { [ "$(list_sleep_pids | wc -l)" = 3 ]; }
+list_markers() { compgen -G "$NET/nodes/builder-*/data/scratch/*/*/started"; }
+is_building_everywhere() { [ "$(list_markers | wc -l)" = 3 ]; }
 
-# Each build ends when this script stops its `held-sleep`.
+# Each build ends when this script removes its marker.
 write_root_package "$COLLECTION" sleep
-mv "$COLLECTION"/sources/root/bin/{sleep,held-sleep}
-write_package "$COLLECTION" first 1 'command = { root = "root", profile = "isolated", script = "held-sleep 600 || :; echo >$out/file" }'
+write_package "$COLLECTION" first 1 \
+  'command = { root = "root", profile = "isolated", script = "echo >started; while [ -e started ]; do sleep 0.2; done; echo >$out/file" }'
 publish_packages
 wait_until 90 is_building_everywhere || fail_setup "the builds did not start: $(hearth status --channel staging)"
 control_builder drain --timeout 1 >/dev/null 2>&1
 [ $? = 4 ] || report_bug "a drain did not time out during a run"
-list_sleep_pids | xargs kill
+list_markers | xargs rm
 control_builder drain --timeout 60 >"$WORK/drain.log" 2>&1 || report_bug "drain: $(cat "$WORK/drain.log")"
 stop_node builder 0
 wait_until 60 has_package_status staging first installable || report_bug "the drained builder's run is lost"
