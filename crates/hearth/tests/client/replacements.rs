@@ -530,6 +530,18 @@ fn promotion_of_a_release_without_the_fix_keeps_the_replacement_or_fails() {
 }
 
 #[test]
+fn a_second_fix_reaches_a_target_that_is_still_rebuilding() {
+    let fixture = Fixture::start();
+    fixture.publish_fix();
+    fixture.run_and_wait("promote staging stable --allow-regressions");
+    fixture.write_library("3", "replaces.versions = ['1', '2']");
+    fixture.publish_check();
+    fixture.run_and_wait("promote staging stable");
+    fixture.run("install dynamic --channel stable");
+    fixture.assert_answer("dynamic", "lib 3");
+}
+
+#[test]
 fn a_yanked_check_does_not_return_by_promotion() {
     let fixture = Fixture::start();
     let version = fixture.publish_fix();

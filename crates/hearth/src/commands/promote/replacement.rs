@@ -62,7 +62,11 @@ fn convert_trailer(
     match ReplacementTrailer::from_release(source) {
         trailer @ Some(ReplacementTrailer::Check { .. }) => trailer,
         _ if target?.root == source.root => target_trailer,
-        Some(ReplacementTrailer::Bases(_)) if allows_regressions => {
+        // A target that is still rebuilding has no regression to refuse, and needs its bases all the same.
+        Some(ReplacementTrailer::Bases(_))
+            if allows_regressions
+                || matches!(target_trailer, Some(ReplacementTrailer::Bases(_))) =>
+        {
             let mut sequences = vec![target?.sequence];
             if let Some(ReplacementTrailer::Bases(earlier_sequences)) = target_trailer {
                 sequences.extend(earlier_sequences.into_iter().take(MAX_BASE_COUNT - 1));
