@@ -182,7 +182,7 @@ A model-run comparison with c4c34014 found these tests weaker. The author of the
 | Test | Now | What no longer applies |
 |---|---|---|
 | epoch_model.rs | It again has four lost disks, a growth from one founder, and an accepted loss beside a restored backup | The variants that saved a declaration without its term: a declaration holds none |
-| log/missed_replacement_blocks_election | Two followers miss the replacement again by default, and `FAULT=one_follower` is back | That replacement itself: the leader refuses it during the partition. The script requires the refusal, and then the election |
+| log/missed_replacement_blocks_election | Two followers miss the replacement again by default, and log/one_follower_misses_replacements runs the case in which it succeeds | That replacement itself: the leader refuses it during the partition. The script requires the refusal, and then the election |
 | log/recovery_waits_for_unprobed_retired_replica | It requires that replicas 4 and 5 stop, and that no signer does | Resuming without an operator. The signers are no majority of those two replicas' charter, and founder 3 cannot recover without dialing |
 | log/abandoned_voters_start_epoch | Founders 2 and 3 must serve every acknowledged yank and accept an append before any reset. Founder 1 must stop | Founder 1 rejoining by itself. A minority of its charter must not be able to discard its amendments |
 | log/successive_accepted_losses, control | The same | The same |

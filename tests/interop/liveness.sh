@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Checks that every scheduled action gets a verdict on $1 (default: 200) random networks under faults, in virtual time.
-# Each mode runs under version 0 of the rules, and under the latest.
+# Each mode runs under version 0 of the rules, under the latest, and under the latest with lagging slices.
 set -euo pipefail
 seed_count=${1:-200}
 check_modes() {
@@ -11,3 +11,4 @@ check_modes() {
 }
 check_modes
 check_modes --replica-count 5
+check_modes --replica-count 5 --lagging-slices

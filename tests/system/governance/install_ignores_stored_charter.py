@@ -13,7 +13,18 @@ import shutil
 import time
 from pathlib import Path
 
-from operator_network import IS_CONTROL, Network, create_backup, create_package, exit_with, restore_backup, summarize_result, wait_for_health, wait_until
+from operator_network import (
+    IS_CONTROL,
+    Network,
+    copy_data_directory,
+    create_backup,
+    create_package,
+    exit_with,
+    restore_backup,
+    summarize_result,
+    wait_for_health,
+    wait_until,
+)
 
 network = Network(mirror_count=1, operator_count=3)
 network.publish([create_package("tool")])
@@ -35,7 +46,7 @@ if IS_CONTROL:
 current = network.list_nodes("log")
 network.stop_nodes(*current, *others)
 for name in others:
-    shutil.copytree(f"network/{name}/data", f"current-{name}")
+    copy_data_directory(name, f"current-{name}")
 for name in retired + others:
     restore_backup(name)
 network.start_nodes(*retired, wait=False)

@@ -223,9 +223,13 @@ def wait_for_health(network, names, timeout=60):
     return wait_until(lambda: all(network.fetch_health(name)[0] == 200 for name in names), timeout)
 
 
+def copy_data_directory(name, destination):
+    shutil.copytree(f"network/{name}/data", destination, ignore=shutil.ignore_patterns("*.sock"))
+
+
 def create_backup(network, name):
     network.stop_nodes(name)
-    shutil.copytree(f"network/{name}/data", f"backup-{name}")
+    copy_data_directory(name, f"backup-{name}")
     network.start_nodes(name)
 
 

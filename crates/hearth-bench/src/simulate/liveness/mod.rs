@@ -43,6 +43,9 @@ pub struct LivenessCommand {
     /// Judge by the latest rules, with this many replicas. Without it, the rules have version 0.
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=5))]
     replica_count: Option<u8>,
+    /// Apply releases in small slices that lag by up to 2 s.
+    #[arg(long, requires = "replica_count")]
+    lagging_slices: bool,
     /// Print each seed's network, releases and faults.
     #[arg(long)]
     trace: bool,
@@ -128,7 +131,7 @@ fn run_seed(seed: u64, command: &LivenessCommand) -> Result<f64> {
         has_machine_cuts: command.machine_cuts,
     };
     trial.start_network()?;
-    if command.replica_count.is_some() && seed.is_multiple_of(2) {
+    if command.lagging_slices {
         trial.delay_slices();
     }
     if command.extended_faults {
