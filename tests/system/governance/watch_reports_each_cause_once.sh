@@ -24,6 +24,9 @@ has_events() { [ "$(list_events)" = "$1" ]; }
 expect_events() { wait_until 90 has_events "$1" || report_bug "expected $1, got $(list_events): $(tail -n 3 "$WORK/watch.log")"; }
 touch "$WORK/received"
 
+error=$(hearth watch --webhook 127.0.0.1/secret-path 2>&1)
+[[ $error == *--webhook* && $error != *secret-path* ]] || report_bug "an invalid webhook gives: $error"
+
 publish_library 1 'exit 1'
 start_watcher --command 'exit 1'
 wait_until 60 has_metric 'undelivered_notifications [1-9]' || report_bug "the refused notification is not kept"

@@ -6,6 +6,7 @@
 # Expected: the survivors are a connected majority of the voters, so they elect a leader.
 # Got: there is no leader until a failed founder returns. Only a new replica has the newest log, and a follower that
 #   missed the amendment answers its requests with 403 "not a member".
+# Open bug: intermittent, the leader refuses the replacement only if it has noticed the partition, as on a slow machine
 # CONTROL=1 heals the partition before the two founders fail.
 import os
 import signal

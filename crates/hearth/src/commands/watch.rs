@@ -65,10 +65,13 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     network.log = network.log.with_timeout(LOG_TIMEOUT);
     let sink = match (arguments.command, arguments.webhook) {
         (Some(command), _) => Sink::Command(command),
-        // clap would print an invalid URL with its credentials.
+        // The parser's error would print an invalid URL, whose path is often its secret.
         (_, Some(url)) => {
-            let url = HttpUrl::try_from(url)
-                .map_err(|error| ExitStatus::InvalidInput.wrap_error(error))?;
+            let url = HttpUrl::try_from(url).map_err(|_| {
+                ExitStatus::InvalidInput.wrap_error(anyhow::anyhow!(
+                    "--webhook is no valid http:// or https:// URL"
+                ))
+            })?;
             Sink::Webhook(network.http.clone(), url)
         }
         _ => Sink::Stdout {
