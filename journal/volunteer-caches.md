@@ -55,6 +55,21 @@ The first full-scale run kept every connection for 20 s, as for mirrors. A host 
 thousand connections. The benchmark's proxy triples a builder's. Both sides now bound their idle connections, which costs a handshake for more requests.
 That cost and the new counts were not measured at full scale.
 
+## Small inputs from a mirror
+
+To save connections, builders briefly fetched every input of up to 4 KiB from a mirror, in one batch. Three alternating runs on 32 idle cores, of
+`deep --scale 0.15 --time-factor 0.02 --seed 270110305`, then gave:
+
+| | c4c34014 | bb2f9226, with that rule |
+|---|---|---|
+| p99 of all actions | 111 to 131 s | 130 to 137 s |
+| 90% of the demand | 70 to 71 s | 84 to 93 s |
+| Mirror egress | 106 to 123 MB | 513 to 549 MB |
+| CPU time for each run | 16.6 to 18.6 ms | 19.9 to 20.5 ms |
+
+The simulator, which lacks the rule, showed no difference in egress. The size factor of 0.01 makes inputs of up to 400 kB that small. The rule was removed as the
+likely cause; the two commits differ in much else.
+
 ## Who pays for a fill
 
 Anyone could reach a cache. A request of a hundred bytes made it download a blob of up to 5 GiB, whether or not the response was read, and the
