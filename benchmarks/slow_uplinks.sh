@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Rolls out 40 outputs of 30 MB and one of 1.5 GB over slow uplinks. The caller starts the nodes and
-# limits their links. docs/transfer.md describes the steps. It needs `hearth`, `jq` and `curl`.
+# limits their links. docs/benchmarks.md describes the steps. It needs `hearth`, `jq` and `curl`.
 #
 #   slow_uplinks.sh create DIRECTORY SERVER_HOST MIRROR_HOST...
 #   slow_uplinks.sh admit DIRECTORY BUILDER_COUNT

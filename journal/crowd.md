@@ -183,3 +183,9 @@ What it missed:
   ready together, and that machine collapsed under 50,000 connections before the crowd started. We used four machines, and gave
   88 libraries build times of 5 to 90 s in the workload file so that the roots became ready one after another.
 - All bad sources were proxies for one mirror, which therefore assembled a bundle for almost every install in the crowd.
+
+## Sizing the mirrors
+
+At full size, 56 installs a second of 0.625 GB are 35 GB/s, or 280 Gbit/s. That is about 15 cores of
+mirror CPU, so links are the limit: 28 mirrors at 10 Gbit/s. If peers and office caches serve 90%,
+three such mirrors carry the rest, and six leave room for failures.
