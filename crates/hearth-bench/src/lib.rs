@@ -1,5 +1,6 @@
 //! Load generators, the simulator, the promise checkers and all scripted misbehavior.
 
+pub mod account;
 pub mod age;
 pub mod behaviour;
 pub mod bound;

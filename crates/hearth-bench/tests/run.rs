@@ -74,6 +74,19 @@ fn a_rollout_with_a_colluder_a_crash_and_bad_sources_breaks_no_promise() {
     }
     assert!(report["builds_per_accepted_action"].as_f64().unwrap() >= 2.0);
     assert_eq!(report["node_faults"][0]["role"], "storage");
+    let account = &report["account"];
+    let sum_values = |map: &Value| -> f64 {
+        let values = map.as_object().unwrap().values();
+        values.map(|value| value.as_f64().unwrap()).sum()
+    };
+    assert_eq!(account["installable_ms"]["p99"], report["all_p99_ms"]);
+    assert!(
+        sum_values(&account["runs_per_action"]) >= 2.0,
+        "{account:#}"
+    );
+    assert!(account["shares_until_p90"]["needed_vote"].as_f64() > Some(0.0));
+    let chain = &account["last_chains"][0];
+    assert!(sum_values(&chain["step_ms"]) + 1.0 >= report["all_p100_ms"].as_f64().unwrap());
 }
 
 #[test]

@@ -2,7 +2,6 @@
 //! real builder. A build sleeps, to stand for another machine's CPU.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -21,6 +20,7 @@ use tokio::sync::{OnceCell, watch};
 
 use super::packages::EncodedPackages;
 use super::script::DriverState;
+use crate::account::RunSample;
 use crate::behaviour::{
     OutputVariant, RunScript, choose_honest_variant, choose_run_script, sample_work_ms,
 };
@@ -35,8 +35,8 @@ pub(super) struct HostContext {
     pub(super) state: watch::Receiver<DriverState>,
     /// Runs that started after setup and are not reported yet.
     pub(super) started_runs: Mutex<Vec<(ActionId, Instant)>>,
-    /// Those of them that finished, each with its machine's index.
-    pub(super) finished_builds: Mutex<Vec<(ActionId, u32, Range<Instant>)>>,
+    /// Runs that ended after setup and are not reported yet.
+    pub(super) ended_runs: Mutex<Vec<RunSample<Instant>>>,
     /// The time in runs' own builds, and in those of their local inputs, times the machines' speeds.
     pub(super) run_work_us: AtomicU64,
     pub(super) local_work_us: AtomicU64,
@@ -59,6 +59,30 @@ impl Drop for WorkTimer<'_> {
             .mul_f64(self.speed);
         self.total_us
             .fetch_add(work.as_micros() as u64, Ordering::Relaxed);
+    }
+}
+
+/// Adds a run's sample to `host` when the run ends or is cancelled.
+struct RunTimer<'a> {
+    host: &'a HostContext,
+    sample: RunSample<Instant>,
+    /// The index in `sample.times` of the current phase's start.
+    phase_index: usize,
+}
+
+impl RunTimer<'_> {
+    fn start_next_phase(&mut self) {
+        self.phase_index += 1;
+        self.sample.times[self.phase_index] = Instant::now();
+    }
+}
+
+impl Drop for RunTimer<'_> {
+    fn drop(&mut self) {
+        self.sample.times[self.phase_index + 1..].fill(Instant::now());
+        if self.host.state.borrow().is_setup_complete {
+            self.host.ended_runs.lock().push(self.sample);
+        }
     }
 }
 
@@ -147,9 +171,14 @@ impl ScriptedExecutor {
     }
 
     /// Fetches the closure, and builds the local inputs of which this machine has no copy.
-    async fn prepare_inputs(&self, run: &Run) -> Result<RunInputs, RunError> {
+    async fn prepare_inputs(
+        &self,
+        run: &Run,
+        timer: &mut RunTimer<'_>,
+    ) -> Result<RunInputs, RunError> {
         let task = &run.assignment.task;
         let trees = self.cache.fetch_closure(run).await?;
+        timer.start_next_phase();
         let builds = task
             .local_builds
             .iter()
@@ -176,6 +205,7 @@ impl ScriptedExecutor {
                 let cache = self.cache.clone();
                 run_blocking(move || cache.evict_inputs()).await?;
             }
+            timer.start_next_phase();
             for local in &task.local_builds {
                 let action = local.build.compute_action_id();
                 let cell = self.local_copies.lock().entry(action).or_default().clone();
@@ -250,6 +280,17 @@ impl Executor for ScriptedExecutor {
         if is_setup_complete {
             host.started_runs.lock().push((action, Instant::now()));
         }
+        let mut timer = RunTimer {
+            host,
+            sample: RunSample {
+                action,
+                level: build.level,
+                machine: self.machine_index,
+                times: [Instant::now(); 5],
+                is_finished: false,
+            },
+            phase_index: 0,
+        };
         let script = choose_run_script(
             &self.behaviour,
             package,
@@ -258,6 +299,7 @@ impl Executor for ScriptedExecutor {
             has_collusion_started,
             &mut rand::rng(),
         );
+        timer.sample.is_finished = matches!(script, RunScript::Forge | RunScript::ReportFailure);
         let variant = match script {
             RunScript::Forge => {
                 let nars = [(
@@ -276,18 +318,14 @@ impl Executor for ScriptedExecutor {
             | RunScript::Withhold(variant)
             | RunScript::Equivocate(variant, _) => variant,
         };
-        let run_inputs = self.prepare_inputs(run).await?;
+        let run_inputs = self.prepare_inputs(run, &mut timer).await?;
         let inputs = run_inputs.read_direct_inputs(build, package)?;
-        let start = Instant::now();
+        timer.start_next_phase();
         let mut build_result = BuildResult::from_nars(
             self.run_build(build, package, &inputs, variant, &host.run_work_us)
                 .await,
         );
-        if is_setup_complete && package.cpu_ms > 0.0 {
-            host.finished_builds
-                .lock()
-                .push((action, self.machine_index, start..Instant::now()));
-        }
+        timer.sample.is_finished = true;
         match script {
             RunScript::Withhold(_) => build_result.contents.clear(),
             RunScript::Equivocate(_, second) => {

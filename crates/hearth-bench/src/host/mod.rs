@@ -79,7 +79,7 @@ impl HostCommand {
             setup_time_factor: script.setup_time_factor,
             state,
             started_runs: Default::default(),
-            finished_builds: Default::default(),
+            ended_runs: Default::default(),
             run_work_us: Default::default(),
             local_work_us: Default::default(),
         });
@@ -167,7 +167,7 @@ impl HostCommand {
                 result??;
             }
             let started_runs = std::mem::take(&mut *host.started_runs.lock());
-            let finished_builds = std::mem::take(&mut *host.finished_builds.lock());
+            let ended_runs = std::mem::take(&mut *host.ended_runs.lock());
             let state_version = state_sender.borrow().version;
             let listed_cache_count = machines
                 .iter()
@@ -191,15 +191,9 @@ impl HostCommand {
                         .iter()
                         .map(|(action, start)| (*action, measure_age(start)))
                         .collect(),
-                    finished_builds: finished_builds
+                    ended_runs: ended_runs
                         .iter()
-                        .map(|(action, machine, time)| {
-                            (
-                                *action,
-                                *machine,
-                                measure_age(&time.start)..measure_age(&time.end),
-                            )
-                        })
+                        .map(|run| run.convert_times(|time| measure_age(&time)))
                         .collect(),
                 };
                 fetch_borsh(

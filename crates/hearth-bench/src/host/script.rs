@@ -1,12 +1,12 @@
 //! What the driver and its builder hosts exchange. Hosts only dial out, so they can run anywhere.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{ActionId, Charter, SecretKey};
 use serde::{Deserialize, Serialize};
 
+use crate::account::RunSample;
 use crate::link::Direction;
 use crate::workload::{Behaviour, EventKind, Machine, Package, Workload};
 
@@ -95,9 +95,8 @@ pub(crate) struct HostReport {
     /// Runs that started since the last report, each with its age in microseconds. Ages need no
     /// common clock.
     pub(crate) started_runs: Vec<(ActionId, u64)>,
-    /// Builds that ran to their end since the last report, each with its machine's index and the
-    /// ages of its start and its end.
-    pub(crate) finished_builds: Vec<(ActionId, u32, Range<u64>)>,
+    /// Runs that ended since the last report, with ages for times.
+    pub(crate) ended_runs: Vec<RunSample<u64>>,
     pub(crate) totals: HostTotals,
     /// The length of the shortest list of caches that an online builder of this host has.
     pub(crate) listed_cache_count: u32,

@@ -1,7 +1,6 @@
 //! The driver's side of the builder hosts: their scripts, their state and the runs that they report.
 
 use std::collections::{HashMap, HashSet};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,6 +17,8 @@ use hearth_io::{Borsh, HttpError};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
+use super::clock::convert_to_millis;
+use crate::account::FleetTrace;
 use crate::host::packages::EncodedPackages;
 use crate::host::script::*;
 use crate::link::Link;
@@ -60,8 +61,7 @@ struct FleetState {
     listed_cache_counts: Vec<u32>,
     run_starts: HashMap<ActionId, Vec<Instant>>,
     run_count: u64,
-    /// The first finished build of each action by each operator.
-    builds: HashMap<(ActionId, usize), Range<Instant>>,
+    trace: FleetTrace,
 }
 
 /// A machine is offline while it or its operator is.
@@ -268,9 +268,8 @@ impl FleetDriver {
         std::mem::take(&mut self.state.lock().run_starts)
     }
 
-    /// Returns when `operator` first built `action` to its end, if that was after setup.
-    pub(super) fn get_build(&self, action: ActionId, operator: usize) -> Option<Range<Instant>> {
-        self.state.lock().builds.get(&(action, operator)).cloned()
+    pub(super) fn take_trace(&self) -> FleetTrace {
+        std::mem::take(&mut self.state.lock().trace)
     }
 
     fn list_host_machines(
@@ -330,11 +329,15 @@ async fn handle_report(
     let now = Instant::now();
     let host_index = report.host_index as usize;
     let mut state = fleet.state.lock();
-    let offline_machines = fleet
-        .list_host_machines(host_index, state.applied_versions.len())?
-        .filter(|machine| state.is_offline(machine))
-        .map(|(_, script)| script.index)
-        .collect();
+    let mut offline_machines = Vec::new();
+    for machine in fleet.list_host_machines(host_index, state.applied_versions.len())? {
+        let is_offline = state.is_offline(machine);
+        let index = machine.1.index;
+        state
+            .trace
+            .set_online(convert_to_millis(now), index, !is_offline);
+        offline_machines.extend(is_offline.then_some(index));
+    }
     state.applied_versions[host_index] = report.state_version;
     state.totals[host_index] = report.totals;
     state.listed_cache_counts[host_index] = report.listed_cache_count;
@@ -350,10 +353,10 @@ async fn handle_report(
             .or_default()
             .push(convert_age(age_us));
     }
-    for (action, machine_index, ages) in report.finished_builds {
-        if let Some((operator, _)) = fleet.machines.get(machine_index as usize) {
-            let interval = convert_age(ages.start)..convert_age(ages.end);
-            state.builds.entry((action, *operator)).or_insert(interval);
+    for run in report.ended_runs {
+        if (run.machine as usize) < fleet.machines.len() {
+            let run = run.convert_times(|age_us| convert_to_millis(convert_age(age_us)));
+            state.trace.runs.push(run);
         }
     }
     Ok(Borsh(DriverState {

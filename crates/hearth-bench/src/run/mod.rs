@@ -5,6 +5,7 @@
 
 mod adversary;
 mod check;
+mod clock;
 mod driver;
 mod fault_cost;
 mod fleet;
@@ -45,6 +46,7 @@ use self::saved_setup::{
 };
 pub(crate) use self::submitter::BASE_CHANNEL;
 use self::submitter::{Submitter, assign_channels};
+use crate::account::Account;
 use crate::bound::compute_lower_bound;
 use crate::ground_truth::GroundTruth;
 use crate::network::{create_devnet_options, create_publisher};
@@ -160,6 +162,7 @@ struct RunReport {
     cache_request_count: u64,
     /// By role. CPU time covers the `rebuild` phase, and memory the whole run until its end.
     usage: BTreeMap<&'static str, Usage>,
+    account: Option<Account>,
 }
 
 /// A running network, and the tasks that watch it.
@@ -286,7 +289,7 @@ impl RunCommand {
         };
 
         let ground_truth = &driver.ground_truth;
-        let (mut measurements, node_faults) = driver.collect_measurements(start);
+        let (mut measurements, node_faults, account) = driver.collect_measurements(start)?;
         for host in &totals {
             measurements.mirror_egress_bytes += host.mirror_egress_bytes;
             measurements.cache_egress_bytes += host.cache_egress_bytes;
@@ -348,6 +351,7 @@ impl RunCommand {
             log_size: observations.state.get_size(),
             cache_request_count: totals.iter().map(|host| host.cache_request_count).sum(),
             usage,
+            account,
         }))
     }
 

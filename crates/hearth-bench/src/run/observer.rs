@@ -17,6 +17,8 @@ use hearth_transfer::rank_mirrors;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 
+use super::clock::convert_to_millis;
+use crate::account::LogTrace;
 use crate::ground_truth::GroundTruth;
 use crate::installability::OutputBinding;
 use crate::propagation::Propagation;
@@ -109,6 +111,8 @@ pub(super) struct Observations {
     /// Each increase of the log size that some mirror's evidence covers.
     pub(super) served_sizes: Vec<(u64, Instant)>,
     pub(super) is_probing: bool,
+    /// It covers the time after setup.
+    pub(super) log_trace: LogTrace,
 }
 
 impl Observations {
@@ -181,6 +185,10 @@ impl Observations {
     ) -> Result<()> {
         let entry_index = self.state.get_size();
         for event in self.state.apply_entry(&entry)? {
+            if self.is_probing {
+                self.log_trace
+                    .observe_event(convert_to_millis(observed_at), &event);
+            }
             match event {
                 Event::Release { added, .. } => {
                     added.iter().try_for_each(|id| self.update_derivation(id))?
@@ -284,6 +292,7 @@ impl Observer {
                 bindings: Vec::new(),
                 served_sizes: Vec::new(),
                 is_probing: false,
+                log_trace: LogTrace::default(),
             }),
             http,
             mirror_urls: genesis.services.mirror_urls.clone(),

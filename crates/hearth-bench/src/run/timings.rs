@@ -1,11 +1,16 @@
 //! Turns what the driver observed into the report's timings.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::time::Instant;
 
+use anyhow::Result;
+
+use super::clock::{convert_to_instant, convert_to_millis};
 use super::driver::{Driver, SubmittedJob, convert_milliseconds, measure_ms};
 use super::fault_cost::{Activity, FaultCost};
 use super::observer::{Observations, ObservedRevision};
+use crate::account::{Account, Rebuild, RunSample};
 use crate::report::select_quantile;
 use crate::rollout::RolloutMeasurements;
 
@@ -55,7 +60,7 @@ impl Driver {
     pub(super) fn collect_measurements(
         &self,
         start: Instant,
-    ) -> (RolloutMeasurements, Vec<FaultCost>) {
+    ) -> Result<(RolloutMeasurements, Vec<FaultCost>, Option<Account>)> {
         let observations = self.observer.observations.lock();
         let revision = &observations.revisions[&self.ground_truth.final_revision];
         let change_start = start + convert_milliseconds(self.ground_truth.get_change_start_ms());
@@ -124,6 +129,7 @@ impl Driver {
                     .add(format!("P4: background job {action} was never accepted")),
             }
         }
+        let fleet_trace = self.fleet.take_trace();
         let activity = Activity {
             phase: start..end,
             run_starts: run_starts.into_values().flatten().collect(),
@@ -132,25 +138,51 @@ impl Driver {
                 .values()
                 .map(|acceptance| acceptance.observed_at)
                 .collect(),
-            witness_builds: self.list_witness_builds(&observations),
+            witness_builds: self.list_witness_builds(&observations, &fleet_trace.runs),
         };
         let faults = self.faults.lock();
         let fault_costs = faults
             .iter()
             .map(|fault| activity.compute_fault_cost(fault));
-        (measurements, fault_costs.collect())
+        let rebuild = Rebuild {
+            workload: &self.workload,
+            state: &observations.state,
+            log_trace: &observations.log_trace,
+            start: convert_to_millis(change_start),
+            invalidated_packages: self.ground_truth.list_invalidated().collect(),
+            final_actions: Vec::from_iter(
+                (0..self.workload.packages.len()).map(|package| revision.get_action(package)),
+            ),
+            installable_ms: &measurements.installable_with_local_builds_ms,
+        };
+        let account = Account::new(&rebuild, fleet_trace)?;
+        Ok((measurements, fault_costs.collect(), account))
     }
 
-    fn list_witness_builds(&self, observations: &Observations) -> Vec<Range<Instant>> {
+    /// Returns the first finished build of each witness's operator.
+    fn list_witness_builds(
+        &self,
+        observations: &Observations,
+        runs: &[RunSample],
+    ) -> Vec<Range<Instant>> {
         let keys = observations.state.get_registry().get_keys();
-        observations
-            .acceptances
-            .iter()
-            .flat_map(|(action, acceptance)| {
-                acceptance.binding.witnesses.iter().filter_map(|witness| {
-                    let operator = keys.get(witness.key_index.0 as usize)?.operator;
-                    self.fleet.get_build(*action, operator.0 as usize)
-                })
+        let mut counted_builds = HashSet::new();
+        let is_witness_build = |run: &&RunSample| {
+            let operator = self.fleet.machines[run.machine as usize].0;
+            let acceptance = observations.acceptances.get(&run.action);
+            let mut witness_keys = acceptance
+                .iter()
+                .flat_map(|acceptance| &acceptance.binding.witnesses)
+                .filter_map(|witness| keys.get(witness.key_index.0 as usize));
+            run.is_finished
+                && witness_keys.any(|key| key.operator.0 as usize == operator)
+                && counted_builds.insert((run.action, operator))
+        };
+        runs.iter()
+            .filter(is_witness_build)
+            .map(|run| {
+                let [.., start, end] = run.times.map(convert_to_instant);
+                start..end
             })
             .collect()
     }

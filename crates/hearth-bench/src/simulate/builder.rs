@@ -16,11 +16,11 @@ use hearth_planner::Millis;
 use hearth_planner::protocol::{JobId, NodeIndex};
 use rand::RngExt;
 
-use super::account::RunSample;
 use super::false_reports::{FalseReport, RunFault};
 use super::network::Endpoint;
 use super::transfer::{Fetch, InputCache};
 use super::world::{Event, World};
+use crate::account::RunSample;
 use crate::behaviour::{OutputVariant, RunScript, choose_run_script, sample_work_ms};
 use crate::link::{Direction, Link};
 use crate::workload::{Behaviour, Machine, strip_rename_suffix};
@@ -214,12 +214,17 @@ impl World<'_> {
             self.observer
                 .count_work(build_ms as f64 * builder.speed, false);
         }
-        let times = [run.leased_at, run.fetched_at, run.build_starts_at, self.now];
+        let times = [
+            run.leased_at,
+            run.fetched_at,
+            run.fetched_at,
+            run.build_starts_at,
+            self.now,
+        ];
         self.observer.add_run_sample(RunSample {
             action: run.action,
             level: run.task.build.level,
-            machine: key,
-            operator: builder.operator,
+            machine: key.0,
             times: times.map(|time| time.min(self.now)),
             is_finished,
         });
@@ -231,7 +236,9 @@ impl World<'_> {
         if std::mem::replace(&mut builder.is_online, is_online) == is_online {
             return;
         }
-        self.observer.ledger.set_online(self.now, key, is_online);
+        self.observer
+            .fleet_trace
+            .set_online(self.now, key.0, is_online);
         if is_online {
             builder.start_count += 1;
             return self.send_poll(key);

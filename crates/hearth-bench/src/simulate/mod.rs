@@ -3,7 +3,6 @@
 //! The log, the mirrors, the network and the builders are models with fixed latencies, and only
 //! links limit throughput. The same workload and options give the same rollout figures.
 
-mod account;
 mod builder;
 mod election;
 mod false_reports;

@@ -10,10 +10,10 @@ use hearth_planner::protocol::{Class, JobId, Order};
 use hearth_state::{ActionStatus, Event, PackageStatus, Phase};
 use serde::Serialize;
 
-use super::account::{Account, Ledger, RunSample};
 use super::builder::compute_blob_id;
 use super::mirrors::Mirrors;
 use super::world::State;
+use crate::account::{Account, FleetTrace, LogTrace, Rebuild, RunSample};
 use crate::behaviour::OutputVariant;
 use crate::ground_truth::GroundTruth;
 use crate::installability::OutputBinding;
@@ -79,7 +79,8 @@ pub(super) struct Observer {
     policy: PolicyName,
     pub measurements: RolloutMeasurements,
     pub details: Details,
-    pub ledger: Ledger,
+    pub fleet_trace: FleetTrace,
+    log_trace: LogTrace,
     /// When the change started, and whether any of its actions is still pending.
     pub change_started_at: Millis,
     pub is_timing: bool,
@@ -108,7 +109,8 @@ impl Observer {
                 operator_run_counts: vec![0; workload.fleet.operators.len()],
                 ..Details::default()
             },
-            ledger: Ledger::default(),
+            fleet_trace: FleetTrace::default(),
+            log_trace: LogTrace::default(),
             change_started_at: 0,
             is_timing: false,
             target: None,
@@ -173,7 +175,7 @@ impl Observer {
     }
 
     pub(super) fn add_run_sample(&mut self, run: RunSample) {
-        self.ledger.runs.extend(self.is_timing.then_some(run));
+        self.fleet_trace.runs.extend(self.is_timing.then_some(run));
     }
 
     pub(super) fn count_work(&mut self, work_ms: f64, is_local_input: bool) {
@@ -292,6 +294,9 @@ impl Observer {
         mirrors: &Mirrors,
         event: &Event,
     ) -> Result<()> {
+        if self.is_timing {
+            self.log_trace.observe_event(now, event);
+        }
         let id = match *event {
             Event::DerivationChanged(id) => {
                 return self.observe_derivation(now, state, mirrors, id);
@@ -336,30 +341,25 @@ impl Observer {
         min_propagation_budget: Option<u32>,
     ) -> Result<(RolloutMeasurements, Details)> {
         let mut is_unscheduled = vec![false; workload.packages.len()];
-        let mut final_actions = HashSet::new();
+        let mut final_actions = vec![None; workload.packages.len()];
         for (id, &index) in self.target.iter().flat_map(|target| &target.packages) {
             let derivation = state.get_derivation(id)?;
             self.measurements.bindings[index] = OutputBinding::from_derivation(&derivation);
             if let Some(action) = derivation.action {
                 is_unscheduled[index] = state.get_action(&action)?.is_none();
-                final_actions.insert(action);
+                final_actions[index] = Some(action);
             }
         }
-        let mut times = Vec::from_iter(
-            ground_truth
-                .list_invalidated()
-                .map(|index| self.measurements.installable_ms[index].unwrap_or(f64::INFINITY)),
-        );
-        if let Some(p99_ms) = select_quantile(&mut times, 0.99).filter(|time| time.is_finite()) {
-            let start = self.change_started_at;
-            let interval = (start, start + p99_ms as Millis);
-            self.details.account = Some(self.ledger.create_account(
-                &workload.fleet,
-                state,
-                &final_actions,
-                interval,
-            )?);
-        }
+        let rebuild = Rebuild {
+            workload,
+            state,
+            log_trace: &self.log_trace,
+            start: self.change_started_at,
+            invalidated_packages: ground_truth.list_invalidated().collect(),
+            final_actions,
+            installable_ms: &self.measurements.installable_ms,
+        };
+        self.details.account = Account::new(&rebuild, self.fleet_trace)?;
         self.measurements.propagation = Propagation::new(
             workload,
             ground_truth,
