@@ -27,3 +27,14 @@ a quarter of what they had before, and the builders kept returning to caches on 
 held 1,000 to 1,500. It was reverted.
 
 A setup of `deep --scale 2.5` with it, on 168 cores, stopped after 10,000 of 150,000 packages, with every host saturated. It was not repeated.
+
+## The client's timeouts
+
+`LogClient` finds the leader and retries. In release 0.2.0:
+
+- Between rounds of failures it waits a quarter of the call's age, up to 4 s.
+- A response that keeps arriving postpones the request to the next replica by at most 4 s, or 30 s if another response
+  arrives too.
+- Reads move to another replica after 5 s, and after a page that ends before the log does.
+- It sends `hearth-unreachable` once the leader has failed a probe.
+- A builder has one append in flight, with up to 15 records.

@@ -23,3 +23,14 @@ Their clients must reach a majority. A failed client query looks for a newer cha
 **Not covered.** A leader can still refuse an entry. A forwarding follower [cannot](bugs/log/forwarder_forges_rejection.md). `/v1/size` comes from one replica.
 Release status and the queries of `audit` [compare a majority's answers](bugs/governance/one_replica_falsifies_reports.md). A client that never saw an amendment believes
 a majority of the replicas that it replaced.
+
+## Fallbacks
+
+These are the edge cases of [attestations](../docs/log.md#attestations) in release 0.2.0.
+
+- A client avoids a replica for 30 s after an answer that no majority attested.
+- With `hearth-prove-receipts`, the client asks each replica itself only if the leader's proof is absent or fails, as
+  after 1 s without a majority, or for a duplicate or a rejection.
+- For a commit or a page, the last majority is asked first, and the other replicas after 10 ms.
+- After a page fails to match the checkpoint, a mirror returns to its last head, and requires attestations for an hour.
+- Schedulers and dashboards answer once they have applied the `/v1/size` of two replicas.

@@ -17,3 +17,15 @@ Kept outputs are not emptied: any recipe can fill a disk, and would then delete 
 # Repeating probes
 
 Only probes with a "temporary" error were repeated, and a wrong clock counted as permanent. Every cause can end, so the distinction is gone.
+
+## The exact rules
+
+These are the rules of release 0.2.0 beside `max_cache_bytes` and `max_output_bytes`.
+
+Whatever those limits allow, a run starts with room for its missing inputs and its `resources`, plus a tenth of the disk
+(at most 4 GiB) and a quarter of its inodes (at most a million). For that the builder evicts unused inputs, derived
+trees and served blobs in equal proportions. If the disk fills during a run, it evicts all of those, limits its kept
+outputs to a quarter of the space that is free or theirs, and repeats the run once.
+
+If a builder cannot write an output, the record waits until a mirror has confirmed that blob, and is discarded if none
+does.

@@ -49,3 +49,22 @@ The goodput is not measured. A mirror ends a body of 16 KiB after 46 s, so small
 - Probing again after 12 packet times on average. Goodput in the Rust test was 89%.
 - Rates reported by builders, which would work behind a proxy: anyone could then throttle a mirror. Not built.
 - Halving a builder's concurrency. Not built: without timeouts, more requests waste nothing.
+
+## The exact rules
+
+[Blobs](../docs/blobs.md#full-links) outlines the limit on concurrent responses, which is at least four. These are its
+thresholds in release 0.2.0.
+
+| Rule | Value |
+|---|---|
+| The link is full | if the rate has stopped rising, and responses at 256 KiB/s carry under a quarter of it. The limit then falls by 15% a second |
+| The limit rises | by a quarter when responses are fast. It also does so when the rate falls 8% below its peak, and stays if the rate follows. So slow readers do not leave the link idle |
+| Builders | send `Priority: u=7`. They get what other readers leave of the limit, and at least a quarter of it |
+| Installs and mirrors' copies | may reach four times the limit, whatever builders hold |
+| `Retry-After` | 1 to 60 s, spaced so that refusals take about 2% of the link |
+| Whatever the limit | one install's request is admitted every 2 s, and one builder's every 10 s |
+
+A builder leaves a slow mirror only for one that is four times as fast, which it learns from its other downloads or from
+a small probe. Until then it sends no hedge, and its stall timeout is suspended while 1,460 bytes arrive every 60 s. So
+an overload costs time but few bytes, also behind a proxy that buffers responses. While every mirror is below 128 kB/s
+for each request, it asks for the deltas of blobs from 1 KiB, and below 29 kB/s it interrupts a batch for them.

@@ -186,6 +186,6 @@ What it missed:
 
 ## Sizing the mirrors
 
-At full size, 56 installs a second of 0.625 GB are 35 GB/s, or 280 Gbit/s. That is about 15 cores of
-mirror CPU, so links are the limit: 28 mirrors at 10 Gbit/s. If peers and office caches serve 90%,
-three such mirrors carry the rest, and six leave room for failures.
+At full size, 56 installs a second of 0.625 GB are 35 GB/s, or 280 Gbit/s. That is about 15 cores of mirror CPU, so
+links are the limit: 28 mirrors at 10 Gbit/s. If peers and office caches serve 90%, three such mirrors carry the rest,
+and six leave room for failures.

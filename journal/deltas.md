@@ -134,3 +134,50 @@ benchmarks/debian_updates.sh pairs apache2-bin apt bind9-libs bluez cups dovecot
   libpam-modules libperl5.36 php8.2-cgi libpoppler126 postgresql-client-15 libpython3.11-stdlib redis-tools \
   samba-libs util-linux xserver-xorg-core
 ```
+
+## The exact rules
+
+[Deltas](../docs/deltas.md) has the protocol. These are the edge cases and limits of release 0.2.0.
+
+A builder finds its bases after a restart too. Mirrors and caches themselves download whole blobs. One blob may mix
+deltas and stored frames from several sources.
+
+| Event | Result |
+|---|---|
+| A delta is corrupt, truncated, oversized or made for another base | The source is reported as corrupt and ranked last. The remaining frames come whole, from that source if there is no other. |
+| The receiver's base is damaged or missing | The remaining frames come whole, and no source is blamed. |
+| Every source fails, as behind a proxy that rejects deltas | The retry names no base. |
+| The server lacks the base, or the delta would not be smaller | It sends stored frames. |
+
+### Large outputs on fast links
+
+A server computes the deltas of one download at about 100 MB/s of archive, so a faster link gains no time by waiting for
+them. For an output of 128 MiB or more, the receiver first asks only for deltas that the server has cached, and gets the
+other frames whole. It waits for new deltas whenever it is more than 250 ms behind that rate. On a slow link that is
+after the first 8 MiB. The server computes the skipped deltas in the background, as far as its queue allows, for later
+receivers.
+
+### Repeated frames
+
+- A mirror or cache scans a blob of over 16 MiB in the background after its first request, one blob at a time. If up to
+  64 frames hold content whose repeats make up a quarter of the stored size, it lists them in later responses. It
+  remembers 16,384 blobs until it restarts.
+- A receiver with no other base fetches those frames first, keeps them in memory, and gets the rest as deltas against
+  them. A download that starts before the scan ends switches at its next range. While an install receives over 100 MB/s,
+  it takes only the deltas that the server has cached.
+- In a client's store, files of one fetched output that have at least 64 KiB and equal contents and modes are hard
+  links. A build sees plain copies.
+
+If a delta against the blob's own frames fails, the remaining frames come whole and no source is blamed.
+
+### Resources
+
+| Limit | Value |
+|---|---|
+| Smallest blob | 512 bytes. An install leaves blobs under 16 KiB in their batches, whole. |
+| Largest base | 4 GiB |
+| Server threads | half of the cores, from 1 to 16, with about 20 MiB each |
+| Server queue | 40 frames for each thread. With a full queue, or after 2 s, the server sends the stored frame. |
+| Cached deltas | a quarter of `memory_cache_bytes`, in addition to it. Concurrent requests share one computation. |
+| Cached indexes of bases | 128 MiB. A mirror frees both caches within a minute of the last request for a delta. |
+| Receiver | 2 MiB of the base for each frame, read from the unpacked tree, and the list of that tree's files |

@@ -75,3 +75,34 @@ the writer and the assembler; the plain bundle target covered 4,610.
 
 The follower merges index runs between two publications, and the largest merge here is a million entries. Runs grow to four
 million, so a longer log will see a rare delay of several times that maximum. Merging on another thread would remove it.
+
+## The exact rules
+
+[Evidence](../docs/evidence.md) specifies the files and the bundle. These are the details of release 0.2.0.
+
+### Verifying the files
+
+The files are a function of the log and are synced only in the background. A mirror that starts checks the head against
+the ends of the files and serves at once. It then recomputes every hash and index entry in the background, and again
+every 10 minutes (within 1% of a core), when a request finds damage, or when a file disappears. If anything differs, it
+returns to `synced-head`, or to an empty directory if that differs too, and reads the rest from the log. While a file is
+unreadable, the mirror fails `/health` and deletes nothing. It treats the file as damaged only if a new file is readable
+and the log attests the latest head.
+
+### Caches of a mirror
+
+A mirror reads the latest release of up to eight channels into its caches in advance. It reuses a bundle for an equal
+request for up to 5 s: under the same checkpoint always, and under a newer one if one binding proves each action in it
+and no release, advisory, key or roster has changed.
+
+### Timeouts and memory
+
+| Limit | Value |
+|---|---|
+| Responses held at once | 16 MiB each, and 128 MiB more for all together |
+| Sources asked at once | 1, doubling to 32 for each 250 ms in which none sends 64 KiB. A source that is overtaken by a request half as old is then asked last for blobs |
+| Time for one source | until it is 15 s behind a rate of 16 KiB/s, or 3 s once another has given valid evidence |
+| Time for a stalled source | 8 s for each 16 KiB, complete response or half of the rest of one. A source that is silent for 3 s gets one `HEAD /evidence/head`. If it answers that, as a mirror with a long queue does, this limit starts with its first byte |
+| Caches in memory | bundles 256 MiB; recipes and trie nodes 128 MiB; search listings 384 MiB; index buckets 64 MiB, plus at most 1 byte for every 4 entries of each index that is read |
+| Retries of one source | 4 within 13 s after a [transient status](../docs/http.md#retries), each on a new connection. With a network timeout, any transient failure is retried for that long |
+| A negative answer without the log | the server is asked up to 8 more times within 1 s, on new connections, since it may balance over a mirror that is behind |

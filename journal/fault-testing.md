@@ -89,3 +89,31 @@ trip was 80 ms, which caused none. One machine was destroyed and came back with 
 A client that installed in a loop lost power eight times, each time inside `hearth install`, and
 `hearth fsck` passed each time. Its closures were small, about half of its installs were refused as
 pending, and so not every cut fell in a download.
+
+## The load and the checks in detail
+
+In release 0.2.0, the nine operators of [`hearth-bench faults`](../docs/faults.md#random-faults) run real builders
+inside the benchmark. The two colluders have four keys each, and the one that stalls keeps sending heartbeats. The
+replicas' faults mostly include the leader. The checkers use the product's decision logic only to list the scheduled
+actions. Timing and keys differ between runs, so repeat a seed to reproduce a race.
+
+| Client | What it does |
+|---|---|
+| Publisher | A release of 15 packages every 0.5 s. One has a new source blob each time, one is nondeterministic, and one hangs on each operator's first attempt. |
+| For each replica | Appends forged and dissenting records, follows the leaves, reads checkpoints, and queries verdicts with and without `min_size`. They keep reaching a replica that is cut off from its peers. |
+| Two developers | Install from a forged directory and from corrupt, stale and stalling proxies before the mirrors, and reopen their state each time. |
+| Fetcher | Fetches outputs, half of the time with no honest source. |
+
+These planted bugs show that each checker can fail:
+
+| Patch | Checker |
+|---|---|
+| `count_by_key` | P1 |
+| `acknowledge_before_replication`, `vote_from_wiped_disk` | P2 |
+| `stale_pending` | P3 |
+| `lease_never_expires` | P4 |
+| `skip_hash_check` | P5 |
+
+A patch with a `Scenario:` line reverts the fix of the bug of the same name in `journal/bugs`, and a seed of that
+[simulated scenario](../docs/simulation.md#scenarios) must fail. Each other patch breaks one rule of the formats or of
+replacements, and its `Test:` line holds the arguments of `cargo test`.

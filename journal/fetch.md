@@ -56,3 +56,36 @@ A mirror cannot use `sendfile`, since it checks each frame before it sends it. I
 So twice nginx's small blobs takes batches, and 90% of its bytes takes a working set that fits the cache. At first every read went
 to a blocking thread, and the last cell was 0.2 to 0.9 GB on tmpfs. Reads now try the page cache first with `RWF_NOWAIT`; the two
 runs were on different file systems, so the gain is approximate.
+
+## The exact rules
+
+[Blobs](../docs/blobs.md#fetching) outlines the fetcher. These are its thresholds in release 0.2.0.
+
+Sources are asked in this order. Within a row, the one with the least load and the best measured speed comes first.
+
+| Order | Sources |
+|---|---|
+| 1 | peers, and sources that the user configured |
+| 2 | the mirrors on which the blob is placed |
+| 3 | other mirrors |
+| 4 | sources that failed, stalled or were overtaken, also for evidence, in the last 3 s, doubling to 48 s |
+| 5 | log replicas, for sources and provisional outputs |
+| 6 | sources that sent corrupt data in the last 10 minutes |
+
+| Mechanism | Rule |
+|---|---|
+| Batches | Blobs of up to 512 KiB share requests: up to 96 blobs and 2 MiB each. |
+| Ranges | A blob over 16 MiB is read as 8 MiB ranges, four at a time, from several sources. |
+| Hedging | Another source is asked too when a request runs 8 times slower than is typical, for 4 typical latencies (250 ms to 1 s). A stall is timed from the last byte. While one mirror is being asked, another that has recently been slow or failed is not. |
+| Overload | A source that answers 429 gets no request for 1 s, or for its `Retry-After` up to 60 s, and is then tried for as long as one that answers 202. |
+| Resuming | After a failure the next request starts at the first missing byte, or at the frame's start if its source has compressed the frame differently. If a frame from several requests is corrupt, no source is blamed and it is fetched whole. An install also continues after a failed or killed one: it hashes and copies the partial tree, if a source supports ranges and the disk has space for the copy. A node restarts its unfinished blobs. |
+| Stalls | A request ends after 6 s of silence. Below 2 KiB/s, silences add up. Time in which the process did not run counts for at most a quarter of that. Builders wait longer for [congested mirrors](../docs/blobs.md#full-links). |
+| Scanning proxies | If no byte of a response arrives for 2 s, the first byte of the blob is requested. If that arrives, the response may take 15 s to begin, and the refusal waits for it. A node does this only after a timeout. |
+| Load balancers | An install with `--no-mirrors` asks a server that lacks a blob up to 20 more times, on new connections. |
+| Retries | Unreachable sources are tried again for 8 s after the last progress. The error then names each source and its failure. |
+| Refusal | An install ends after 8 s without a verified frame, if every source has been asked and less than 2 KiB/s arrives for each of up to five requests. After half of that time, mirrors that were slow are asked too. The [network timeout](../docs/http.md#retries) replaces these 8 s, and those of the retries. |
+| Concurrency | 4 requests, and one more for each 128 KiB/s, up to 128. A link that is full by this measure gets no hedges. |
+| Memory | 64 MiB of requests in flight, 48 MiB of read-ahead and 32 MiB of [repeated frames](../docs/deltas.md#identical-files), whatever the sizes. Frames decompress into fixed buffers. |
+
+A source that sends well-formed invalid data faster than 2 KiB/s looks like a slow link until its frame ends. If no
+other source is good, that delays the refusal by up to 256 s.

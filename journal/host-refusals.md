@@ -87,3 +87,65 @@ input that is no valid archive. The path limit is fixed at 3,072 bytes, because 
 An output that listed both a directory and a path below it failed in `rename`, and now works.
 
 The failure of a `Local` input stays a host error. The dependent's build has then read nothing, and another machine's copy may succeed.
+
+## What is detected, and how
+
+This is the state of [profile version 4](../docs/sandbox.md#a-refusal-voids-the-run).
+
+| Refusal | Detected by |
+|---|---|
+| full disk, no inodes, disk quota | an error or a short count of a call that allocates space, a SIGBUS within a mapped file, and free space, sampled every 1 to 5 ms. An `isolated` build of version 2 has only the last two |
+| failed read from the disk | EIO, EUCLEAN or EBADMSG from a read, a write, a listing, `execve` or a common call on a path, and a SIGBUS or EFAULT within a mapped file. After a short read of a file, the sandbox reads the remainder. A sealed build's EFAULT is missed in a call that the supervisor does not see, such as `sigprocmask` |
+| failed write to the disk | the file system's writeback error counter, and that of each output file after it is hashed. Where the data directory cannot hold an upper layer, this takes a `syncfs` for each run |
+| a paused sandbox | SIGCONT for its init or monitor process, or a sample that is 3 s late |
+| a paused builder | the build continues; the run is void once 16 MiB of its log have waited for 3 s |
+| an `flock` on an input that a concurrent build holds | a failed, interrupted or killed call, while the build itself holds no lock on that file |
+| `RLIMIT_MSGQUEUE`, which all of the user's processes share | any EMFILE from `mq_open`, unless the builder's hard limit is unlimited |
+| OOM kill | the kernel's counter for the innermost cgroup, or else for the machine |
+| one allocation larger than the machine's memory | a seccomp filter. From 1 TiB, it fails on every machine and voids nothing |
+| `pids.max`, such as systemd's `TasksMax` | the cgroups' counters |
+| `RLIMIT_NPROC`, `pid_max`, `threads-max` | the tasks at one sample plus all forks before the next reach the limit |
+| a changed input, source, root or local input | after the run, the metadata of every file and the content of each file that was read |
+| a signal from a program outside, such as `earlyoom` | the sender of each signal that is delivered or dequeued, and each `SIGKILL` that no call, timer, parent death signal or CPU limit of the build explains |
+| address space, data, stack, file size or CPU time limit, or fewer than 4,096 open files | none applies: the builder refuses to build under such a hard limit |
+
+### Signals
+
+The sandbox sees signals as the tracer of each process. A thread has only one tracer, so the sandbox detaches from each
+thread that an `isolated` build itself traces. It still sees the signals that stop that thread for its tracer, and from
+Linux 6.15 a `SIGKILL` for its process, unless that has a CPU limit. It sees no result of that thread's calls, and so no
+failed read, quota or signal that `sigwait` takes. It traces each descendant that the build does not. A builder
+therefore signs the failure of an `isolated` build only if a second attempt fails too.
+
+A call ends early only if its own thread then handles a signal or stops. The tracer restores the two rules of Linux that
+tracing changes:
+
+- A signal for a process goes to its main thread, and SIGCHLD to the thread that forked, unless that thread blocks it.
+- An ignored signal interrupts nothing. The tracer repeats the wait, `connect` or transfer with the remaining data, and
+  ends it at its original deadline.
+
+A thread that keeps receiving ignored signals periodically gets the tracer to itself, so that it makes progress on a
+busy CPU.
+
+During a call on a socket that has a timeout, the tracer blocks the thread's ignored signals instead. If another thread
+installs a handler for one meanwhile, that signal arrives up to 20 ms late.
+
+### Changed inputs
+
+A cached tree is hashed at its first use by a process, and whenever its metadata has changed: names, inode numbers,
+modes, sizes, link targets and change times. A failing disk changes no metadata, so after each run the files that were
+read are hashed again. inotify lists them. Where it cannot, the whole tree is hashed: at the user's inotify limits, and
+for a layered root before Linux 6.5. A damaged tree is fetched or built again.
+
+### Limits
+
+A build must also leave part of the machine's disk and memory free: half as much as it holds, or 1 GiB plus a sixteenth
+if that is less. So the largest build ends before the others run short, and each of n builds can hold at least 2 / (2n +
+1) of what was free without them. The holes and hard links of an output count in full, because the builder replaces them
+with copies.
+
+The sandbox samples each build every 100 ms, and up to every 1 ms near a limit. A scan of the disk covers 2,000 files
+per sample, and far from its limit the next one starts after up to 0.8 s. Sampling does not count kernel memory such as
+socket buffers, or deleted files that only a socket holds.
+
+With a delegated cgroup, `memory_bytes` includes kernel memory. Without one, `cpu_count` is an affinity mask.

@@ -47,3 +47,16 @@ Nodes append routes to charter URLs as text, which is safe because new ones, and
 Retrying each download for 30 s before its fallback made 24 sources of a dead server take 90 s. Now an unanswered first request goes to the fallback
 at once, and is retried only if that fails. A status such as 503 or 429 is still retried first, because the search of the log may fetch every source that
 states no digest, and `Retry-After` must hold. An origin that has used up its retries gets no more, so a server that answers only errors costs 30 s once.
+
+## Connections and retries in release 0.2.0
+
+Idle connections are kept for 20 s. After a timeout, the client discards those to that server. After a timeout or before
+a hedge, at most every 2 s, it also discards those to every server that has not just responded. So a NAT that loses its
+table, or a change of networks, costs one timeout.
+
+A process runs one lookup of a host name at a time. If it takes over 100 ms, requests use the name's previous addresses
+meanwhile.
+
+If the first request for a source or an `InRelease` gets no answer, the retries start only after the download cache and
+the log, or the other mirrors, have failed too. Once the retries for an origin have failed, its other files get one
+attempt each until it serves one.

@@ -216,3 +216,35 @@ After those fixes, seeds 3, 4 and 5 ran on 9bc04e4 and seeds 1 and 6 on e340f8a,
 
 Not covered under load: the draw, waivers, yanks, eviction, and that `installable` implies stored bytes. The last held when
 tried once by commands, as did an upgrade from 8aa4b1e during a rollout.
+
+## The checks in detail
+
+This is the state of [`tests/promises`](../docs/faults.md#the-check-from-outside) in release 0.2.0.
+
+The check kills, pauses, wipes, rolls back and corrupts the nodes of a devnet, kills clients, forges records with one
+operator's many keys, and serves bad responses from its own sources. Two faults let only the leader or only a bare
+majority run, and then wipe up to a minority of those replicas. The seed fixes the choices, not their timing. After a
+violation it keeps `history.json`, `violations.json` and the nodes' logs under `$TMPDIR`. With seven operators, it tests
+the count clause and not the draw.
+
+Its releases hold a package for each cause of nondeterminism, and dependents that do and do not embed a local output.
+
+| Check | Beyond the five promises, it fails if |
+|---|---|
+| `rosters` | A roster change or snapshot differs from a replay by [the format](../docs/formats.md#roster). A curator changes the roster throughout the faults |
+| `stages` | An output is bound at another stage than its cause requires, is escalated or local without a dispute proof, or changes its binding |
+| `answers` | `install`, `upgrade`, `status`, `status --wait`, `why`, `diff`, `search`, a scheduler or the dashboard gives a refusal or "unchanged" that was true at no log size during the query, or an acceptance that the log lacks; or a release's counts differ from those of its whole graph |
+
+After healing, every accepted output that a release uses or a mirror holds must reach every mirror within 120 s, also
+after the check deletes and corrupts files of the running mirrors.
+
+| Option | Adds |
+|---|---|
+| `--partitions` | Proxies between the nodes that delay, reorder and reset connections, and partition them in one or both directions. They also cut only the inbound or only the outbound connections of the leader, the planner or a mirror; clients still reach it. At the end, a release must become installable while the planner is isolated, and during each of those six cuts. |
+| `--previous-hearth BINARY` | That binary, which must write format version 2 or 3, creates the network and runs the load for 15 s. `--hearth` then continues on the same node data and client stores. |
+
+`tests/promises/replacements.py`, with the options `--hearth`, `--seed` and `--duration`, applies those faults while it
+publishes and promotes chained [replacements](../docs/replacements.md), some with a failing check. It decodes the
+recipes from the log, and recomputes every closure that an install may have. It also fails if a client returns from a
+rebuild to its replacement, if the promoted channel refuses a package, or if the last fix does not reach both channels
+through every bad source.

@@ -188,3 +188,55 @@ replaced only after four hours. Each trust domain now has its own. Its channels 
 On real processes, with 128 packages in four releases and every mirror's and builder's data deleted, the latest release was back on
 all three mirrors after 17 s, without a request. With a budget that had evicted older releases it took 12 s, and 14 s if only the
 files of running mirrors were deleted. Each was one run.
+
+## The exact rules of waiting actions
+
+[Scheduler rules](../docs/scheduler-rules.md#lost-outputs) gives the main rules. These are their edge cases in release
+0.2.0. While no machine can finish an action, it keeps at most its reservations from other work. `/v1/status` also
+counts the waiting actions that no release needs.
+
+### Inputs
+
+An action is scheduled once a mirror has confirmed each blob of its inputs' closures, after the release that needs it.
+The mirrors keep or restore those blobs until its verdict, also if they are refuted or superseded. The log takes a
+speculative output only if a record names it.
+
+### Resources
+
+After a build exceeds a limit, its operator gets it again only on a machine with more of some resource. That holds for
+every operator once those that exceeded a limit with at least that capacity pass the draw rule, unless a run has
+succeeded with no more. At the serial level they must also number three quorums, because abandoning it is final.
+
+Channels can declare different `resources` for one action. The largest count while enough operators offer them and none
+of those has failed three times, and otherwise only the smallest. The needs of a finished or superseded action, and so
+of a local input, are then ignored.
+
+### Lost outputs
+
+If more outputs are missing than the fleet has slots, one operator tries first, until its run ends or is overdue.
+
+An output does not show as `lost` while a mirror claims to store it, or one of its three holders does not answer the
+planner or waits in a [handover](../docs/blobs.md#running-a-mirror). Remove a mirror that is gone for good from the
+charter.
+
+Before an output shows as `lost`, up to 16 other actions that gave the same bytes are tried in turn, the latest first.
+The next is also tried when one has waited for 30 s for an input that nothing rebuilds.
+
+## The simulated faults in detail
+
+This is the state of [`hearth-bench liveness`](../docs/faults.md#liveness-in-virtual-time) in release 0.2.0. Each
+operator has 1 to 4 slots, and a seed has up to three scheduler nodes and four channels. Links are cut in one direction,
+nodes are also reconfigured, and messages are also reordered.
+
+`--extended-faults` adds these, and gives a seed another sequence of faults.
+
+| Fault | For a while | For ever |
+|---|---|---|
+| Polls with invented or omitted runs, false results, build times or offers | | a tenth of the operators, or one, if no verdict needs them |
+| A machine whose runs hang, are dropped or fail at once | any machine | one machine of any operator that has two. With `--machine-cuts` it may instead reach no log or no mirror |
+| Connections to a scheduler, or from it to others, fail while those in the other direction work | any node | all but one node |
+
+The planner, the dispatchers and the election are the real code. The log, the mirrors and the builders are models, and
+those builders do not repeat serial builds to confirm them. Hung builds add nothing to the bound. With
+`--replica-count 5`, `--lagging-slices` applies releases in small slices that lag by up to 2 s. CI runs each of the
+three modes in all three ways.

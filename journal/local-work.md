@@ -137,3 +137,72 @@ Two simulations at `--scale 10` were stopped in their setup, after 44 minutes an
 
 The test of a 600 s build beside forgers had a limit of 700 s with noisy durations, which the slowest of three runs exceeds on half of the
 seeds. It now has 620 s with exact durations, as the test had at f65d1ca with 700 s, and 1,050 s with noise. A restart exceeds both.
+
+## The exact rules of disputes
+
+[Scheduler rules](../docs/scheduler-rules.md#disputes) gives the main rules. These are their edge cases in release
+0.2.0.
+
+### When a level ends
+
+A few unlucky runs can dispute a package that mostly reproduces. So the base level goes on until its leading output is
+3.75 standard deviations below half of the votes. A recipe that has already ended that way skips this, and the base
+level waits for no offline operator. It also skips one that has failed, once the failures number at least three and half
+of the action's operators. Then the action is built at the serial level.
+
+If all runs differ, that test takes 18 runs over both levels, and the base level at least its proof. Votes that nobody
+asked for shorten the serial level's proof, so the base level then takes that many more runs. The serial level ends with
+its own proof, or with a passing quorum in which no two runs agree if that makes 18. The planner then abandons it.
+Selection can add runs to skip slow machines, and a subscriber adds two.
+
+A dispute proof must pass without the vouchers of any one output. While no output has more than a third of the votes,
+selection leaves out the most valuable vouchers that the proof still depends on, and adds the missing runs at once.
+
+The planner also abandons the serial level if most operators are online and, for 30 s, no output could pass even with
+the vote of every operator that may be able to run it. That includes each offline operator, and for a day one whose
+capable machine this planner saw leave. For a day after a restart or failover, it also includes each operator with a
+delegated key that has not polled since. Suspend an operator, and revoke the key of a machine, that is gone for good, or
+such an action keeps waiting for it. It waits for the runs in progress, except those that repeat their builds. Nothing
+is abandoned while the roster has fewer operators than a quorum.
+
+### A recipe with a history
+
+On 18 operators or more, a recipe that was disputed last time starts both levels at once. The serial level stops if two
+base runs agree.
+
+There, an unchanged recipe whose last build became local, and of which no two base runs agree, first gets four serial
+runs, on the cheapest of the first six trusted operators of its draw. If all differ, the planner abandons the level. If
+two agree, the level takes its usual course. Three colluders among those six can thus keep a package local for one more
+build, but can get no bytes accepted.
+
+### Small rosters
+
+A roster of fewer than 18 operators runs out of votes before that test decides. There, a builder repeats a serial build
+until two of its own have equal outputs, at most six times, and signs the last. One operator more than a quorum starts
+at once. On five operators, a package whose runs agree 70% of the time then becomes local with a computed probability of
+2e-6. A recipe that has already become local gets single builds, and so does a builder without version 3 of the sandbox.
+
+Three or four operators can differ without proving a dispute. They then repeat their runs until one differs from its own
+first run. Once three have each repeated 20 times, the action is inconclusive. From its third run of an action on, a
+machine builds the local inputs anew too.
+
+On up to nine operators, votes can also split while each remaining operator is offline, incapable, overdue or failing.
+After 30 s, each voter repeats its run up to 20 times, at either level. If that proves no dispute, the action waits
+until an absent operator votes or is suspended. It also waits if several are absent and the voters are no majority, or
+no more than a quorum.
+
+### Dependents of a local output
+
+The disputed outputs of an abandoned level become local. The assignment of a dependent then carries the recipes of its
+local inputs.
+
+If the recipe of a local input fails on a builder, that counts as a host error of the dependent. Once the operators that
+have seen it in three runs pass the draw rule, builders sign the next one as the dependent's failure at that level. Its
+log names the input. They do not while a run of the level has succeeded and the other online operators could complete a
+quorum.
+
+### Subscribers
+
+A subscribing operator builds every action of its channels' live releases after the verdict, on its idle slots. A
+reference operator that a live release names builds both levels of each dispute in them, also of an earlier one. What
+either has missed is assigned again when one of its machines comes online, and every hour, until its vote is in the log.

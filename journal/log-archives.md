@@ -58,3 +58,25 @@ redb alone gave 9,400 in the first, and timed out in the second. That load leave
 | Leaves in blocks of 256 KiB | 1.30 against 1.26 at 16 KiB, for 16 times the work of reading one leaf |
 
 A tombstone is dropped as soon as no older run holds its key. Otherwise listing the open actions at a start would read one for every action since the last full merge.
+
+## Edge cases of backups and the blob store
+
+[A long history](../docs/history.md#backups) gives the procedures. These are the details in release 0.2.0.
+
+- A backup waits up to 10 s for the entries that were durable at its start to be saved as committed.
+- It uploads absent and corrupt files first. If it fails, it writes no manifest, so earlier backups stay the newest.
+- It gives a running replica 90 s to copy a missing blob from a peer. A corrupt one is replaced only when it is
+  requested or scrubbed.
+- Each backup has its own copy of the last segment, of up to 64 MiB. A backup of an older disk spoils no other.
+- `restore` verifies each blob on the disk or in the replica's blob store.
+- A replica saves the header of each offloaded blob under `offloaded/`. It starts to offload after the `Rules` leaf that
+  ends a rollback. Raft archives always stay on the disk.
+
+| Event | Result |
+|---|---|
+| The store is down | Its blobs get 202 or 429 from this replica, and new ones stay on the disk. Replicas restart and recover, and copy those blobs later. |
+| The store is unmounted, empty or another one | It lacks the object `blob-store`, so it counts as down. If it is lost, stop the replica and delete `offloaded/` to copy its blobs from the peers. |
+| An object is missing or corrupt | A request finds either. A listing at the start and daily finds a missing one, and each object is verified every 30 days. The blob is then copied from a peer. |
+| A new package uses an offloaded source | The replica counts toward the majority only if its store confirms the object at that moment, or the publisher uploads the source again. |
+| The replica's disk is lost | It verifies the store's objects, and copies only the other blobs from its peers. |
+| `blob_store` is removed, or its directory does not exist | The replica refuses to start. Without the setting, delete `offloaded/` to copy those blobs from its peers. |

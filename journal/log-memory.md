@@ -45,3 +45,30 @@ They were measured together, with one replica on tmpfs, one run each, on a 32-co
 The lookup tail may be the machine's load, and was not repeated. Under these loads the process holds about 200 MiB more than the
 caches account for. The profile's resident size was also twice its heap, so the likely cause is free memory in the allocator's
 per-thread pages. It does not grow with the log.
+
+## What a replica holds
+
+Beside the requests in progress, a replica of release 0.2.0 has these caches:
+
+| Cache | Limit |
+|---|---|
+| Pages of `rows.redb`; the kernel caches the others | 16 MiB |
+| Bloom filters and block lists of the runs | 32 MiB |
+| Blocks of leaves, and hash tiles | 16 and 2 MiB |
+| The end of the Raft log | 8 MiB, and the commands that are not durable yet |
+| Changed rows | those of two snapshots: 16 MiB each, or 64 MiB if the disk falls behind |
+| Blobs | 32 MiB |
+| Decoded packages | 64 MiB |
+| Decoded actions | 24 MiB |
+| The signatures of the last 131,072 leaves, for bindings | 8 MiB |
+| Draw rules | 1,024 |
+
+| What still grows | Cost, computed |
+|---|---|
+| The Raft log's sparse index | 40 bytes per 4 MiB: 0.002 bytes per record |
+| The runs' lists of partitions | 72 bytes per 512 KiB of rows: 0.03 bytes per record |
+| Builder keys | 100 to 200 bytes each |
+| Amendments and roster changes | one copy of the charter, or 80 bytes and the replaced operators, each |
+| Derivations of live releases that are unfinished, failed or blocked | about 1 kB each |
+| The difference of a pending release | about 450 bytes for each changed package or dependent |
+| The list of blobs | 32 bytes per blob, and as much for each comparison in progress |

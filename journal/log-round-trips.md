@@ -64,3 +64,28 @@ leader.
 A level could take 3 R if a follower returned its VRF share with its acknowledgement of the `Schedule`, since a majority's shares
 would then imply the commit. But the VRF input holds the leaf index, which is known only after every earlier command is applied.
 That needs speculative execution or a new seed format.
+
+## The round trips of release 0.2.0
+
+The leader keeps up to 64 append requests and about 4 MiB in flight to each follower, each on its own connection. With R
+as the round-trip time from the leader to a majority:
+
+| Step | Takes |
+|---|---|
+| An acknowledged append, and the binding that it completes | 1 R; 2 R if it names a source |
+| The attestation of a receipt or a page | one round trip from the client to a majority that has applied it |
+| From a `Schedule` to its `Seed` | 3 R, and up to one grace period for the remaining shares |
+| From an append to a cosigned checkpoint on every replica | 2.5 to 3.5 R |
+
+An idle leader commits at once. After a second's worth of commits in a row, it collects submissions and seeds for one
+*commit interval*, or until it has 64. The interval is 0.25 ms for each action that needs votes, at least 2 and at most
+16 ms.
+
+A checkpoint waits for five commit intervals unless 512 leaves are new. An outside cosigner sees only checkpoints that a
+majority has signed.
+
+If a replica has signed too late for every checkpoint of 3 s of growth, the next one waits up to 1 s for it, and then
+stays the latest for 0.4 s. So a policy with `min_replicas` above a majority works during a rollout.
+
+The grace period for the remaining shares of a seed is as long as the majority took, but 50 to 250 ms. The leader does
+not wait for a replica that missed its last one. Unseeded schedules are replicated state, so a new leader finishes them.

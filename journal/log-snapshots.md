@@ -62,3 +62,35 @@ The first version trusted names. A review found seven bugs of that kind, each no
 A state "suspect" for stubs was the alternative to the marker. It needs a timeout, after which an unmounted store is again taken for a lost one.
 
 `object_store`'s own client would have enabled HTTP/2 in `reqwest` for every role, so it sends through `HttpClient`.
+
+## The exact rules
+
+[A long history](../docs/history.md#snapshots) gives the steps of a join. These are the details in release 0.2.0.
+
+A replica copies the whole Raft log and the blobs as without a snapshot, before it votes. So it can rebuild its index
+alone, and `hearth fsck log` checks a copied index by a replay. A scheduler or a dashboard answers only after the copy.
+A dashboard then reads the earlier entries in the background for its operators' pages, which say how far it has come. A
+mirror first copies the leaves, and checks the snapshot's tree against them. It then derives its table of blobs from
+every leaf, which only reads the copied rows.
+
+A snapshot lasts 10 minutes plus the time of its download at 2 MB/s, and all requests in the first half of that share
+it. It takes up to 100 MiB of memory, and keeps runs that are merged meanwhile on the disk. A restart ends it, and the
+leader orders a new one if no majority holds it.
+
+A scheduler or a dashboard that finds its state damaged rebuilds it from a snapshot or by a replay, without an exit.
+
+## Joins and restarts at 2.5 million records
+
+`benchmarks/log_length.sh DIRECTORY 2500000`: three replicas on a tmpfs and loopback, on a 32-core machine at a load of
+about 120, in one run.
+
+| At 2.5 million records | |
+|---|---|
+| Bytes for each record on a replica | 447: Raft 106, leaves 206, rows and hashes 135 |
+| A follower's restart after SIGKILL, until `/health` | 2.4 to 3.8 s |
+| An empty replica | 19.6 s |
+| An empty scheduler; an empty dashboard | 6.0 s; 3.3 s |
+| An empty mirror without blobs, at 1 million records and a load of 190 to 310 | 42 and 68 s, with under 200 MB of heap |
+
+A join is linear in the history. A restart replays what the index had not saved, which took up to 6 s after a release of
+90,000 packages at a load of 120 to 300. One without a leader also [listens for 3 s](../docs/recovery.md#forks).

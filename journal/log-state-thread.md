@@ -119,3 +119,27 @@ rows that a snapshot had just dropped from memory. In three alternating runs the
 and 1.67 to 2.21 ms after. The later build also has changes to the other roles, and ran at 740 to 940 runs/s instead of 525 to 693.
 **The budget of 1 ms is missed.** What remains is HTTP and Raft 45%, applying 22%, signatures and VRF proofs 17%, `fdatasync` 6% and
 checkpoints 5%. About half of it is the fixed cost of 73 commits a second.
+
+## Queues of requests
+
+Each kind of request to a replica has its own queue. A request that does not fit, or that cannot start in time,
+gets 429. `LogClient` then backs off, from 250 ms to 4 s. It sends no second copy of an append to a leader that is slow.
+These are the limits of release 0.2.0:
+
+| Requests | In progress | Waiting |
+|---|---|---|
+| Appends | 32,768 submissions, in 64 groups that close at 256 | 32,768 requests, 256 MiB and 1 s. A `Schedule` has no time limit |
+| Appends of one address, or IPv6 /64 | 2 MiB, so a flood of forged submissions delays others only by that much work | 1 s |
+| The last 64 entries, and separately the last 1,024 | one read for every four cores, and at least 2 | 4,096 requests and 1.5 s. One address has at most 64 there, and its others wait for up to 1 s |
+| Attestations of receipts and entries | the same | 4,096 requests and 1.5 s |
+| Confirmations | the same | the same |
+| Other reads, with bodies of up to 256 KiB | the same | the same |
+| Reports on one channel's releases | a fifth of a thread. Requests for the same report share it | the same |
+
+A wait for a release polls a report that is computed at most once in 100 times its CPU time, and ends only on a signed,
+linearizable one. A replica spreads each channel's watchers to 33 polls a second, so each waits 0.2 to 60 s between
+polls.
+
+The leader's quotas never let a duplicate or an invalid submission reach the Raft log. One exception lets a whole trie
+commit at once: a signed batch or release that links to an earlier batch of its request is charged and proposed before
+its other links are checked. The quotas' buckets are full when a replica starts.

@@ -52,3 +52,21 @@ A later run had room in tmpfs (`--replicas 1 --records 100000000 --batch-length 
 130). It appended 100,000 records/s on average and 92,500/s at the end. Lookup p99 was 2.2 ms, the heap 1.2 GB, and the
 replica was ready 4.9 s after a restart, more than the 2.5 to 4 s extrapolated above. Cold reads remain unmeasured.
 The page cache was later cut to 16 MiB ([log-memory.md](log-memory.md)).
+
+## The index of release 0.2.0
+
+| Path in `data_directory` | Holds | If it is lost or damaged |
+|---|---|---|
+| `index/leaves`, `offsets`, `hashes-L` | the leaves in compressed blocks of 64, and the tree's hashes above them | rebuilt from `raft/` |
+| `index/rows.redb` | the last 16 MiB of changes to the state, which is actions, derivations, releases and objects by key; and the list of runs | rebuilt from `raft/` |
+| `index/rows.runs/` | the older rows, in *runs*: immutable, sorted and compressed files, which are merged in the background | rebuilt from `raft/` |
+
+The index is saved after a random 5 to 10 s, or 8 to 16 MiB of changed rows, which bounds what a restart replays. A
+start verifies only `rows.redb` and the end of the tree. The runs are verified in the background, then and daily, at
+64 MB/s. A merge of runs waits until twice their size is free.
+
+Replicas compare their blob lists every 2 to 60 s and copy what they lack. They hash every blob at start and daily.
+
+When root runs `hearth fsck log`, it creates files as the owner of the data directory.
+`hearth audit --log --explain-actions` lists the scheduled actions that no release resolves to. Replaced speculative
+inputs leave some of those.

@@ -58,3 +58,28 @@ deadline on the wall clock.
   afterwards. Inputs have a time of their own, and only headers that match their source receive it.
 
 Not tried: a kernel before 6.13, where each step waits for a tick. GNU Hello's `configure` takes about one step for each program.
+
+## Repeated deadlines and further limits
+
+[Sealing](../docs/sealing.md#the-clock) specifies profile version 4. Its rule for repeated deadlines has this reason.
+
+A loop that computes `time(NULL) + 2` before each wait makes the same calls as one that keeps such a deadline and reads
+the clock. So a repeated deadline of whole milliseconds gets its whole duration again after a reading, and the thread's
+clock moves to the deadline once the waits add up to that duration. The second loop times out after waiting for one to
+two times the duration. No wait of the first times out early, but a reading within its predicate loop can show the
+deadline early.
+
+The implementation has these further limits and costs.
+
+- The concurrent sleeps of thousands of goroutines can add up.
+- In a program from Go 1.17 to 1.22, every reading of the wall clock stops for the supervisor while an expired timer's
+  channel holds a value. Only the latest 16 such values count when they are received.
+- Each distinct pair of unequal access and modification times that a build sets takes the space of a step of the file
+  time, and an excess then voids the run.
+- In a process that has installed a seccomp filter, every read and write stops for the supervisor, which is slower. That
+  filter also sees `mmap` and `shmat` after `execve`. Unless a single-threaded process has installed it, it sees
+  `tuxcall`, `gettid` and clock calls too.
+- Once a static program other than a Go program has threads, its file calls are slower: each call site that it has not
+  used before stops for the supervisor.
+- Before Linux 6.13, each step of the file time waits for the kernel's next tick, 1 to 4 ms. The cost there has not been
+  measured.

@@ -60,3 +60,55 @@ Each upload waited for the table's one writer on a thread of its own. On a slow 
 
 An output that a reader has requested is rebuilt after 5 s, even if it waits in a builder's queue of uploads. All 26,733 outputs ended with
 three copies, and installs failed only while no mirror ran.
+
+## The exact rules of a handover
+
+[Blobs](../docs/blobs.md#changing-the-mirrors) gives the procedure. In release 0.2.0, a mirror copies its share from the
+listed mirrors and from the last 64 that were removed.
+
+A mirror may lack a command's output of its share only while two of the other holders store it. It checks that after
+each start and every hour, and copies the output otherwise. A check that a holder did not answer is repeated when it
+answers. With a new disk or `url`, without `blobs.redb`, after an upgrade and after a change of mirrors, it fails
+`/health` until the check is complete, and names the mirrors that it waits for. There is no timeout, except that a
+silent mirror is awaited for only 60 s on account of a variant or a failure log, which may never have been uploaded.
+Such a blob is still copied if that mirror answers later. If more holders lack an output than must copy it, the
+placement order selects among them, and none lets its disk space become low. After 10 s without progress any holder with
+space copies it, and after 90 s every holder does. A mirror whose `url` is not in the charter takes part in those two
+steps for every output.
+
+A mirror does not wait for a silent removed mirror once all mirrors of a later list, or another current holder of the
+blob, have completed their handovers. Nor does it wait for one that was removed under 4ae497b or an earlier version.
+
+## The exact rules of repair
+
+**Stored blobs.** A file is verified and synced before it gets its name, so a power loss leaves it whole or absent. The
+table `blobs.redb` holds its size and change time. It counts as stored only while both are unchanged; any other file is
+hashed first. Each row has a checksum, every page is verified at each start and each read, and a damaged table is
+replaced. The table and `state.redb`, the log's state, can be deleted: the mirror derives them again from its files.
+
+**Repair.** A mirror finds damage in four ways, and `hearth fsck` checks a whole directory, also while the node runs. It
+finds missing blobs in a temporary copy of `blobs.redb`, or from the evidence if there is neither that nor `state.redb`,
+so it also reports those that the mirror is still copying or that every mirror has lost. An evicted output that has only
+been requested is not missing.
+
+| Check | Finds | When |
+|---|---|---|
+| Scan of the files' metadata | deleted, truncated and rewritten files | 1,000 files, a uniform sample, at least every 2 s and within 5% of a core. After a start, a change of mirrors or any damage, all files without a pause. |
+| `has-blobs` and `blob-states` | the same | for each id in a request |
+| Frame checksums | damage that leaves the metadata unchanged | before a frame is served |
+| Scrubber | the same | at `scrub_bytes_per_second` |
+
+For a damaged blob, the mirror asks the other mirrors, removed ones too, and the log's replicas for a source. After half
+a second it lists the blob for the builders that signed it. While another mirror claims to be receiving an output, it
+waits 10 s plus 1 s for each MiB. The claim expires 45 s later, for a variant too, unless one of those builders sends
+notices that it is uploading. If none offers an output for 5 s, it lists it as lost, and the scheduler has it built
+again. The wait is 15 s while another holder does not answer, except for an evicted output. It restarts if the mirror
+itself stalls for 3 s in its first minute. While builders are restoring other blobs, that wait extends to 2 minutes for
+an output that no reader has requested. While this or another mirror answers 429, it extends to 1 minute, and without a
+limit while this mirror refuses uploads of that output. A `GET` answers 202 meanwhile. While another holder does not
+answer, an output is listed only if it is new, or a reader, a scheduler or a query about a latest release needs it. Half
+of the 64 concurrent copies are reserved for new and requested blobs. Up to 16 newly bound outputs of at most 64 KiB
+share one copy.
+
+`/health` also fails while a mirror checks its files after a start. Outputs that every mirror has lost stop failing it
+once none has been lost or restored for a minute, but `hearth_mirror_lost_outputs` still counts them.

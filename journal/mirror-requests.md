@@ -64,3 +64,28 @@ A release build restored all but 73 in 40 s even before that change. The rest we
 failing. A lost output now counts only while restoration makes progress. Outputs of the latest release have no priority over history unless a reader asks.
 
 The fleet of 2,500 builders was not run again.
+
+## The limits of a mirror
+
+These are the limits of release 0.2.0 on uploads, queries and memory.
+
+**Floods.** When `max_unbound_bytes` is full, the operator that uses the most loses its oldest upload, finished or not.
+An upload stays while any operator that vouched for it still has space. Each file counts as at least 64 KiB. An operator
+may run 256 uploads at once, and send 200 MB/s of archives with a burst of 12 GB. Restoring a bound output is exempt
+from the space limit.
+
+**Overload.** [Evidence](../docs/evidence.md) has its own queue. For blobs, a mirror answers 429 to new uploads while
+256 steps wait for its disk, and to queries while 512 do. The limit is 1,024 for an upload in progress, and for a
+source, a bound or speculative output, or a blob that a scheduler has requested. Queries and requests for absent blobs
+have their own threads, which mostly pause during a flood, and get 429 after waiting 1.5 s. So they displace no upload.
+It also answers 429 to a query of over 500 ids that cannot start within 0.5 s (four run at once, and 400,000 ids run or
+wait), and to downloads beyond its limit of unsent responses. That is 4 GiB, a quarter of the memory, or 1 MiB for every
+eight descriptors, whichever is least. A response counts as 1 MiB at most, and a batch or a delta as 2 MiB. Connections
+take at most three quarters of the descriptors, and the last quarter of them close after one response. A scheduler's
+requests and the lists of missing blobs are never refused.
+
+**Memory.** The table and the quotas are on disk, and a restart resumes at the last applied log entry. In memory a
+mirror keeps the registry, the unfinished derivations, the blob cache, the [evidence caches](../docs/evidence.md#limits)
+and at most 1,048,576 blobs that it lacks. `hearth_mirror_cache_bytes` reports each cache every 30 s.
+
+A mirror clears its cache of recently served blobs every 30 s.

@@ -23,3 +23,49 @@ each mechanism's fields into a type in its module. No state was removed.
 The six builds of each vote run on all operators at once, so no vote can stop the others. Stopping each after three differing builds would let an operator
 sign a minority output of a package whose runs agree 70% of the time in 15% of its votes, instead of under 1% (computed). The planner would have to see each build's
 output, which polls do not carry.
+
+## The exact rules
+
+[Scheduler rules](../docs/scheduler-rules.md#preemption) gives the ranks. These are the edge cases in release 0.2.0.
+
+### Choosing a victim
+
+A run takes the victim that is available first, then the one of the lowest rank, and then the youngest. An overdue run
+yields to background work only after 30 s. Within one release, preempting an overdue run takes a reservation.
+
+A run that only waits, for another run's local build or resources or for a lost input, also yields to an equal rank of
+another release, after 2 s. A background run preempts an overdue one only if it does not seem to hang, and its build
+time is known or a run has succeeded.
+
+An action that has had host errors on every machine of an operator, while one of them is idle, preempts only runs there
+that are an hour old, or 30 s if another operator has succeeded. Each further error on all of the machines multiplies
+that age by 4.
+
+### Declared resources
+
+A run that waits on its machine for declared `resources` preempts their holders by the ranks of preemption, unless one
+of them is expected to end or is of its own release. Overdue holders of its own release yield once it has waited for 4
+times its own and their known build times, for as long as they had run before, and for 30 s. Without a build time it
+waits for an hour. A needed holder without a build time that is preempted in its first minute is then protected for two
+minutes, unless another of its runs is overdue.
+
+### The bound on wasted time
+
+Preempting a young run counts against its operator for 16 times the lost time. A small release preempts none there while
+two such preemptions by other releases count for each slot, so these preemptions waste up to about an eighth of the
+slots' time. Preempting an overdue run does not count. The new packages of a release of over 32 are expected to take at
+least the mean time of those that have a finished run. Until one has, long ones are soon overdue, so a stream of small
+releases can waste most of their time, and they advance by reservations.
+
+### Protection and reservations
+
+Each preemption sets the action's *interval* to twice the lost time, and at least to twice its expected duration and to
+4 s. Without a build time, that duration counts with at most 30 s, or the mean of its release's new packages. A
+*protected* run keeps its slot for that interval. The next runs of an action are protected if a release needs it and it
+does not seem to hang.
+
+Any other work is protected by a *reservation*: one run that goes ahead of every queue. A run that has been queued for
+30 s asks for one too. The flows share 1/256 of the slots for reservations, and at least half a slot, and pay for each
+interval in advance. Background actions that are expected to finish count as a flow of their own, and so do those with
+weaker evidence, such as a success of a suspected operator. So every action advances in a fleet of any size, a long
+build finishes, and a hung one is protected for no more than that share.

@@ -153,3 +153,37 @@ Two runs of `hearth-bench run` failed so under heavy load, and the failure was n
 checkpoints and pages for its evidence with a call timeout of 1 s, which also capped each attempt at 1 or 2 s. It so made no
 progress for as long as a replica took longer, and each retry and hedge began at the page's first byte. Only the long poll has
 that timeout now, and a response that keeps arriving neither times out nor is hedged.
+
+## Every failure of the scheduler
+
+[Scheduler rules](../docs/scheduler-rules.md#failures) lists the common failures. A builder's poll includes finished
+runs whose record is not in the log yet. A dispatcher passes that state on to the planner, and reports its queues every
+2 s. Release 0.2.0 also handles these cases:
+
+| Failure | Response |
+|---|---|
+| A run is queued beside an idle slot, and its operator starts none for 5 s plus 4 times its expected duration | It fails, and is reassigned. Its next attempt may preempt on the operator's other machines. |
+| An operator lists a run again, or on another key | The run keeps its age. Only a new assignment restarts it. |
+| An operator reports an error of a run that it was not assigned | No other operator's run waits for it. |
+| Several machines go offline together | Their runs are reassigned, and count against no operator. While the queues are over half full, a large release's actions with slack may instead wait up to 60 s for them. In the 60 s after a failover, they may wait for any offline operator. |
+| A run ends with a host error | That operator waits 1 s, doubling to 30 s. `hearth status` shows the start of the error, of which a node keeps 1,200 bytes. After three for each of a quorum, or for each failed operator if the others have no quorum, the package is `unbuildable`. It is still tried again, on idle slots and reservations, and is `building` while a run has lasted 10 s longer than any that failed. |
+| Every builder is offline | Work waits. |
+| The planner cannot reach the log's leader | Another replica forwards its appends. |
+| The planner cannot read the log, append to it or query any mirror | `/health` fails after 4 s. If another node can, the planner hands over 2 s later. |
+| Three or more mirrors do not answer the planner, and fewer are silent to a healthy node | `/health` fails after 4 s, and the planner hands over 2 s later. |
+| No live scheduler can connect to a node | If another node is healthy, `/health` fails after 4 s, and a planner hands over 2 s later. No builder is redirected to the node. |
+| No scheduler can connect to another, and no builder to the planner | It hands over to a node that builders reach, after 2 s plus 6 s for each node. |
+| A node cannot use the log, hears no node that can, and misses some node's heartbeats | After 4 s it refuses polls, so its builders try the other nodes. Their runs continue. |
+| A dispatcher cannot reach the planner | It learns through the replicas that the planner is alive, and after 3 s refuses polls, so its builders move to other nodes. |
+| Another node takes over from the planner | It has a copy of the estimates. The old node's builders report their runs to the next node. |
+| The planner has not reached the end of the log for 4 s | It cancels no run of an action that it has no job for. |
+
+### Limits of polls
+
+| Polls | Limit | Past it |
+|---|---|---|
+| Over 16 KiB, from one address | 2 MiB are read and verified at a time. A body counts only once it begins to arrive, and for at most 250 ms of reading | They wait, and get 429 after 3 s |
+| Of keys that are not delegated, from one address | 500 per second, which get 403 | 429 after 3 s |
+| With an invalid signature of a delegated key, from one address | 500 per second, which get 403 | The address gets 429 after 3 s, except on connections whose last poll was valid |
+| Of one key | Each has a higher sequence than any of the last 3 s | The first gets an empty response, and further ones 429 after 3 s |
+| Of one operator | 16 MiB per second, and each counts as at least 2 KiB | They wait up to 1 s, or get 429 after 3 s |

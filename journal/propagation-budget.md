@@ -66,3 +66,20 @@ One real `deep` run ended its `rebuild` phase at 1,274 s, and reported an `all_p
 the stall timeout: 90 s plus four times the longest open build, without a newly installable package. It left out local inputs, on which a
 short action can spend over 500 s, and the rounds of a dispute. The driver then silently brought every machine online and began the installs.
 That run's log was not kept, so this follows from the code. Votes now count as progress, local inputs count toward the timeout, and a stall is a violation.
+
+## The exact rules
+
+[Scheduler](../docs/scheduler.md#the-budget-of-local-builds) states the budget. Without one, and if every difference
+propagated, a rebuild would take about 35 times the usual work, by a static model. In release 0.2.0, the accounting
+depends on whether `min_propagation_budget` is set:
+
+| | Unset | Set |
+|---|---|---|
+| An open action counts | with twice the share of the finished ones that propagated, and at most as one | as one. While no machine can build its base level it does not count, and it needs the budget again to resume, also after a restart or failover |
+| Past the budget, an action | is background work: it uses idle slots and reservations, and any other run preempts it | is not scheduled. It shows as `unbuildable` with the reason, and resumes with the next day's budget, the most demanded first |
+
+Other actions and other releases are not affected. An action that several channels need is scheduled if one of their
+releases has budget left. With a configured budget, the actions that no release needs any more, and that have no
+admission, share one more `min_propagation_budget` a day. A new planner starts a new day. Toward each budget it counts
+the scheduled actions, and those that became local in the previous day. Each node dates them by the log sizes that it
+samples in its data directory, and without samples counts them all.

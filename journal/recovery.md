@@ -74,5 +74,6 @@ was written. A flip in the last batch still looked torn, until a second flush re
 ## A deadlock in replacement
 
 A replica that an amendment added learned its id by a linearizable read of the log. If it was wiped
-while all replicas restarted, the others waited for it and it waited for them. It now also asks for
-`/v1/members`, which a recovering replica serves.
+while all replicas restarted, the others waited for it and it waited for them. The first fix also asked for
+`/v1/members`, which a recovering replica serves. That answer is unsigned, and
+[one replica could forge it](bugs/log/forged_member_id_blocks_replacement.md), so no replica reads it any more.

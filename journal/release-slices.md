@@ -97,3 +97,20 @@ The dispatcher's thread has 5%, and encoding and compressing closures 6%. At thi
 | Confirmations: p99; maximum | 106 ms; **0.22 s** | |
 
 Planning took 1.7 times as long as in the earlier runs, and writing 1.15 times. So reading ahead showed no gain, and may cost time.
+
+## While a release is pending
+
+A leaf applies a few hundred derivations. The slices validate the difference, open its derivations with dependencies
+first, and then close those of superseded releases. A channel's releases are applied in order, and channels take turns.
+A restarted node computes a pending difference again.
+
+| While a release is pending | |
+|---|---|
+| `status` | counts all its packages as `waiting`, and has `is_pending` in JSON. `status PACKAGE` shows the real state of a package that is unchanged or already opened |
+| `promote` from or to its channel | waits until it is applied |
+| Builds and installs | go on: a client needs only the release and the evidence |
+| The dashboard | shows its progress, and the packages of the channel's previous release |
+
+A binding or a failure can change every package above it, as when a core library is rebuilt to the same bytes. Its leaf
+updates about 10 ms of those derivations, and `DerivationSlice` leaves the rest. Meanwhile `status` counts blocked
+packages as `waiting`.

@@ -94,3 +94,15 @@ In the first, `review` built ten dependents, and in the others none. The fifth w
 samples, the supervisor had 7.7%, the usage meter 3.3%, and the builder's own process 2.3%. Much of the meter's share is reading each process's
 `maps`, which could be done less often; that was not tried. Each builder's cache held 0.8 to 0.9 GB after six releases. `apt upgrade` fetched five
 files of 985 kB, and took 0.9 s with its update.
+
+## Caching in detail
+
+In release 0.2.0, a layer that is not whole is cached under a key that covers the content of the layers before it. Which
+layers are whole depends on the scripts alone.
+
+A later script first runs on a writable overlayfs mount, which needs no copy. It runs again on a real copy if it fails,
+removes a path, or renames an earlier layer's directory. So does every script if the data directory cannot hold an upper
+layer, which takes user attributes and rules out overlayfs itself. That is slower, and gives the same layer.
+
+The cache key of a copy or a layer covers the bytes of its local inputs, so an input that is evicted or damaged is
+rebuilt with everything that was built against it.

@@ -25,3 +25,55 @@ the profiles, which suggests a race. Those probes were dropped, and one for the 
 
 All versions keep the changes that only void a run or that decide a race: the senders of signals, failed pages, short results of calls that stop anyway, reads of `/dev/zero`
 that an ignored signal shortens, and the order of stops in version 3.
+
+## Every difference between the versions
+
+[Sandbox](../docs/sandbox.md) and [Sealing](../docs/sealing.md) specify version 4.
+`crates/hearth-executor/tests/old_actions` pins the outputs that the released binaries built, and `SandboxFeatures` in
+`hearth-core` has a flag for each difference.
+
+| Action | Runs as in | Differences from version 4 |
+|---|---|---|
+| version 3 | c4c34014 | the first list below |
+| version 2, [format](../docs/formats.md) 3 | 4ae497b | both lists |
+| version 2, format 2 | f65d1ca | also: each root layer is a whole copy with owner-writable files, its script has no capability, and paths have no limit |
+
+Builders of 4ae497b ran the root scripts of format 2 as those of format 3. So if such an action does not give its bound
+outputs, a builder, a local build and `hearth challenge` also run it that way, and use the result that matches.
+
+Versions 2 and 3 have these defects:
+
+- A socket's timeout takes logical time only in a process that has set one and in its later children, and never in
+  `write`. An ignored signal can extend it, and interrupts `preadv2`, `pwritev2`, `sendmmsg` and `splice` on such a
+  socket.
+- After an ignored signal, the remainder of a transfer can raise SIGPIPE or consume a TCP reset, and `pwritev2` and a
+  receive with `MSG_PEEK` stay short.
+- A file that appears between the first check of a polling loop and its first sleep makes that sleep count. A child's
+  polling loop can discard its parent's next sleep.
+- A Go timer counts even if nothing receives from it, and so does a skipped tick. An I/O deadline lacks the real time
+  before its call. Before Go 1.14, every expired wait of the scheduler counts, and a sleep can count as nothing.
+- The check of an output's needs ignores imports.
+- Every file of a root layer is dated 1980-01-02, and a layer has no `unpack_script`.
+- A program's own seccomp filter sees the calls of the supervisor's stub.
+- A disk error that shows only as a short count or EFAULT voids no sealed run, and the descendants of a process that an
+  `isolated` build traces are not watched.
+
+Version 2 also has these:
+
+- It can patch an instruction that only ends like a call site, and a patched call changes the processor's flags.
+- It recognizes random devices and files of `/proc` by their last name alone, and a large write to a random device
+  blocks.
+- It writes into a program that occupies the supervisor's addresses.
+- Explicit file times from the last real hour, access times, change times of inputs and link counts of directories
+  depend on the machine.
+- A directory offset is an index, which a removal shifts, and a buffer below one entry ends the listing.
+- An ignored signal interrupts calls, a repeated deadline expires early, a socket's timeout takes no logical time, and a
+  short sleep hides a stall.
+- Any thread can take a signal for its process, and under `serial` a blocked SIGSEGV loses its handler.
+- A failed read voids no sealed run. Of an `isolated` process that has had threads, the sandbox sees no result of any
+  call, and so no outside signal that `sigwait` or `signalfd` takes.
+- Go's garbage collector advances the clock, a Go program without a build id has a random stream for each thread, and a
+  non-blocking random device reads short.
+- Root layers hide the root's other outputs, and search paths follow no symbolic link.
+- The check of an output's needs ignores `/pkg/.search`, `lib64` and oversized ELF files. `ioctl` can allocate and share
+  extents.

@@ -128,3 +128,54 @@ probabilities, about one rebuild in a hundred has such a package. `simulate` rep
 
 The second was reverted. We did not trace its two slow seeds. A review also found that it had no effect once the action was
 deferred, because a deferred package has no impact. The manual states the limit.
+
+## The exact rules
+
+[Scheduler rules](../docs/scheduler-rules.md) gives the main rules. These are their edge cases in release 0.2.0.
+
+### Flows and due times
+
+- An action that several channels need waits in each of their flows.
+- Admission compares the runs of a channel's two flows together.
+- A chain includes the local builds that its recipes' histories predict.
+- All actions of a release of at most 32 packages are due with its longest chain.
+- If a thousandth of a release's demand waits for an action, its slack is halved.
+
+### Choosing operators and machines
+
+A run's time includes the local inputs that its operator lacks. If a run that is queued beside an idle slot moves to
+another operator, each 10 s by which its start was late counts as a failure for that action.
+
+The dispatcher gives each run to the slowest machine that meets that time, which keeps fast machines free, and prefers
+one that has the largest inputs. A run waits for a busy machine that has its local inputs if that is cheaper than
+building them again. An operator has at most as many such runs as machines, and a small release's runs never wait.
+
+After a host error, a dropped run or a timeout, a run goes to the operator's idle machine on which it has failed least.
+It waits for a busy machine with fewer errors for 5 s, 40 s and then 320 s, and 8 times as long after a timeout.
+Meanwhile it preempts as if the failed machines did not exist. A timeout counts as more errors than any other machine
+has. A machine that has had a success since its error yields only to one without errors. Other runs prefer the
+operator's other idle machines for a minute after an error and an hour after a timeout, or until the machine has a
+success. If an operator's machines poll different nodes, each run is queued at the least loaded node that has a capable
+machine.
+
+Build times and machine speeds come from the runs that vouched for the accepted outputs. They exclude fetches, local
+builds and uploads, and a builder cannot claim more time than its lease lasted. Each trust domain has its own build
+times, so other publishers' recipes set none of a channel's timeouts.
+
+### Speculation in detail
+
+Dependents start once about a fifth of a quorum agrees on an action's outputs, and three mirrors have synced them. That
+many of its runs are *leads*, which go ahead of the queues. The draw picks them from the faster half of the quorum, and
+any other run counts a quarter. Twice as many votes are needed if the dependents would fill a fifth of the fleet. Once
+two votes agree on other outputs, everything that is built on the speculative ones gets no new draw, and only idle
+slots, until the binding.
+
+A vote counts only if its operator has had 50 confirmed votes since each contradicted one.
+
+### Memory and traffic
+
+A node keeps the log's state on disk and resumes from its last entry. Its memory holds the machines, one build time for
+each package name of each trust domain, and the work that has no verdict.
+
+A scheduler sends a builder each node of a closure once, about 250 bytes, and after that a 4-byte index, both before
+compression. It starts again every 15 minutes, and after a failed poll.

@@ -71,3 +71,39 @@ Each install succeeded at its first attempt. Sharing beats the bound, because th
 - A mirror's restart discards its unfinished uploads.
 - A publisher sends each source to every replica, although they can copy from each other.
 - Downloads have no delay-based window, so a deep buffer on the downlink can still delay poll responses.
+
+## The exact rules
+
+[Uploads](../docs/transfer.md) outlines the life of an output. These are the timeouts and limits of release 0.2.0.
+
+### Failures
+
+| Event | Result |
+|---|---|
+| A voucher fails, is slow or withholds its frames | A voucher that has had nothing to send for 2 s takes them over. |
+| A voucher sends a corrupt frame | Only its request fails. A frame is assembled from one operator's bytes and verified before it is written. |
+| The link drops, or the builder restarts | The upload resumes. A mirror keeps the verified frames for 10 minutes after the last request. |
+| The mirror restarts | An upload of at least 1 MiB resumes with the frames that pass a new verification. Its file in `blobs/.uploads` is deleted if no uploader returns in 10 minutes, or the disk is nearly full. |
+| The blob does not fit on the mirror's disk, or a write fails | The mirror refuses the upload and deletes its partial file. |
+| The mirror does not respond | The next one is asked after 1 s plus 1 s for each MB, or 10 s at most. |
+| The mirror fails or stalls in mid-upload | The builder waits 0.5 s longer for each MB that the mirror holds, up to 45 s, and then asks the next. |
+| The mirror is over 8 times slower than another | That counts as a stall. If no other rate is known, a long upload measures one for 2 s. |
+| The mirror confirms a blob and does not serve it | Another mirror lists the blob as missing, and builders upload it there. |
+| No mirror takes the blob | The builder tries for 10 minutes or more, again after each pause of an hour, and whenever a mirror lists it as missing. Until then it keeps the blob, beyond `max_output_bytes`, and the record in its outbox. Each successful upload lets it retry two others at once. Otherwise it retries one at a time, at an interval that grows from 0.5 to 5 s. |
+
+Vouchers whose zstd versions compress a blob differently do not share frames. The first complete copy ends all uploads.
+
+`hearth_builder_restored_outputs_total` counts the repeated uploads.
+
+### Flow control
+
+| Rule | Value |
+|---|---|
+| Unacknowledged upload bytes | what the link delivers in one round trip plus 250 ms, which bounds the delay of polls and records |
+| Chunk size | 8 KiB to 16 MiB, with a 10 s timeout, which doubles up to 40 s when a request reaches it. An upload as a whole has no timeout. A 413 limits that server's chunks to 1 MiB, and each further one halves them. |
+| Blobs of up to 16 KiB | one request each, and 32 at once for each mirror |
+| Hedging | no second copy goes to a mirror that has itself been late in the last 5 s, or has timed out within its current timeout |
+| Queues | one for each mirror and size class (up to 1, 16 and 256 MiB, and larger), so a small blob never waits for a large one |
+| New runs | none while the unfinished uploads need more than 60 s |
+| Long downloads | a run that lacks 64 MiB of inputs after 10 s frees its slot for another run, and waits for one when it has them all. At most as many runs as slots do so at once |
+| Leases and speed estimates | count only the build. A run waits up to 10 minutes, plus 1 s for each MiB, for an input that is still being uploaded. |

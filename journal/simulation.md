@@ -73,3 +73,8 @@ log/missed_replacement_blocks_election, scheduler/unreachable_follower_stalls_sc
 
 An undialable leader kept its role for 90 s. Two connections had been opened just before their listener bound its port, so the simulated network
 attributed them to the port's previous owner, and the cut missed them. A connection now belongs to the process that accepts it.
+
+## The cost of a seed
+
+A seed simulates about 43 s and takes 4 to 27 CPU-seconds, 12 on average (53 seeds, on a busy 32-core virtual machine).
+At that rate, 1,000 seeds need about 6.2 minutes of 32 cores.

@@ -42,3 +42,14 @@ next release usually keeps building the same packages. It now fails only once on
 ## Result
 
 On loopback, with the same cut-off mirror, 0 of 20 clients stayed on the old release.
+
+## Further cases
+
+These complete [what an answer means](../docs/evidence.md#what-an-answer-means) in release 0.2.0.
+
+- Once a command has stored an amendment that changes the replicas, a source that lacks it counts only if the client
+  already has its checkpoint, or a majority of the current replicas signed it.
+- If the log answers, one replica is also asked for revocations of the keys behind a waiver, `why` or `export`.
+- The checkpoint of a source that turns out to lag is compared with the newer one.
+- While the replicas' reports for `status` differ in other ways than the verdict, the one nearest to the others is
+  shown. Only a mirror that has read as far as the report can call a package installable.

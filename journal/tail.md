@@ -76,3 +76,20 @@ Each was added to the three kept changes. The cells are without it and with it, 
 | Packages without history go first, and a long one is expected to take twice its age | 10 | 504, 517 | 1,018, 970 | 844, 716 |
 
 [local-work.md](local-work.md) continues with local builds and demand.
+
+## The exact rules of hedging
+
+[Scheduler rules](../docs/scheduler-rules.md#hedging) says when a run is overdue. Fetching adds to a run's age only
+beyond the time that its inputs take at 4 Mbit/s. Release 0.2.0 handles these cases:
+
+| Situation | Response |
+|---|---|
+| Fewer than half of the runs have finished | Three runs become overdue each time that their age doubles. |
+| No run has succeeded | Hedged runs use only idle slots and reservations. For a package with a build time, that takes overdue runs of two operators. If no release needs the action and a run has exceeded a limit, new runs use only reservations. |
+| The package has no build time, and another version of it finishes | The runs are judged again by that time, so a superseded long build resumes on idle slots. |
+| A finished run's record is 4 s late | The run is overdue. That time grows with the log's latency. |
+| Some run has succeeded, and no quorum exists without the overdue ones | They are restarted, at twice the overdue age or later. The next attempt gets at least twice that time. An error adds none. Votes that the planner did not time count once they outnumber the runs. |
+| The same, and a finished run has no record | If its operator has another machine, the run is repeated after its build time, and at least 10 s. |
+| Only an earlier planner timed the successes, and the recipe is new or changed | Their median delay since the draw caps the expected duration, and a restart waits for 4 times that delay. The node dates them by the log sizes that it samples every second. Its outage at the time of the draw adds to the delay, by at most an hour. |
+| A success is logged after its machine lost its dispatcher | It permits restarts too. They wait for 4 times its delay since the lease. |
+| A build is too long to repeat before its due time | It starts with extra runs for the machines that are expected to go offline, and for the votes that are expected to dissent. |

@@ -85,54 +85,71 @@ Colluders count for the actions that they do not forge.
 
 ### Hidden durations
 
-The scheduler and the client see no behaviour, speed, duration or nondeterminism: published recipes state a `cpu_ms` of 0.
+The scheduler and the client see no behaviour, speed, duration or nondeterminism: published recipes state a `cpu_ms`
+of 0.
 
 - A run takes `cpu_ms / speed`, times a log-normal factor with mean 1 and sigma 0.2.
 - Setup builds an earlier revision, so its runs have another such factor for each package, with sigma 0.3.
-- A tenth of the invalidated packages have no history: later revisions publish them as `NAME--renamed`,
-  which also changes their direct dependents' recipes. Profile roots and packages whose `cpu_ms` is 0
-  keep their names.
+- A tenth of the invalidated packages have no history: later revisions publish them as `NAME--renamed`, which also
+  changes their direct dependents' recipes. Profile roots and packages whose `cpu_ms` is 0 keep their names.
 
 ### Real processes
 
 Each builder has its own key and connections, and keeps no outbox on disk.
 
 - A run fetches its whole closure through the real input cache, which stays warm from setup. It holds
-  `--input-cache-gib` (20) times the size factor, and an unpacked output counts 2.9 times its size. Each machine downloads and verifies what it lacks, but only the
-  first unpacks it, so that the fleet fits on one disk. Its delta bases are only the inputs in its own cache.
-- An output derives from its inputs' bytes, and a rebuild changes 12% of it. A machine builds each local
-  input once, which takes as long as a run.
-- After setup, TCP proxies limit all of a builder's traffic to its machine's link and the mirrors'
-  links. Traffic with schedulers and replicas is multiplied by the size factor, like outputs.
-  Links add no latency or loss. Copies between mirrors, installs and unassigned forgeries bypass them.
-- Durations in `setup` are multiplied by `--setup-time-factor` (0.1). The scheduler learns build
-  times from that phase, so they are in proportion but ten times too short. Pass 1 to remove that.
+  `--input-cache-gib` (20) times the size factor, and an unpacked output counts 2.9 times its size. Each machine
+  downloads and verifies what it lacks, but only the first unpacks it, so that the fleet fits on one disk. Its delta
+  bases are only the inputs in its own cache.
+- An output derives from its inputs' bytes, and a rebuild changes 12% of it. A machine builds each local input once,
+  which takes as long as a run.
+- After setup, TCP proxies limit all of a builder's traffic to its machine's link and the mirrors' links. Traffic with
+  schedulers and replicas is multiplied by the size factor, like outputs. Links add no latency or loss. Copies between
+  mirrors, installs and unassigned forgeries bypass them.
+- Durations in `setup` are multiplied by `--setup-time-factor` (0.1). The scheduler learns build times from that phase,
+  so they are in proportion but ten times too short. Pass 1 to remove that.
 - The clock starts when the first submission of the change begins to publish.
-- A `crash` is SIGKILL and a restart. A `partition` is SIGSTOP and SIGCONT; `hearth-bench faults`
-  cuts real links.
-- The driver's probes, the colluders' records and the clients share the machine with the nodes. At most
-  12 installs run at once; the others wait, untimed.
+- A `crash` is SIGKILL and a restart. A `partition` is SIGSTOP and SIGCONT; `hearth-bench faults` cuts real links.
+- The driver's probes, the colluders' records and the clients share the machine with the nodes. At most 12 installs run
+  at once; the others wait, untimed.
 
 ### The simulator
 
-`simulate` has the same links, cache limit and noise. It charges polls, assignments and records
-to a link. A run chooses among volunteers' caches when it starts, by the product's
-order, and those caches never evict. A builder's cache is limited only in bytes, not to 16,384 inputs. It treats three mirrors as one, counts only blobs in `mirror_egress_bytes`, and models no
-hedged request or request timeout, so only `run` shows a collapse under congestion. If a machine's cache still
-has its previous download of the same output, it charges a delta of 12% plus 128 bytes, and no CPU time.
+`simulate` has the links, the cache limit and the noise of `run`. It charges polls, assignments and records to a link. A
+run chooses among volunteers' caches when it starts, by the product's order, and those caches never evict. A builder's
+cache is limited only in bytes, not to 16,384 inputs. It treats three mirrors as one, counts only blobs in
+`mirror_egress_bytes`, and models no hedged request or request timeout, so only `run` shows a collapse under congestion.
+If a machine's cache still has its previous download of the same output, it charges a delta of 12% plus 128 bytes, and
+no CPU time.
 
 ### The other benchmarks
 
-- `install` starts five replicas and three mirrors, and signs the known outputs as 400 operators in the order of the real draws.
+- `install` starts five replicas and three mirrors, and signs the known outputs as 400 operators in the order of the
+  real draws.
 - `crowd` draws closures and libraries by Zipf's law, and each client hashes one downloaded blob again. With
-  `--extend-workload`, the run builds the crowd's packages during the setup and keeps them on the channel `base-revision`.
-  Their outputs are then incompressible, which is why the size factor is 0.0033 instead of 0.01.
-- `single-faults` starts five replicas, three mirrors, three operators and `--schedulers` schedulers. It also cuts the planner
-  from every mirror and from every replica. A release ends when every live mirror calls it installable.
+  `--extend-workload`, the run builds the crowd's packages during the setup and keeps them on the channel
+  `base-revision`. Their outputs are then incompressible, which is why the size factor is 0.0033 instead of 0.01.
+- `single-faults` starts five replicas, three mirrors, three operators and `--schedulers` schedulers. It also cuts the
+  planner from every mirror and from every replica. A release ends when every live mirror calls it installable.
 - In `overload`, the blob of `downloads` has 2 MiB, and with `--build-ms 1000` little but the watchers uses the CPU.
   `--capacity-factor` measures a node's capacity with sixteen clients, and then keeps up to 16,000 requests open.
-- `large_release.py` uses three replicas. It reports the delays of confirmations and of the dispatchers, the time until the
-  first run, the time of `status`, each node's heap, and the time until the next draw after the planner and the log's
-  leader are paused together.
-- `age` starts three replicas, two schedulers, three mirrors and five real builders. Each release changes a 64 KiB package
-  and a random one that invalidates at most 30.
+- `large_release.py` uses three replicas. It reports the delays of confirmations and of the dispatchers, the time until
+  the first run, the time of `status`, each node's heap, and the time until the next draw after the planner and the
+  log's leader are paused together.
+- `age` starts three replicas, two schedulers, three mirrors and five real builders. Each release changes a 64 KiB
+  package and a random one that invalidates at most 30.
+
+### Derived variants
+
+`benchmarks/derive_workload.py` makes these variants of a generated workload.
+
+| Variant | Change |
+|---|---|
+| `largest-forge`, `largest-abstain` | the largest operators are the colluders, or are offline for the whole rebuild |
+| `late-colluders` | the colluders are honest until a third of the lower bound, and then forge every action |
+| `bootstrap` | the change is to the first of 60 stages of two minutes below the core package |
+| `dominant` | one operator has 70% of the machines |
+| `overlapping` | two other channels change 800 and 30 further packages while the first change builds |
+| `returning` | a third of the machines are offline until a third of the lower bound, and then return at once |
+| `both-leaders` | the planner and the log's leader crash together at that time |
+| `debian` | the graph and the sizes of a `Packages` index on standard input, without its cycles. The change is to `libc6`, and build times follow the sizes' ranks |
