@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Rolls out a patch to Debian's popt to 14 dependents, and installs it with apt. docs/debian.md describes the steps.
+# Rolls out a patch to Debian's popt to 14 dependents, and installs it with apt. docs/benchmarks.md#debian describes the steps.
 # It needs `hearth`, `jq`, `curl` and Python. `native` and `measure` need root, and only `prepare` needs Debian's mirror.
 #
 #   debian_rollout.sh prepare DIRECTORY MIRROR_URL SERVER_HOST BUILDER_COUNT

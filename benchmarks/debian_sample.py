@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Rolls out a random sample of Debian's sources through one network on loopback. docs/debian.md describes the steps.
+"""Rolls out a random sample of Debian's sources through one network on loopback. docs/benchmarks.md#debian describes the steps.
 
 It needs `hearth`, apt, curl, Debian's mirror, and root for the steps after `prepare`.
 """

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # CI: required
-"""Promises: V12, and docs/operators.md ("commands start from the newest charter that they have stored, and never accept
+"""Promises: V12, and docs/networks.md ("commands start from the newest charter that they have stored, and never accept
 an older one").
 Trigger: replicas 2 and 3 of three are replaced. A client runs `status` and `audit --log`, and so verifies and stores both
 amendments. The retired machines then start from backups, continue their own log, and feed a mirror that the client uses.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # CI: required
-"""Promises: O7, A4, and docs/operators.md ("If the log has lost an amendment ..., delete each file named `amendments`").
+"""Promises: O7, A4, and docs/networks.md ("If the log has lost an amendment ..., delete each file named `amendments`").
 Trigger: a curator installs a package after an amendment. The log loses that amendment through `--accept-data-loss`, and
 every file named `amendments` is deleted.
 Expected: the curator's commands reach the resumed log, as with 4ae497b.

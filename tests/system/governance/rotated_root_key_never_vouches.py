@@ -2,7 +2,7 @@
 # CI: required
 """Promises: O3, V9, V17.
 Trigger: the curators rotate an operator's root key. The operator runs `operator delegate` for its builder key with the new
-root key, and subscribes. A client pins the new root key, as docs/operators.md says.
+root key, and subscribes. A client pins the new root key, as docs/networks.md says.
 Expected: the operator's later builds satisfy the named rule, or `operator delegate` refuses.
 Got: `operator delegate` prints "Delegated" and logs nothing. The operator builds every package, and the rule counts 0 of 1.
 CONTROL=1 omits the rotation.

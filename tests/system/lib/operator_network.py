@@ -1,4 +1,4 @@
-"""Founds and operates a network of separate processes with the commands of docs/operators.md."""
+"""Founds and operates a network of separate processes with the commands of docs/networks.md."""
 import atexit, json, os, re, shutil, signal, subprocess, sys, tempfile, time, tomllib, traceback, urllib.error, urllib.request  # noqa: F401
 from pathlib import Path
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Promise: O6 ("A majority of empty or corrupt disks stops the log").
-# Trigger: the directories of `network create` are copied to their machines, as docs/operators.md says. Replicas 1 to 3
+# Trigger: the directories of `network create` are copied to their machines, as docs/networks.md says. Replicas 1 to 3
 #   acknowledge a yank while 4 and 5 are down. Then 1 to 3 lose their disks, and the same directories are copied again.
 # Expected: the replicas wait for an operator, because three data directories are empty.
 # Got: each copy contains `founding`, so the empty disks count as intact although their peers hold entries. The log resumes

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Promise: B2, L1, O6, and docs/recovery.md#the-recovery-rule (a recovery waits for a replica that a peer's summary lists).
+# Promise: B2, L1, O6, and docs/consensus.md#the-recovery-rule (a recovery waits for a replica that a peer's summary lists).
 # Trigger: that of ../log/erased_retired_replica_forks_log.py, but replica 4 can connect only to founder 2.
 # Expected: the founders wait for replica 4, because founder 2 has its summary before any of them recovers.
 # Got: founders 1 and 3 elect a leader, and acknowledge a yank in a log that lacks an acknowledged one.

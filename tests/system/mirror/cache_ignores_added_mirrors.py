@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Promise M11: a cache can be a client's only source. docs/operators.md: any number of mirrors can be added later.
+# Promise M11: a cache can be a client's only source. docs/networks.md: any number of mirrors can be added later.
 # Trigger: the curators add four mirrors to the three founding ones. A cache has the network's `trust_file`.
 # Expected: an installable package installs through the cache.
 # Got: "does not hold the blob", also after a restart of the cache. It never learns of the added mirrors, and a founding

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Promise: O8, docs/operators.md#how-nodes-follow-amendments ("A builder also looks within about 20 s of a change of the replicas").
+# Promise: O8, docs/networks.md#how-nodes-follow-amendments ("A builder also looks within about 20 s of a change of the replicas").
 # Trigger: a builder starts while the scheduler is paused, and a replica is replaced before the scheduler restarts.
 # Expected: the builder stores the amendment within 45 s of that restart.
 # Got: it takes the first `hearth-replicas-hash` as its baseline, and keeps the old charter.
