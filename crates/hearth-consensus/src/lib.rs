@@ -1,5 +1,5 @@
 //! A replicated log of opaque commands: openraft over checksummed segments, with an authenticated
-//! peer transport and recovery from lost disks. `docs/recovery.md` explains the recovery rule.
+//! peer transport and recovery from lost disks. `docs/consensus.md` explains the recovery rule.
 //!
 //! A replica goes through [`Consensus::open`], [`Consensus::recover`] and [`Consensus::run`], and
 //! serves [`Consensus::create_router`] throughout. The log is never purged: its older part is

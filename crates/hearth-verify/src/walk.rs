@@ -1,5 +1,5 @@
 //! The draw clause: a walk along one action's order that keeps a score and, under the odds rule,
-//! the odds. `docs/policy.md` specifies the arithmetic, and `docs/threat-model.md` has the proof.
+//! the odds. `docs/draw.md` specifies the arithmetic, and `docs/threat-model.md` has the proof.
 
 use std::ops::Add;
 

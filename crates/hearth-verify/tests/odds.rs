@@ -150,7 +150,7 @@ fn the_format_and_the_policy_select_one_rule() {
     );
 }
 
-/// The example of `docs/policy.md`. Replicas of different versions must derive these same values.
+/// The example of `docs/draw.md`. Replicas of different versions must derive these same values.
 #[test]
 fn passing_prefixes_match_golden_vectors() {
     let rule = create_default_rule(Vec::from_iter((0..400).map(|index| index % 9)));
