@@ -33,6 +33,25 @@ Each path had its own guard, and reviews found four that lost a fix or revived a
 | The client checks the resulting closure against the installed one, whichever branch produced it | A condition in each branch of the plan: that is how the faults arose |
 | A check's version lists its libraries, and a yank covers every superset | Comparing with the previous check when publishing: it forgets after one release, and misses a late yank. Covering any check that shares a library: the yank of a second fix would withdraw the first |
 
+## After the yank of a later fix
+
+A promoted second fix overwrote the name of the first check. After its yank, `upgrade` and first installs exited 0 with the unfixed library.
+
+| Option | Result |
+|---|---|
+| `yank` publishes the first check again | Rejected: a yank on `staging` holds on every channel that names the check, whose keys the maintainer may lack. It is two appends, and `--undo` needs a third |
+| The client reads earlier releases until one names another check | Rejected: every release of the target keeps the trailer, so the number of queries has no bound |
+| **A line `fallbacks=` before the trailer lists the earlier checks** | Chosen. It costs a query only after a yank. Clients of 0.2.0 read only the last line, so they behave as before |
+
+A lock or a pin records the index of its check. Without that, `yank --undo` of the newer check would change a locked closure.
+Only the yank of a check selects a fallback. If a refusal by the policy did too, an installed fix could move to an older one without any yank.
+The yank of a library's version refuses the closures that have it, as for any package, and no longer ends the fixes of the check's other libraries.
+
+The log's comparison counts a replaced package as pending in both releases, so `promote` to a rebuilding target saw no regression when the source's check was
+yanked, failed or pending. It now compares the replacements too. It also added the target as a base each time, so the eighth unrelated promotion dropped the only useful one.
+
+A promotion check stops the promotion of a replacement unless it waits for a dependency. Requiring all of them would wait for the whole rebuild.
+
 ## What a comparison cannot see
 
 - The sandbox merges a package's outputs, so the check misses a file that moves to another output. The client therefore requires equal `outputs`.

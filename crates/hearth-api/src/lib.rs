@@ -36,7 +36,7 @@ pub use follower::{
 pub use hearth_io::Backoff;
 pub use log_client::{LogClient, LogError};
 pub use preferred_majority::PreferredMajority;
-pub use regressions::list_regressions;
+pub use regressions::{is_blocking_check, list_regressions};
 pub use release_report::{UnknownName, report_lost, report_package, report_release};
 pub use state_rebuild::run_with_state_rebuilds;
 pub use trust_file::{format_trust_file, parse_trust_file, read_trust_file};

@@ -59,8 +59,11 @@ pub fn list_regressions<S: Store, G: Deref<Target = State<S>>>(
             .map(|((name, platform), status)| (name, platform, status)),
     );
     let count = packages.len();
-    packages.sort_by_key(|(.., status)| {
-        matches!(status, PackageStatus::Blocked | PackageStatus::Waiting)
+    packages.sort_by_key(|(name, _, status)| {
+        (
+            !is_blocking_check(name, *status),
+            matches!(status, PackageStatus::Blocked | PackageStatus::Waiting),
+        )
     });
     packages.truncate(MAX_LISTED_REGRESSION_COUNT);
     Ok(Regressions {
@@ -68,6 +71,12 @@ pub fn list_regressions<S: Store, G: Deref<Target = State<S>>>(
         count,
         packages,
     })
+}
+
+/// Whether the regression `name` also prevents the promotion of a replacement: it is a promotion check
+/// that does not merely wait for the rebuild.
+pub fn is_blocking_check(name: &PackageName, status: PackageStatus) -> bool {
+    name.as_str().ends_with(PROMOTION_CHECK_SUFFIX) && status != PackageStatus::Waiting
 }
 
 /// Holds the function that locks the state.

@@ -44,6 +44,9 @@ pub(crate) struct LockedPackage {
     /// The release that built the package, if its closure has a replaced library.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) base_release: Option<u64>,
+    /// As [`crate::InstalledReplacement::check_index`].
+    #[serde(default, skip_serializing_if = "crate::replacement::is_zero")]
+    pub(crate) check_index: usize,
 }
 
 impl LockFile {
@@ -84,13 +87,14 @@ impl LockFile {
             .into_iter()
             .flatten();
         let locked = outputs.find(|(name, _)| name.package == *package);
-        match locked.map(|(_, locked)| locked.base_release) {
-            Some(base_release) if is_update => BaseConstraint::Newest {
+        match locked.map(|(_, locked)| (locked.base_release, locked.check_index)) {
+            Some((base_release, _)) if is_update => BaseConstraint::Newest {
                 min_sequence: base_release.unwrap_or(self.release),
                 is_replaced: base_release.is_some(),
             },
-            Some(Some(sequence)) => BaseConstraint::Exact {
+            Some((Some(sequence), check_index)) => BaseConstraint::Exact {
                 sequence,
+                check_index,
                 installed_check: None,
             },
             None if is_update || self.has_replacement() => BaseConstraint::ANY,

@@ -131,6 +131,7 @@ impl Client {
                 version: installed.version.clone(),
                 closure: root.closure_id,
                 base_release: root.get_base_sequence(),
+                check_index: root.get_check_index(),
             };
             if locked
                 .insert(name.clone(), package.clone())
@@ -220,8 +221,12 @@ impl Client {
                         && is_usable(name, root)
                         && (&root.channel, root.release_sequence) == (&lock.channel, lock.release)
                         && locked.get(name).is_some_and(|each| {
-                            (each.closure, each.base_release)
-                                == (root.closure_id, root.get_base_sequence())
+                            (each.closure, each.base_release, each.check_index)
+                                == (
+                                    root.closure_id,
+                                    root.get_base_sequence(),
+                                    root.get_check_index(),
+                                )
                         })
                 });
                 manifest.remove_unreachable();

@@ -277,8 +277,16 @@ impl<'a> Transaction<'a> {
             .filter(|root| root.channel == query.channel);
         let replacement = installed.and_then(|root| root.replacement.as_ref());
         match (self.locked_bases.get(package), installed) {
-            (Some(&BaseConstraint::Exact { sequence, .. }), _) => BaseConstraint::Exact {
+            (
+                Some(&BaseConstraint::Exact {
+                    sequence,
+                    check_index,
+                    ..
+                }),
+                _,
+            ) => BaseConstraint::Exact {
                 sequence,
+                check_index,
                 installed_check: replacement.map(|replacement| replacement.check_action),
             },
             (Some(constraint), _) => *constraint,

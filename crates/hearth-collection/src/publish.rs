@@ -17,7 +17,7 @@ use hearth_core::{
 };
 use hearth_io::HttpClient;
 use hearth_transfer::{UploadAuthorization, UploadError, Uploader};
-use hearth_verify::ReplacementTrailer;
+use hearth_verify::{CheckRelease, ReplacementTrailer};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -104,6 +104,8 @@ pub struct PublishOptions {
     pub message: String,
     /// It is appended to `message`.
     pub trailer: Option<ReplacementTrailer>,
+    /// The checks that apply after a yank of the one that `trailer` names.
+    pub fallbacks: Vec<CheckRelease>,
     /// `None` stands for [`DEFAULT_LIFETIME`], and keeps an equal release that has over half of that left.
     pub lifetime: Option<Duration>,
     pub supersedes_previous: bool,
@@ -122,6 +124,7 @@ impl PublishOptions {
             channel,
             message: String::new(),
             trailer: None,
+            fallbacks: Vec::new(),
             lifetime: None,
             supersedes_previous: true,
             reference_operator: None,
@@ -608,7 +611,7 @@ impl Publisher {
             supersedes_previous: options.supersedes_previous,
             reference_operator: head.reference_operator,
             message: match &options.trailer {
-                Some(trailer) => trailer.append_to_message(&options.message),
+                Some(trailer) => trailer.append_to_message(&options.message, &options.fallbacks),
                 None => options.message.clone(),
             },
         };

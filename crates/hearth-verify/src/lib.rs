@@ -48,8 +48,9 @@ pub use graph::{ClosurePackage, VerifiedGraph};
 pub use judge::{Judge, Verdict, Vote};
 pub use policy::{CheckpointRule, NamedRule, Policy, Waiver};
 pub use replacement::{
-    CHECK_NAME, CheckScope, ComposedClosure, ComposedGraph, Embedder, LibraryUse, MAX_BASE_COUNT,
-    ReplacedPackage, Replacement, ReplacementError, ReplacementTrailer, get_check_name,
+    CHECK_NAME, CheckRelease, CheckScope, ComposedClosure, ComposedGraph, Embedder, LibraryUse,
+    MAX_BASE_COUNT, MAX_FALLBACK_COUNT, ReplacedPackage, Replacement, ReplacementError,
+    ReplacementTrailer, get_check_name,
 };
 pub use report::{ActionDraw, OutputReport, PackageReport, RecordReport};
 pub use risk::{compute_forgery_risk, count_colluders};

@@ -124,7 +124,7 @@ pub struct Regressions {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_pending: bool,
     pub count: usize,
-    /// Up to [`MAX_LISTED_REGRESSION_COUNT`], first those that wait for no other.
+    /// Up to [`MAX_LISTED_REGRESSION_COUNT`], first promotion checks, and then those that wait for no other.
     pub packages: Vec<(PackageName, Platform, PackageStatus)>,
 }
 

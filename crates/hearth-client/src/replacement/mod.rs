@@ -1,5 +1,6 @@
 //! Earlier builds that are installed with a replaced library, and what a manifest records of them.
 
+mod check;
 mod embedding;
 mod plan;
 mod reversion;
@@ -13,8 +14,9 @@ use hearth_verify::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::check::AcceptedCheck;
 pub use self::embedding::AffectedPackage;
-pub use self::plan::{AcceptedCheck, BaseConstraint, ReplacementPlan};
+pub use self::plan::{BaseConstraint, ReplacementPlan};
 use crate::{ClientError, InstalledRoot, Manifest, Yank};
 
 /// How the closure of a root differs from the one that it was built against.
@@ -28,9 +30,16 @@ pub struct InstalledReplacement {
     /// Free text. Escape it before display.
     pub check_version: String,
     pub check_action: ActionId,
+    /// The index of the check among those that the root's release lists. It is 0 unless it is a fallback.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub check_index: usize,
     pub packages: BTreeSet<ReplacedPackage>,
     /// The packages that declare `replaces`. The others of `packages` are their runtime dependencies.
     pub libraries: BTreeSet<PackageName>,
+}
+
+pub(crate) fn is_zero(index: &usize) -> bool {
+    *index == 0
 }
 
 /// Requested outputs that come from one base. Each has a composed closure.
@@ -40,6 +49,7 @@ pub struct ReplacedRoots {
     pub roots: BTreeSet<OutputRef>,
     /// Has all yanks of the requested channel, if the check is in another.
     channel_head: Option<VerifiedGraph>,
+    check_index: usize,
 }
 
 impl ReplacedRoots {
@@ -54,6 +64,7 @@ impl ReplacedRoots {
             check_sequence: replacement.graph.release.sequence,
             check_version: check.recipe.version.clone(),
             check_action: check.action.expect("the check is accepted"),
+            check_index: self.check_index,
             packages: closure
                 .expect("each root has a composed closure")
                 .replaced_packages,
@@ -83,6 +94,12 @@ impl InstalledRoot {
 
     pub(crate) fn get_base_sequence(&self) -> Option<u64> {
         Some(self.replacement.as_ref()?.base_sequence)
+    }
+
+    pub(crate) fn get_check_index(&self) -> usize {
+        self.replacement
+            .as_ref()
+            .map_or(0, |replacement| replacement.check_index)
     }
 
     /// Whether `yank` withdraws the check of its replacement, or one of the new versions.

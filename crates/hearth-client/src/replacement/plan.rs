@@ -1,17 +1,16 @@
 //! Decides which requested packages come from a base release, and fetches the evidence for them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use hearth_core::{ActionId, OutputRef, PackageName, Release};
+use hearth_core::{ActionId, OutputRef, PackageName};
 use hearth_evidence::{FetchError, LookupError};
 use hearth_verify::{
-    ComposedGraph, Embedder, Query, Refusal, Replacement, ReplacementError, ReplacementTrailer,
-    Status, VerifiedGraph, get_check_name,
+    ComposedGraph, Embedder, Query, Refusal, ReplacementError, ReplacementTrailer, Status,
+    VerifiedGraph,
 };
 
-use super::{InstalledReplacement, ReplacedRoots};
-use crate::{Client, ClientError, Yank};
+use super::{AcceptedCheck, InstalledReplacement, ReplacedRoots};
+use crate::{Client, ClientError};
 
 /// The bases from which a package may come.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -28,6 +27,8 @@ pub enum BaseConstraint {
     /// A pin or a lock names this base.
     Exact {
         sequence: u64,
+        /// The index of the closure's check among those that the release lists.
+        check_index: usize,
         /// The check of the installed closure, which its yank does not take away.
         installed_check: Option<ActionId>,
     },
@@ -60,40 +61,11 @@ struct Candidate {
     refusal: Option<Refusal>,
 }
 
-/// An accepted check, and the graphs with its yanks.
-pub struct AcceptedCheck {
-    pub replacement: Arc<Replacement>,
-    channel_head: Option<VerifiedGraph>,
-    /// The yank of the check itself.
-    yank: Option<Yank>,
-}
-
-impl AcceptedCheck {
-    /// Returns a yank of the check, or of a package that it brings.
-    pub fn find_any_yank(&self) -> Option<Yank> {
-        let graph = &self.replacement.graph;
-        let new_packages = graph
-            .packages
-            .iter()
-            .filter_map(|package| self.replacement.get_new_package(&package.recipe.name));
-        let mut yanks = new_packages.flat_map(|package| {
-            let graphs = self.channel_head.iter().chain([graph]);
-            graphs.filter_map(|graph| {
-                graph.find_output_yank(
-                    &package.recipe.name,
-                    &package.recipe.version,
-                    package.status.get_blob(),
-                )
-            })
-        });
-        self.yank.clone().or_else(|| yanks.next().map(Yank::from))
-    }
-}
-
 impl From<&InstalledReplacement> for BaseConstraint {
     fn from(replacement: &InstalledReplacement) -> Self {
         Self::Exact {
             sequence: replacement.base_sequence,
+            check_index: replacement.check_index,
             installed_check: Some(replacement.check_action),
         }
     }
@@ -105,6 +77,14 @@ impl Candidate {
             BaseConstraint::Newest { min_sequence, .. } => base_sequence >= min_sequence,
             BaseConstraint::Plain => false,
             BaseConstraint::Exact { sequence, .. } => base_sequence == sequence,
+        }
+    }
+
+    /// Returns the index of the check that a pin or a lock names.
+    fn get_check_index(&self) -> Option<usize> {
+        match self.constraint {
+            BaseConstraint::Exact { check_index, .. } => Some(check_index),
+            _ => None,
         }
     }
 
@@ -147,15 +127,28 @@ impl ReplacementPlan {
             match find_package_refusal(&graph.base, &candidate.roots) {
                 Some(refusal) if refusal.status.is_known() => refused_candidates.push(candidate),
                 Some(refusal) => self.add_failure(candidate.package, Box::new(refusal).into()),
+                // A fallback replaces nothing in a base that has its libraries, but in an older one.
+                None if check.skipped_yank.is_some()
+                    && candidate.refusal.is_some()
+                    && graph
+                        .compose_closure(&candidate.roots)
+                        .is_ok_and(|closure| closure.replaced_packages.is_empty()) =>
+                {
+                    refused_candidates.push(candidate)
+                }
                 None => roots.extend(self.compose_candidate(&graph, candidate)),
             }
         }
         if !roots.is_empty() {
             self.embedders.extend(graph.list_embedders(&roots));
+            let format_warning = |yank| format!("an earlier replacement is used, because {yank}");
+            self.warnings
+                .extend(check.skipped_yank.iter().map(format_warning));
             self.groups.push(ReplacedRoots {
                 graph,
                 roots,
                 channel_head: check.channel_head.clone(),
+                check_index: check.index,
             });
         }
         refused_candidates
@@ -278,28 +271,38 @@ impl Client {
         let allows_replacements = self.get_policy().allows_replacements;
         let trailer =
             ReplacementTrailer::from_release(&graph.release).filter(|_| allows_replacements);
-        let mut candidates = list_candidates(graph, trailer.as_ref(), get_constraint);
-        let mut plan = ReplacementPlan::default();
-        if let Some(trailer) = trailer.filter(|_| !candidates.is_empty())
-            && let Err(error) = self
-                .add_candidates(&mut plan, query, graph, &trailer, &mut candidates)
-                .await
-        {
-            let packages = candidates.drain(..).map(|candidate| candidate.package);
-            plan.failures.push((packages.collect(), error));
+        let mut candidates_by_check = BTreeMap::<_, Vec<_>>::new();
+        for candidate in list_candidates(graph, trailer.as_ref(), get_constraint) {
+            let index = candidate.get_check_index();
+            candidates_by_check
+                .entry(index)
+                .or_default()
+                .push(candidate);
         }
-        for candidate in candidates.into_iter().filter(Candidate::is_exact) {
-            let reason = if allows_replacements {
-                "the release has no such base"
-            } else {
-                "the policy sets `replacements = false`"
-            };
-            plan.decline_candidate(candidate, reason.to_owned());
+        let mut plan = ReplacementPlan::default();
+        for mut candidates in candidates_by_check.into_values() {
+            if let Some(trailer) = &trailer
+                && let Err(error) = self
+                    .add_candidates(&mut plan, query, graph, trailer, &mut candidates)
+                    .await
+            {
+                let packages = candidates.drain(..).map(|candidate| candidate.package);
+                plan.failures.push((packages.collect(), error));
+            }
+            for candidate in candidates.into_iter().filter(Candidate::is_exact) {
+                let reason = if allows_replacements {
+                    "the release has no such base"
+                } else {
+                    "the policy sets `replacements = false`"
+                };
+                plan.decline_candidate(candidate, reason.to_owned());
+            }
         }
         plan
     }
 
-    /// Takes each of `candidates` that it decides. An error concerns those that remain.
+    /// Takes each of `candidates` that it decides. An error concerns those that remain. There is at least
+    /// one, and all have the same check index.
     async fn add_candidates(
         &self,
         plan: &mut ReplacementPlan,
@@ -308,7 +311,11 @@ impl Client {
         trailer: &ReplacementTrailer,
         candidates: &mut Vec<Candidate>,
     ) -> Result<(), ClientError> {
-        let check = match self.fetch_check(query, &graph.release, trailer).await {
+        let result = match candidates[0].get_check_index() {
+            Some(index) => self.fetch_listed_check(query, &graph.release, index).await,
+            None => self.select_check(query, &graph.release).await,
+        };
+        let check = match result {
             Ok(Some(check)) => check,
             Ok(None) => return Ok(()),
             Err(ClientError::UnusableReplacement(reason)) => {
@@ -357,61 +364,6 @@ impl Client {
             candidates.extend(plan.add_base(composed, &check, base_candidates));
         }
         Ok(())
-    }
-
-    /// Verifies the check that `trailer` of `release` names, if the platform of `query` has one. Fails with
-    /// [`ClientError::UnusableReplacement`] if the policy is known to refuse it.
-    pub async fn fetch_check(
-        &self,
-        query: &Query,
-        release: &Release,
-        trailer: &ReplacementTrailer,
-    ) -> Result<Option<AcceptedCheck>, ClientError> {
-        let (channel, sequence) = trailer.get_check_release(release);
-        let check_query = Query {
-            channel: channel.clone(),
-            release_sequence: Some(sequence),
-            roots: [get_check_name().clone().into()].into(),
-            ..query.clone()
-        };
-        let Some(graph) = self.fetch_present_roots(check_query).await? else {
-            return Ok(None);
-        };
-        let replacement = match Replacement::new(release.clone(), graph) {
-            Ok(replacement) => Arc::new(replacement),
-            Err(ReplacementError::Refused(refusal)) if !refusal.status.is_known() => {
-                return Err(refusal.into());
-            }
-            Err(error) => return Err(ClientError::UnusableReplacement(error.to_string())),
-        };
-        let mut channel_head = None;
-        if *channel != release.channel {
-            let head_query = Query {
-                release_sequence: Some(release.sequence),
-                ..Query::new(release.channel.clone(), [])
-            };
-            channel_head = Some(self.fetch_graph(head_query).await?);
-        }
-        let mut yank = None;
-        let recipe = &replacement.get_check().recipe;
-        for graph in channel_head.iter().chain([&replacement.graph]) {
-            match graph
-                .find_yank(&recipe.name, &recipe.version)
-                .map(Yank::from)
-            {
-                Some(found) if graph.freshness.is_conclusive() => yank = Some(found),
-                Some(found) => return Err(ClientError::UnconfirmedYank(Box::new(found))),
-                None if graph.unseen_yanks.contains(&recipe.name) => {
-                    return Err(ClientError::UnseenYank(recipe.name.clone()));
-                }
-                None => {}
-            }
-        }
-        Ok(Some(AcceptedCheck {
-            replacement,
-            channel_head,
-            yank,
-        }))
     }
 
     /// Verifies the `candidates` that release `sequence` has and may supply, if there are any.

@@ -9,7 +9,9 @@ use hearth_api::LogClient;
 use hearth_api::status::{ReleaseQuery, StatusClient};
 use hearth_core::{BlobRef, ChannelName, Package, Platform, Release, TrieLink};
 use hearth_transfer::Fetcher;
-use hearth_verify::{MAX_BASE_COUNT, Query, ReplacementTrailer, VerifiedGraph, get_check_name};
+use hearth_verify::{
+    CheckRelease, MAX_BASE_COUNT, Query, ReplacementTrailer, VerifiedGraph, get_check_name,
+};
 
 use super::check::{BaseGraph, CheckGenerator};
 use super::{is_check, list_replaced_versions};
@@ -35,6 +37,7 @@ pub struct PlannedRelease {
     /// It includes the checks.
     pub collection: Collection,
     pub trailer: Option<ReplacementTrailer>,
+    pub fallbacks: Vec<CheckRelease>,
 }
 
 /// An earlier release with a version that the collection replaces.
@@ -50,6 +53,7 @@ impl From<Collection> for PlannedRelease {
         Self {
             collection,
             trailer: None,
+            fallbacks: Vec::new(),
         }
     }
 }
@@ -102,8 +106,8 @@ impl<F: AsyncFn(Query) -> anyhow::Result<VerifiedGraph>> ReplacementPlanner<'_, 
             .into_iter()
             .for_each(|source| collection.add_source(source));
         Ok(PlannedRelease {
-            collection,
             trailer,
+            ..collection.into()
         })
     }
 

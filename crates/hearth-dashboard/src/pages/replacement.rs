@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use hearth_api::status::format_yank;
 use hearth_core::{Advisory, PackageName, Platform};
 use hearth_state::{LoggedRelease, PackageGraph, PackageStatus};
-use hearth_verify::{CHECK_NAME, CheckScope, ReplacementTrailer, get_check_name};
+use hearth_verify::{CHECK_NAME, CheckRelease, CheckScope, ReplacementTrailer, get_check_name};
 use maud::{Markup, html};
 
 use super::frame::PageResult;
@@ -17,7 +17,7 @@ struct ReplacementView {
     check_release: LoggedRelease,
     check: BuildGraph,
     libraries: BTreeSet<PackageName>,
-    /// A yank of the check or of a new library.
+    /// A yank of the check, or else of a new library.
     yank: Option<Advisory>,
 }
 
@@ -64,16 +64,46 @@ impl BuildGraph {
 }
 
 impl ReplacementView {
+    /// Selects the check as a client does: a fallback applies after the yank of each newer check.
     fn load(
         state: &LogState,
         logged: &LoggedRelease,
         platform: &Platform,
     ) -> PageResult<Option<Self>> {
+        let check_releases = CheckRelease::list_from_release(&logged.release);
+        let mut views = check_releases
+            .iter()
+            .map(|check_release| Self::load_check(state, logged, check_release, platform));
+        let newest = views.next().transpose()?.flatten();
+        if newest.as_ref().is_some_and(Self::is_check_yanked) {
+            for view in views {
+                if let Some(view) = view?
+                    && view.check.status.is_accepted()
+                    && !view.is_check_yanked()
+                {
+                    return Ok(Some(view));
+                }
+            }
+        }
+        Ok(newest)
+    }
+
+    fn is_check_yanked(&self) -> bool {
+        self.yank
+            .as_ref()
+            .is_some_and(|yank| yank.package == *get_check_name())
+    }
+
+    fn load_check(
+        state: &LogState,
+        logged: &LoggedRelease,
+        CheckRelease { channel, sequence }: &CheckRelease,
+        platform: &Platform,
+    ) -> PageResult<Option<Self>> {
         let Some(trailer) = ReplacementTrailer::from_release(&logged.release) else {
             return Ok(None);
         };
-        let (channel, sequence) = trailer.get_check_release(&logged.release);
-        let Some(check_release) = state.get_release(channel, Some(sequence))? else {
+        let Some(check_release) = state.get_release(channel, Some(*sequence))? else {
             return Ok(None);
         };
         let Some(check) = BuildGraph::load(state, &check_release, get_check_name(), platform)?
@@ -100,11 +130,12 @@ impl ReplacementView {
             .into_iter()
             .flatten()
             .map(|(_, signed)| signed.body)
-            .find(|yank| {
+            .filter(|yank| {
                 (yank.package == *get_check_name() || libraries.contains(&yank.package))
                     && recipes()
                         .any(|recipe| yank.covers_output(&recipe.name, &recipe.version, None, &[]))
-            });
+            })
+            .max_by_key(|yank| yank.package == *get_check_name());
         Ok(Some(Self {
             trailer,
             check_release,

@@ -11,7 +11,7 @@ mod trailer;
 pub use check::{CHECK_NAME, CheckScope, Replacement, get_check_name};
 pub use compose::{ComposedClosure, ComposedGraph, Embedder, LibraryUse, ReplacedPackage};
 use hearth_core::{OutputRef, PackageName};
-pub use trailer::{MAX_BASE_COUNT, ReplacementTrailer};
+pub use trailer::{CheckRelease, MAX_BASE_COUNT, MAX_FALLBACK_COUNT, ReplacementTrailer};
 
 use crate::{Refusal, Status};
 

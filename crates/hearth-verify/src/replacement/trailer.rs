@@ -1,5 +1,6 @@
 //! The last line of a release's message, which announces a replacement. Every bundle has it under the
-//! publisher's signature, so a client sends no further query for a release without one.
+//! publisher's signature, so a client sends no further query for a release without one. The line
+//! before it may list fallbacks: the earlier checks that apply after a yank of the announced one.
 
 use std::fmt;
 
@@ -8,7 +9,17 @@ use serde::Serialize;
 
 /// The maximum number of bases in a trailer.
 pub const MAX_BASE_COUNT: usize = 8;
+/// The maximum number of fallbacks of a release.
+pub const MAX_FALLBACK_COUNT: usize = 8;
 const PREFIX: &str = "Hearth-Replacement: ";
+const FALLBACKS_KEY: &str = "fallbacks=";
+
+/// A release that has a check.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct CheckRelease {
+    pub channel: ChannelName,
+    pub sequence: u64,
+}
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -18,6 +29,45 @@ pub enum ReplacementTrailer {
     Bases(Vec<u64>),
     /// The release has the old libraries, and is the only base. This release has the check.
     Check { channel: ChannelName, sequence: u64 },
+}
+
+impl CheckRelease {
+    /// Returns the check that the trailer of `release` names, and then its fallbacks, the newest first.
+    pub fn list_from_release(release: &Release) -> Vec<Self> {
+        let Some(trailer) = ReplacementTrailer::from_release(release) else {
+            return Vec::new();
+        };
+        let mut checks = vec![trailer.get_check_release(release)];
+        checks.extend(Self::parse_fallbacks(&release.message).unwrap_or_default());
+        checks
+    }
+
+    fn parse_fallbacks(message: &str) -> Option<Vec<Self>> {
+        let line = message.lines().nth_back(1)?;
+        let text = line.strip_prefix(PREFIX)?.strip_prefix(FALLBACKS_KEY)?;
+        let fallbacks: Vec<_> = text.split(',').map(Self::parse).collect::<Option<_>>()?;
+        (fallbacks.len() <= MAX_FALLBACK_COUNT).then_some(fallbacks)
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let (channel, sequence) = text.split_once('/')?;
+        Some(Self {
+            channel: channel.parse().ok()?,
+            sequence: sequence.parse().ok()?,
+        })
+    }
+}
+
+impl fmt::Display for CheckRelease {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{}", self.channel, self.sequence)
+    }
+}
+
+impl From<CheckRelease> for ReplacementTrailer {
+    fn from(CheckRelease { channel, sequence }: CheckRelease) -> Self {
+        Self::Check { channel, sequence }
+    }
 }
 
 impl ReplacementTrailer {
@@ -34,13 +84,7 @@ impl ReplacementTrailer {
                     && sequences[0] < release.sequence;
                 is_valid.then_some(Self::Bases(sequences))
             }
-            ("check", text) => {
-                let (channel, sequence) = text.split_once('/')?;
-                Some(Self::Check {
-                    channel: channel.parse().ok()?,
-                    sequence: sequence.parse().ok()?,
-                })
-            }
+            ("check", text) => CheckRelease::parse(text).map(Self::from),
             _ => None,
         }
     }
@@ -50,16 +94,24 @@ impl ReplacementTrailer {
         message.lines().any(|line| line.starts_with(PREFIX))
     }
 
-    pub fn append_to_message(&self, message: &str) -> String {
+    pub fn append_to_message(&self, message: &str, fallbacks: &[CheckRelease]) -> String {
         let separator = if message.is_empty() { "" } else { "\n\n" };
-        format!("{message}{separator}{self}")
+        if fallbacks.is_empty() {
+            return format!("{message}{separator}{self}");
+        }
+        let fallbacks = Vec::from_iter(fallbacks.iter().map(CheckRelease::to_string)).join(",");
+        format!("{message}{separator}{PREFIX}{FALLBACKS_KEY}{fallbacks}\n{self}")
     }
 
-    /// Returns the channel and the sequence of the release with the check, for a trailer of `release`.
-    pub fn get_check_release<'a>(&'a self, release: &'a Release) -> (&'a ChannelName, u64) {
-        match self {
+    /// Returns the release with the check, for a trailer of `release`.
+    pub fn get_check_release(&self, release: &Release) -> CheckRelease {
+        let (channel, sequence) = match self {
             Self::Bases(_) => (&release.channel, release.sequence),
             Self::Check { channel, sequence } => (channel, *sequence),
+        };
+        CheckRelease {
+            channel: channel.clone(),
+            sequence,
         }
     }
 
@@ -93,7 +145,11 @@ mod tests {
     use super::*;
 
     fn parse_message(message: &str) -> Option<ReplacementTrailer> {
-        ReplacementTrailer::from_release(&Release {
+        ReplacementTrailer::from_release(&create_release(message))
+    }
+
+    fn create_release(message: &str) -> Release {
+        Release {
             format: Format::V3,
             domain: Some(TrustDomain::default()),
             channel: "stable".parse().unwrap(),
@@ -103,7 +159,7 @@ mod tests {
             supersedes_previous: true,
             reference_operator: None,
             message: message.to_owned(),
-        })
+        }
     }
 
     #[test]
@@ -114,9 +170,22 @@ mod tests {
         };
         for trailer in [ReplacementTrailer::Bases(vec![19, 3]), check] {
             for message in ["", "Fix zlib", "Fix zlib\r\n"] {
-                let actual = parse_message(&trailer.append_to_message(message));
+                let actual = parse_message(&trailer.append_to_message(message, &[]));
                 assert_eq!(actual.as_ref(), Some(&trailer));
             }
+        }
+    }
+
+    #[test]
+    fn fallbacks_follow_the_check_of_the_trailer() {
+        let trailer = ReplacementTrailer::Bases(vec![19]);
+        let fallback = CheckRelease::parse("staging/7").unwrap();
+        for (fallback_count, expected_count) in [(0, 0), (1, 1), (8, 8), (9, 0)] {
+            let message = trailer.append_to_message("Fix", &vec![fallback.clone(); fallback_count]);
+            assert_eq!(parse_message(&message).as_ref(), Some(&trailer));
+            let checks = CheckRelease::list_from_release(&create_release(&message));
+            assert_eq!(checks[0].to_string(), "stable/20");
+            assert_eq!(checks[1..], vec![fallback.clone(); expected_count]);
         }
     }
 

@@ -219,6 +219,7 @@ async fn publish_target(
     let mut options = PublishOptions {
         supersedes_previous: !target.keep_previous,
         trailer: planned.trailer,
+        fallbacks: planned.fallbacks,
         // The collection must not undo a release that was published while it was loaded.
         previous_sequence: Some(latest_sequence),
         ..release.to_options(channel)

@@ -1,7 +1,7 @@
 use hearth_api::status::{ReleaseQuery, ReleaseStatus};
-use hearth_client::{Client, ClientError};
+use hearth_client::{AcceptedCheck, Client, ClientError};
 use hearth_core::{OutputRef, PackageName, Platform, Release};
-use hearth_verify::{CHECK_NAME, Query, Replacement, ReplacementTrailer};
+use hearth_verify::{CHECK_NAME, Query, ReplacementTrailer};
 use serde::Serialize;
 
 use crate::context::Context;
@@ -66,9 +66,9 @@ impl ReplacementStatus {
             platform: selection.platform.unwrap_or_else(Platform::get_host),
             ..Query::new(release.channel.clone(), selection.package)
         };
-        let result = match client.fetch_check(&query, release, &trailer).await {
+        let result = match client.select_check(&query, release).await {
             Ok(Some(check)) => check.find_any_yank().map_or_else(
-                || Ok(format_check(&check.replacement, &trailer)),
+                || Ok(format_check(&check, &trailer)),
                 |yank| Err(yank.to_string()),
             ),
             Ok(None) => Err(format!("the release has no check for {}", query.platform)),
@@ -104,7 +104,8 @@ impl ReplacementStatus {
     }
 }
 
-fn format_check(replacement: &Replacement, trailer: &ReplacementTrailer) -> String {
+fn format_check(check: &AcceptedCheck, trailer: &ReplacementTrailer) -> String {
+    let replacement = &check.replacement;
     let libraries = replacement
         .get_scope()
         .libraries
@@ -116,11 +117,16 @@ fn format_check(replacement: &Replacement, trailer: &ReplacementTrailer) -> Stri
     let Release {
         channel, sequence, ..
     } = &replacement.graph.release;
+    let cause = check
+        .skipped_yank
+        .iter()
+        .map(|yank| format!(", because {yank}"));
     format!(
-        "builds of release {} are installable with {} from {channel} release {sequence}, checked by {CHECK_NAME} {}",
+        "builds of release {} are installable with {} from {channel} release {sequence}, checked by {CHECK_NAME} {}{}",
         format_names(trailer.list_bases(&replacement.release)),
         format_names(&libraries),
-        replacement.get_check().recipe.version
+        replacement.get_check().recipe.version,
+        String::from_iter(cause)
     )
 }
 

@@ -4,7 +4,7 @@ use anyhow::anyhow;
 use hearth_client::{Client, ClientError, Recency, Yank};
 use hearth_core::{Advisory, ChannelName, PackageName, YankScope};
 use hearth_debian::{AmbiguousVersion, UnacceptedBinaries, YankTarget};
-use hearth_verify::{Query, ReplacementTrailer, get_check_name};
+use hearth_verify::{CheckRelease, Query, get_check_name};
 use serde::Serialize;
 
 use super::publish::{PublisherArguments, convert_publish_error};
@@ -252,12 +252,19 @@ async fn check_version(
             .await
             .map_err(convert_client_error)?
             .release;
-        // A promoted replacement has its check in the other channel.
-        if let Some(ReplacementTrailer::Check { channel, sequence }) =
-            ReplacementTrailer::from_release(&release)
+        // A promoted replacement and each fallback have their check in another release. The last
+        // query is for the check that the trailer names.
+        for CheckRelease { channel, sequence } in
+            CheckRelease::list_from_release(&release).into_iter().rev()
         {
             query.channel = channel;
             query.release_sequence = Some(sequence);
+            let graph = client.fetch_present_roots(query.clone()).await;
+            let graph = graph.map_err(convert_client_error)?;
+            let mut checks = graph.iter().flat_map(|graph| graph.list_roots());
+            if checks.any(|check| check.recipe.version == arguments.package_version) {
+                return Ok(());
+            }
         }
     }
     let graph = client

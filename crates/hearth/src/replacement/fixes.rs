@@ -7,7 +7,10 @@ use std::sync::Arc;
 use hearth_client::{Client, ClientError, Yank};
 use hearth_collection::{Collection, list_replaced_versions};
 use hearth_core::{ChannelName, PackageName, Platform, Recipe, Release};
-use hearth_verify::{CHECK_NAME, Query, ReplacementTrailer, VerifiedGraph, get_check_name};
+use hearth_verify::{
+    CHECK_NAME, CheckRelease, MAX_FALLBACK_COUNT, Query, Refusal, ReplacementTrailer,
+    VerifiedGraph, get_check_name,
+};
 
 use crate::client::convert_client_error;
 use crate::context::Context;
@@ -26,15 +29,27 @@ struct Fix {
     platform: Platform,
     replaced_versions: BTreeSet<String>,
     check_version: String,
+    has_failed: bool,
+    /// Whether the check or the new version of `library` is yanked.
+    is_yanked: bool,
 }
 
-/// The replacements that are in force in one release.
+/// The checks of all platforms in one of the releases that a trailer or its fallbacks name.
+pub(crate) struct ListedCheck {
+    pub(crate) release: CheckRelease,
+    fixes: Vec<Fix>,
+    /// Why the policy does not accept the check of some platform.
+    pub(crate) refusal: Option<Refusal>,
+    /// A yank of a check, or of one of its libraries.
+    pub(crate) yank: Option<Yank>,
+}
+
+/// The replacements that one release lists.
 pub(crate) struct ChannelFixes<'a> {
     client: &'a Client,
-    release: &'a Release,
-    fixes: Vec<Fix>,
-    /// A yank of one of the release's checks, or of one of their libraries.
-    pub(crate) yank: Option<Yank>,
+    pub(crate) release: &'a Release,
+    /// The newest is first.
+    pub(crate) checks: Vec<ListedCheck>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -58,8 +73,80 @@ impl RevertedFix {
     }
 }
 
+impl<'a> PackageSet<'a> {
+    /// Returns the packages among which a release with these packages and `trailer` has its check.
+    fn select_check_packages(self, trailer: Option<&'a ReplacementTrailer>) -> Self {
+        match trailer {
+            Some(ReplacementTrailer::Check { channel, sequence }) => {
+                Self::Release(channel, *sequence)
+            }
+            _ => self,
+        }
+    }
+}
+
+impl ListedCheck {
+    /// `graph` is the build graph of one platform's check, and `head` has the yanks of the channel
+    /// that lists it.
+    fn add_graph(&mut self, graph: &VerifiedGraph, head: &VerifiedGraph) -> anyhow::Result<()> {
+        let check = graph
+            .get_package(get_check_name())
+            .expect("it is the root of the graph");
+        let check_yank = find_yank(get_check_name(), graph, head)?;
+        let refusal = graph.find_root_refusal(&get_check_name().clone().into());
+        // A pending check counts, because it may carry the libraries of an accepted one.
+        let has_failed = refusal
+            .as_ref()
+            .is_some_and(|refusal| refusal.status.is_proved_refusal());
+        for (library, replaced_versions) in list_replaced_versions(&check.recipe) {
+            let yank = match &check_yank {
+                Some(yank) => Some(yank.clone()),
+                None => find_yank(&library, graph, head)?,
+            };
+            self.fixes.push(Fix {
+                library,
+                platform: check.recipe.platform.clone(),
+                replaced_versions,
+                check_version: check.recipe.version.clone(),
+                has_failed,
+                is_yanked: yank.is_some(),
+            });
+            self.yank = self.yank.take().or(yank);
+        }
+        self.refusal = self.refusal.take().or(refusal);
+        Ok(())
+    }
+
+    /// Whether it has failed on every platform.
+    fn has_failed(&self) -> bool {
+        self.fixes.iter().all(|fix| fix.has_failed)
+    }
+
+    /// Whether clients use it.
+    pub(crate) fn is_usable(&self) -> bool {
+        self.refusal.is_none() && self.yank.is_none()
+    }
+}
+
+/// Returns a yank, in `graph` or in `head`, of the version of `name` that `graph` has.
+fn find_yank(
+    name: &PackageName,
+    graph: &VerifiedGraph,
+    head: &VerifiedGraph,
+) -> anyhow::Result<Option<Yank>> {
+    let yank = graph.get_package(name).and_then(|package| {
+        let version = &package.recipe.version;
+        graph
+            .find_yank(name, version)
+            .or_else(|| head.find_yank(name, version))
+    });
+    if yank.is_none() && (graph.unseen_yanks.contains(name) || head.unseen_yanks.contains(name)) {
+        return Err(convert_client_error(ClientError::UnseenYank(name.clone())));
+    }
+    Ok(yank.map(Yank::from))
+}
+
 impl<'a> ChannelFixes<'a> {
-    /// A pending check counts, because it may carry the libraries of an accepted one.
     pub(crate) async fn fetch(
         client: &'a Client,
         release: &'a Release,
@@ -68,58 +155,99 @@ impl<'a> ChannelFixes<'a> {
         let mut result = Self {
             client,
             release,
-            fixes: Vec::new(),
-            yank: None,
+            checks: Vec::new(),
         };
-        if let Some(trailer) = ReplacementTrailer::from_release(release) {
-            let head = client
-                .fetch_graph(Query::new(release.channel.clone(), []))
-                .await;
-            let head = head.map_err(convert_client_error)?;
-            let (channel, sequence) = trailer.get_check_release(release);
+        let check_releases = CheckRelease::list_from_release(release);
+        if check_releases.is_empty() {
+            return Ok(result);
+        }
+        let head = client
+            .fetch_graph(Query::new(release.channel.clone(), []))
+            .await;
+        let head = head.map_err(convert_client_error)?;
+        for release in check_releases {
+            let mut check = ListedCheck {
+                release,
+                fixes: Vec::new(),
+                refusal: None,
+                yank: None,
+            };
             for platform in platforms {
-                let graph = result.fetch_package((channel, sequence), get_check_name(), platform);
+                let CheckRelease { channel, sequence } = &check.release;
+                let graph = result.fetch_package((channel, *sequence), get_check_name(), platform);
                 if let Some(graph) = graph.await? {
-                    result.add_check(&graph, &head)?;
+                    check.add_graph(&graph, &head)?;
                 }
             }
+            result.checks.push(check);
         }
         Ok(result)
     }
 
-    /// `graph` is the build graph of a check, and `head` has the yanks of the release's channel.
-    fn add_check(&mut self, graph: &VerifiedGraph, head: &VerifiedGraph) -> anyhow::Result<()> {
-        let check = graph
-            .get_package(get_check_name())
-            .expect("it is the root of the graph");
-        let libraries = list_replaced_versions(&check.recipe);
-        for name in libraries.keys().chain([get_check_name()]) {
-            let find_yank = |advisory_graph: &VerifiedGraph| {
-                let version = &graph.get_package(name)?.recipe.version;
-                advisory_graph.find_yank(name, version).map(Yank::from)
-            };
-            if let Some(yank) = find_yank(graph).or_else(|| find_yank(head)) {
-                self.yank = Some(yank);
-                return Ok(());
+    /// Returns the newest check without a yank, or else the newest.
+    pub(crate) fn select_check(&self) -> Option<&ListedCheck> {
+        let unyanked = self.checks.iter().find(|check| check.yank.is_none());
+        unyanked.or(self.checks.first())
+    }
+
+    fn list_fixes(&self) -> impl Iterator<Item = &Fix> {
+        self.checks.iter().flat_map(|check| &check.fixes)
+    }
+
+    /// Returns the fallbacks of the next release of the channel, which has `packages` and `trailer`:
+    /// each other one of `checks` that replaces a version in a base. A yanked one stays, because its
+    /// yank can be withdrawn.
+    pub(crate) async fn select_fallbacks(
+        &self,
+        checks: impl IntoIterator<Item = &ListedCheck>,
+        packages: PackageSet<'_>,
+        trailer: Option<&ReplacementTrailer>,
+    ) -> anyhow::Result<Vec<CheckRelease>> {
+        let bases = match trailer {
+            None => return Ok(Vec::new()),
+            Some(ReplacementTrailer::Check { .. }) => vec![packages],
+            Some(ReplacementTrailer::Bases(sequences)) => sequences
+                .iter()
+                .map(|&sequence| PackageSet::Release(&self.release.channel, sequence))
+                .collect(),
+        };
+        let check_packages = packages.select_check_packages(trailer);
+        let mut seen_versions = BTreeSet::new();
+        let mut fallbacks = Vec::new();
+        for check in checks.into_iter().filter(|check| !check.has_failed()) {
+            let mut has_new_version = false;
+            for fix in &check.fixes {
+                let newest = self
+                    .find_recipe(check_packages, get_check_name(), &fix.platform)
+                    .await?;
+                has_new_version |= seen_versions.insert((&fix.platform, &fix.check_version))
+                    && newest.is_none_or(|newest| newest.version != fix.check_version);
             }
-            if graph.unseen_yanks.contains(name) || head.unseen_yanks.contains(name) {
-                return Err(convert_client_error(ClientError::UnseenYank(name.clone())));
+            if has_new_version && self.has_replaced_version(&bases, check).await? {
+                fallbacks.push(check.release.clone());
             }
         }
-        let refusal = graph.find_root_refusal(&get_check_name().clone().into());
-        if refusal.is_none_or(|refusal| !refusal.status.is_proved_refusal()) {
-            self.fixes.extend(
-                libraries
-                    .into_iter()
-                    .map(|(library, replaced_versions)| Fix {
-                        library,
-                        platform: check.recipe.platform.clone(),
-                        replaced_versions,
-                        check_version: check.recipe.version.clone(),
-                    }),
-            );
+        // The oldest is the last one before the unfixed version.
+        if fallbacks.len() > MAX_FALLBACK_COUNT {
+            fallbacks.drain(MAX_FALLBACK_COUNT - 1..fallbacks.len() - 1);
         }
-        Ok(())
+        Ok(fallbacks)
+    }
+
+    /// Whether one of `bases` has a version that `check` replaces.
+    pub(crate) async fn has_replaced_version(
+        &self,
+        bases: &[PackageSet<'_>],
+        check: &ListedCheck,
+    ) -> anyhow::Result<bool> {
+        for fix in &check.fixes {
+            for &base in bases {
+                if self.find_reverted_fix(base, fix).await?.is_some() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Checks the next release of the channel, which has `packages` and `trailer`. It removes each base
@@ -130,13 +258,11 @@ impl<'a> ChannelFixes<'a> {
         trailer: &mut Option<ReplacementTrailer>,
         context: &Context,
     ) -> anyhow::Result<Result<(), RevertedFix>> {
-        for fix in &self.fixes {
-            let check_packages = match &*trailer {
-                Some(ReplacementTrailer::Check { channel, sequence }) => {
-                    PackageSet::Release(channel, *sequence)
-                }
-                _ => packages,
-            };
+        for fix in self
+            .list_fixes()
+            .filter(|fix| !fix.has_failed && !fix.is_yanked)
+        {
+            let check_packages = packages.select_check_packages(trailer.as_ref());
             let check = self
                 .find_recipe(check_packages, get_check_name(), &fix.platform)
                 .await?;

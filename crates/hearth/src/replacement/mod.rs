@@ -14,7 +14,7 @@ use hearth_transfer::{FetchError, Fetcher, Source};
 use hearth_verify::{CHECK_NAME, Embedder, Query, Refusal, ReplacementTrailer, VerifiedGraph};
 use serde::Serialize;
 
-pub(crate) use self::fixes::{ChannelFixes, PackageSet, RevertedFix};
+pub(crate) use self::fixes::{ChannelFixes, ListedCheck, PackageSet, RevertedFix};
 use crate::client::convert_client_error;
 use crate::context::Context;
 use crate::exit::ExitStatus;
@@ -74,7 +74,8 @@ pub(crate) async fn plan_release(
         })
 }
 
-/// Applies [`ChannelFixes::restrict_trailer`] to `planned`, the next release of `channel`.
+/// Applies [`ChannelFixes::restrict_trailer`] to `planned`, the next release of `channel`, and selects
+/// its fallbacks.
 pub(crate) async fn keep_channel_fixes(
     planned: &mut PlannedRelease,
     (arguments, network): (&NetworkArguments, &Network),
@@ -96,9 +97,13 @@ pub(crate) async fn keep_channel_fixes(
         .collect();
     let fixes = ChannelFixes::fetch(&client, previous, &platforms).await?;
     let packages = PackageSet::Collection(&planned.collection);
-    fixes
+    let result = fixes
         .restrict_trailer(packages, &mut planned.trailer, context)
-        .await
+        .await?;
+    planned.fallbacks = fixes
+        .select_fallbacks(&fixes.checks, packages, planned.trailer.as_ref())
+        .await?;
+    Ok(result)
 }
 
 /// Returns the latest release of `channel`, unless its key was replaced and so may have been stolen.

@@ -163,6 +163,32 @@ impl Fixture {
         assert_eq!(self.run(&format!("run {line}")).trim_end(), expected);
     }
 
+    /// Publishes a further fix of `lib`, and returns the version of its check.
+    fn publish_later_fix(&self, version: usize) -> String {
+        let earlier_versions = Vec::from_iter((1..version).map(|each| each.to_string()));
+        let fields = format!("replaces.versions = {earlier_versions:?}");
+        self.write_library(&version.to_string(), &fields);
+        self.publish_check()
+    }
+
+    /// Checks `upgrade`, `sync --update` and a first install of `package` from `channel`.
+    #[track_caller]
+    fn assert_all_answers(&self, channel: &str, package: &str, expected: &str) {
+        self.write_file(
+            "hearth.toml",
+            format!("channel = '{channel}'\npackages = ['{package}']\n"),
+        );
+        self.run("upgrade");
+        self.run("sync --update");
+        self.run(&format!(
+            "install {package} --channel {channel} --profile new"
+        ));
+        for profile in ["", "--project", "--profile new"] {
+            self.assert_answer(&format!("{profile} {package}"), expected);
+        }
+        self.run(&format!("remove {package} --profile new"));
+    }
+
     fn read_lock(&self) -> String {
         std::fs::read_to_string(self.get_path("hearth.lock")).unwrap()
     }
@@ -441,7 +467,7 @@ fn later_releases_keep_the_check_until_the_rebuild_ends() {
     assert_ne!(fixture.publish_check(), version);
     assert_eq!(
         get_message("publish recipes --channel staging"),
-        "Hearth-Replacement: bases=3,1"
+        "Hearth-Replacement: fallbacks=staging/3\nHearth-Replacement: bases=3,1"
     );
     fixture.run("install dynamic");
     fixture.assert_answer("dynamic", "lib 3");
@@ -480,13 +506,16 @@ fn only_a_yank_returns_an_installed_closure_to_the_unfixed_library() {
     fixture.write_dependents("");
     fixture.assert_failure("publish recipes --channel staging", 3, "lib 1 again");
 
-    // A failed check does not constrain the release after it.
+    // A failed check does not constrain the release after it, which has a version that it replaces.
     fixture.write_dependents(UNBUILDABLE);
     fixture.write_library(
         "3",
         "replaces.versions = ['1', '2']\nreplaces.tests.dynamic = 'false'",
     );
     fixture.publish_check();
+    fixture.write_library("2", "");
+    fixture.finish_rebuild();
+    // Neither does a release without a trailer.
     fixture.write_library("1", "");
     fixture.finish_rebuild();
     for line in ["upgrade", "install dynamic"] {
@@ -539,6 +568,165 @@ fn a_second_fix_reaches_a_target_that_is_still_rebuilding() {
     fixture.run_and_wait("promote staging stable");
     fixture.run("install dynamic --channel stable");
     fixture.assert_answer("dynamic", "lib 3");
+}
+
+#[test]
+fn the_yank_of_a_promoted_fix_leaves_the_newest_other_one_in_force() {
+    let fixture = Fixture::start();
+    let dashboard = Dashboard::start(&fixture);
+    let mut versions = vec![fixture.publish_fix()];
+    fixture.run_and_wait("promote staging stable");
+    for version in [3, 4] {
+        versions.push(fixture.publish_later_fix(version));
+        fixture.run_and_wait("promote staging stable");
+    }
+    fixture.run("install dynamic --channel stable");
+    fixture.yank_check(&versions[1], "--channel stable");
+    fixture.assert_all_answers("stable", "dynamic", "lib 4");
+    fixture.yank_check(&versions[2], "--channel staging");
+    fixture.assert_all_answers("stable", "dynamic", "lib 2");
+    fixture.run("audit");
+    let status = fixture.run("status --channel stable");
+    assert!(
+        status.contains("with lib 2 from staging release 2"),
+        "{status}"
+    );
+    dashboard.wait_for_text("/channels/stable/packages/dynamic", "with lib 2 from");
+
+    // The target's own releases keep the fallbacks, and cannot drop the first fix.
+    fixture.write_library("1", "");
+    fixture.write_dependents("description = 'changed'");
+    fixture.run_and_wait("publish recipes --channel stable --wait");
+    fixture.assert_all_answers("stable", "dynamic", "lib 2");
+    fixture.write_library("1", "retry = 1");
+    fixture.assert_failure("publish recipes --channel stable", 3, "lib 1 again");
+
+    // A lock and a pin keep their fallback when a newer check returns.
+    fixture.run("pin dynamic");
+    fixture.run_and_wait(&format!(
+        "yank hearth-replacement {} --channel stable --undo",
+        versions[1]
+    ));
+    fixture.run("upgrade");
+    fixture.assert_answer("dynamic", "lib 2");
+    fixture.run("--home other init --trust-file network/trust.toml --channel stable");
+    fixture.run("--home other sync --locked");
+    assert_eq!(fixture.run("--home other run --project dynamic"), "lib 2\n");
+    fixture.run("pin dynamic --remove");
+    fixture.assert_all_answers("stable", "dynamic", "lib 3");
+
+    for version in &versions[..2] {
+        fixture.yank_check(version, "--channel stable");
+    }
+    fixture.assert_all_answers("stable", "dynamic", "lib 1");
+}
+
+#[test]
+fn the_yank_of_a_second_librarys_fix_keeps_the_first_library_fixed() {
+    let fixture = Fixture::start();
+    fixture.add_second_library();
+    fixture.publish_fix();
+    // The newest base has `both` with the first fix, so that the fallback changes nothing in it.
+    fixture.run_and_wait("status both --wait --timeout 120");
+    fixture.write_second_library("2", REPLACES, UNBUILDABLE);
+    let version = fixture.publish_check();
+    fixture.run_and_wait("promote staging stable");
+    fixture.run("install both --channel stable");
+    fixture.assert_answer("both", "lib 2\nsecond 2");
+    fixture.yank_check(&version, "--channel staging");
+    fixture.assert_all_answers("stable", "both", "lib 2\nsecond 1");
+    fixture.assert_all_answers("staging", "both", "lib 2\nsecond 1");
+}
+
+#[test]
+fn the_first_fix_is_promoted_and_kept_after_a_yank_of_the_second() {
+    let fixture = Fixture::start();
+    fixture.publish_fix();
+    fixture.run("install dynamic --channel stable");
+    let version = fixture.publish_later_fix(3);
+    fixture.yank_check(&version, "--channel staging");
+    fixture.run_and_wait("promote staging stable");
+    fixture.assert_all_answers("stable", "dynamic", "lib 2");
+    fixture.write_library("1", "");
+    fixture.assert_failure("publish recipes --channel staging", 3, "lib 1 again");
+}
+
+#[test]
+fn the_yank_of_one_library_leaves_the_fix_of_another_in_force() {
+    let fixture = Fixture::start();
+    fixture.add_second_library();
+    fixture.write_second_library("2", REPLACES, UNBUILDABLE);
+    fixture.publish_fix();
+    fixture.run_and_wait("yank second 2 --channel staging --message broken");
+    fixture.write_second_library("1", "", UNBUILDABLE);
+    fixture.write_library("1", "");
+    fixture.assert_failure("publish recipes --channel staging", 3, "lib 1 again");
+}
+
+#[test]
+fn promotion_makes_no_replaced_package_of_a_rebuilding_target_pending() {
+    const REFUSAL: &str = "the replaced packages of stable would no longer be installable";
+    let fixture = Fixture::start();
+    fixture.run("install dynamic --channel stable");
+    fixture.publish_fix();
+    fixture.run_and_wait("promote staging stable --allow-regressions");
+    let version = fixture.publish_later_fix(3);
+    fixture.yank_check(&version, "--channel staging");
+    fixture.assert_failure("promote staging stable", 3, REFUSAL);
+    let replaces = "replaces.versions = ['1', '2', '3']";
+    for (version, fields) in [
+        ("4", format!("{replaces}\nreplaces.tests.dynamic = 'false'")),
+        ("5", format!("{replaces}\n{UNBUILDABLE}")),
+        ("6", String::new()),
+    ] {
+        fixture.write_library(version, &fields);
+        fixture.run_and_wait("publish recipes --channel staging --allow-removals");
+        fixture.assert_failure("promote staging stable", 3, REFUSAL);
+    }
+    fixture.assert_all_answers("stable", "dynamic", "lib 2");
+}
+
+#[test]
+fn unrelated_promotions_keep_the_base_of_a_rebuilding_target() {
+    let fixture = Fixture::start();
+    fixture.run("install dynamic --channel stable");
+    fixture.publish_fix();
+    fixture.run_and_wait("promote staging stable --allow-regressions");
+    for index in 0..hearth_verify::MAX_BASE_COUNT {
+        fixture.write_dependents(&format!("{UNBUILDABLE}\ndescription = '{index}'"));
+        fixture.publish_check();
+        fixture.run_and_wait("promote staging stable");
+    }
+    fixture.assert_all_answers("stable", "dynamic", "lib 2");
+}
+
+#[test]
+fn a_replacement_waits_for_each_promotion_check_that_needs_no_rebuild() {
+    let fixture = Fixture::start();
+    fixture.run("install dynamic --channel stable");
+    let write_checks = |fields: &str, script| {
+        let fields = format!("build_dependencies = ['lib']\n{fields}");
+        let dependent_fields = "build_dependencies = ['dynamic']";
+        fixture.write_file(
+            "recipes/checks.toml",
+            format_package("lib_promotion_check", "1", &fields, script)
+                + &format_package("dynamic_promotion_check", "1", dependent_fields, "true"),
+        );
+    };
+    let wait_for_check =
+        || fixture.run("status lib_promotion_check --channel staging --wait --timeout 120");
+    write_checks(UNBUILDABLE, "true");
+    fixture.publish_fix();
+    fixture.assert_failure("promote staging stable", 3, "has not passed");
+    write_checks("", "false");
+    fixture.publish_check();
+    wait_for_check();
+    fixture.assert_failure("promote staging stable", 3, "has not passed");
+    write_checks("", "true");
+    fixture.publish_check();
+    wait_for_check();
+    fixture.run_and_wait("promote staging stable");
+    fixture.assert_all_answers("stable", "dynamic", "lib 2");
 }
 
 #[test]

@@ -6,9 +6,7 @@ use hearth_client::{
     AffectedPackage, BaseConstraint, Client, ClientError, Manifest, ReplacedRoots, Store,
 };
 use hearth_core::{OutputRef, PackageName};
-use hearth_verify::{
-    ComposedGraph, Detail, Embedder, Query, ReplacementTrailer, VerifiedGraph, get_check_name,
-};
+use hearth_verify::{ComposedGraph, Detail, Embedder, Query, VerifiedGraph, get_check_name};
 
 use crate::client::convert_client_error;
 
@@ -126,9 +124,7 @@ impl ReplacementAudit {
     ) -> Result<(), ClientError> {
         let query = Query::new(graphs[0].release.channel.clone(), []);
         let latest = client.fetch_graph(query.clone()).await?.release;
-        if let Some(trailer) = ReplacementTrailer::from_release(&latest)
-            && let Some(check) = client.fetch_check(&query, &latest, &trailer).await?
-        {
+        if let Some(check) = client.select_check(&query, &latest).await? {
             for graph in graphs {
                 if let Ok(composed) = ComposedGraph::new(graph.clone(), check.replacement.clone()) {
                     self.embedders.extend(composed.list_embedders(&graph.roots));

@@ -2,20 +2,20 @@ mod replacement;
 
 use std::collections::BTreeSet;
 
-use hearth_api::status::{ReleaseQuery, StatusClient};
-use hearth_client::ClientError;
+use futures::future::OptionFuture;
+use hearth_api::status::StatusClient;
 use hearth_collection::{Publication, PublishError, PublishOptions};
-use hearth_core::{ChannelName, Release};
+use hearth_core::ChannelName;
 use hearth_verify::{ReplacedPackage, ReplacementTrailer};
 use serde::Serialize;
 
-use self::replacement::{list_replaced_packages, select_trailer};
+use self::replacement::ReplacementPromotion;
 use super::publish::{ReleaseArguments, convert_publish_error, warn_of_removals};
 use crate::collection::require_current_signer;
 use crate::context::Context;
 use crate::format::{format_count, format_names};
 use crate::network::convert_log_error;
-use crate::replacement::{ChannelFixes, PackageSet, RevertedFix, find_trusted_release};
+use crate::replacement::{ChannelFixes, find_trusted_release};
 
 /// Publish the packages of one channel's latest release on another channel. It builds nothing.
 ///
@@ -74,12 +74,6 @@ async fn promote_channel(arguments: &Arguments, context: &Context) -> anyhow::Re
         .iter()
         .flat_map(|operator| operator.weights.keys().cloned())
         .collect();
-    let open_client = || {
-        release
-            .publisher
-            .network
-            .open_publisher_client(context, to, &charter)
-    };
     // The trailer holds only for these two releases.
     let expected_sequence = arguments
         .expected_sequence
@@ -88,21 +82,29 @@ async fn promote_channel(arguments: &Arguments, context: &Context) -> anyhow::Re
         previous_sequence: Some(latest.map_or(0, |latest| latest.sequence)),
         ..release.to_options(to.clone())
     };
+    let client;
+    let mut replacement = None;
     if let Some(source) = source.filter(|source| Some(source.sequence) == expected_sequence)
         && target
             .into_iter()
             .chain([source])
             .any(|release| ReplacementTrailer::from_release(release).is_some())
     {
-        let client = open_client()?;
-        options.trailer = select_trailer(
-            &client,
-            (source, target),
-            &platforms,
-            arguments.allow_regressions,
+        let network_arguments = &release.publisher.network;
+        client = network_arguments.open_publisher_client(context, to, &charter)?;
+        let fetch_fixes = |release| ChannelFixes::fetch(&client, release, &platforms);
+        let replacement = replacement.insert(ReplacementPromotion {
+            client: &client,
+            status: StatusClient::new(network.http.clone(), &network.genesis, &charter),
+            platforms: &platforms,
+            source: fetch_fixes(source).await?,
+            target: OptionFuture::from(target.map(fetch_fixes))
+                .await
+                .transpose()?,
+            allows_regressions: arguments.allow_regressions,
             context,
-        )
-        .await?;
+        });
+        replacement.plan_packages(&mut options).await?;
     }
     let promotion = publisher.promote_release(
         from,
@@ -119,43 +121,17 @@ async fn promote_channel(arguments: &Arguments, context: &Context) -> anyhow::Re
         }
         Err(error) => error,
     };
-    let (PublishError::Regressed { regressions, .. }, Some(trailer), Some(target)) =
-        (&error, source.and_then(create_trailer), target)
+    let (PublishError::Regressed { regressions, .. }, Some(replacement), Some(target)) =
+        (&error, replacement, target)
     else {
         return Err(convert_publish_error(error));
     };
-    let target_trailer = ReplacementTrailer::from_release(target);
-    if target_trailer.as_ref() == Some(&trailer) {
+    let replaced_packages = replacement
+        .plan_replacement(regressions, &mut options)
+        .await?;
+    if replaced_packages.is_empty() {
         return Err(convert_publish_error(error));
     }
-
-    let status = StatusClient::new(network.http.clone(), &network.genesis, &charter);
-    let client = open_client()?;
-    let result = if matches!(target_trailer, Some(ReplacementTrailer::Bases(_)))
-        && !is_settled(&status, to).await?
-    {
-        Err(ClientError::UnusableReplacement(format!(
-            "{to} has an unfinished replacement of its own"
-        )))
-    } else {
-        list_replaced_packages(&client, target, &trailer, &platforms).await
-    };
-    let replaced_packages = match result {
-        Ok(packages) => packages,
-        Err(cause) => {
-            context.print_warning(format_args!(
-                "nothing is promoted ahead of the rebuild: {cause}"
-            ));
-            return Err(convert_publish_error(error));
-        }
-    };
-    options.trailer = Some(trailer);
-    let packages = PackageSet::Release(to, target.sequence);
-    ChannelFixes::fetch(&client, target, &platforms)
-        .await?
-        .restrict_trailer(packages, &mut options.trailer, context)
-        .await?
-        .map_err(RevertedFix::into_refusal)?;
     let publication = publisher
         .republish_release(target, &options)
         .await
@@ -168,24 +144,6 @@ async fn promote_channel(arguments: &Arguments, context: &Context) -> anyhow::Re
         publication,
         replaced_packages,
     })
-}
-
-/// Returns the trailer that names the check of `source`, if it has one.
-fn create_trailer(source: &Release) -> Option<ReplacementTrailer> {
-    let trailer = ReplacementTrailer::from_release(source)?;
-    let (channel, sequence) = trailer.get_check_release(source);
-    Some(ReplacementTrailer::Check {
-        channel: channel.clone(),
-        sequence,
-    })
-}
-
-async fn is_settled(status: &StatusClient, channel: &ChannelName) -> anyhow::Result<bool> {
-    let logged = status
-        .fetch_logged_status(channel, &ReleaseQuery::default())
-        .await
-        .map_err(convert_log_error)?;
-    Ok(logged.is_ok_and(|logged| logged.status.progress.is_settled()))
 }
 
 fn format_report(report: &Report, Arguments { from, to, .. }: &Arguments) -> String {

@@ -1,115 +1,292 @@
-//! Chooses the trailer of a promoted release.
+//! Chooses the trailer and the fallbacks of a promoted release.
 
 use std::collections::BTreeSet;
 
+use anyhow::anyhow;
+use hearth_api::is_blocking_check;
+use hearth_api::status::{Regressions, ReleaseQuery, StatusClient};
 use hearth_client::{Client, ClientError};
+use hearth_collection::PublishOptions;
 use hearth_core::{Platform, Release};
-use hearth_verify::{ComposedGraph, MAX_BASE_COUNT, Query, ReplacedPackage, ReplacementTrailer};
+use hearth_verify::{
+    CheckRelease, ComposedGraph, MAX_BASE_COUNT, Query, ReplacedPackage, ReplacementTrailer,
+};
 
 use crate::client::convert_client_error;
 use crate::context::Context;
-use crate::replacement::{ChannelFixes, PackageSet};
+use crate::exit::ExitStatus;
+use crate::network::convert_log_error;
+use crate::replacement::{ChannelFixes, ListedCheck, PackageSet, RevertedFix};
 
-/// Returns the trailer with which the packages of `source` follow `target`. It names no check that
-/// `source` has withdrawn, and keeps each fix of `target`.
-pub(super) async fn select_trailer(
-    client: &Client,
-    (source, target): (&Release, Option<&Release>),
-    platforms: &BTreeSet<Platform>,
-    allows_regressions: bool,
-    context: &Context,
-) -> anyhow::Result<Option<ReplacementTrailer>> {
-    let mut trailer = convert_trailer(source, target, allows_regressions);
-    if trailer.is_some()
-        && let Some(yank) = ChannelFixes::fetch(client, source, platforms).await?.yank
-    {
-        context.print_warning(format_args!(
-            "the replacement is not promoted, because {yank}"
-        ));
-        trailer = None;
-    }
-    let Some(target) = target else {
-        return Ok(trailer);
-    };
-    let fixes = ChannelFixes::fetch(client, target, platforms).await?;
-    let packages = PackageSet::Release(&source.channel, source.sequence);
-    let Err(reverted) = fixes
-        .restrict_trailer(packages, &mut trailer, context)
-        .await?
-    else {
-        return Ok(trailer);
-    };
-    // The check that `target` names also holds for `source` if it has compared the same builds.
-    if let Some(trailer @ ReplacementTrailer::Check { .. }) =
-        ReplacementTrailer::from_release(target)
-    {
-        match list_replaced_packages(client, source, &trailer, platforms).await {
-            Ok(_) => return Ok(Some(trailer)),
-            Err(ClientError::UnusableReplacement(_)) => {}
-            Err(error) => return Err(convert_client_error(error)),
-        }
-    }
-    Err(reverted.into_refusal())
+/// A promotion between two releases of which at least one has a trailer.
+pub(super) struct ReplacementPromotion<'a> {
+    pub(super) client: &'a Client,
+    pub(super) status: StatusClient,
+    pub(super) platforms: &'a BTreeSet<Platform>,
+    pub(super) source: ChannelFixes<'a>,
+    pub(super) target: Option<ChannelFixes<'a>>,
+    pub(super) allows_regressions: bool,
+    pub(super) context: &'a Context,
 }
 
-/// Translates the trailer of `source` to the channel of `target`.
-fn convert_trailer(
-    source: &Release,
-    target: Option<&Release>,
-    allows_regressions: bool,
-) -> Option<ReplacementTrailer> {
-    let target_trailer = target.and_then(ReplacementTrailer::from_release);
-    match ReplacementTrailer::from_release(source) {
-        trailer @ Some(ReplacementTrailer::Check { .. }) => trailer,
-        _ if target?.root == source.root => target_trailer,
-        // A target that is still rebuilding has no regression to refuse, and needs its bases all the same.
-        Some(ReplacementTrailer::Bases(_))
-            if allows_regressions
-                || matches!(target_trailer, Some(ReplacementTrailer::Bases(_))) =>
-        {
-            let mut sequences = vec![target?.sequence];
-            if let Some(ReplacementTrailer::Bases(earlier_sequences)) = target_trailer {
-                sequences.extend(earlier_sequences.into_iter().take(MAX_BASE_COUNT - 1));
+impl ReplacementPromotion<'_> {
+    /// Sets the trailer and the fallbacks with which the packages of the source follow the target. They
+    /// name no check that the source has withdrawn, and keep each fix of the target.
+    pub(super) async fn plan_packages(&self, options: &mut PublishOptions) -> anyhow::Result<()> {
+        let source = self.source.release;
+        let packages = PackageSet::Release(&source.channel, source.sequence);
+        options.trailer = self.convert_trailer().await?;
+        if let Some(target) = &self.target {
+            let converted_trailer = options.trailer.clone();
+            let result = target.restrict_trailer(packages, &mut options.trailer, self.context);
+            if let Err(reverted) = result.await? {
+                options.trailer = Some(self.keep_target_check(target, reverted).await?);
             }
-            Some(ReplacementTrailer::Bases(sequences))
+            let keeps_bases = options.trailer.is_some() && options.trailer == converted_trailer;
+            if !self.allows_regressions {
+                self.check_replaced_packages(target, keeps_bases).await?;
+            }
         }
-        _ => None,
+        self.set_fallbacks(packages, options).await
     }
-}
 
-/// Returns what clients of `target` would replace if that release had `trailer`, on all of `platforms`.
-pub(super) async fn list_replaced_packages(
-    client: &Client,
-    target: &Release,
-    trailer: &ReplacementTrailer,
-    platforms: &BTreeSet<Platform>,
-) -> Result<BTreeSet<ReplacedPackage>, ClientError> {
-    let mut replaced_packages = BTreeSet::new();
-    for platform in platforms {
-        let query = Query {
-            release_sequence: Some(target.sequence),
-            platform: platform.clone(),
-            ..Query::new(target.channel.clone(), [])
+    /// Sets the trailer and the fallbacks with which the target keeps its packages and names a check of
+    /// the source. Returns what that replaces, which is nothing if it cannot be promoted.
+    pub(super) async fn plan_replacement(
+        &self,
+        regressions: &Regressions,
+        options: &mut PublishOptions,
+    ) -> anyhow::Result<BTreeSet<ReplacedPackage>> {
+        let (Some(check), Some(target)) = (self.source.select_check(), &self.target) else {
+            return Ok(BTreeSet::new());
         };
-        replaced_packages.extend(compose_libraries(client, &query, target, trailer).await?);
+        options.trailer = Some(check.release.clone().into());
+        if options.trailer == ReplacementTrailer::from_release(target.release) {
+            return Ok(BTreeSet::new());
+        }
+        let result = if self.is_rebuilding(target.release).await? {
+            Err(ClientError::UnusableReplacement(format!(
+                "{} has an unfinished replacement of its own",
+                target.release.channel
+            )))
+        } else {
+            self.list_replaced_packages(target.release, &check.release)
+                .await
+        };
+        let result = result.map_err(|error| error.to_string());
+        match result.and_then(|packages| check_promotion_checks(regressions).map(|()| packages)) {
+            Ok(replaced_packages) => {
+                let packages =
+                    PackageSet::Release(&target.release.channel, target.release.sequence);
+                target
+                    .restrict_trailer(packages, &mut options.trailer, self.context)
+                    .await?
+                    .map_err(RevertedFix::into_refusal)?;
+                self.set_fallbacks(packages, options).await?;
+                Ok(replaced_packages)
+            }
+            Err(cause) => {
+                self.context.print_warning(format_args!(
+                    "nothing is promoted ahead of the rebuild: {cause}"
+                ));
+                Ok(BTreeSet::new())
+            }
+        }
     }
-    if replaced_packages.is_empty() {
-        return Err(ClientError::UnusableReplacement(format!(
-            "it replaces no package of {}",
-            target.channel
-        )));
+
+    /// Translates the trailer of the source to the channel of the target.
+    async fn convert_trailer(&self) -> anyhow::Result<Option<ReplacementTrailer>> {
+        let source = self.source.release;
+        let target_release = self.target.as_ref().map(|target| target.release);
+        let target_trailer = target_release.and_then(ReplacementTrailer::from_release);
+        let mut check = self.source.checks.first();
+        let trailer = match (
+            ReplacementTrailer::from_release(source),
+            check,
+            &self.target,
+        ) {
+            (Some(ReplacementTrailer::Check { .. }), ..) => {
+                check = self.source.select_check();
+                check.map(|check| check.release.clone().into())
+            }
+            (_, _, Some(target)) if target.release.root == source.root => target_trailer,
+            // A target that is still rebuilding has no regression to refuse, and needs its bases all the same.
+            (_, Some(check), Some(target))
+                if self.allows_regressions
+                    || matches!(target_trailer, Some(ReplacementTrailer::Bases(_))) =>
+            {
+                let sequences = list_bases(target, check).await?;
+                (!sequences.is_empty()).then_some(ReplacementTrailer::Bases(sequences))
+            }
+            _ => None,
+        };
+        if trailer.is_some()
+            && let Some(yank) = check.and_then(|check| check.yank.as_ref())
+        {
+            self.context.print_warning(format_args!(
+                "the replacement is not promoted, because {yank}"
+            ));
+            return Ok(None);
+        }
+        Ok(trailer)
     }
-    Ok(replaced_packages)
+
+    /// Returns a trailer with the check that `target` has from another release, if that has also
+    /// compared the builds of the source.
+    async fn keep_target_check(
+        &self,
+        target: &ChannelFixes<'_>,
+        reverted: RevertedFix,
+    ) -> anyhow::Result<ReplacementTrailer> {
+        if let Some(ReplacementTrailer::Check { .. }) =
+            ReplacementTrailer::from_release(target.release)
+            && let Some(check) = target.select_check()
+        {
+            let source = self.source.release;
+            match self.list_replaced_packages(source, &check.release).await {
+                Ok(_) => return Ok(check.release.clone().into()),
+                Err(ClientError::UnusableReplacement(_)) => {}
+                Err(error) => return Err(convert_client_error(error)),
+            }
+        }
+        Err(reverted.into_refusal())
+    }
+
+    /// Fails if packages that `target` supplies from its bases would become pending. The log's
+    /// comparison omits them, because it counts them as pending in both releases.
+    async fn check_replaced_packages(
+        &self,
+        target: &ChannelFixes<'_>,
+        keeps_bases: bool,
+    ) -> anyhow::Result<()> {
+        let cause = match self.source.checks.first() {
+            Some(ListedCheck {
+                yank: Some(yank), ..
+            }) => yank.to_string(),
+            Some(ListedCheck {
+                refusal: Some(refusal),
+                ..
+            }) => refusal.to_string(),
+            Some(_) if keeps_bases => return Ok(()),
+            _ => "the promoted release does not replace their libraries".to_owned(),
+        };
+        if !target.select_check().is_some_and(ListedCheck::is_usable)
+            || !self.is_rebuilding(target.release).await?
+            || self.is_settled(self.source.release).await?
+        {
+            return Ok(());
+        }
+        Err(ExitStatus::Refused.wrap_with_hint(
+            anyhow!(
+                "the replaced packages of {} would no longer be installable, because {cause}",
+                target.release.channel
+            ),
+            "promote after the rebuild or with an accepted check, or pass --allow-regressions",
+        ))
+    }
+
+    /// A check that the source has replaced by a newer one is a fallback even if it was never promoted.
+    async fn set_fallbacks(
+        &self,
+        packages: PackageSet<'_>,
+        options: &mut PublishOptions,
+    ) -> anyhow::Result<()> {
+        let source_checks = self.source.checks.iter().filter(|check| check.is_usable());
+        let target_checks = self.target.iter().flat_map(|target| &target.checks);
+        let checks = source_checks.chain(target_checks);
+        let fixes = self.target.as_ref().unwrap_or(&self.source);
+        options.fallbacks = fixes
+            .select_fallbacks(checks, packages, options.trailer.as_ref())
+            .await?;
+        Ok(())
+    }
+
+    /// Whether `release` has bases, and packages without a result.
+    async fn is_rebuilding(&self, release: &Release) -> anyhow::Result<bool> {
+        let trailer = ReplacementTrailer::from_release(release);
+        Ok(matches!(trailer, Some(ReplacementTrailer::Bases(_)))
+            && !self.is_settled(release).await?)
+    }
+
+    async fn is_settled(&self, release: &Release) -> anyhow::Result<bool> {
+        let query = ReleaseQuery {
+            sequence: Some(release.sequence),
+            ..ReleaseQuery::default()
+        };
+        let logged = self
+            .status
+            .fetch_logged_status(&release.channel, &query)
+            .await
+            .map_err(convert_log_error)?;
+        Ok(logged.is_ok_and(|logged| logged.status.progress.is_settled()))
+    }
+
+    /// Returns what clients of `release` would replace with the check of `check_release`, on all platforms.
+    async fn list_replaced_packages(
+        &self,
+        release: &Release,
+        check_release: &CheckRelease,
+    ) -> Result<BTreeSet<ReplacedPackage>, ClientError> {
+        let mut replaced_packages = BTreeSet::new();
+        for platform in self.platforms {
+            let query = Query {
+                release_sequence: Some(release.sequence),
+                platform: platform.clone(),
+                ..Query::new(release.channel.clone(), [])
+            };
+            replaced_packages
+                .extend(compose_libraries(self.client, &query, release, check_release).await?);
+        }
+        if replaced_packages.is_empty() {
+            return Err(ClientError::UnusableReplacement(format!(
+                "it replaces no package of {}",
+                release.channel
+            )));
+        }
+        Ok(replaced_packages)
+    }
 }
 
-/// Applies the check of `trailer` to the builds of its own libraries in `target`, as a client does.
+/// Returns those of `target` and its bases that have a version which `check` replaces.
+async fn list_bases(target: &ChannelFixes<'_>, check: &ListedCheck) -> anyhow::Result<Vec<u64>> {
+    let release = target.release;
+    let mut candidates = vec![release.sequence];
+    if let Some(ReplacementTrailer::Bases(sequences)) = ReplacementTrailer::from_release(release) {
+        candidates.extend(sequences);
+    }
+    let mut sequences = Vec::new();
+    for sequence in candidates {
+        let base = PackageSet::Release(&release.channel, sequence);
+        if target.has_replaced_version(&[base], check).await? {
+            sequences.push(sequence);
+        }
+    }
+    sequences.truncate(MAX_BASE_COUNT);
+    Ok(sequences)
+}
+
+/// Fails unless each promotion check among `regressions` only waits for the rebuild.
+fn check_promotion_checks(regressions: &Regressions) -> Result<(), String> {
+    if regressions.is_pending {
+        return Err("the log is still applying a release".to_owned());
+    }
+    let open_check = regressions
+        .packages
+        .iter()
+        .find(|(name, _, status)| is_blocking_check(name, *status));
+    open_check.map_or(Ok(()), |(name, platform, _)| {
+        Err(format!("{name} for {platform} has not passed"))
+    })
+}
+
+/// Applies the check of `check_release` to the builds of its own libraries in `target`, as a client does.
 async fn compose_libraries(
     client: &Client,
     query: &Query,
     target: &Release,
-    trailer: &ReplacementTrailer,
+    check_release: &CheckRelease,
 ) -> Result<BTreeSet<ReplacedPackage>, ClientError> {
-    let Some(check) = client.fetch_check(query, target, trailer).await? else {
+    let Some(check) = client.fetch_check(query, target, check_release).await? else {
         return Ok(BTreeSet::new());
     };
     if let Some(yank) = check.find_any_yank() {
