@@ -71,6 +71,7 @@ pub(crate) fn create_builder(
         cache_urls: Vec::new(),
         data_directory: None,
         max_output_bytes,
+        traffic_shaper: None,
     };
     Builder::new(options, cache_proxy)
 }

@@ -17,6 +17,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
 
 use crate::Builder;
+use crate::monthly_traffic::MonthlyTraffic;
 
 const SOCKET_NAME: &str = "control.sock";
 /// It exists while the builder is paused.
@@ -49,6 +50,9 @@ pub struct BuilderStatus {
     /// Since the start of the process.
     pub completed_run_count: u64,
     pub abandoned_run_count: u64,
+    /// The traffic of the last 32 days, which is counted only if it has a limit.
+    pub monthly_bytes: Option<u64>,
+    pub max_monthly_bytes: Option<u64>,
 }
 
 /// Why a builder takes no new run.
@@ -92,6 +96,7 @@ impl Builder {
         &self,
         request: ControlRequest,
         directory: &Path,
+        monthly_traffic: Option<&MonthlyTraffic>,
     ) -> io::Result<BuilderStatus> {
         let path = directory.join(PAUSE_FILE_NAME);
         match request {
@@ -123,6 +128,8 @@ impl Builder {
             unpublished_record_count: record_count as u64,
             completed_run_count: self.metrics.completed_runs.get(),
             abandoned_run_count: self.metrics.abandoned_runs.get(),
+            monthly_bytes: monthly_traffic.map(MonthlyTraffic::update_usage),
+            max_monthly_bytes: monthly_traffic.map(|traffic| traffic.max_bytes),
         })
     }
 }
@@ -152,6 +159,7 @@ async fn read_message<T: DeserializeOwned>(stream: &mut UnixStream) -> io::Resul
 pub(crate) fn bind_control_socket(
     builder: Builder,
     directory: PathBuf,
+    monthly_traffic: Option<MonthlyTraffic>,
 ) -> io::Result<impl Future<Output = ()>> {
     let (_file, path) = open_socket_path(&directory)?;
     ignore_not_found(std::fs::remove_file(&path))?;
@@ -165,9 +173,10 @@ pub(crate) fn bind_control_socket(
             };
             let builder = builder.clone();
             let directory = directory.clone();
+            let monthly_traffic = monthly_traffic.clone();
             tokio::spawn(tokio::time::timeout(REQUEST_TIMEOUT, async move {
                 let request = read_message(&mut stream).await?;
-                let result = builder.handle_request(request, &directory);
+                let result = builder.handle_request(request, &directory, monthly_traffic.as_ref());
                 write_message(&mut stream, &result.map_err(|error| error.to_string())).await
             }));
         }

@@ -14,6 +14,7 @@ use hearth_mirror::cache::VolunteerCache;
 use hearth_sandbox::{Console, Limits};
 use hearth_transfer::run_blocking;
 
+use crate::disk_quota::InputQuota;
 use crate::disk_space::{DiskSpace, Evictable, is_disk_full};
 use crate::input_cache::{CachedInput, InputCache, count_missing_bytes};
 use crate::local_inputs::LocalInputs;
@@ -28,6 +29,7 @@ pub(crate) struct HostExecutor(Arc<Machine>);
 
 struct Machine {
     inputs: Arc<InputCache>,
+    input_quota: Option<InputQuota>,
     derived: DerivedCache,
     served_cache: OnceLock<Arc<VolunteerCache>>,
     disk: DiskSpace,
@@ -69,6 +71,7 @@ impl HostExecutor {
     pub(crate) fn open(
         data_directory: &Path,
         max_cache_bytes: Option<u64>,
+        input_quota: Option<InputQuota>,
         limits: Limits,
     ) -> std::io::Result<Self> {
         let scratch_directory = data_directory.join("scratch");
@@ -93,6 +96,7 @@ impl HostExecutor {
             disk: DiskSpace::new(data_directory.to_owned()),
             local_inputs: LocalInputs::default(),
             inputs: inputs.into(),
+            input_quota,
             limits,
         })))
     }
@@ -147,6 +151,13 @@ impl HostExecutor {
             ))
         };
         let (plan, private_cache) = run_blocking(create_plan).await?;
+        let mut _quota_pins = Vec::new();
+        if let Some(quota) = &self.0.input_quota {
+            let reserve = quota.reserve_inputs(&self.0.inputs, plan.list_blobs());
+            _quota_pins = run
+                .run_wait_phase(RunPhase::WaitingForResources, reserve)
+                .await?;
+        }
         let _pins = self.free_space(&plan).await?;
         let inputs = self.0.inputs.fetch_inputs(run, plan.list_blobs()).await?;
         let mut trees = HashMap::new();
@@ -425,7 +436,7 @@ mod tests {
 
     fn create_executor() -> (HostExecutor, tempfile::TempDir) {
         let directory = tempfile::tempdir().unwrap();
-        let executor = HostExecutor::open(directory.path(), Some(1 << 20), Limits::default());
+        let executor = HostExecutor::open(directory.path(), Some(1 << 20), None, Limits::default());
         (executor.unwrap(), directory)
     }
 

@@ -493,6 +493,11 @@ impl InputCache {
         Ok(())
     }
 
+    /// Includes the pinned inputs that are still missing.
+    pub(crate) fn get_total_size(&self) -> u64 {
+        self.inputs.lock().get_total_size()
+    }
+
     pub fn exceeds_limit(&self) -> bool {
         let max_bytes = self.get_max_bytes();
         self.inputs.lock().needs_eviction(max_bytes)
@@ -527,8 +532,7 @@ impl InputCache {
 
 impl Evictable for InputCache {
     fn shrink_cache(&self, compute_limit: &dyn Fn(u64) -> u64) -> io::Result<bool> {
-        let total_bytes = self.inputs.lock().get_total_size();
-        self.evict_beyond(compute_limit(total_bytes))
+        self.evict_beyond(compute_limit(self.get_total_size()))
     }
 }
 

@@ -6,11 +6,13 @@
 mod builder;
 mod caches;
 mod control;
+mod disk_quota;
 mod disk_space;
 mod executor;
 mod input_cache;
 mod local_inputs;
 mod metrics;
+mod monthly_traffic;
 mod node;
 mod outbox;
 mod poller;

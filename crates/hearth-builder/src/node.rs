@@ -11,7 +11,7 @@ use hearth_io::fs::DirectoryLock;
 use hearth_io::key_file::read_key_file;
 use hearth_io::metrics::register_host_metrics;
 use hearth_io::{
-    CancellationToken, HttpUrl, Listener, MIN_PEER_PORT, Registry, TlsConfig,
+    CancellationToken, HttpUrl, Listener, MIN_PEER_PORT, Rate, Registry, TlsConfig, TrafficShaper,
     create_monitoring_router,
 };
 use hearth_mirror::cache::{VolunteerCache, VolunteerLimits};
@@ -20,7 +20,9 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 
 use crate::control::bind_control_socket;
+use crate::disk_quota::apply_disk_quota;
 use crate::executor::HostExecutor;
+use crate::monthly_traffic::{MonthlyTraffic, limit_cache_traffic};
 use crate::probes::{probe_profiles, repeat_probes};
 use crate::restrictions::apply_restrictions;
 use crate::{ActiveHours, Builder, BuilderOptions};
@@ -46,6 +48,15 @@ pub struct Config {
     /// Takes new runs only while the machine is idle and on mains power, and builds at the lowest priority.
     #[serde(default)]
     pub idle_only: bool,
+    /// These two and `max_monthly_bytes` include the traffic of `serve_cache`.
+    pub max_download_rate: Option<Rate>,
+    pub max_upload_rate: Option<Rate>,
+    /// Takes no new run while it has sent and received this much in the last 32 days.
+    #[serde(default, deserialize_with = "hearth_io::deserialize_size")]
+    pub max_monthly_bytes: Option<u64>,
+    /// The total size of `data_directory`. Each other size limit is lowered to its share of this.
+    #[serde(default, deserialize_with = "hearth_io::deserialize_size")]
+    pub max_disk_bytes: Option<u64>,
     /// The total size of the unpacked inputs that are kept between builds. The default follows the
     /// free disk space.
     #[serde(default, deserialize_with = "hearth_io::deserialize_size")]
@@ -69,6 +80,15 @@ pub struct Config {
     pub tls: Option<TlsConfig>,
     #[serde(default)]
     pub url_overrides: UrlOverrides,
+}
+
+impl Config {
+    /// Returns `None` if the traffic has no limit.
+    fn create_traffic_shaper(&self) -> Option<TrafficShaper> {
+        let has_rate = self.max_download_rate.or(self.max_upload_rate).is_some();
+        (has_rate || self.max_monthly_bytes.is_some())
+            .then(|| TrafficShaper::new(self.max_download_rate, self.max_upload_rate))
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -108,6 +128,7 @@ fn start_cache(
     executor: &HostExecutor,
     config: &CacheConfig,
     directory: &Path,
+    monthly_traffic: Option<MonthlyTraffic>,
     registry: &mut Registry,
     shutdown: CancellationToken,
 ) -> anyhow::Result<JoinHandle<std::io::Result<()>>> {
@@ -125,10 +146,14 @@ fn start_cache(
     let (builder, cache) = (builder.clone(), builder.open_cache(directory, limits)?);
     executor.register_served_cache(cache.clone());
     cache.register_metrics(registry.sub_registry_with_prefix("cache"));
+    let mut router = cache.create_router();
+    if let Some(shaper) = builder.options.traffic_shaper.clone() {
+        router = limit_cache_traffic(router, shaper, monthly_traffic);
+    }
     Ok(tokio::spawn(async move {
         let port = listener.get_address().port();
         tokio::select! {
-            () = listener.serve(cache.create_router(), shutdown) => {}
+            () = listener.serve(router, shutdown) => {}
             () = builder.announce_cache(&cache, port) => {}
         }
         cache.save_usage()
@@ -136,12 +161,24 @@ fn start_cache(
 }
 
 /// Runs a builder until `shutdown`.
-pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
+pub async fn run(mut config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
     let genesis = Arc::new(read_trust_file(&config.trust_file)?);
     let key = read_key_file(&config.key_file)?;
     let directory = std::path::absolute(&config.data_directory)?;
     let _lock = DirectoryLock::acquire(&directory)?;
-    let executor = HostExecutor::open(&directory, config.max_cache_bytes, config.limits)?;
+    let input_quota = apply_disk_quota(&mut config)?;
+    let traffic_shaper = config.create_traffic_shaper();
+    let monthly_traffic = traffic_shaper
+        .clone()
+        .zip(config.max_monthly_bytes)
+        .map(|(shaper, max_bytes)| MonthlyTraffic::open(&directory, shaper, max_bytes))
+        .transpose()?;
+    let executor = HostExecutor::open(
+        &directory,
+        config.max_cache_bytes,
+        input_quota,
+        config.limits,
+    )?;
     tracing::info!(key = %key.public_key(), slot_count = config.slot_count, "starting the builder");
     let cache_directory = directory.join("served");
     let scratch_directory = directory.join("scratch");
@@ -163,17 +200,30 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         cache_urls: config.cache_urls,
         data_directory: Some(directory.clone()),
         max_output_bytes: config.max_output_bytes,
+        traffic_shaper,
     };
     let builder = Builder::new(options, None)?;
     builder.load_pause(&directory)?;
-    match bind_control_socket(builder.clone(), directory) {
+    match bind_control_socket(builder.clone(), directory, monthly_traffic.clone()) {
         Ok(serve) => drop(tokio::spawn(
             shutdown.clone().run_until_cancelled_owned(serve),
         )),
         Err(error) => tracing::warn!(%error, "cannot create the socket for `hearth builder`"),
     }
-    let restrictions = apply_restrictions(builder.clone(), config.active_hours, config.idle_only)?;
+    let restrictions = apply_restrictions(
+        builder.clone(),
+        config.active_hours,
+        config.idle_only,
+        monthly_traffic.clone(),
+    )?;
     tokio::spawn(shutdown.clone().run_until_cancelled_owned(restrictions));
+    if let Some(traffic) = monthly_traffic.clone() {
+        tokio::spawn(
+            shutdown
+                .clone()
+                .run_until_cancelled_owned(traffic.save_usage_forever()),
+        );
+    }
     let probed_builder = builder.clone();
     let add_profile = move |profile| probed_builder.profiles.write().push(profile);
     let probes = repeat_probes(pending_profiles, probe, add_profile);
@@ -189,6 +239,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
                 &executor,
                 cache,
                 &cache_directory,
+                monthly_traffic.clone(),
                 &mut registry,
                 shutdown.clone(),
             )
@@ -200,6 +251,9 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
         tokio::spawn(Listener::bind(address, config.tls.as_ref())?.serve(router, shutdown.clone()));
     }
     builder.run(Arc::new(executor), shutdown).await?;
+    if let Some(traffic) = monthly_traffic {
+        traffic.save_usage().await;
+    }
     if let Some(task) = cache_task {
         task.await??;
     }

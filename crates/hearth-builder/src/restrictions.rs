@@ -1,4 +1,4 @@
-//! The owner's limits on when a builder takes new runs: `active_hours` and `idle_only`.
+//! The owner's limits on when a builder takes new runs: `active_hours`, `idle_only` and `max_monthly_bytes`.
 
 use std::fmt;
 use std::io;
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::Builder;
+use crate::monthly_traffic::MonthlyTraffic;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A machine is idle once it has not been busy for this long.
@@ -145,17 +146,22 @@ pub(crate) fn apply_restrictions(
     builder: Builder,
     active_hours: Option<ActiveHours>,
     is_idle_only: bool,
+    monthly_traffic: Option<MonthlyTraffic>,
 ) -> io::Result<impl Future<Output = ()>> {
     let mut detector = None;
     if is_idle_only {
         lower_priority()?;
         detector = Some(IdleDetector::new(read_user_ticks()?, Instant::now()));
     }
-    let mut update_restriction = move || {
+    // Returns whether the traffic is within its limit.
+    let mut update_restriction = move |traffic: Option<&MonthlyTraffic>| {
+        let traffic_error = traffic.and_then(|traffic| traffic.check_limit().err());
+        let is_within_limit = traffic_error.is_none();
         let is_busy = detector.as_mut().is_some_and(|detector| {
             !read_user_ticks().is_ok_and(|ticks| detector.add_sample(ticks, Instant::now()))
         });
         let restriction = match active_hours {
+            _ if traffic_error.is_some() => traffic_error,
             Some(hours) if !hours.contains(chrono::Local::now().time()) => {
                 Some(format!("the time is outside `active_hours`, {hours}"))
             }
@@ -174,15 +180,21 @@ pub(crate) fn apply_restrictions(
             }
             is_changed
         });
+        is_within_limit
     };
-    update_restriction();
+    let mut is_within_limit = update_restriction(monthly_traffic.as_ref());
     Ok(async move {
-        if active_hours.is_none() && !is_idle_only {
+        if active_hours.is_none() && !is_idle_only && monthly_traffic.is_none() {
             return;
         }
         loop {
-            tokio::time::sleep(CHECK_INTERVAL).await;
-            update_restriction();
+            match &monthly_traffic {
+                Some(traffic) if is_within_limit => {
+                    let _ = tokio::time::timeout(CHECK_INTERVAL, traffic.wait_for_limit()).await;
+                }
+                _ => tokio::time::sleep(CHECK_INTERVAL).await,
+            }
+            is_within_limit = update_restriction(monthly_traffic.as_ref());
         }
     })
 }

@@ -14,8 +14,9 @@ use url::{Origin, Url};
 
 use crate::pools::Pools;
 use crate::proxy::Proxies;
+use crate::receive_buffer::limit_receive_buffer;
 use crate::request::RequestUrl;
-use crate::{HttpUrl, Netrc, NetworkTimeout, ProxyRule, RequestBuilder};
+use crate::{HttpUrl, Netrc, NetworkTimeout, ProxyRule, Rate, RequestBuilder, TrafficShaper};
 
 /// Environment variable that names a PEM file of extra CA certificates.
 const CA_FILE_VARIABLE: &str = "HEARTH_CA_FILE";
@@ -45,6 +46,8 @@ pub struct ClientOptions {
     /// How long an unused connection is kept, and how many for each server.
     pub idle_timeout: Duration,
     pub max_idle_connections: usize,
+    /// Counts and paces every request and response.
+    pub traffic_shaper: Option<TrafficShaper>,
 }
 
 impl Default for ClientOptions {
@@ -63,7 +66,14 @@ impl Default for ClientOptions {
             network_timeout: None,
             idle_timeout: POOL_IDLE_TIMEOUT,
             max_idle_connections: usize::MAX,
+            traffic_shaper: None,
         }
+    }
+}
+
+impl ClientOptions {
+    fn get_max_download_rate(&self) -> Option<Rate> {
+        self.traffic_shaper.as_ref()?.get_max_download_rate()
     }
 }
 
@@ -118,7 +128,7 @@ fn create_pool(
     tls: &rustls::ClientConfig,
     proxies: &[reqwest::Proxy],
 ) -> reqwest::Result<reqwest::Client> {
-    let builder = reqwest::Client::builder()
+    let mut builder = reqwest::Client::builder()
         .tls_backend_preconfigured(tls.clone())
         .user_agent(concat!("hearth/", env!("CARGO_PKG_VERSION")))
         .dns_resolver(Arc::new(crate::resolver::SharedResolver))
@@ -135,6 +145,10 @@ fn create_pool(
         .tcp_nodelay(true)
         .redirect(reqwest::redirect::Policy::none())
         .no_proxy();
+    if let Some(rate) = options.get_max_download_rate() {
+        let limit_buffer = move |connection| limit_receive_buffer(connection, rate);
+        builder = builder.connector_layer(tower::util::MapResponseLayer::new(limit_buffer));
+    }
     proxies
         .iter()
         .cloned()
@@ -173,6 +187,10 @@ impl HttpClient {
         self.0.options.network_timeout.map(|timeout| timeout.0)
     }
 
+    pub fn get_max_download_rate(&self) -> Option<Rate> {
+        self.0.options.get_max_download_rate()
+    }
+
     pub(crate) fn get_failed_origins(&self) -> &Mutex<HashSet<url::Origin>> {
         &self.0.failed_origins
     }
@@ -208,7 +226,11 @@ impl HttpClient {
             pool_id,
             deadline: Some(Instant::now() + *request.timeout().unwrap_or(&MIN_CALLER_TIMEOUT)),
         };
-        let result = client.execute(request).await;
+        let result = match &self.0.options.traffic_shaper {
+            // Boxed, so that an unshaped request does not carry the size of this future.
+            Some(shaper) => Box::pin(shaper.execute_request(&client, request)).await,
+            None => client.execute(request).await,
+        };
         watch.deadline = None;
         match &result {
             Ok(_) => self.0.pools.lock().record_response(&origin, pool_id),

@@ -13,7 +13,8 @@ const MIN_UNITLESS_BYTES: u64 = 100_000;
 pub fn parse_size(value: &toml::Value, min_unitless_bytes: u64) -> Result<u64, String> {
     let text = value
         .as_str()
-        .map_or_else(|| value.to_string(), |text| text.trim().to_owned());
+        .map_or_else(|| value.to_string(), |text| text.trim().to_owned())
+        .replace(char::is_whitespace, " ");
     let unitless_range = f64::MIN_POSITIVE..min_unitless_bytes as f64;
     if text
         .parse()
@@ -83,6 +84,7 @@ mod tests {
         for (text, expected) in [
             ("'20 GiB'", Ok(20 << 30)),
             ("' 1.5gb '", Ok(1_500_000_000)),
+            ("'20\u{a0}B'", Ok(20)),
             ("'20 B'", Ok(20)),
             ("0", Ok(0)),
             ("100_000", Ok(100_000)),

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use hearth_api::{LogClient, UrlOverrides};
 use hearth_core::{Charter, NetworkId, Platform, Resources, SandboxProfile, SecretKey};
-use hearth_io::{CancellationToken, ClientOptions, HttpClient, HttpUrl, ProxyRule, build_client};
+use hearth_io::{
+    CancellationToken, ClientOptions, HttpClient, HttpUrl, ProxyRule, TrafficShaper, build_client,
+};
 use hearth_transfer::{
     FetchOptions, Fetcher, ReaderRole, Source, SourceRole, Uploader, VolunteerFetcher,
     VolunteerList,
@@ -49,6 +51,8 @@ pub struct BuilderOptions {
     pub data_directory: Option<PathBuf>,
     /// The total size of the outputs that are kept after their upload.
     pub max_output_bytes: u64,
+    /// Counts and paces all requests.
+    pub traffic_shaper: Option<TrafficShaper>,
 }
 
 impl BuilderOptions {
@@ -104,12 +108,16 @@ impl Deref for Builder {
 impl Builder {
     /// `cache_proxy` replaces the environment's proxies for volunteers' caches.
     pub fn new(options: BuilderOptions, cache_proxy: Option<ProxyRule>) -> anyhow::Result<Self> {
-        let http = build_client(&ClientOptions::default())?;
+        let http_options = ClientOptions {
+            traffic_shaper: options.traffic_shaper.clone(),
+            ..ClientOptions::default()
+        };
+        let http = build_client(&http_options)?;
         let cache_http = build_client(&ClientOptions {
             idle_timeout: CACHE_IDLE_TIMEOUT,
             max_idle_connections: 1,
             proxy_rules: Vec::from_iter(cache_proxy),
-            ..ClientOptions::default()
+            ..http_options
         })?;
         let genesis = &options.genesis;
         let mut log = LogClient::new(http.clone(), genesis, options.url_overrides.clone());

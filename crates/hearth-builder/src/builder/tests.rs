@@ -61,6 +61,7 @@ pub(crate) fn create_builder(url: &str, data_directory: Option<&Path>) -> Builde
         cache_urls: Vec::new(),
         data_directory: data_directory.map(Path::to_owned),
         max_output_bytes: 1 << 20,
+        traffic_shaper: None,
     };
     Builder::new(options, None).unwrap()
 }
@@ -370,7 +371,7 @@ async fn a_drain_waits_for_a_late_assignment_and_its_record() {
     // Longer than a socket's address.
     let path = directory.path().join("x".repeat(120));
     let builder = create_builder(&url, Some(&path));
-    tokio::spawn(crate::control::bind_control_socket(builder.clone(), path.clone()).unwrap());
+    tokio::spawn(crate::control::bind_control_socket(builder.clone(), path.clone(), None).unwrap());
     let send_request = async |request| send_control_request(&path, request).await.unwrap();
     assert!(!send_request(ControlRequest::Pause).await.is_drained);
 

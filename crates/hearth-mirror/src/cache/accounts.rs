@@ -5,23 +5,18 @@
 //! credit, which is earned by receiving bytes. An operator then takes no more from the mirrors through
 //! the cache than it could take directly, apart from a daily allowance, one blob and a shared overdraft.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use hearth_core::OperatorId;
 use hearth_io::HttpError;
-use hearth_io::fs::{ignore_not_found, write_durable};
-use hearth_io::wire::encode;
 use parking_lot::Mutex;
 
 use super::VolunteerLimits;
+use super::usage::{UsageFile, get_current_day};
 
-/// The limit applies to any this many consecutive days, and so to a month that starts on any day.
-const LIMITED_DAY_COUNT: u64 = 32;
-const MAX_STORED_DAY_COUNT: usize = 1024;
 /// An operator's daily allowance is one part in this many of the cache's disk space.
 const ALLOWANCE_DIVISOR: u64 = 64;
 /// Its credit is at most one part in this many, which bounds a burst of fills.
@@ -32,47 +27,6 @@ const FAILED_FILL_BYTES: u64 = 4096;
 tokio::task_local! {
     /// The operator whose request is being handled.
     pub(super) static READER: OperatorId;
-}
-
-/// Days count from the Unix epoch.
-fn get_current_day() -> u64 {
-    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    unix_time.as_secs() / 86_400
-}
-
-/// The bytes that were sent and received, by day.
-#[derive(Debug, Default)]
-struct Usage {
-    daily_bytes: BTreeMap<u64, u64>,
-    is_saved: bool,
-}
-
-impl Usage {
-    /// Adds `byte_count` to `day`, and returns the total of the month that ends then.
-    fn add_bytes(&mut self, day: u64, byte_count: u64) -> u64 {
-        if byte_count > 0 {
-            *self.daily_bytes.entry(day).or_default() += byte_count;
-            self.is_saved = false;
-        }
-        // The clock may be wrong, so no day is deleted for its age alone.
-        if self.daily_bytes.len() > MAX_STORED_DAY_COUNT
-            && let Some(&oldest) = self
-                .daily_bytes
-                .keys()
-                .find(|other| other.abs_diff(day) >= LIMITED_DAY_COUNT)
-        {
-            self.daily_bytes.remove(&oldest);
-        }
-        let days = day.saturating_sub(LIMITED_DAY_COUNT - 1)..day + LIMITED_DAY_COUNT;
-        self.daily_bytes.range(days).map(|(_, bytes)| bytes).sum()
-    }
-
-    fn refund_bytes(&mut self, day: u64, byte_count: u64) {
-        if let Some(bytes) = self.daily_bytes.get_mut(&day) {
-            *bytes = bytes.saturating_sub(byte_count);
-            self.is_saved = false;
-        }
-    }
 }
 
 #[derive(Debug, Default)]
@@ -95,8 +49,7 @@ impl Credit {
 
 pub(super) struct Accounts {
     limits: VolunteerLimits,
-    usage: Mutex<Usage>,
-    usage_path: PathBuf,
+    usage: UsageFile,
     /// Only the roster's operators have keys, which bounds the length.
     credits: Mutex<HashMap<OperatorId, Credit>>,
 }
@@ -116,7 +69,7 @@ impl FillReservation {
         let byte_count = stored_bytes.unwrap_or(FAILED_FILL_BYTES);
         let refund = i128::from(self.byte_count) - i128::from(byte_count);
         self.accounts.add_credit(self.operator, refund);
-        let mut usage = self.accounts.usage.lock();
+        let mut usage = self.accounts.usage.lock_usage();
         usage.refund_bytes(self.day, self.byte_count);
         let request_bytes = stored_bytes.map_or(FAILED_FILL_BYTES, |_| 0);
         usage.add_bytes(get_current_day(), received_bytes + request_bytes);
@@ -125,32 +78,16 @@ impl FillReservation {
 
 impl Accounts {
     pub(super) fn open(usage_path: PathBuf, limits: VolunteerLimits) -> io::Result<Arc<Self>> {
-        let parse_usage = |bytes: Vec<u8>| {
-            borsh::from_slice(&bytes).map_err(|error| {
-                io::Error::other(format!("cannot parse {}: {error}", usage_path.display()))
-            })
-        };
-        let daily_bytes = ignore_not_found(fs_err::read(&usage_path))?.map(parse_usage);
         Ok(Arc::new(Self {
             limits,
-            usage: Mutex::new(Usage {
-                daily_bytes: daily_bytes.transpose()?.unwrap_or_default(),
-                is_saved: true,
-            }),
-            usage_path,
+            usage: UsageFile::open(usage_path)?,
             credits: Mutex::default(),
         }))
     }
 
     /// Writes the usage if it has changed. This blocks.
     pub(super) fn save_usage(&self) -> io::Result<()> {
-        let mut usage = self.usage.lock();
-        if std::mem::replace(&mut usage.is_saved, true) {
-            return Ok(());
-        }
-        let bytes = encode(&usage.daily_bytes);
-        drop(usage);
-        write_durable(&self.usage_path, &bytes)
+        self.usage.save_usage()
     }
 
     /// Returns the new credit of `operator`.
@@ -163,7 +100,7 @@ impl Accounts {
 
     /// Adds `byte_count` to the usage, and fails if that exceeds the monthly limit.
     pub(super) fn charge_bytes(&self, byte_count: usize) -> Result<(), HttpError> {
-        let mut usage = self.usage.lock();
+        let mut usage = self.usage.lock_usage();
         let day = get_current_day();
         let limit = self.limits.max_monthly_bytes;
         if usage.add_bytes(day, 0) < limit && usage.add_bytes(day, byte_count as u64) <= limit {
@@ -209,7 +146,8 @@ impl Accounts {
             return None;
         }
         let byte_count = max_bytes.max(FAILED_FILL_BYTES);
-        let (mut usage, day) = (self.usage.lock(), get_current_day());
+        let mut usage = self.usage.lock_usage();
+        let day = get_current_day();
         if usage.add_bytes(day, 0).saturating_add(byte_count) > self.limits.max_monthly_bytes {
             return None;
         }
@@ -230,14 +168,6 @@ mod tests {
     use super::*;
 
     #[test]
-    fn usage_expires_after_a_month() {
-        let mut usage = Usage::default();
-        assert_eq!(usage.add_bytes(100, 7), 7);
-        assert_eq!(usage.add_bytes(131, 2), 9);
-        assert_eq!(usage.add_bytes(132, 0), 2);
-    }
-
-    #[test]
     fn allowances_repay_a_debt_and_only_received_bytes_accumulate() {
         let mut credit = Credit::default();
         for (day, byte_count, expected) in [
@@ -251,16 +181,6 @@ mod tests {
         ] {
             credit.add_bytes(640, day, byte_count);
             assert_eq!(credit.bytes, expected, "day {day}");
-        }
-    }
-
-    #[test]
-    fn a_wrong_clock_erases_no_usage() {
-        let mut usage = Usage::default();
-        usage.add_bytes(100, 7);
-        for wrong_day in [0, 40, 160] {
-            usage.add_bytes(wrong_day, 1);
-            assert_eq!(usage.add_bytes(101, 0), 7);
         }
     }
 }

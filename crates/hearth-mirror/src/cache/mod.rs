@@ -6,6 +6,7 @@ mod cycles;
 mod evidence;
 mod freshness;
 mod store;
+mod usage;
 mod volunteer;
 
 use std::net::SocketAddr;
@@ -31,6 +32,7 @@ use tower_http::services::ServeDir;
 
 use crate::config::get_default_memory_cache_bytes;
 use store::{CacheHooks, CacheStore};
+pub use usage::{LIMITED_DAY_COUNT, UsageFile, get_current_day};
 pub use volunteer::{VolunteerCache, VolunteerLimits};
 
 pub const DEFAULT_MAX_BYTES: u64 = 20 << 30;

@@ -25,6 +25,8 @@ const MIN_INDEXING_BYTES_PER_SECOND: f64 = 4e6;
 const MAX_INDEXING_DURATION: Duration = Duration::from_secs(2);
 /// A request that stays below its share of this rate uses up its stall timeout.
 const MIN_TOTAL_BYTES_PER_SECOND: f64 = 512e3;
+/// Under a limit on the download rate, at most this share of it is expected. Mirrors may take the rest.
+const MIN_LIMITED_RATE_SHARE: f64 = 0.25;
 
 /// Makes an [`Engine`] one attempt at a volunteer's cache. It counts as a request until it is dropped.
 #[derive(Debug)]
@@ -33,11 +35,12 @@ pub(crate) struct CacheRequestOptions {
     pub(crate) placements: String,
     pub(crate) authorization: String,
     request_count: Arc<AtomicU32>,
+    min_total_rate: f64,
 }
 
 impl CacheRequestOptions {
     pub(crate) fn get_min_bytes_per_second(&self) -> f64 {
-        MIN_TOTAL_BYTES_PER_SECOND / f64::from(self.request_count.load(Relaxed))
+        self.min_total_rate / f64::from(self.request_count.load(Relaxed))
     }
 }
 
@@ -105,6 +108,13 @@ impl CacheClient {
             placements: PlacementKey::format_header(placements),
             authorization: cache.authorization.clone(),
             request_count: self.request_count.clone(),
+            min_total_rate: self.http.get_max_download_rate().map_or(
+                MIN_TOTAL_BYTES_PER_SECOND,
+                |rate| {
+                    MIN_TOTAL_BYTES_PER_SECOND
+                        .min(rate.get_bytes_per_second() * MIN_LIMITED_RATE_SHARE)
+                },
+            ),
         });
         Arc::new(engine)
     }

@@ -3,6 +3,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
+use bytesize::ByteSize;
 use hearth_builder::{BuilderStatus, Config, ControlRequest, send_control_request};
 use hearth_io::hint::add_hint;
 use hearth_io::load_toml;
@@ -155,6 +156,13 @@ fn format_status(status: &BuilderStatus) -> String {
         format_count(status.completed_run_count as usize, "run"),
         status.abandoned_run_count
     );
+    if let Some((byte_count, max_bytes)) = status.monthly_bytes.zip(status.max_monthly_bytes) {
+        text += &format!(
+            "Traffic of the last 32 days: {} of {}\n",
+            ByteSize(byte_count).display().si(),
+            ByteSize(max_bytes).display().si()
+        );
+    }
     if let Some(error) = &status.error {
         text += &format!("Unhealthy: {error}\n");
     }
