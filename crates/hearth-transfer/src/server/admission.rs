@@ -56,6 +56,35 @@ struct Reader {
     admitted_at: Instant,
     /// Its acknowledged bytes at the start of the current sample.
     sampled_bytes: u64,
+    /// Whether it had unacknowledged bytes then.
+    was_sending: bool,
+    /// Its requests that were admitted since then.
+    request_count: u32,
+}
+
+impl Reader {
+    /// Adds the traffic since the previous call to `sample`, and returns whether the connection is open.
+    ///
+    /// A low rate alone does not make a reader slow, because small responses have one on an idle link.
+    /// It is slow only if it also waited for bytes, and no response both began and ended in `sample`.
+    fn add_to_sample(&mut self, sample: &mut Sample) -> bool {
+        let counts = self.queue.read_counts();
+        let byte_count = counts.acknowledged_bytes - self.sampled_bytes;
+        let is_sending = counts.queued_bytes > 0;
+        sample.acknowledged_bytes += byte_count;
+        if (self.was_sending || is_sending)
+            && self.request_count <= u32::from(is_sending)
+            && (byte_count as f64) < TARGET_BYTES_PER_SECOND * sample.duration.as_secs_f64()
+        {
+            sample.slow_count += 1;
+        } else {
+            sample.fast_bytes += byte_count;
+        }
+        self.sampled_bytes = counts.acknowledged_bytes;
+        self.was_sending = is_sending;
+        self.request_count = 0;
+        !counts.is_closed
+    }
 }
 
 #[derive(Debug)]
@@ -114,20 +143,12 @@ impl Admission {
             duration: now - std::mem::replace(&mut self.sampled_at, now),
             acknowledged_bytes: 0,
             fast_bytes: 0,
+            slow_count: 0,
             response_count: self.foreground.response_count + self.background.response_count,
             has_refusals: std::mem::take(&mut self.has_refusals),
         };
-        let min_fast_bytes = (TARGET_BYTES_PER_SECOND * sample.duration.as_secs_f64()) as u64;
-        self.readers.retain(|_, reader| {
-            let counts = reader.queue.read_counts();
-            let byte_count = counts.acknowledged_bytes - reader.sampled_bytes;
-            reader.sampled_bytes = counts.acknowledged_bytes;
-            sample.acknowledged_bytes += byte_count;
-            if byte_count >= min_fast_bytes {
-                sample.fast_bytes += byte_count;
-            }
-            !counts.is_closed
-        });
+        self.readers
+            .retain(|_, reader| reader.add_to_sample(&mut sample));
         self.limit.record_sample(sample);
     }
 
@@ -160,9 +181,12 @@ impl Admission {
                 is_background,
                 admitted_at: now,
                 sampled_bytes: queue.read_counts().acknowledged_bytes,
+                was_sending: false,
+                request_count: 0,
             });
         reader.is_background = is_background;
         reader.admitted_at = now;
+        reader.request_count += 1;
         Ok(())
     }
 }
@@ -218,4 +242,46 @@ async fn admit_download(State(gate): State<Arc<Gate>>, request: Request, next: N
         }
     }
     next.run(request).await
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpStream;
+
+    use axum::routing::get;
+    use hearth_io::Listener;
+
+    use super::*;
+
+    /// Sends one background request on `stream`, and returns the status line of its empty response.
+    fn fetch_status_line(mut stream: &TcpStream) -> String {
+        let header = format!("{PRIORITY_HEADER}: {BACKGROUND_PRIORITY}");
+        let request = format!("GET / HTTP/1.1\r\nhost: mirror\r\n{header}\r\n\r\n");
+        stream.write_all(request.as_bytes()).unwrap();
+        let lines = BufReader::new(stream).lines().map(Result::unwrap);
+        Vec::from_iter(lines.take_while(|line| !line.is_empty())).remove(0)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn many_small_responses_on_an_idle_link_are_all_admitted() {
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+        let connect = |_| TcpStream::connect(listener.get_address()).unwrap();
+        let streams = Arc::<[_]>::from_iter((0..32).map(connect));
+        let router = Router::new().route("/", get(async || ()));
+        let router = limit_downloads(router, &mut Registry::default());
+        tokio::spawn(listener.serve(router, Default::default()));
+        for round in 0..200 {
+            let streams = streams.clone();
+            // The paused clock does not advance during a blocking task.
+            let fetch_all = move || {
+                for stream in &*streams {
+                    let status_line = fetch_status_line(stream);
+                    assert_eq!(status_line, "HTTP/1.1 200 OK", "round {round}");
+                }
+            };
+            tokio::task::spawn_blocking(fetch_all).await.unwrap();
+            tokio::time::advance(SCAN_INTERVAL / 2).await;
+        }
+    }
 }

@@ -11,7 +11,7 @@ pub(super) const TARGET_BYTES_PER_SECOND: f64 = 256.0 * 1024.0;
 const MIN_RESPONSE_COUNT: usize = 4;
 /// Rates that differ by less than this share count as equal.
 const RATE_TOLERANCE: f64 = 0.08;
-/// If responses at the target rate carry this share of the bytes, the link is not congested.
+/// If connections that are not slow carry this share of the bytes, the link is not congested.
 const MIN_FAST_SHARE: f64 = 0.25;
 const GROWTH_FACTOR: f64 = 1.25;
 /// A probe that raises the rate by this factor is repeated.
@@ -25,7 +25,9 @@ const PROBE_PAUSE_COUNT: u32 = 2;
 pub(super) struct Sample {
     pub(super) duration: Duration,
     pub(super) acknowledged_bytes: u64,
-    /// The part that connections received at [`TARGET_BYTES_PER_SECOND`] or more.
+    /// The connections that waited for a response, and received less than [`TARGET_BYTES_PER_SECOND`].
+    pub(super) slow_count: usize,
+    /// The part of `acknowledged_bytes` that the other connections received.
     pub(super) fast_bytes: u64,
     /// The responses that were unfinished at its end.
     pub(super) response_count: usize,
@@ -84,7 +86,7 @@ impl ResponseLimit {
             Phase::Unlimited => {
                 self.peak_rate = rate;
                 let target_count = (rate / TARGET_BYTES_PER_SECOND) as usize;
-                let is_slow = !is_fast && response_count > target_count.max(MIN_RESPONSE_COUNT);
+                let is_slow = !is_fast && sample.slow_count > target_count.max(MIN_RESPONSE_COUNT);
                 if is_slow && !is_higher(rate, previous_peak) {
                     self.max_count = scale_count(response_count, REDUCTION_FACTOR);
                     self.phase = Phase::Reducing { pause_count: 0 };
@@ -157,6 +159,7 @@ mod tests {
                 duration: Duration::from_secs(1),
                 acknowledged_bytes: rate as u64,
                 fast_bytes: if is_fast { rate as u64 } else { 0 },
+                slow_count: if is_fast { 0 } else { response_count },
                 response_count,
                 has_refusals: response_count < READER_COUNT,
             });
@@ -192,6 +195,7 @@ mod tests {
                 duration: Duration::from_secs(1),
                 acknowledged_bytes,
                 fast_bytes,
+                slow_count: if fast_bytes == 0 { 200 } else { 0 },
                 response_count: 200,
                 has_refusals: false,
             });
