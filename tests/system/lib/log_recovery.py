@@ -104,6 +104,18 @@ def serves_version(replica, version):
     return replica.is_healthy() and version.encode() in log.send_request(replica.url + "/v1/entries?start=0")[1]
 
 
+def submit_missed_replacement(devnet, old, new, keys, lagging):
+    """Replaces `old` as if the follower `lagging` failed between the leader's probe and the amendment, and leaves it stopped.
+    Probes and heartbeats reach that follower, and packets as large as the amendment do not."""
+    rule = f"tcp dport {lagging.url.rpartition(':')[2]} meta length > 512 drop"
+    table = f"table inet amendment {{ chain input {{ type filter hook input priority 0; {rule}; }}; }}"
+    devnet.submit_offered_replacement(old, new, keys, before_submission=lambda: subprocess.run(["nft", table], check=True))
+    lagging.stop_process()
+    subprocess.run(["nft", "delete table inet amendment"], check=True)
+    segment_paths = lagging.data_directory.glob("raft/*.segment")
+    log.require(all(new.url.encode() not in path.read_bytes() for path in segment_paths), f"replica {lagging.replica_id} has the amendment")
+
+
 def finish_replacement(devnet, lagging):
     """Waits until the new replica is a voter, and leaves the stopped replica `lagging` with the disk that it has now.
     The leader may wait for that replica, so it runs meanwhile and is then restored."""

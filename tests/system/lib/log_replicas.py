@@ -1,7 +1,9 @@
 """Extends log_devnet with helpers that start, stop and add replicas, and append to them."""
 
+import os
 import re
 import shutil
+import signal
 import subprocess
 
 from log_devnet import *
@@ -25,6 +27,21 @@ def start_replicas(replicas):
     for replica in replicas:
         replica.start_process()
     require(wait_until(lambda: all(replica.get_status() for replica in replicas), 30), "a replica does not listen")
+
+
+def cut_off_replicas(replicas):
+    """Resets the inbound connections of `replicas`, and pauses them so that they open none."""
+    ports = ", ".join(replica.url.rpartition(":")[2] for replica in replicas)
+    rules = f"table inet partition {{ chain input {{ type filter hook input priority 0; tcp dport {{ {ports} }} reject with tcp reset; }}; }}\n"
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+    for replica in replicas:
+        os.kill(replica.pid, signal.SIGSTOP)
+
+
+def reconnect_replicas(replicas):
+    subprocess.run(["nft", "delete", "table", "inet", "partition"], check=True)
+    for replica in replicas:
+        os.kill(replica.pid, signal.SIGCONT)
 
 
 def restore_founding_marker(replica):

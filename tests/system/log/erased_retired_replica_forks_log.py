@@ -14,7 +14,7 @@ import subprocess
 import time
 
 import log_replicas as log
-from log_recovery import acknowledges_append, back_up_replica, finish_replacement, is_forked, restore_backup, serves_version
+from log_recovery import acknowledges_append, back_up_replica, finish_replacement, is_forked, restore_backup, serves_version, submit_missed_replacement
 
 
 def check_promise(devnet):
@@ -25,9 +25,7 @@ def check_promise(devnet):
     back_up_replica(devnet, lagging)
     new, keys = devnet.create_replica()
     new.start_process()
-    # The leader refuses the amendment once a request to the paused founder has timed out.
-    devnet.submit_offered_replacement(retired, new, keys, before_submission=lambda: lagging.process.send_signal(signal.SIGSTOP))
-    lagging.stop_process()
+    submit_missed_replacement(devnet, retired, new, keys, lagging)
     finish_replacement(devnet, lagging)
     retired.stop_process()
     log.append_advisory([restored, new], publisher, "first-log")

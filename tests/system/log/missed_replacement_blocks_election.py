@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 # Promise: O1 ("Five replicas survive two failures"), B3 (queries catch up within 30 s after a partition heals), O8.
 # Trigger: two followers are cut off while a third replica is replaced. The two other founders then fail, and the partition heals.
 #   No disk is lost, and no surviving replica restarts. Too few voters could know of that replacement, so the leader must refuse it.
@@ -6,30 +7,13 @@
 # Expected: the survivors are a connected majority of the voters, so they elect a leader.
 # Got: there is no leader until a failed founder returns. Only a new replica has the newest log, and a follower that
 #   missed the amendment answers its requests with 403 "not a member".
-# Open bug: intermittent, the leader refuses the replacement only if it has noticed the partition, as on a slow machine
 # CONTROL=1 heals the partition before the two founders fail.
 import os
-import signal
-import subprocess
 import time
 
 from log_devnet import IS_CONTROL, run_case, wait_until
+from log_replicas import cut_off_replicas, reconnect_replicas
 from replica_proxy import wait_for_voters
-
-
-def cut_off_replicas(replicas):
-    """Resets the inbound connections of `replicas`, and pauses them so that they open none."""
-    ports = ", ".join(replica.url.rpartition(":")[2] for replica in replicas)
-    rules = f"table inet partition {{ chain input {{ type filter hook input priority 0; tcp dport {{ {ports} }} reject with tcp reset; }}; }}\n"
-    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
-    for replica in replicas:
-        os.kill(replica.pid, signal.SIGSTOP)
-
-
-def reconnect_replicas(replicas):
-    subprocess.run(["nft", "delete", "table", "inet", "partition"], check=True)
-    for replica in replicas:
-        os.kill(replica.pid, signal.SIGCONT)
 
 
 def check_promise(devnet):

@@ -6,12 +6,11 @@
 # CONTROL=1 lets replica 4 connect to every founder. RESTART_NEW=1 also restarts replica 4.
 import os
 import shutil
-import signal
 import subprocess
 import time
 
 import log_replicas as log
-from log_recovery import FIRST_GROUP_ID, acknowledges_append, back_up_replica, enable_partitions, finish_replacement, is_forked, restore_backup, serves_version
+from log_recovery import FIRST_GROUP_ID, acknowledges_append, back_up_replica, enable_partitions, finish_replacement, is_forked, restore_backup, serves_version, submit_missed_replacement
 
 
 def check_promise(devnet):
@@ -23,8 +22,7 @@ def check_promise(devnet):
     back_up_replica(devnet, lagging)
     new, keys = devnet.create_replica()
     new.start_process()
-    devnet.submit_offered_replacement(retired, new, keys, before_submission=lambda: lagging.process.send_signal(signal.SIGSTOP))
-    lagging.stop_process()
+    submit_missed_replacement(devnet, retired, new, keys, lagging)
     finish_replacement(devnet, lagging)
     retired.stop_process()
     log.append_advisory([restored, new], publisher, "first-log")

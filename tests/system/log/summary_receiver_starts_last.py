@@ -7,12 +7,11 @@
 # CONTROL=1 starts all founders together. LINK_DELAY_SECONDS=0 permits the connection from the start, which leaves a race with the offers.
 import os
 import shutil
-import signal
 import subprocess
 import time
 
 import log_replicas as log
-from log_recovery import FIRST_GROUP_ID, acknowledges_append, back_up_replica, enable_partitions, finish_replacement, is_forked, restore_backup, serves_version
+from log_recovery import FIRST_GROUP_ID, acknowledges_append, back_up_replica, enable_partitions, finish_replacement, is_forked, restore_backup, serves_version, submit_missed_replacement
 
 
 def restrict_connections(replica, unreachable_replicas):
@@ -33,8 +32,7 @@ def check_promise(devnet):
     back_up_replica(devnet, lagging)
     new, keys = devnet.create_replica()
     new.start_process()
-    devnet.submit_offered_replacement(retired, new, keys, before_submission=lambda: lagging.process.send_signal(signal.SIGSTOP))
-    lagging.stop_process()
+    submit_missed_replacement(devnet, retired, new, keys, lagging)
     finish_replacement(devnet, lagging)
     retired.stop_process()
     log.append_advisory([restored, new], publisher, "first-log")

@@ -1,5 +1,6 @@
 //! Compares the URLs and keys that a charter gives the replicas with the nodes that run there.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -29,9 +30,14 @@ impl Node {
 
     /// Refuses to change the charter to `replicas` unless a majority of them answer at their URLs with
     /// their keys, among them each whose derived keys change. A single replica's successors may start later.
-    pub(super) async fn check_identities(&self, replicas: &[Replica]) -> Result<(), Rejection> {
+    /// Returns the ids of the unchanged replicas that do not answer.
+    pub(super) async fn check_identities(
+        &self,
+        replicas: &[Replica],
+    ) -> Result<BTreeSet<u64>, Rejection> {
         let charter = self.get_charter();
         let mut failures = Vec::new();
+        let mut unreachable_ids = BTreeSet::new();
         let results = join_all(
             replicas
                 .iter()
@@ -40,6 +46,9 @@ impl Node {
         .await;
         for (replica, result) in replicas.iter().zip(results) {
             let Err(cause) = result else { continue };
+            if charter.replicas.contains(replica) {
+                unreachable_ids.insert(replica.id);
+            }
             let failure = format!("replica {} at {}: {cause}", replica.id, replica.url);
             match charter.replicas.iter().find(|each| each.id == replica.id) {
                 Some(current)
@@ -55,7 +64,7 @@ impl Node {
             }
         }
         match replicas.len() - failures.len() {
-            count if count > replicas.len() / 2 => Ok(()),
+            count if count > replicas.len() / 2 => Ok(unreachable_ids),
             count => Err(Rejection::Invalid(format!(
                 "only {count} of the {} replicas answer at their URLs with their keys, and the log needs a majority; {}",
                 replicas.len(),

@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use hearth_api::log::{AppendResult, Rejection};
 use hearth_api::receipt_proof::ReceiptProof;
-use hearth_core::{CharterChange, MIN_APPEND_RULES_VERSION, ObjectId, Submission};
+use hearth_core::{CharterChange, MIN_APPEND_RULES_VERSION, ObjectId, Replica, Submission};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::quota::{Charge, find_charge};
@@ -145,9 +145,12 @@ impl Round {
             && let Slot::Waiting(operation) = slot
         {
             let slot_index = request.next_index;
-            let screened = machine
-                .screen_operation(operation)?
-                .or_else(|| check_voters(node, operation).err().map(Err));
+            let screened = machine.screen_operation(operation)?.or_else(|| {
+                let replicas = get_amended_replicas(operation)?;
+                check_voters(node, replicas, &BTreeSet::new())
+                    .err()
+                    .map(Err)
+            });
             let (duplicate, dependency) = match screened {
                 // Waiting for the earlier batch would cost one commit for each batch of a trie.
                 // The publisher's quota pays if the submission has a further defect.
@@ -219,26 +222,37 @@ impl Round {
     }
 }
 
-/// The state does not know which replicas of the charter have become voters, nor which are live.
-fn check_voters(node: &Node, operation: &Operation) -> Result<(), Rejection> {
+/// Returns the new replicas if `operation` amends them.
+fn get_amended_replicas(operation: &Operation) -> Option<&[Replica]> {
     if let Operation::Submit(Submission::Amendment(amendment)) = operation
         && let CharterChange::Replicas(replicas) = &amendment.body.change
     {
-        let voter_ids = BTreeSet::from_iter(node.consensus.get_status().voter_ids);
-        check_remaining_majority(replicas, &voter_ids)?;
-        let live_ids = node.consensus.list_live_voter_ids();
-        let target_ids = BTreeSet::from_iter(replicas.iter().map(|replica| replica.id));
-        let required_ids = match check_remaining_majority(replicas, &live_ids) {
-            Ok(()) => node
-                .consensus
-                .list_growth_blockers(&target_ids, |id, _| live_ids.contains(&id)),
-            Err(_) => &(&voter_ids - &live_ids) & &target_ids,
-        };
-        if !required_ids.is_empty() {
-            return Err(Rejection::Invalid(format!(
-                "this change is unsafe while replicas {required_ids:?} are down; start or replace them first"
-            )));
-        }
+        return Some(replicas);
+    }
+    None
+}
+
+/// The state does not know which replicas of the charter have become voters, nor which are live.
+/// `unreachable_ids` have failed a probe, which Raft's own requests may not have noticed yet.
+fn check_voters(
+    node: &Node,
+    replicas: &[Replica],
+    unreachable_ids: &BTreeSet<u64>,
+) -> Result<(), Rejection> {
+    let voter_ids = node.consensus.get_status().voter_ids;
+    check_remaining_majority(replicas, &voter_ids)?;
+    let live_ids = &node.consensus.list_live_voter_ids() - unreachable_ids;
+    let target_ids = BTreeSet::from_iter(replicas.iter().map(|replica| replica.id));
+    let required_ids = match check_remaining_majority(replicas, &live_ids) {
+        Ok(()) => node
+            .consensus
+            .list_growth_blockers(&target_ids, |id, _| live_ids.contains(&id)),
+        Err(_) => &(&voter_ids - &live_ids) & &target_ids,
+    };
+    if !required_ids.is_empty() {
+        return Err(Rejection::Invalid(format!(
+            "this change is unsafe while replicas {required_ids:?} are down; start or replace them first"
+        )));
     }
     Ok(())
 }
@@ -359,16 +373,13 @@ pub(super) async fn commit_round(
     }
     let mut rejections = HashMap::new();
     for (index, operation) in round.operations.iter().enumerate() {
-        if let Operation::Submit(Submission::Amendment(amendment)) = operation
-            && let CharterChange::Replicas(replicas) = &amendment.body.change
-        {
+        if let Some(replicas) = get_amended_replicas(operation) {
             *permit = None;
-            rejections.extend(
-                node.check_identities(replicas)
-                    .await
-                    .err()
-                    .map(|error| (index, error)),
-            );
+            let result = node
+                .check_identities(replicas)
+                .await
+                .and_then(|unreachable_ids| check_voters(node, replicas, &unreachable_ids));
+            rejections.extend(result.err().map(|error| (index, error)));
         }
     }
     if !rejections.is_empty() {
