@@ -6,7 +6,9 @@ use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
 
 use crate::messages::Request;
@@ -21,6 +23,8 @@ const MAX_STALL_COUNT: u32 = u32::BITS / 2;
 /// How much less a majority must stall. Where the load slows all replicas, an election gains nothing.
 const MIN_IMPROVEMENT_FACTOR: u32 = 4;
 const PEER_TIMEOUT: Duration = Duration::from_millis(500);
+/// The receiver of [`Request::CheckCandidacy`] waits up to [`PEER_TIMEOUT`] for its own peers.
+const CANDIDACY_TIMEOUT: Duration = PEER_TIMEOUT.saturating_mul(2);
 /// A tracked operation is stuck after 3 s.
 const MAX_OPERATION_SAMPLE_COUNT: u64 = 30;
 /// A follower dials its leader every 0.4 s, so it is cut off if it has not reported a connection for 5 s.
@@ -41,8 +45,6 @@ pub(crate) struct Activity {
     leadership_start: u64,
     /// When each peer's last request arrived.
     request_times: BTreeMap<u64, u64>,
-    /// When each peer last asked for a read index, which only a running replica does.
-    read_times: BTreeMap<u64, u64>,
     /// When each peer last reported that it is connected to this leader in both directions.
     connection_times: BTreeMap<u64, u64>,
     /// When each leader's last append arrived.
@@ -56,11 +58,8 @@ impl Activity {
         self.request_times.insert(sender_id, self.sample_count);
     }
 
-    pub(crate) fn record_read(&mut self, sender_id: u64, is_connected: bool) {
-        self.read_times.insert(sender_id, self.sample_count);
-        if is_connected {
-            self.connection_times.insert(sender_id, self.sample_count);
-        }
+    pub(crate) fn record_connection(&mut self, sender_id: u64) {
+        self.connection_times.insert(sender_id, self.sample_count);
     }
 
     pub(crate) fn record_append(&mut self, leader_id: u64) {
@@ -71,12 +70,6 @@ impl Activity {
         self.append_times
             .get(&leader_id)
             .is_some_and(|time| self.sample_count - time <= APPEND_SAMPLE_COUNT)
-    }
-
-    fn has_recent_read(&self, id: u64) -> bool {
-        self.read_times
-            .get(&id)
-            .is_some_and(|time| self.sample_count - time <= RECENT_SAMPLE_COUNT)
     }
 
     fn is_connected_to_majority(&self, own_id: u64, voter_ids: &BTreeSet<u64>) -> bool {
@@ -198,7 +191,7 @@ impl Consensus {
             if status.role == Role::Leader
                 && Instant::now() >= campaign_time
                 && let Some(cause) = self.find_service_failure()
-                && let Some(successor_id) = self.find_successor(MAX_STALL_COUNT).await
+                && let Some(successor_id) = self.find_serving_successor().await
             {
                 tracing::warn!("giving up the leadership: {cause}");
                 campaign_time = Instant::now() + CAMPAIGN_DELAY;
@@ -209,7 +202,7 @@ impl Consensus {
             } else if status.role == Role::Leader
                 && stall_count > MAX_STALL_COUNT
                 && let Some(successor_id) = self
-                    .find_successor(stall_count / MIN_IMPROVEMENT_FACTOR)
+                    .find_faster_successor(stall_count / MIN_IMPROVEMENT_FACTOR)
                     .await
             {
                 tracing::warn!(
@@ -228,30 +221,50 @@ impl Consensus {
         }
     }
 
-    /// Returns a voter, if a majority without this replica has stalled at most `max_stall_count` times.
-    async fn find_successor(&self, max_stall_count: u32) -> Option<u64> {
+    /// Returns the other voters that answer, have recovered, and have stalled at most `max_stall_count` times.
+    async fn list_responsive_voter_ids(&self, max_stall_count: u32) -> Vec<u64> {
         let transport = &self.0.transport;
-        let voter_ids = self.get_status().voter_ids;
-        let check_peer = async |&id: &u64| {
-            let is_eligible = match transport
-                .call::<u32>(id, &Request::CountStalls, PEER_TIMEOUT)
-                .await
-            {
-                Ok(count) => count <= max_stall_count,
-                // A running replica that this leader cannot dial can vote, but its speed is unknown.
-                Err(_) => {
-                    max_stall_count >= MAX_STALL_COUNT && self.0.activity.lock().has_recent_read(id)
-                }
-            };
-            is_eligible.then_some(id)
+        let check_peer = async |id: u64| {
+            let stall_count = transport.call::<u32>(id, &Request::CountStalls, PEER_TIMEOUT);
+            (stall_count.await.ok()? <= max_stall_count).then_some(id)
         };
-        let peer_ids = voter_ids.iter().filter(|id| **id != transport.config.id);
-        let faster_ids = Vec::from_iter(
-            join_all(Vec::from_iter(peer_ids.map(check_peer)))
-                .await
-                .into_iter()
-                .flatten(),
-        );
-        faster_ids.get(voter_ids.len() / 2).copied()
+        let results = join_all(Vec::from_iter(self.list_other_voter_ids().map(check_peer))).await;
+        results.into_iter().flatten().collect()
+    }
+
+    fn list_other_voter_ids(&self) -> impl Iterator<Item = u64> {
+        let voter_ids = self.get_status().voter_ids.into_iter();
+        voter_ids.filter(|id| *id != self.0.transport.config.id)
+    }
+
+    /// Returns a voter, if a majority without this replica has stalled at most `max_stall_count` times.
+    async fn find_faster_successor(&self, max_stall_count: u32) -> Option<u64> {
+        let faster_ids = self.list_responsive_voter_ids(max_stall_count).await;
+        let voter_count = self.get_status().voter_ids.len();
+        faster_ids.get(voter_count / 2).copied()
+    }
+
+    /// Handles [`Request::CheckCandidacy`]. The majority may include the current leader, which still votes.
+    pub(crate) async fn can_lead(&self) -> bool {
+        self.find_service_failure().is_none()
+            && self.count_stalls() <= MAX_STALL_COUNT
+            && self.list_responsive_voter_ids(MAX_STALL_COUNT).await.len()
+                >= self.get_status().voter_ids.len() / 2
+    }
+
+    /// Returns the first voter that reports that it can lead. Each checks its own connections,
+    /// because those of a leader that cannot serve say nothing about them.
+    async fn find_serving_successor(&self) -> Option<u64> {
+        let transport = &self.0.transport;
+        let check_peer = async |id: u64| {
+            let can_lead = transport.call::<bool>(id, &Request::CheckCandidacy, CANDIDACY_TIMEOUT);
+            can_lead.await.ok()?.then_some(id)
+        };
+        let mut results = FuturesUnordered::from_iter(self.list_other_voter_ids().map(check_peer));
+        loop {
+            if let Some(id) = results.next().await? {
+                return Some(id);
+            }
+        }
     }
 }

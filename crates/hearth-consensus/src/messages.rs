@@ -60,6 +60,8 @@ pub(crate) enum Request {
         vote: Vote,
         campaign_position: Option<Position>,
     },
+    /// Answered by whether the receiver could serve as the leader, and reaches a majority of the voters.
+    CheckCandidacy,
 }
 
 impl Request {

@@ -186,6 +186,10 @@ impl Consensus {
                 self.get_raft_for_peer()?;
                 encode(&self.count_stalls())
             }
+            Request::CheckCandidacy => {
+                self.get_raft_for_peer()?;
+                encode(&self.can_lead().await)
+            }
             Request::CountReceivedBytes => {
                 encode(self.0.received_bytes.lock().get(&sender_id).unwrap_or(&0))
             }
@@ -213,7 +217,9 @@ impl Consensus {
                 encode_vote_response(state.fence, response)
             }
             Request::ReadIndex { is_connected } => {
-                self.0.activity.lock().record_read(sender_id, is_connected);
+                if is_connected {
+                    self.0.activity.lock().record_connection(sender_id);
+                }
                 encode(
                     &self
                         .confirm_read_index()
