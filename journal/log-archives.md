@@ -65,8 +65,8 @@ A tombstone is dropped as soon as no older run holds its key. Otherwise listing 
 
 - A backup waits up to 10 s for the entries that were durable at its start to be saved as committed.
 - It uploads absent and corrupt files first. If it fails, it writes no manifest, so earlier backups stay the newest.
-- It gives a running replica 90 s to copy a missing blob from a peer. A corrupt one is replaced only when it is
-  requested or scrubbed.
+- It gives a running replica 90 s to copy a missing blob from a peer. It first removes a corrupt one from that
+  replica's disk, as the daily scrub would. It changes no stopped replica.
 - Each backup has its own copy of the last segment, of up to 64 MiB. A backup of an older disk spoils no other.
 - `restore` verifies each blob on the disk or in the replica's blob store.
 - A replica saves the header of each offloaded blob under `offloaded/`. It starts to offload after the `Rules` leaf that

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt};
-use hearth_blob::{BlobDirectory, Durability};
+use hearth_blob::{BlobDirectory, BlobError, Durability};
 use hearth_consensus::{ExportedArchive, LogExport, LogImport};
 use hearth_core::{BlobId, Charter};
 use hearth_io::fs::{DirectoryLock, ignore_not_found, sync_directory, write_durable};
@@ -155,6 +155,20 @@ impl BlobCopy {
     }
 }
 
+/// Removes those of `ids` that are corrupt, as the daily scrub would, so that the running replica
+/// copies them from a peer.
+fn remove_corrupt_blobs(blobs: &BlobDirectory, ids: &BTreeSet<BlobId>) -> anyhow::Result<()> {
+    for id in ids {
+        if let Err(error) = blobs.verify(*id)
+            && !matches!(error, BlobError::Io(_))
+        {
+            tracing::warn!(%id, %error, "removing a corrupt blob, which the replica copies from a peer");
+            blobs.remove(*id)?;
+        }
+    }
+    Ok(())
+}
+
 /// Uploads the blobs of which `storage` has no intact copy, from the replica's disk or its blob store.
 async fn upload_blobs(
     config: &Config,
@@ -188,6 +202,9 @@ async fn upload_blobs(
         DirectoryLock::try_acquire(directory)
             .is_err_and(|error| error.kind() == std::io::ErrorKind::ResourceBusy)
     };
+    if !copy.missing_ids.is_empty() && is_running() {
+        block_in_place(|| remove_corrupt_blobs(&blobs, &copy.missing_ids))?;
+    }
     // An entry needs its blobs only on a majority, so the replica may still be copying some.
     let deadline = Instant::now() + REPAIR_TIMEOUT;
     while !copy.missing_ids.is_empty() && Instant::now() < deadline && is_running() {
