@@ -13,6 +13,9 @@ which changes the sites that version 2 patches, rightly or wrongly.
 `crates/hearth-executor/tests/old_actions` pins the 23 results of each released binary. Its f65d1ca test failed before format 2 was restored.
 It cannot pin what depends on the real time or the host: recent archive times, deadlines and `ioctl` requests on extents.
 
+Version 4 gained `unpack_script` after 1c6977be, and its passes over a layer's times and bytecode were rewritten. The binaries of 1c6977be and a318260f give the same
+36 results, of which two show those passes, and a318260f pins one with an unpack script. Version 1, of 8aa4b1e, has no such test: no release since f65d1ca runs it.
+
 ## Version 4
 
 Fixes after c4c34014 had changed version 3 in place. An audit of that difference gave new probes, which both binaries built. Nine differed: a polling

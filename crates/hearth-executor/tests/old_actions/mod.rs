@@ -14,14 +14,15 @@ fn is_package_supported(text: &str) -> bool {
     !text.starts_with("serial-") || processors.contains(" cpuid_fault")
 }
 
-/// Builds each package that has a line in `expected`, and compares the id of its output.
+/// Builds each package that has a line in `expected`, and compares the id of its output. With
+/// `is_alternative`, exactly the packages with root layers must have an alternative, which is built instead.
 async fn check_old_actions(
     format: RecipeFormat,
     profile_version: u32,
     is_alternative: bool,
     expected: &str,
 ) {
-    let expected = Vec::from_iter(expected.lines().filter(|line| is_package_supported(line)));
+    let mut expected = Vec::from_iter(expected.lines().filter(|line| is_package_supported(line)));
     let mut fixture = Fixture::new();
     let directory = fixture.directory.path().join("collection");
     let status = Command::new("tests/old_actions/prepare.sh")
@@ -52,7 +53,7 @@ async fn check_old_actions(
             continue;
         }
         let prefix = format!("{} ", recipe.name);
-        if !is_alternative && !expected.iter().any(|line| line.starts_with(&prefix)) {
+        if !expected.iter().any(|line| line.starts_with(&prefix)) {
             continue;
         }
         let mut task = fixture.create_task(&recipe);
@@ -74,6 +75,9 @@ async fn check_old_actions(
         lines.push(format!("{} {output}", recipe.name));
     }
     lines.sort();
+    if is_alternative {
+        expected.retain(|line| line.starts_with("layer-") || line.starts_with("root-"));
+    }
     assert_eq!(lines.len(), expected.len());
     let differences = Vec::from_iter(
         lines
@@ -85,6 +89,23 @@ async fn check_old_actions(
         differences.is_empty(),
         "actual and expected: {differences:#?}"
     );
+}
+
+/// Its file omits the lines that it shares with that of 1c6977be, which has no `unpack_script`.
+#[tokio::test]
+async fn actions_of_a318260f_keep_their_outputs() {
+    let format = RecipeFormat::V3 {
+        domain: TrustDomain::default(),
+    };
+    check_old_actions(format, 4, false, include_str!("a318260f.txt")).await;
+}
+
+#[tokio::test]
+async fn actions_of_1c6977be_keep_their_outputs() {
+    let format = RecipeFormat::V3 {
+        domain: TrustDomain::default(),
+    };
+    check_old_actions(format, 4, false, include_str!("1c6977be.txt")).await;
 }
 
 #[tokio::test]
@@ -110,14 +131,5 @@ async fn actions_of_f65d1ca_keep_their_outputs() {
 
 #[tokio::test]
 async fn alternative_of_format_2_has_the_root_layers_of_4ae497b() {
-    let expected = include_str!("4ae497b.txt")
-        .lines()
-        .filter(|line| line.starts_with("layer-") || line.starts_with("root-"));
-    check_old_actions(
-        RecipeFormat::V2,
-        2,
-        true,
-        &Vec::from_iter(expected).join("\n"),
-    )
-    .await;
+    check_old_actions(RecipeFormat::V2, 2, true, include_str!("4ae497b.txt")).await;
 }
