@@ -53,6 +53,14 @@ pub async fn fetch_json<T: DeserializeOwned>(
     serde_json::from_slice(&bytes).map_err(|error| RequestError::Malformed(error.into()))
 }
 
+fn describe_version_error(error: &RequestError) -> String {
+    if error.get_status() == Some(reqwest::StatusCode::NOT_FOUND) {
+        format!("no {VERSION_PATH}: release 0.1.0, or a proxy that does not pass it")
+    } else {
+        error.to_string()
+    }
+}
+
 /// Asks every replica, scheduler and mirror of `charter` for its version.
 pub async fn fetch_listed_nodes(
     http: &HttpClient,
@@ -74,7 +82,7 @@ pub async fn fetch_listed_nodes(
             ListedNode {
                 role,
                 url: url.clone(),
-                error: result.as_ref().err().map(ToString::to_string),
+                error: result.as_ref().err().map(describe_version_error),
                 version: result.ok(),
             }
         });

@@ -1,21 +1,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 
+use anyhow::anyhow;
 use futures::future::join_all;
-use hearth_api::UrlOverrides;
 use hearth_api::fleet::{
     BUILDER_VERSIONS_PATH, BuilderVersion, ListedNode, fetch_json, fetch_listed_nodes,
     select_rules_version,
 };
 use hearth_api::log::{ReplicaStatus, STATUS_PATH};
 use hearth_api::status::MAX_STATUS_BYTES;
-use hearth_core::{Charter, MIN_APPEND_RULES_VERSION, OperatorName, Roster};
+use hearth_api::{LogClient, UrlOverrides};
+use hearth_core::{Charter, MIN_APPEND_RULES_VERSION, OperatorName};
 use hearth_io::HttpClient;
 use hearth_io::version::NodeVersion;
 use serde::Serialize;
 
+use super::replica::CHARTER_TIMEOUT;
 use crate::context::Context;
+use crate::exit::ExitStatus;
 use crate::format::{format_operators, format_table};
-use crate::network::{Network, NetworkArguments, convert_log_error};
+use crate::network::{Network, NetworkArguments};
 
 /// Show the release of every node, the active rules, and the nodes that prevent later rules.
 #[derive(clap::Args)]
@@ -42,18 +45,27 @@ struct BuilderGroup {
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let report = context.block_on(async {
+    let (report, is_charter_confirmed) = context.block_on(async {
         let Network { http, log, .. } = arguments.network.connect(context)?;
-        let (charter, roster, _) = log.fetch_heads().await.map_err(convert_log_error)?;
-        anyhow::Ok(fetch_report(&http, &charter, &roster, context).await)
+        // The signed amendments name the nodes, also while the log is down or runs release 0.1.0.
+        let result = log.refresh_charter(CHARTER_TIMEOUT).await;
+        let (Ok(charter) | Err(charter)) = &result;
+        let report = fetch_report(&http, &log, charter, context).await;
+        anyhow::Ok((report, result.is_ok()))
     })?;
-    context.print_report(&report, format_report)
+    context.print_report(&report, format_report)?;
+    if !is_charter_confirmed && report.leader_url.is_none() {
+        let error = anyhow!("the log is unavailable, so the list of nodes may be outdated");
+        let hint = "`hearth replica status` shows what the replicas wait for";
+        return Err(ExitStatus::Unavailable.wrap_with_hint(error, hint));
+    }
+    Ok(())
 }
 
 async fn fetch_report(
     http: &HttpClient,
+    log: &LogClient,
     charter: &Charter,
-    roster: &Roster,
     context: &Context,
 ) -> FleetReport {
     let fetch_status = async |url: &String| {
@@ -70,7 +82,7 @@ async fn fetch_report(
                 .iter()
                 .map(|replica| fetch_status(&replica.url))
         ),
-        fetch_builders(http, charter, roster, context),
+        fetch_builders(http, log, charter, context),
     );
     let statuses = statuses.iter().flatten();
     let rules_version = statuses
@@ -102,8 +114,8 @@ async fn fetch_report(
 
 async fn fetch_builders(
     http: &HttpClient,
+    log: &LogClient,
     charter: &Charter,
-    roster: &Roster,
     context: &Context,
 ) -> Vec<BuilderGroup> {
     let fetch_versions = async |url: &String| {
@@ -126,12 +138,21 @@ async fn fetch_builders(
     // A machine that has moved between two schedulers is listed by both.
     builders.sort_by(|left, right| (left.key, &right.version).cmp(&(right.key, &left.version)));
     builders.dedup_by_key(|builder| builder.key);
+    if builders.is_empty() {
+        return Vec::new();
+    }
+    let heads = log.fetch_heads().await.inspect_err(|error| {
+        context.print_warning(format_args!("cannot name the builders' operators: {error}"));
+    });
+    let roster = heads.ok().map(|(_, roster, _)| roster);
     let mut groups = BTreeMap::<_, BuilderGroup>::new();
     for builder in builders {
         let group = groups.entry(builder.version.clone()).or_default();
         group.version = builder.version;
         group.machine_count += 1;
-        let operator = roster.get_operator(builder.operator);
+        let operator = roster
+            .as_ref()
+            .and_then(|roster| roster.get_operator(builder.operator));
         group
             .operators
             .extend(operator.map(|operator| operator.name.clone()));

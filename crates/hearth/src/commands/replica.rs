@@ -16,7 +16,7 @@ use crate::format::format_table;
 use crate::network::{Network, NetworkArguments};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-const CHARTER_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const CHARTER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Inspect the log's replicas, replace or back up one, or unblock a recovery.
 #[derive(clap::Args)]

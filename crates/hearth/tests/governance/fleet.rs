@@ -1,5 +1,6 @@
 //! The versions that the nodes report.
 
+use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 use hearth_core::LATEST_RULES_VERSION;
@@ -42,4 +43,25 @@ fn fleet_lists_the_version_of_every_role() {
             .all(|node| text.contains(node["url"].as_str().unwrap())),
         "{text}"
     );
+}
+
+#[test]
+fn fleet_lists_the_nodes_while_the_log_is_down() {
+    let workspace = Workspace::new();
+    // The listeners reserve the URLs of the nodes that do not run.
+    let listeners = [(); 5].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let urls = listeners
+        .each_ref()
+        .map(|listener| format!("http://{}", listener.local_addr().unwrap()));
+    let roles = ["log", "log", "log", "scheduler", "mirror"];
+    let options = std::iter::zip(roles, &urls).map(|(role, url)| format!(" --{role} {url}"));
+    workspace.run(&format!(
+        "network create --origin test.invalid/log --directory network{}",
+        String::from_iter(options)
+    ));
+    let output = workspace.create_command("fleet").output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert_eq!(output.status.code(), Some(4), "{text}");
+    assert!(urls.iter().all(|url| text.contains(url)), "{text}");
+    assert!(!text.contains("declare-lost"), "{text}");
 }
