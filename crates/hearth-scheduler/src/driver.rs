@@ -20,8 +20,10 @@ use crate::metrics::Metrics;
 use crate::poll_server::PollServer;
 use crate::worker::{Clock, StateMachine, Worker};
 
-/// How long a computed [`NodeStatus`] is reused while the log does not grow.
+/// The least time for which a computed [`NodeStatus`] is reused.
 const STATUS_LIFETIME_MS: Millis = 50;
+/// A status lasts one millisecond for this many open actions, so counting them takes about 1% of a core.
+const ACTIONS_PER_STATUS_MS: u64 = 200;
 const GAUGE_INTERVAL_MS: Millis = 1_000;
 /// The state counts as outdated this long after it last reached the end of the log.
 const STATE_LIFETIME_MS: Millis = 4_000;
@@ -205,7 +207,8 @@ impl Driver {
     }
 
     pub(crate) fn get_node_status(&mut self) -> NodeStatus {
-        if self.now >= self.node_status.0 + STATUS_LIFETIME_MS {
+        let counting_interval_ms = self.node_status.1.open_action_count / ACTIONS_PER_STATUS_MS;
+        if self.now >= self.node_status.0 + STATUS_LIFETIME_MS.max(counting_interval_ms) {
             let counts = self
                 .planner
                 .as_ref()

@@ -120,6 +120,11 @@ impl Fleet {
             .filter(|pool| pool.slot_count > 0)
     }
 
+    /// `pool` is one of `operator`. Its count is outdated while the operator is dirty.
+    pub(super) fn may_have_yielding_run(&self, operator: OperatorId, pool: &Pool) -> bool {
+        pool.yielding_machine_count > 0 || self.dirty_operators.contains_key(&operator)
+    }
+
     pub(super) fn is_online(&self, operator: OperatorId) -> bool {
         self.list_machines(operator).next().is_some()
     }
@@ -280,6 +285,7 @@ impl Fleet {
             pool.machines.push(key);
             pool.slot_count += machine.offer.slot_count;
             pool.idle_slot_count += machine.count_idle_slots();
+            pool.yielding_machine_count += u32::from(machine.has_yielding_run());
             pool.total_speed += machine.offer.slot_count as f32 * machine.speed;
         }
         pool
@@ -346,19 +352,31 @@ impl Fleet {
 
     /// Replaces or removes the machine's occupant for `job`.
     pub(super) fn set_occupant(&mut self, key: KeyIndex, job: JobId, occupant: Option<Occupant>) {
+        self.edit_machine_runs(key, |machine| {
+            machine.occupants.retain(|other| other.job != job);
+            machine.occupants.extend(occupant);
+        });
+    }
+
+    /// Applies `edit` to the runs of the machine `key`, and updates the counts of its pool.
+    pub(super) fn edit_machine_runs(&mut self, key: KeyIndex, edit: impl FnOnce(&mut Machine)) {
         let Some(Some(machine)) = self.machines.get_mut(key.0 as usize) else {
             return;
         };
-        let previous_count = machine.count_idle_slots();
-        machine.occupants.retain(|other| other.job != job);
-        machine.occupants.extend(occupant);
-        if machine.count_idle_slots() != previous_count
+        let previous_idle_count = machine.count_idle_slots();
+        let was_yielding = machine.has_yielding_run();
+        edit(machine);
+        let idle_count = machine.count_idle_slots();
+        let is_yielding = machine.has_yielding_run();
+        if (idle_count, is_yielding) != (previous_idle_count, was_yielding)
+            && machine.offer.slot_count > 0
             && !self.dirty_operators.contains_key(&machine.operator)
             && let Some(&platform) = self.platform_indexes.get(&machine.offer.platform)
         {
             let pool = &mut self.platforms[platform].pools[machine.operator.0 as usize];
-            pool.idle_slot_count =
-                pool.idle_slot_count + machine.count_idle_slots() - previous_count;
+            pool.idle_slot_count = pool.idle_slot_count + idle_count - previous_idle_count;
+            pool.yielding_machine_count =
+                pool.yielding_machine_count + u32::from(is_yielding) - u32::from(was_yielding);
         }
     }
 

@@ -6,7 +6,7 @@ use hearth_api::scheduler::{POLL_WAIT_MS, RunPhase};
 use hearth_core::{KeyIndex, OperatorId};
 
 use super::constants::{MAX_BACKOFF_MS, MAX_SCANNED_MACHINE_COUNT};
-use super::victim::{Tenure, Victim};
+use super::victim::{Rank, Tenure, Victim};
 use crate::Millis;
 use crate::protocol::{
     CLASS_COUNT, Class, JobId, NodeIndex, Offer, Requirements, estimate_remaining_ms,
@@ -81,6 +81,15 @@ impl Machine {
         self.find_waiting_phase(job) == Some(RunPhase::WaitingForResources)
     }
 
+    /// Whether it has a run that waits, or whose rank is below [`Rank::Bulk`]. Only an express run
+    /// can preempt any other.
+    pub(super) fn has_yielding_run(&self) -> bool {
+        let mut tenures = self.occupants.iter().map(|occupant| &occupant.tenure);
+        !self.waiting_runs.is_empty()
+            || tenures
+                .any(|tenure| tenure.rank < Rank::Bulk || tenure.missing_input_since.is_some())
+    }
+
     pub(super) fn count_idle_slots(&self) -> u32 {
         let slot_count = self.offer.slot_count * u32::from(self.offer.is_accepting_runs);
         slot_count.saturating_sub(self.occupants.len() as u32)
@@ -118,6 +127,8 @@ pub(super) struct Pool {
     pub machines: Vec<KeyIndex>,
     pub slot_count: u32,
     pub idle_slot_count: u32,
+    /// The number of machines for which [`Machine::has_yielding_run`] holds.
+    pub yielding_machine_count: u32,
     /// The sum of the slots' speeds.
     pub total_speed: f32,
     pub backlog: Backlog,

@@ -100,6 +100,10 @@ impl Selector<'_> {
     ) -> Option<Victim> {
         let Self { fleet, estimates } = self;
         let pool = fleet.get_pool(job.platform, operator)?;
+        // Scanning the pools of a saturated fleet would take a fifth of the planner's time.
+        if Rank::from(class) < Rank::Express && !fleet.may_have_yielding_run(operator, pool) {
+            return None;
+        }
         let machines = pool.list_preferred_machines(
             &fleet.machines,
             requirements,

@@ -149,9 +149,9 @@ impl Reconciler<'_> {
                 .jobs
                 .reconcile_queue(self.fleet, (node, operator), last_ticket_id, runs),
             Report::WaitingRuns(key, version, runs) if get_version(key) == Some(version) => {
-                if let Some(Some(machine)) = self.fleet.machines.get_mut(key.0 as usize) {
+                self.fleet.edit_machine_runs(key, |machine| {
                     machine.waiting_runs = runs.into_iter().collect();
-                }
+                });
                 self.jobs
                     .preempt_resource_holder(now, key, self.fleet, self.estimates);
             }
@@ -239,11 +239,11 @@ impl Reconciler<'_> {
                 Listing::Known | Listing::Obsolete => {}
             }
         }
-        if let Some(machine) = &mut self.fleet.machines[key.0 as usize] {
+        self.fleet.edit_machine_runs(key, |machine| {
             machine.waiting_runs.clear();
             machine.idle_since =
                 (machine.count_idle_slots() > 0).then(|| machine.idle_since.unwrap_or(now));
-        }
+        });
     }
 
     pub(super) fn remove_machine(&mut self, now: Millis, key: KeyIndex) {
