@@ -116,6 +116,14 @@ impl SharedElection {
         }
     }
 
+    fn describe_handover_cause(&self) -> &'static str {
+        self.check_duties()
+            .and(self.check_reachability())
+            .and(self.check_mirror_links())
+            .err()
+            .unwrap_or("it is stopping, or another node took over while it seemed lost")
+    }
+
     pub(crate) fn check_duties(&self) -> Result<(), &'static str> {
         let duty = self
             .with_candidate(|candidate, now| candidate.election.list_stalled_duties(now).last());
@@ -225,6 +233,10 @@ async fn tick_forever(
         let tick =
             |candidate: &mut Candidate, now| candidate.election.handle_tick(now, machine_count);
         if let Some((chosen_role, heartbeat)) = node.election.with_candidate(tick) {
+            if *role.borrow() == Role::Planner && chosen_role != Role::Planner {
+                let cause = node.election.describe_handover_cause();
+                tracing::info!("this node is no longer the planner: {cause}");
+            }
             role.send_if_modified(|role| std::mem::replace(role, chosen_role) != chosen_role);
             let heartbeat = Signed::new(&node.network, &node.key, heartbeat);
             body.send_replace(encode(&heartbeat).into());

@@ -9,6 +9,8 @@ use tokio::sync::oneshot;
 
 /// The most commands that run between two flushes.
 const MAX_BATCH_LENGTH: usize = 256;
+/// A longer batch is logged, because sessions and duties time out after a few such.
+const SLOW_BATCH_DURATION: Duration = Duration::from_secs(1);
 /// The clock starts here, so that the start of an adopted run is never before zero.
 const CLOCK_ORIGIN_MS: Millis = 1 << 32;
 
@@ -124,6 +126,7 @@ fn run_commands<M: StateMachine>(
             command(&mut machine)?;
             command_count += 1;
         }
+        let command_duration = started_at.elapsed();
         // Timeouts wait for a backlog of commands, which may hold the polls that they miss.
         if started_at >= next_tick
             && (command_count < MAX_BATCH_LENGTH || started_at >= next_tick + 10 * interval)
@@ -131,6 +134,14 @@ fn run_commands<M: StateMachine>(
             next_tick = started_at + interval;
             machine.handle_tick()?;
         }
+        let tick_duration = started_at.elapsed() - command_duration;
         has_more_work = machine.flush()?;
+        let duration = started_at.elapsed();
+        if duration > SLOW_BATCH_DURATION {
+            tracing::info!(
+                "one batch of thread {} took {duration:.1?}: {command_duration:.1?} for {command_count} commands, {tick_duration:.1?} for timers, and the rest for its flush",
+                std::thread::current().name().unwrap_or_default()
+            );
+        }
     }
 }
