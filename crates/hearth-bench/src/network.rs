@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hearth_api::status::MAX_STATUS_BYTES;
+use hearth_api::status::{MAX_STATUS_BYTES, ReleaseQuery, StatusClient};
 use hearth_api::{LogClient, UrlOverrides};
 use hearth_builder::{Builder, BuilderOptions};
 use hearth_collection::Publisher;
 use hearth_core::{
-    ActionId, BlobRef, Charter, Entry, Level, MAX_SCHEDULE_BYTES, NetworkId, Outcome, Platform,
-    Record, Schedule, SecretKey, Seed, Signed, Submission,
+    ActionId, BlobRef, ChannelName, Charter, Entry, Level, MAX_SCHEDULE_BYTES, NetworkId, Outcome,
+    Platform, Record, Schedule, SecretKey, Seed, Signed, Submission,
 };
 use hearth_devnet::{Devnet, DevnetOperator, DevnetOptions};
 use hearth_io::HttpClient;
@@ -97,6 +97,19 @@ pub(crate) async fn fetch_status<T: DeserializeOwned>(
 ) -> Option<T> {
     let body = fetch_bytes(http.get(url).timeout(timeout), MAX_STATUS_BYTES).await;
     serde_json::from_slice(&body.ok()?).ok()
+}
+
+/// Waits for the last slice of the latest release of `channel`. A `Schedule` item has no effect before the
+/// slice that opens its derivation.
+pub(crate) async fn wait_until_applied(status: &StatusClient, channel: &ChannelName) -> Result<()> {
+    let query = ReleaseQuery::default();
+    loop {
+        let logged = status.fetch_logged_status(channel, &query).await?;
+        if !logged.map_err(anyhow::Error::msg)?.status.is_pending {
+            return Ok(());
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 }
 
 /// The most actions in a `Schedule` entry. Each takes two ids.

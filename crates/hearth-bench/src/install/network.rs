@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt};
 use hearth_api::log::{MAX_APPEND_LENGTH, Rejection};
 use hearth_api::mirror::HAS_BLOBS_PATH;
+use hearth_api::status::StatusClient;
 use hearth_collection::{Collection, PublishOptions};
 use hearth_core::{
     ActionId, BlobRef, ClosureId, Content, DerivationId, DrawPolicy, Format, OperatorId,
@@ -28,7 +29,7 @@ use super::closure::Package;
 use crate::behaviour::hash_to_fraction;
 use crate::network::{
     CHANNEL, MAX_SCHEDULE_LENGTH, create_devnet_options, create_operator, create_publisher,
-    draw_seed, sign_output,
+    draw_seed, sign_output, wait_until_applied,
 };
 
 /// The share of drawn operators that answer.
@@ -171,6 +172,9 @@ impl Witnesses {
                 &PublishOptions::new(CHANNEL.parse()?),
             )
             .await?;
+        let genesis = &self.devnet.genesis;
+        let status = StatusClient::new(self.http.clone(), genesis, genesis);
+        wait_until_applied(&status, &CHANNEL.parse()?).await?;
         // The replicas schedule an action only once its inputs are bound.
         let mut actions = resolve_packages(packages)?;
         actions.sort_by_key(|action| action.depth);
@@ -180,7 +184,7 @@ impl Witnesses {
             first_operators.extend(self.bind_actions(batch).await?);
         }
 
-        let uploader = &Uploader::new(self.http.clone(), &self.devnet.genesis, str::to_owned);
+        let uploader = &Uploader::new(self.http.clone(), genesis, str::to_owned);
         let upload_output = async |(action, operator): (&PackageAction<'_>, &OperatorId)| {
             let key = &self.builder_keys[operator.0 as usize][0];
             let output = action.package.output.clone();

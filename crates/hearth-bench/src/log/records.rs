@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use hearth_api::LogClient;
-use hearth_api::status::{ReleaseQuery, StatusClient};
+use hearth_api::status::StatusClient;
 use hearth_collection::{Collection, PublishOptions, Publisher};
 use hearth_core::{
     ActionId, BlobId, BlobRef, Delegation, DrawPolicy, Format, MultiSigned, NetworkId, Operator,
@@ -15,7 +15,7 @@ use rand::seq::SliceRandom;
 use rayon::prelude::*;
 
 use super::cluster::{CHANNEL, Cluster, derive_key};
-use crate::network::{MAX_SCHEDULE_LENGTH, draw_seed, sign_output};
+use crate::network::{MAX_SCHEDULE_LENGTH, draw_seed, sign_output, wait_until_applied};
 use crate::recipes::{create_recipe, resolve_leaf_recipe};
 
 const OPERATOR_COUNT: usize = 400;
@@ -118,19 +118,6 @@ impl RecordGenerator {
         Ok(resolve_leaf_recipe(&create_action_recipe(index)?).1)
     }
 
-    /// A `Schedule` item has no effect before the slice that opens its derivation.
-    async fn wait_until_applied(&self) -> Result<()> {
-        let channel = CHANNEL.parse()?;
-        let query = ReleaseQuery::default();
-        loop {
-            let logged = self.status.fetch_logged_status(&channel, &query).await?;
-            if !logged.map_err(anyhow::Error::msg)?.status.is_pending {
-                return Ok(());
-            }
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-        }
-    }
-
     /// Publishes the next `count` packages, and returns the schedules of their actions.
     pub(super) async fn create_schedules(&mut self, count: usize) -> Result<Vec<Signed<Schedule>>> {
         let recipes: Vec<_> = (self.action_count..)
@@ -143,7 +130,7 @@ impl RecordGenerator {
         self.publisher
             .publish_collection(&collection, &PublishOptions::new(CHANNEL.parse()?))
             .await?;
-        self.wait_until_applied().await?;
+        wait_until_applied(&self.status, &CHANNEL.parse()?).await?;
         let key = derive_key(self.seed, "scheduler", 0);
         let sign_schedule = |actions: &[_]| {
             Signed::new(
