@@ -20,6 +20,13 @@ A mirror's report on a whole large release takes seconds, so such a page does no
 | Compute the derivation in each release for each request | Not built. It reads a build graph for each release |
 | The difference between consecutive catalogs | Chosen. It needs only the state, so it restarts anywhere. It takes time linear in the packages for each release |
 
+A feed's prefix must also select packages that the latest catalog lacks. One row for each channel lists them, since the keys of the histories are hashes.
+
+## Error lines
+
+Only the failures of the latest two releases were downloaded, so older pages had none. Reading every release ahead would download each log that the network has ever had.
+A page now requests the lines that it lacks, and its refresh shows them.
+
 ## Times
 
 The log has none, so a sample counts only if the state was current, and a change has a time only if the previous sample was just before it.

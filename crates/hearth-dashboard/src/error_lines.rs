@@ -22,7 +22,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 
-/// The actions that block a package of some channel's latest two releases, with that package's name.
+/// The failed actions whose error line is requested and not stored yet, each with its package's name.
 pub(crate) type FailedActions = HashMap<ActionId, PackageName>;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -47,6 +47,21 @@ pub(crate) fn read_error_line(
     action.map_or(Ok(None), |action| {
         ErrorLineKey(action).read_row(state.get_store())
     })
+}
+
+/// Has the log of `action`, the build of the package `name`, downloaded unless its line is stored.
+pub(crate) fn request_error_line(
+    dashboard: &Dashboard,
+    state: &LogState,
+    action: Option<ActionId>,
+    name: &PackageName,
+) -> Result<(), StoreError> {
+    if let Some(action) = action
+        && !list_unread_logs(state, action)?.is_empty()
+    {
+        dashboard.failed_actions.lock().insert(action, name.clone());
+    }
+    Ok(())
 }
 
 /// Returns the failure logs of `action`, unless it has its line.
@@ -82,6 +97,12 @@ async fn store_error_line(
             });
             break;
         }
+    }
+    if dashboard
+        .read_state(|state| list_unread_logs(state, action))?
+        .is_empty()
+    {
+        dashboard.failed_actions.lock().remove(&action);
     }
     Ok(())
 }

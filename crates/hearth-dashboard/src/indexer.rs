@@ -9,7 +9,6 @@ use hearth_state::LoggedRelease;
 use tokio::task::block_in_place;
 
 use crate::catalog::Catalog;
-use crate::error_lines::FailedActions;
 use crate::package_history::index_next_release;
 use crate::server::Dashboard;
 use crate::snapshot::Snapshot;
@@ -28,17 +27,14 @@ struct ReleaseResults {
     /// Keeps the catalog and its caches in memory.
     _catalog: Arc<Catalog>,
     reproducibility: Reproducibility,
-    failed_actions: FailedActions,
 }
 
-/// Also fills the caches of `logged`.
+/// Also fills the caches of `logged`, and requests its error lines.
 fn read_results(dashboard: &Dashboard, logged: LoggedRelease) -> anyhow::Result<ReleaseResults> {
     let snapshot = Snapshot::load(dashboard, logged)?;
     let catalog = dashboard.get_catalog(&snapshot.logged)?;
     catalog.get_dependents();
-    let blockers = snapshot.rank_blockers(dashboard, &catalog)?.into_iter();
-    let failed_actions =
-        blockers.filter_map(|blocker| Some((blocker.action?, blocker.member.entry.name.clone())));
+    snapshot.rank_blockers(dashboard, &catalog)?;
     let mut reproducibility = Reproducibility::default();
     for batch in catalog.members.chunks(MEMBERS_PER_LOCK) {
         let state = dashboard.state.read();
@@ -59,7 +55,6 @@ fn read_results(dashboard: &Dashboard, logged: LoggedRelease) -> anyhow::Result<
     Ok(ReleaseResults {
         sequence: snapshot.logged.release.sequence,
         reproducibility,
-        failed_actions: failed_actions.collect(),
         _catalog: catalog.clone(),
     })
 }
@@ -125,11 +120,6 @@ pub(crate) async fn index_channels(dashboard: &Dashboard) -> anyhow::Result<()> 
             })?;
             tokio::task::yield_now().await;
         }
-        *dashboard.failed_actions.lock() = results
-            .values()
-            .flatten()
-            .flat_map(|each| each.failed_actions.clone())
-            .collect();
         tokio::time::sleep(
             (start_time.elapsed() * IDLE_FACTOR).clamp(MIN_IDLE_TIME, MAX_IDLE_TIME),
         )

@@ -1,6 +1,8 @@
 //! The releases of a channel that added, changed, rebuilt or removed each package. The rows are
 //! committed with the log's state, and form a list for each package from its latest change.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{ChannelName, DerivationId, ObjectId, PackageName, Platform, hash_in_domain};
 use hearth_state::{Conditions, PackageStatus};
@@ -9,6 +11,7 @@ use parking_lot::RwLockWriteGuard;
 
 use crate::LogState;
 use crate::catalog::{Member, pair_members};
+use crate::error_lines::request_error_line;
 use crate::server::Dashboard;
 
 const MEMBERS_PER_LOCK: usize = 256;
@@ -36,6 +39,21 @@ impl Change {
     }
 }
 
+/// Requests the error line of each failed build among the `changes` of the package `name`.
+pub(crate) fn request_error_lines(
+    dashboard: &Dashboard,
+    state: &LogState,
+    name: &PackageName,
+    changes: &[Change],
+) -> Result<(), StoreError> {
+    for (_, id) in changes.iter().filter_map(|change| change.ids) {
+        if Change::read_status(state, &id)?.is_blocker() {
+            request_error_line(dashboard, state, state.get_derivation(&id)?.action, name)?;
+        }
+    }
+    Ok(())
+}
+
 #[derive(BorshSerialize)]
 struct ChangeKey([u8; 32]);
 
@@ -55,8 +73,56 @@ impl Key for IndexedSequenceKey {
 
 impl IndexedSequenceKey {
     fn new(channel: &ChannelName) -> Self {
+        // A state that 0.2.0 has indexed lacks the removed packages, and has another domain.
+        Self(hash_in_domain("dashboard-channel-2", channel))
+    }
+}
+
+/// The row has the packages that the channel no longer has, in the order of their removal.
+#[derive(BorshSerialize)]
+struct RemovedPackagesKey([u8; 32]);
+
+impl Key for RemovedPackagesKey {
+    const TABLE: u8 = 139;
+    type Row = Vec<(PackageName, Platform)>;
+}
+
+impl RemovedPackagesKey {
+    fn new(channel: &ChannelName) -> Self {
         Self(hash_in_domain("dashboard-channel", channel))
     }
+}
+
+/// Returns the packages that `channel` no longer has, in the order of their removal.
+pub(crate) fn read_removed_packages(
+    state: &LogState,
+    channel: &ChannelName,
+) -> Result<Vec<(PackageName, Platform)>, StoreError> {
+    let row = RemovedPackagesKey::new(channel).read_row(state.get_store())?;
+    Ok(row.unwrap_or_default())
+}
+
+/// Applies the `changes` of a release, each an old and a new member, to the removed packages of `channel`.
+fn update_removed_packages(
+    dashboard: &Dashboard,
+    channel: &ChannelName,
+    changes: &[[Option<&Member>; 2]],
+) -> Result<(), StoreError> {
+    let old_keys = read_removed_packages(&dashboard.state.read(), channel)?;
+    let members = changes.iter().flatten().flatten();
+    let changed_keys = BTreeSet::from_iter(members.map(|member| member.entry.get_key()));
+    let mut keys = old_keys.clone();
+    keys.retain(|(name, platform)| !changed_keys.contains(&(name, platform)));
+    let removed_members = changes
+        .iter()
+        .filter_map(|[old, new]| old.filter(|_| new.is_none()));
+    keys.extend(
+        removed_members.map(|member| (member.entry.name.clone(), member.entry.platform.clone())),
+    );
+    if keys != old_keys {
+        RemovedPackagesKey::new(channel).write_row(dashboard.state.write().get_store_mut(), &keys);
+    }
+    Ok(())
 }
 
 pub(crate) fn read_indexed_sequence(
@@ -173,6 +239,7 @@ pub(crate) fn index_next_release(
             }
             RwLockWriteGuard::unlock_fair(state);
         }
+        update_removed_packages(dashboard, channel, &changes)?;
     }
     IndexedSequenceKey::new(channel).write_row(dashboard.state.write().get_store_mut(), &sequence);
     Ok(true)

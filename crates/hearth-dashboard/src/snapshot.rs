@@ -14,6 +14,7 @@ use tokio::task::block_in_place;
 
 use crate::LogState;
 use crate::catalog::{Catalog, Member, read_dispute};
+use crate::error_lines::request_error_line;
 use crate::reports::{MirrorReport, ReportKey};
 use crate::server::Dashboard;
 
@@ -307,7 +308,8 @@ impl Snapshot {
     }
 
     /// Returns the packages that cannot be built, each with its number of unfinished
-    /// dependents, the largest number first. The caller must not hold the state's lock.
+    /// dependents, the largest number first, and requests their error lines. The caller must not
+    /// hold the state's lock.
     pub(crate) fn rank_blockers<'a>(
         &self,
         dashboard: &Dashboard,
@@ -319,7 +321,17 @@ impl Snapshot {
                 if let Some(status) = self.get_unfinished_status(member)
                     && (status.is_blocker() || status == PackageStatus::Unbuildable)
                 {
-                    let derivation = dashboard.state.read().get_derivation(&member.derivation)?;
+                    let derivation = {
+                        let state = dashboard.state.read();
+                        let derivation = state.get_derivation(&member.derivation)?;
+                        request_error_line(
+                            dashboard,
+                            &state,
+                            derivation.action,
+                            &member.entry.name,
+                        )?;
+                        derivation
+                    };
                     let blocked_count = if derivation.outputs.is_empty() {
                         *member
                             .dependent_count

@@ -152,7 +152,7 @@ pub(super) async fn show_failures(
         let unread_count = failures.iter().filter(|(blocker, line)| line.is_none() && blocker.status == PackageStatus::Failed).count();
         let body = html! {
             (render_release_notice(&snapshot))
-            @if unread_count > 0 { p.warning { "Failures whose log no mirror has supplied yet: " (unread_count) "." } }
+            @if unread_count > 0 { p.warning { "Failures whose log is not downloaded yet: " (unread_count) "." } }
             h2 { "Failures by cause" }
             (render_groups(&snapshot, &failures, &query, Pager { parameter: "group_page", index: query.group_page, query: &parameters })?)
             h2 { "Packages (" (failures.len()) @if failures.len() < blockers.len() { " of " (blockers.len()) } ")" }

@@ -13,7 +13,7 @@ use super::widgets::{
     render_text_cell,
 };
 use crate::LogState;
-use crate::package_history::{Change, PackageHistory, read_indexed_sequence};
+use crate::package_history::{Change, PackageHistory, read_indexed_sequence, request_error_lines};
 
 const PAGE_LENGTH: usize = 30;
 
@@ -93,6 +93,7 @@ pub(super) async fn show_history(
         if changes.is_empty() && is_complete {
             return Err(PageError::not_found(format!("{channel} has no such history of {label}")));
         }
+        request_error_lines(&dashboard, state, &name, &changes)?;
         let headings = ["Release", "Change", "Version", "Result", "Message"];
         let rows = changes.iter().take(PAGE_LENGTH).enumerate();
         let body = html! {

@@ -21,6 +21,7 @@ use super::widgets::{
 };
 use crate::LogState;
 use crate::catalog::{Member, read_dispute};
+use crate::error_lines::request_error_line;
 use crate::snapshot::Snapshot;
 
 /// The most packages in each list.
@@ -68,6 +69,9 @@ pub(super) async fn show_package(
         let package = state.get_package(&member.entry.package)?;
         let derivation = state.get_derivation(&member.derivation)?;
         let status = snapshot.get_status(state, member)?;
+        if status.is_blocker() {
+            request_error_line(&dashboard, state, derivation.action, &name)?;
+        }
         let lists = [
             (if derivation.phase == Phase::Open { "Waiting for" } else { "Blocked by" }, list_causes(state, &derivation)?),
             ("Lost below it", snapshot.planned.iter().flat_map(|planned| &planned.lost).map(|each| each.name.clone()).filter(|other| *other != name).collect()),

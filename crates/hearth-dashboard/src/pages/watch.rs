@@ -22,7 +22,8 @@ use super::widgets::{
 use crate::LogState;
 use crate::catalog::{Catalog, Member};
 use crate::error_lines::read_error_line;
-use crate::package_history::{Change, PackageHistory};
+use crate::package_history::{Change, PackageHistory, read_removed_packages, request_error_lines};
+use crate::server::Dashboard;
 use crate::snapshot::Snapshot;
 
 const MAX_PACKAGE_COUNT: usize = 500;
@@ -38,17 +39,39 @@ pub(super) struct WatchQuery {
     page: usize,
 }
 
+impl WatchQuery {
+    fn list_words(&self) -> BTreeSet<&str> {
+        self.packages
+            .split(|character: char| character == ',' || character.is_whitespace())
+            .filter(|word| !word.is_empty())
+            .collect()
+    }
+}
+
+/// Returns the last [`MAX_PACKAGE_COUNT`] packages of `query` that `channel` has removed.
+fn select_removed_packages(
+    dashboard: &Dashboard,
+    channel: &ChannelName,
+    query: &WatchQuery,
+) -> PageResult<Vec<(PackageName, Platform)>> {
+    let words = query.list_words();
+    let prefixes = Vec::from_iter(words.iter().filter_map(|word| word.strip_suffix('*')));
+    let mut keys = dashboard.read_state(|state| read_removed_packages(state, channel))?;
+    keys.retain(|(name, _)| {
+        let name = name.as_str();
+        words.contains(name) || prefixes.iter().any(|prefix| name.starts_with(prefix))
+    });
+    Ok(keys.split_off(keys.len().saturating_sub(MAX_PACKAGE_COUNT)))
+}
+
 /// Returns the members that `query` selects, and its words that select none.
 fn select_members<'a>(
     catalog: &'a Catalog,
     query: &'a WatchQuery,
 ) -> PageResult<(Vec<&'a Member>, Vec<&'a str>)> {
-    let words = query
-        .packages
-        .split(|character: char| character == ',' || character.is_whitespace());
     let mut members = Vec::new();
     let mut unknown_words = Vec::new();
-    for word in BTreeSet::from_iter(words.filter(|word| !word.is_empty())) {
+    for word in query.list_words() {
         let prefix = word.strip_suffix('*');
         let matches = catalog.list_by_prefix(prefix.unwrap_or(word));
         let length = members.len();
@@ -124,8 +147,9 @@ struct FeedItem {
     id: String,
 }
 
-/// Returns an item for each change whose result or version differs from the previous one's, and one for a yank.
+/// Returns an item for each change whose result or version differs from the previous one's, and one for each yanked change.
 fn list_feed_items(
+    dashboard: &Dashboard,
     state: &LogState,
     snapshot: &Snapshot,
     name: &PackageName,
@@ -138,6 +162,7 @@ fn list_feed_items(
         platform,
     }
     .list_changes(state, None, FEED_CHANGE_COUNT + 1)?;
+    request_error_lines(dashboard, state, name, &changes)?;
     let label = format_package_label(name, platform);
     let create_item = |change: &Change, text: &str, description| FeedItem {
         sequence: change.sequence,
@@ -183,14 +208,12 @@ fn list_feed_items(
             items.push(create_item(change, &text, description));
         }
     }
-    if let Some(
-        change @ Change {
-            ids: Some((_, id)), ..
-        },
-    ) = changes.first()
-        && let Some(yank) = snapshot.find_yank(state, id)?
-    {
-        items.push(create_item(change, "is yanked", format_yank(&yank)));
+    for change in changes.iter().take(FEED_CHANGE_COUNT).rev() {
+        if let Some((_, id)) = &change.ids
+            && let Some(yank) = snapshot.find_yank(state, id)?
+        {
+            items.push(create_item(change, "is yanked", format_yank(&yank)));
+        }
     }
     items.reverse();
     Ok(items)
@@ -227,21 +250,22 @@ pub(super) async fn serve_feed(
     );
     let snapshot = load_snapshot(&dashboard, &channel, None)?;
     let catalog = dashboard.get_catalog(&snapshot.logged)?;
-    let (members, unknown_words) = select_members(&catalog, &query)?;
+    let (members, _) = select_members(&catalog, &query)?;
     let mut keys = Vec::from_iter(
         members
             .iter()
             .map(|member| (member.entry.name.clone(), member.entry.platform.clone())),
     );
-    keys.extend(
-        unknown_words
-            .iter()
-            .filter_map(|word| Some((word.parse().ok()?, Platform::get_host()))),
-    );
+    let mut removed_keys = select_removed_packages(&dashboard, &channel, &query)?;
+    // The index may lag behind a release that has added a package again.
+    removed_keys.retain(|(name, platform)| catalog.find_member(name, platform).is_none());
+    keys.append(&mut removed_keys);
     let mut items = Vec::new();
     for (name, platform) in &keys {
         items.extend(
-            dashboard.read_state(|state| list_feed_items(state, &snapshot, name, platform))?,
+            dashboard.read_state(|state| {
+                list_feed_items(&dashboard, state, &snapshot, name, platform)
+            })?,
         );
     }
     items.sort_by_key(|item| Reverse(item.sequence));

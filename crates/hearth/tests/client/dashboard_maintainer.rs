@@ -121,6 +121,54 @@ fn error_lines_histories_and_feeds_survive_a_restart() {
 }
 
 #[test]
+fn feed_has_the_removal_under_a_prefix_and_the_yank_of_an_earlier_version() {
+    let network = TestNetwork::start();
+    let dashboard = Dashboard::start(&network);
+    let path = "/channels/stable/feed?packages=lib*";
+    let removed_recipe = format_recipe("libold", "1", &[], "");
+    network.publish(&[
+        format_recipe("libnew", "1", &[], ""),
+        removed_recipe.clone(),
+        format_recipe("other", "1", &[], ""),
+    ]);
+    network.publish(&[format_recipe("libnew", "2", &[], "")]);
+    network.run("yank libnew 1 --release 1 --channel stable --message broken");
+    for text in ["is removed", "is yanked", "libnew 2: accepted"] {
+        dashboard.wait_for_text(path, text);
+    }
+    assert_eq!(
+        list_titles(&dashboard.wait_for_text(path, "<rss")),
+        [
+            "libnew 2: accepted in stable release 2",
+            "libold is removed in stable release 2",
+            "libnew is yanked in stable release 1",
+            "libnew 1: accepted in stable release 1",
+            "libold 1: accepted in stable release 1",
+        ]
+    );
+    network.publish(&[removed_recipe]);
+    let feed = dashboard.wait_for_text(path, "libnew is removed");
+    assert_eq!(feed.matches("<title>libold is removed").count(), 1);
+}
+
+#[test]
+fn failures_of_any_earlier_release_get_their_error_lines() {
+    let network = TestNetwork::start();
+    write_root(&network);
+    for error in ["first cause", "second cause", "third cause"] {
+        network.publish(&[ROOT_RECIPE.to_owned(), format_failure("tool", error)]);
+    }
+    for version in ["2", "3"] {
+        network.publish(&[format_recipe("tool", version, &[], "")]);
+    }
+    let dashboard = Dashboard::start(&network);
+    let page = dashboard.wait_for_text("/channels/stable/failures?release=1", "first cause");
+    assert!(!page.contains("Failures whose log"), "{page}");
+    dashboard.wait_for_text("/channels/stable/packages/tool?release=2", "second cause");
+    dashboard.wait_for_text("/channels/stable/packages/tool/history", "third cause");
+}
+
+#[test]
 fn rebuild_that_ends_while_the_dashboard_is_stopped_has_no_times() {
     let mut network = TestNetwork::start();
     let builder_indexes = network.devnet.list_indexes(Role::Builder);
