@@ -196,6 +196,12 @@ async fn private_key_is_refused_in_every_text_form() {
         format_key("EC PRIVATE KEY", "\\n"),
         format_key("OPENSSH PRIVATE KEY", "\n    "),
         format_key("PGP PRIVATE KEY BLOCK", "\n\n"),
+        format_key(
+            "PGP PRIVATE KEY BLOCK",
+            "\\nComment: http://example.org\\n\\n",
+        ),
+        format_key("PRIVATE KEY", "\\n\");\n    builder.append(\""),
+        format_key("PRIVATE KEY", "\n// "),
         format!("PuTTY-User-Key-File-3: ssh-rsa\nPrivate-Lines: 1\n{KEY_BODY}\n"),
     ];
     let offsets = [65_400, 65_500, 65_530, 200_000];
@@ -223,6 +229,15 @@ async fn certificates_quoted_headers_and_libraries_are_published() {
         (
             "parser.c",
             "if (starts_with(text, \"-----BEGIN RSA PRIVATE KEY-----\")) return;",
+        ),
+        (
+            "Parser.java",
+            "HEADER = \"-----BEGIN PRIVATE KEY-----\";\nparsePKCS8PrivateKeyFromPEMEncodedRSAString();",
+        ),
+        (
+            "parser.go",
+            "// \"-----BEGIN PRIVATE KEY-----\", as in\n\
+             // http://example.org/Keys/blob/0123456789abcdef0123456789abcdef01234567/README",
         ),
         ("README", &(example + &format_key("CERTIFICATE", "\n"))),
         ("public.pem", &format_key("PUBLIC KEY", "\n")),

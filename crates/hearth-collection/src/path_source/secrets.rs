@@ -40,6 +40,9 @@ const KEY_WINDOW_BYTES: usize = 512;
 /// Consecutive chunks share this much, so that a header and its window are complete in one of them.
 const OVERLAP_BYTES: usize = 2 * KEY_WINDOW_BYTES;
 const MIN_KEY_LINE_BYTES: usize = 40;
+/// Runs of this many lowercase letters make up 15% of random base64, and most of an identifier or a path.
+const MIN_WORD_BYTES: usize = 3;
+const MAX_KEY_WORD_PERCENT: usize = 40;
 /// The number of containers and encodings around a searched file. A `.tar.gz` has two.
 pub(super) const MAX_DEPTH: u32 = 12;
 /// The total size of what one file holds.
@@ -66,6 +69,13 @@ static BASE64_RUN: LazyLock<Regex> = LazyLock::new(|| {
 static KEY_HEADER: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"BEGIN [A-Z0-9 ]{0,32}PRIVATE KEY( BLOCK)? ?----|Private-Lines: [0-9]")
         .expect("the pattern is valid")
+});
+/// What lies between a header and its body in a plain, indented, commented, patched or JSON text.
+static KEY_INDENTATION: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"^(?:[-+/\s#*;>]|\\[rnt])*\\?$").expect("the pattern is valid"));
+/// A run that may be base64, or else a URL, whose path is no such run.
+static KEY_LINE_OR_URL: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"://[A-Za-z0-9+/._~%:#?=&-]*|([A-Za-z0-9+/]+)").expect("the pattern is valid")
 });
 static AGE_KEY: LazyLock<Regex> =
     LazyLock::new(|| Regex::new("AGE-SECRET-KEY-1([0-9A-Z]{58})").expect("the pattern is valid"));
@@ -229,7 +239,8 @@ fn contains_age_key(bytes: &[u8]) -> bool {
 }
 
 /// A header counts only with a line of base64 after it, since parsers and manuals quote it too. The
-/// key may be indented, or quoted in JSON, in source code or in a patch.
+/// key may be indented, or quoted in JSON, in source code or in a patch. After other text, a line
+/// that consists of words is an identifier or a path.
 fn contains_encoded_key(bytes: &[u8]) -> bool {
     let is_key_line = |line: &[u8]| {
         line.len() >= MIN_KEY_LINE_BYTES
@@ -245,10 +256,23 @@ fn contains_encoded_key(bytes: &[u8]) -> bool {
         let rest = &bytes[header.end()..];
         let window = &rest[..rest.len().min(KEY_WINDOW_BYTES)];
         let end = window.windows(5).position(|text| text == b"-END ");
-        window[..end.unwrap_or(window.len())]
-            .split(|byte| !byte.is_ascii_alphanumeric() && !b"+/".contains(byte))
-            .any(is_key_line)
+        KEY_LINE_OR_URL
+            .captures_iter(&window[..end.unwrap_or(window.len())])
+            .filter_map(|captures| captures.get(1))
+            .filter(|line| is_key_line(line.as_bytes()))
+            .any(|line| {
+                KEY_INDENTATION.is_match(&window[..line.start()])
+                    || !consists_of_words(line.as_bytes())
+            })
     })
+}
+
+fn consists_of_words(text: &[u8]) -> bool {
+    let run_lengths = text
+        .split(|byte| !byte.is_ascii_lowercase())
+        .map(<[u8]>::len);
+    let word_bytes: usize = run_lengths.filter(|length| *length >= MIN_WORD_BYTES).sum();
+    word_bytes * 100 > text.len() * MAX_KEY_WORD_PERCENT
 }
 
 fn patches_version_control_data(bytes: &[u8]) -> bool {
