@@ -64,6 +64,9 @@ pub(crate) struct Offer {
     /// The binaries that it depends on, and that its root had from the channel.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rebuilt_dependencies: Vec<String>,
+    /// Whether only a waiver admits it in that release.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_waived: bool,
 }
 
 impl Build {

@@ -24,6 +24,7 @@ impl Machine {
     fn offer_build(&mut self, id: BlobId) -> Build {
         let offer = Offer {
             rebuilt_dependencies: Vec::new(),
+            is_waived: false,
             sequence: 0,
             recipe_version: String::new(),
             foreign_architectures: Vec::new(),

@@ -455,6 +455,7 @@ pub(crate) fn offer_build(
         rebuilt_dependencies: state.list_rebuilt_dependencies(&history.find_build(blob_id)?.stanza),
         sequence: state.sequence,
         recipe_version: state.recipe.version.clone(),
+        is_waived: state.waived_names.contains(name),
         foreign_architectures: instances.list_architectures(name.as_str()),
     };
     history.offer_build(name.as_str(), blob_id, offer, installed)

@@ -33,6 +33,7 @@ fn create_state(head: &VerifiedGraph, sequence: u64, is_accepted: bool) -> Packa
         sequence,
         recipe: create_recipe("demo", &[]).into(),
         stanza_blob: None,
+        waived_names: Vec::new(),
         blob_ids: Vec::new(),
         binaries: [("tool".parse().unwrap(), blob.ok_or("failed".to_owned()))].into(),
     }

@@ -35,6 +35,8 @@ pub(crate) struct PackageState {
     pub binaries: BTreeMap<OutputName, Result<BlobRef, String>>,
     /// The accepted outputs, including those that were not requested.
     pub blob_ids: Vec<BlobId>,
+    /// The outputs that only a waiver admits.
+    pub waived_names: Vec<OutputName>,
 }
 
 impl PackageState {
@@ -58,7 +60,11 @@ impl PackageState {
             .get_package(&recipe.name)
             .into_iter()
             .flat_map(|each| &each.outputs);
+        let waived_outputs = outputs
+            .clone()
+            .filter(|each| matches!(each.status, Status::Waived { .. }));
         Self {
+            waived_names: waived_outputs.map(|each| each.name.clone()).collect(),
             blob_ids: Vec::from_iter(outputs.filter_map(|each| Some(each.status.get_blob()?.id))),
             sequence: graph.release.sequence,
             signer: graph.release_signer,

@@ -537,6 +537,7 @@ mod tests {
                 sequence,
                 recipe: Recipe::new("demo".parse().unwrap(), &*version, job).into(),
                 stanza_blob: None,
+                waived_names: Vec::new(),
                 blob_ids: Vec::from_iter(
                     binaries
                         .iter()

@@ -93,7 +93,7 @@ impl Pool<'_> {
         let statement_path = self.options.directory.join(path.clone() + STATEMENT_SUFFIX);
         if let Some(file) = old_file
             && (&file.path, file.blob_id) == (&path, build.blob_id)
-            && (file.waived_by.is_none() || self.find_blob(output, build).await?.1.is_some())
+            && file.waived_by.is_some() == build.offer.as_ref().is_some_and(|offer| offer.is_waived)
             && let Some(file) = self
                 .verify_file(file, [&destination, &statement_path])
                 .await

@@ -183,6 +183,7 @@ impl Model {
             history.record_build(blob_id, self.sequence, &control, base_version);
             let offer = Offer {
                 rebuilt_dependencies: Vec::new(),
+                is_waived: false,
                 sequence: self.sequence,
                 recipe_version,
                 foreign_architectures: Vec::new(),
