@@ -245,12 +245,12 @@ impl HttpClient {
     fn select_pool(&self, origin: &Origin, url: &Url) -> reqwest::Result<(u64, reqwest::Client)> {
         let shared = &*self.0;
         let create_client = || {
-            let proxies = shared.proxies.select_proxies(url);
+            let proxies = shared.proxies.select_proxies(url)?;
             let host = url.host_str().unwrap_or_default();
             let mut configs = shared.host_tls.iter();
             let config = configs.find(|(name, _)| name.eq_ignore_ascii_case(host));
             let tls = config.map_or(&shared.tls, |(_, tls)| tls);
-            create_pool(&shared.options, tls, proxies)
+            create_pool(&shared.options, tls, &proxies)
         };
         shared.pools.lock().select_pool(origin, create_client)
     }

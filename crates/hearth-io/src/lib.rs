@@ -49,7 +49,7 @@ pub use lru::SizedLru;
 pub use netrc::Netrc;
 pub use progress::ProgressMonitor;
 pub use prometheus_client::registry::Registry;
-pub use proxy::{LOOPBACK_HOSTS, ProxyRule};
+pub use proxy::{LOOPBACK_HOSTS, ProxyDetector, ProxyRule};
 pub use rate::Rate;
 pub use request::{Redirects, RequestBuilder, RequestUrl};
 pub use retry::{NetworkTimeout, Retry, RetryPolicy, Retryable, parse_retry_after};

@@ -1,6 +1,7 @@
 //! Which proxy a request uses.
 
 use std::fmt;
+use std::sync::Arc;
 
 use anyhow::Context;
 use reqwest::{NoProxy, Proxy};
@@ -19,7 +20,12 @@ pub struct ProxyRule {
     pub proxy_url: Option<String>,
     /// The hosts that get a direct connection all the same, in the syntax of `no_proxy`.
     pub excluded_hosts: String,
+    /// If present, it supplies `proxy_url` for each origin. It may block.
+    pub detect_proxy: Option<Arc<ProxyDetector>>,
 }
+
+/// Returns the [`ProxyRule::proxy_url`] for a URL, or `None` if the rule does not apply to it.
+pub type ProxyDetector = dyn Fn(&Url) -> Option<Option<String>> + Send + Sync;
 
 impl fmt::Debug for ProxyRule {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -28,39 +34,46 @@ impl fmt::Debug for ProxyRule {
 }
 
 pub(crate) struct Proxies {
-    rules: Vec<(ProxyRule, Option<Proxy>)>,
+    rules: Vec<ProxyRule>,
     environment_proxies: Vec<Proxy>,
 }
 
 impl Proxies {
     /// Adds `http_proxy`, `https_proxy`, `all_proxy` and `no_proxy`, which never apply to loopback.
     pub(crate) fn new(rules: &[ProxyRule]) -> anyhow::Result<Self> {
-        let parse_rule = |rule: &ProxyRule| {
-            let proxy = rule.proxy_url.as_ref().map(Proxy::all).transpose();
-            let proxy = proxy
-                .map_err(reqwest::Error::without_url)
-                .context("the configured proxy is not a valid URL")?;
-            let exclusions = NoProxy::from_string(&rule.excluded_hosts);
-            anyhow::Ok((rule.clone(), proxy.map(|proxy| proxy.no_proxy(exclusions))))
-        };
         Ok(Self {
-            rules: rules.iter().map(parse_rule).collect::<Result<_, _>>()?,
+            rules: rules.to_vec(),
             environment_proxies: read_environment_proxies()?,
         })
     }
 
-    /// Returns the proxies of a client for the origin of `url`.
-    pub(crate) fn select_proxies(&self, url: &Url) -> &[Proxy] {
+    /// Returns the proxies of a client for the origin of `url`. An invalid rule affects only its own origins.
+    pub(crate) fn select_proxies(&self, url: &Url) -> reqwest::Result<Vec<Proxy>> {
         let is_match = |expected: &Option<String>, actual: &str| {
             expected
                 .as_ref()
                 .is_none_or(|expected| expected.eq_ignore_ascii_case(actual))
         };
         let host = url.host_str().unwrap_or_default();
-        self.rules
+        let selection = self
+            .rules
             .iter()
-            .find(|(rule, _)| is_match(&rule.scheme, url.scheme()) && is_match(&rule.host, host))
-            .map_or(&self.environment_proxies, |(_, proxy)| proxy.as_slice())
+            .filter(|rule| is_match(&rule.scheme, url.scheme()) && is_match(&rule.host, host))
+            .find_map(|rule| match &rule.detect_proxy {
+                Some(detect_proxy) => Some((rule, detect_proxy(url)?)),
+                None => Some((rule, rule.proxy_url.clone())),
+            });
+        let Some((rule, proxy_url)) = selection else {
+            return Ok(self.environment_proxies.clone());
+        };
+        let proxy = proxy_url.map(Proxy::all).transpose().map_err(|error| {
+            tracing::error!("the configured proxy for {host} is not a valid URL");
+            error.without_url()
+        })?;
+        let exclusions = NoProxy::from_string(&rule.excluded_hosts);
+        Ok(Vec::from_iter(
+            proxy.map(|proxy| proxy.no_proxy(exclusions)),
+        ))
     }
 }
 

@@ -3,6 +3,7 @@
 # Trigger: only the proxy in Acquire::http::Proxy reaches the client's source. It and the source need passwords from auth.conf.d, which
 # only root can read.
 # Expected: apt installs from the channel, and the hook reaches it too. With DIRECT for that host, the update fails.
+# An invalid proxy for HTTPS has no effect, and Proxy-Auto-Detect precedes the general proxy.
 # CONTROL=1 names the mirror itself as the source.
 # CI: required
 # shellcheck source=/dev/null disable=SC2154
@@ -53,4 +54,17 @@ apt-get install -y tool >install.log 2>&1
 [ "$(read_content tool)" = patched ] || report_failure "apt did not install the channel's tool: $(tail -n 3 install.log)"
 ! grep 'no source of' install.log || report_failure "the hook did not use the proxy"
 is_control || ! apt-get update -o Acquire::http::Proxy::mirror.test=DIRECT || report_failure "the method used the proxy despite DIRECT"
+apt-get update -o 'Acquire::https::Proxy=http://[' >update.log 2>&1 || report_failure "an unused proxy failed the update: $(cat update.log)"
+if ! is_control; then
+  invalid_proxy=(-o 'Acquire::http::Proxy=http://[')
+  ! apt-get update "${invalid_proxy[@]}" >update.log 2>&1 || report_failure "the method ignored an invalid proxy"
+  grep -q 'proxy.* is not a valid URL' update.log || report_failure "no message names the invalid proxy: $(cat update.log)"
+  # The method runs it as apt's sandbox user.
+  install -m 755 /dev/stdin "$apt_root/detect" <<DETECT
+#!/bin/sh
+[ "\$1" != http://mirror.test/ ] || echo $proxy_url
+DETECT
+  apt-get update "${invalid_proxy[@]}" -o "Acquire::http::Proxy-Auto-Detect=$apt_root/detect" >update.log 2>&1 ||
+    report_failure "the method ignored Proxy-Auto-Detect: $(cat update.log)"
+fi
 report_pass "the method and the hook used apt's proxy and credentials"

@@ -3,11 +3,14 @@
 //! apt-transport-http(1), apt-transport-https(1) and apt_auth.conf(5) define the options.
 
 use std::path::PathBuf;
+use std::process::Command;
+use std::sync::Arc;
 
-use hearth_io::{ClientOptions, LOOPBACK_HOSTS, Netrc, ProxyRule, build_client};
+use hearth_io::{ClientOptions, LOOPBACK_HOSTS, Netrc, ProxyDetector, ProxyRule, build_client};
 use reqwest::Url;
 
 use super::message::Message;
+use super::privileges::run_program;
 
 /// The scheme of a request, with the scope of an option that applies to it. The first has precedence.
 const SCOPES: [(&str, &str); 3] = [("https", "https"), ("https", "http"), ("http", "http")];
@@ -27,25 +30,20 @@ pub(super) fn read_http_options(configuration: &Message) -> ClientOptions {
         let files = settings.into_iter();
         ca_files.extend(files.map(|(host, path)| (host, PathBuf::from(path))));
     }
-    // As in apt, an invalid file or an invalid proxy for one host does not affect the other hosts.
-    let is_valid = |ca_files, proxy_rules| {
+    // As in apt, an invalid file for one host does not affect the other hosts.
+    ca_files.retain(|(_, path)| {
         let options = ClientOptions {
-            ca_files,
-            proxy_rules,
+            ca_files: vec![path.clone()],
             ..ClientOptions::default()
         };
         build_client(&options).is_ok()
-    };
-    ca_files.retain(|(_, path)| is_valid(vec![path.clone()], Vec::new()));
+    });
     for (host, path) in ca_files {
         match host {
             Some(host) => options.host_ca_files.push((host, path)),
             None => options.ca_files.push(path),
         }
     }
-    options
-        .proxy_rules
-        .retain(|rule| rule.host.is_none() || is_valid(Vec::new(), vec![rule.clone()]));
     options
 }
 
@@ -68,9 +66,26 @@ fn read_credentials(configuration: &Message) -> Netrc {
     netrc
 }
 
-/// Returns the rules for single hosts, and then those for all.
+/// Returns the rules for single hosts, then those that detect a proxy, and then those for all hosts.
 fn list_proxy_rules(configuration: &Message, netrc: &Netrc, no_proxy: &str) -> Vec<ProxyRule> {
     let mut rules = Vec::new();
+    for scheme in ["https", "http"] {
+        let mut programs = ["Proxy-Auto-Detect", "ProxyAutoDetect"]
+            .into_iter()
+            .flat_map(|name| {
+                configuration.list_scoped_options(&format!("Acquire::{scheme}::{name}"))
+            });
+        rules.extend(
+            programs
+                .find(|(host, _)| host.is_none())
+                .map(|(_, program)| ProxyRule {
+                    scheme: Some(scheme.to_owned()),
+                    excluded_hosts: format!("{LOOPBACK_HOSTS},{no_proxy}"),
+                    detect_proxy: Some(create_detector(program, netrc.clone())),
+                    ..ProxyRule::default()
+                }),
+        );
+    }
     for (scheme, scope) in SCOPES {
         for (host, value) in configuration.list_scoped_options(&format!("Acquire::{scope}::Proxy"))
         {
@@ -81,11 +96,25 @@ fn list_proxy_rules(configuration: &Message, netrc: &Netrc, no_proxy: &str) -> V
                 host,
                 proxy_url: parse_proxy(&value, netrc),
                 excluded_hosts: format!("{loopback_hosts},{no_proxy}"),
+                detect_proxy: None,
             });
         }
     }
     rules.sort_by_key(|rule| rule.host.is_none());
     rules
+}
+
+/// `program` prints a proxy or `DIRECT` for the URL in its argument. If it prints neither, the
+/// general settings apply.
+fn create_detector(program: String, netrc: Netrc) -> Arc<ProxyDetector> {
+    Arc::new(move |url| {
+        let origin = format!("{}/", url.origin().ascii_serialization());
+        let output = run_program(Command::new(&program).arg(origin))
+            .inspect_err(|error| tracing::error!("cannot detect a proxy: {error:#}"))
+            .ok()?;
+        let line = output.lines().next()?.trim();
+        (line == "DIRECT" || line.contains("://")).then(|| parse_proxy(line, &netrc))
+    })
 }
 
 /// Returns the proxy's URL with its credentials, or `None` for a direct connection. apt takes each
@@ -141,6 +170,7 @@ mod tests {
             [
                 "https direct.test -",
                 "http direct.test -",
+                "http - -",
                 "https - socks5h://user:a%40b@secure.test:1080",
                 "https - http://user:5%25%40@general.test:3128/",
                 "http - http://user:5%25%40@general.test:3128/",
@@ -154,7 +184,7 @@ mod tests {
     }
 
     #[test]
-    fn credentials_come_from_apts_files_and_invalid_options_of_a_host_are_skipped() {
+    fn credentials_come_from_apts_files_and_invalid_options_of_a_host_are_tolerated() {
         let directory = tempfile::tempdir().unwrap();
         let root = directory.path().display();
         fs_err::create_dir_all(directory.path().join("etc/parts")).unwrap();
