@@ -28,3 +28,10 @@ Its recipe names its inputs, and an import may give those names another meaning.
 
 The copy needs the old patch, so each import stores one. A rebuild key has a digest for each source that supplies an input, so that a dependent
 can ignore just the one that cannot be updated.
+
+Two cases still stalled `follow`, and with it every security update. Both were found by reading and then reproduced.
+
+| Case | Fix | Rejected |
+|---|---|---|
+| The longer names of the copies took a recipe to 68,368 bytes | the size estimate reserves 20 bytes for each input without a digest | grouping the inputs while they are copied: it is a second formatter of layers |
+| The channel's copy of a source named a binary that its input had dropped | the copy loses that input. dpkg checks the root's dependencies and `Build-Depends`, so the build either does not need it or fails | dropping the source, which needs the publisher's consent; copying the old input, whose file the directory no longer has |

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use futures::StreamExt;
 use hearth_api::{LogClient, LogError};
 use hearth_core::{
-    BlobRef, Package, PackageName, RecipeFormat, TrieLink, TrustDomain, YankScope,
+    BlobRef, OutputRef, Package, PackageName, RecipeFormat, TrieLink, TrustDomain, YankScope,
     format_patch_suffix,
 };
 use hearth_io::Diagnostic;
@@ -197,6 +197,29 @@ impl CollectionDraft {
                 self.kept_packages.push(package);
             }
         }
+    }
+
+    /// Removes each dependency of a kept package on an output that a recipe of the directory no longer
+    /// declares. Returns the name of each such package with that output.
+    pub fn remove_undeclared_inputs(&mut self) -> Vec<(PackageName, OutputRef)> {
+        let graph = self.collection.get_graph();
+        let mut removed_inputs = Vec::new();
+        for package in &mut self.kept_packages {
+            let recipe = package.recipe.clone();
+            let is_undeclared = |input: &&OutputRef| {
+                let index = graph.find_package(&input.package, &recipe.platform);
+                index.is_some_and(|index| {
+                    let mut names = graph.get_package(index).recipe.list_output_names();
+                    !names.any(|name| *name == input.output)
+                })
+            };
+            for input in recipe.dependencies.keys().filter(is_undeclared) {
+                let new_recipe = Arc::make_mut(&mut Arc::make_mut(package).recipe);
+                new_recipe.dependencies.remove(input);
+                removed_inputs.push((recipe.name.clone(), input.clone()));
+            }
+        }
+        removed_inputs
     }
 
     /// Returns the names of the selection, and those of its dependencies.

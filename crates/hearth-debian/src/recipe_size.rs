@@ -6,6 +6,7 @@ use anyhow::ensure;
 use hearth_core::MAX_PACKAGE_BYTES;
 
 use crate::index::{Index, Source};
+use crate::recipe::PINNED_SUFFIX;
 use crate::template::count_script_bytes;
 
 /// A bound on the encoded size of the metadata, the layers' scripts and the other small fields.
@@ -14,6 +15,8 @@ const FIXED_RECIPE_BYTES: usize = 8192;
 const INPUT_OVERHEAD_BYTES: usize = 13;
 /// A bound on what the name of a pinned binary adds to that of the binary.
 const PINNED_SUFFIX_BYTES: usize = 24;
+/// A bound on what the name of a frozen copy adds to that of an input.
+const FROZEN_SUFFIX_BYTES: usize = 20;
 
 /// Returns a bound on the size of the recipe of `source` without the inputs of its own layers.
 fn estimate_own_bytes(index: &Index, source: &Source, base: &BTreeSet<usize>) -> usize {
@@ -31,8 +34,11 @@ fn estimate_own_bytes(index: &Index, source: &Source, base: &BTreeSet<usize>) ->
     FIXED_RECIPE_BYTES + count_script_bytes() + variable_bytes
 }
 
+/// Includes the longer name that `input` gets if its recipe is retained, unless it has a digest.
 fn measure_input(input: &str) -> usize {
-    INPUT_OVERHEAD_BYTES + input.len()
+    let stem = input.strip_suffix(PINNED_SUFFIX);
+    let has_digest = stem.is_some_and(|stem| stem.contains('_'));
+    INPUT_OVERHEAD_BYTES + input.len() + if has_digest { 0 } else { FROZEN_SUFFIX_BYTES }
 }
 
 /// Fails if the recipe of `source` may be too large even with its inputs in groups.

@@ -149,6 +149,12 @@ pub(crate) async fn load_next_release(
                 let is_unavailable =
                     |name: &PackageName| unavailable_sources.contains(name.as_str());
                 keep_packages(&mut draft, is_unavailable);
+                // dpkg fails such a build if it needs the binary, and apt then keeps the earlier build.
+                for (name, input) in draft.remove_undeclared_inputs() {
+                    context.print_warning(format_args!(
+                        "{name} cannot be updated, and is built without {input}, which no recipe has any more"
+                    ));
+                }
             } else {
                 keep_packages(&mut draft, |_| true);
                 let kept = draft.get_kept_packages();

@@ -146,6 +146,27 @@ fn follow_keeps_a_removed_source_under_the_transitive_policy() {
 }
 
 #[test]
+fn removed_source_with_many_inputs_has_room_for_their_frozen_names() {
+    // The first counts need no groups of inputs, and the last ones do.
+    for input_count in (600..=1200).step_by(100) {
+        let mut fixture = create_fixture(RebuildPolicy::Transitive);
+        let names = Vec::from_iter((0..input_count).map(|index| format!("library-{index:016}")));
+        for (index, binaries) in names.chunks(100).enumerate() {
+            fixture.add_source(&format!("part{index}"), "");
+            for name in binaries {
+                fixture.add_binary(name, &format!("Source: part{index}"));
+            }
+        }
+        fixture.add_source("large", &names.join(", "));
+        fixture.import_all();
+        remove_source(&mut fixture, "large");
+        fixture.follow_archive(&[], &[]);
+        let text = fixture.read_file("debian/packages/large.toml");
+        assert_eq!(text.matches("_frozen:library-").count(), input_count);
+    }
+}
+
+#[test]
 fn removed_source_that_the_channel_lacks_has_no_recipe_until_it_returns() {
     let mut fixture = create_fixture(RebuildPolicy::Changed);
     fixture.write_patch("app");
