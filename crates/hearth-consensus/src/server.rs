@@ -9,15 +9,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use axum::Router;
 use axum::body::Body;
 use axum::extract::Request as HttpRequest;
 use axum::http::header::AUTHORIZATION;
 use axum::routing::{get, post};
+use axum::{Extension, Router};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use hearth_io::wire::encode;
-use hearth_io::{Borsh, HttpError};
+use hearth_io::{Borsh, HttpError, KeepAlive};
 use openraft::raft::{self, VoteRequest};
 
 use crate::Consensus;
@@ -117,7 +117,8 @@ impl Consensus {
             let response = consensus
                 .handle_request(sender_id, membership, request, handler)
                 .await?;
-            Ok::<_, HttpError>(key.seal(Purpose::Response(&credential), response))
+            let response = key.seal(Purpose::Response(&credential), response);
+            Ok::<_, HttpError>((Extension(KeepAlive), response))
         };
         let consensus = self.clone();
         let list_members = move || async move {

@@ -157,6 +157,20 @@ async fn follower_of_a_leader_without_a_majority_reports_it() {
     );
 }
 
+/// The listeners of a [`Group`] keep no client's connection open.
+#[tokio::test(flavor = "multi_thread")]
+async fn peer_connections_stay_open_beyond_the_limit_of_persistent_connections() {
+    const CALL_COUNT: usize = 1_000;
+    let group = Group::start(2);
+    for _ in 0..CALL_COUNT {
+        let consensus = &group.replicas[&1].consensus;
+        let call = consensus.call_peer(0, "x".into(), Duration::from_secs(30));
+        call.await.unwrap();
+    }
+    let connection_count = group.replicas[&0].peer_addresses.lock().len();
+    assert!(connection_count < CALL_COUNT / 2, "{connection_count}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn peer_calls_are_authenticated_and_sizes_are_limited() {
     let mut group = Group::start(2);

@@ -54,7 +54,7 @@ pub use rate::Rate;
 pub use request::{Redirects, RequestBuilder, RequestUrl};
 pub use retry::{NetworkTimeout, Retry, RetryPolicy, Retryable, parse_retry_after};
 pub use send_queue::{SendCounts, SendQueue};
-pub use server::{Listener, ServerLimits, create_monitoring_router};
+pub use server::{KeepAlive, Listener, ServerLimits, create_monitoring_router};
 pub use size::{SizeField, deserialize_retained_size, deserialize_size, parse_size};
 pub use tokio_util::sync::CancellationToken;
 pub use toml_file::{Diagnostic, TomlFile, load_toml};

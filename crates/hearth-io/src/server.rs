@@ -67,6 +67,11 @@ impl Default for ServerLimits {
     }
 }
 
+/// A response extension that keeps its connection open beyond [`ServerLimits::max_persistent_connections`].
+/// It is for the few authenticated peers whose requests must not wait in the backlog.
+#[derive(Debug, Clone, Copy)]
+pub struct KeepAlive;
+
 pub struct Listener {
     listener: TcpListener,
     address: SocketAddr,
@@ -220,6 +225,7 @@ impl Connection {
         let service = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(ConnectInfo(peer));
             request.extensions_mut().insert(send_queue.clone());
+            let version = request.version();
             let call = router.call(request.map(|body| TimedBody::new(body, limits.stall_timeout)));
             async move {
                 let Ok(mut response) = call.await;
@@ -228,13 +234,18 @@ impl Connection {
                     .headers_mut()
                     .entry(header::CACHE_CONTROL)
                     .or_insert(HeaderValue::from_static("no-store"));
+                if !is_persistent && response.extensions().get::<KeepAlive>().is_none() {
+                    // hyper adds `keep-alive` to an HTTP/1.1 response if an HTTP/1.0 request has it.
+                    *response.version_mut() = version;
+                    let headers = response.headers_mut();
+                    headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
+                }
                 Ok::<_, std::convert::Infallible>(response)
             }
         });
         let mut builder = hyper::server::conn::http1::Builder::new();
         builder
             .timer(TokioTimer::new())
-            .keep_alive(is_persistent)
             .header_read_timeout(limits.header_timeout)
             .max_buf_size(MAX_BUFFER_BYTES);
         let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));

@@ -5,8 +5,8 @@ use axum::Router;
 use axum::routing::{get, post};
 use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
 use hearth_io::{
-    Borsh, CancellationToken, ClientOptions, Listener, Registry, RequestError, Retryable,
-    ServerLimits, TlsConfig, build_client, create_monitoring_router,
+    Borsh, CancellationToken, ClientOptions, KeepAlive, Listener, Registry, RequestError,
+    Retryable, ServerLimits, TlsConfig, build_client, create_monitoring_router,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -143,6 +143,39 @@ async fn idle_clients_cannot_take_every_connection() {
     for client in &clients {
         let request = client.get(&url).timeout(Duration::from_secs(10));
         fetch_bytes(request, 0).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn only_keep_alive_responses_exceed_the_limit_of_persistent_connections() {
+    let limits = ServerLimits {
+        max_persistent_connections: 0,
+        header_timeout: Duration::from_secs(3_600),
+        ..ServerLimits::default()
+    };
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+    let address = listener.get_address();
+    let router = Router::new()
+        .route("/peer", get(async || axum::Extension(KeepAlive)))
+        .fallback(async || ());
+    tokio::spawn(
+        listener
+            .with_limits(limits)
+            .serve(router, CancellationToken::new()),
+    );
+    for version in ["1.0", "1.1"] {
+        let requests = ["/peer", "/peer", "/other"]
+            .map(|path| format!("GET {path} HTTP/{version}\r\nconnection: keep-alive\r\n\r\n"));
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream
+            .write_all(requests.concat().as_bytes())
+            .await
+            .unwrap();
+        let mut responses = String::new();
+        let read = stream.read_to_string(&mut responses);
+        let result = tokio::time::timeout(Duration::from_secs(60), read).await;
+        result.expect("the connection stays open").unwrap();
+        assert_eq!(responses.matches(" 200 OK").count(), 3, "{responses}");
     }
 }
 

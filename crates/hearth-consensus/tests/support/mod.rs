@@ -1,6 +1,6 @@
 //! A group of replicas in one process, on loopback sockets and real directories.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use axum::body::Body;
-use axum::extract::{Request, State};
+use axum::extract::{ConnectInfo, Request, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use bytes::Bytes;
@@ -74,6 +74,8 @@ pub(crate) struct Replica {
     pub unanswered_ids: Arc<Mutex<Vec<u64>>>,
     /// Limits each incoming request to 20 kB/s.
     pub has_slow_link: Arc<AtomicBool>,
+    /// The source of each incoming connection.
+    pub peer_addresses: Arc<Mutex<BTreeSet<SocketAddr>>>,
     pub task: JoinHandle<anyhow::Result<()>>,
     shutdown: CancellationToken,
 }
@@ -190,6 +192,7 @@ impl Group {
         .unwrap();
         let limits = ServerLimits {
             shutdown_timeout: Duration::ZERO,
+            max_persistent_connections: 0,
             ..ServerLimits::default()
         };
         let listener = Listener::bind(self.reservations[id as usize].local_addr().unwrap(), None)
@@ -208,6 +211,11 @@ impl Group {
         let router = router.layer(axum::middleware::map_response_with_state(
             unanswered_ids.clone(),
             drop_response,
+        ));
+        let peer_addresses = Arc::<Mutex<BTreeSet<SocketAddr>>>::default();
+        let router = router.layer(axum::middleware::map_request_with_state(
+            peer_addresses.clone(),
+            record_address,
         ));
         let commands = Arc::<Mutex<Vec<Bytes>>>::default();
         let shutdown = CancellationToken::new();
@@ -245,6 +253,7 @@ impl Group {
                 is_unreachable,
                 unanswered_ids,
                 has_slow_link,
+                peer_addresses,
                 task,
                 shutdown,
             },
@@ -300,4 +309,13 @@ impl Group {
         })
         .await;
     }
+}
+
+async fn record_address(
+    State(addresses): State<Arc<Mutex<BTreeSet<SocketAddr>>>>,
+    ConnectInfo(address): ConnectInfo<SocketAddr>,
+    request: Request,
+) -> Request {
+    addresses.lock().insert(address);
+    request
 }
