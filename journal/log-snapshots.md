@@ -94,3 +94,21 @@ about 120, in one run.
 
 A join is linear in the history. A restart replays what the index had not saved, which took up to 6 s after a release of
 90,000 packages at a load of 120 to 300. One without a leader also [listens for 3 s](../docs/recovery.md#forks).
+
+## Joins and restarts at 10 million records
+
+One run of `benchmarks/log_length.sh DIRECTORY 10000000` with the release build of a318260f. The replicas were on one virtual disk, and the mirror on a tmpfs.
+All processes shared six cores of a 32-core machine with other work, at a load of 78 to 114 during the restarts and joins, and of up to 260 during the appends.
+Memory was not limited, but the replica's files were dropped from the page cache before each restart.
+
+| At 10 million records | Measured | Target |
+|---|---|---|
+| Bytes for each record on a replica | 421: Raft 99, leaves 206, rows and hashes 116 | 450 |
+| A follower's restart after SIGKILL, until `/health` | 5.9, 3.8 and 3.9 s | 5 s: missed once |
+| An empty scheduler; an empty dashboard | 8.9 s; 11.4 s | 60 s |
+| An empty replica | 76.6 s | 1.5 times a copy of its 4.2 GB: missed. That takes 34 s at 1 Gbit/s, and took 6.0 s with `cp` and `sync` |
+| An empty mirror without blobs | 1,028 s, with 0.68 GB of heap at the end | the same for its 4.5 GB: missed by far |
+| Appends of the first and of the last million | 27,755 and 30,077 records/s | 90% of the first |
+
+The eight millions between those ran at 12,258 to 31,036 records/s, and the slowest at the highest load. So the run shows no decline with the length, but cannot resolve 10%.
+The first restart followed the appends directly. The mirror spent 241 s on the leaves, and the rest on the snapshot and its table of blobs. Neither join was profiled.

@@ -27,3 +27,16 @@ lease, and then asks the most advanced voter for an ordinary campaign. No rule o
 - A mirror with unknown rules did not stop. It reported a disk error and retried for ever. Its evidence follower reads unattested pages, so it stops only after a majority has attested that leaf.
 - By reading: a follower decoded a whole page first, so a leaf of a new kind would have hidden the `Rules` leaf before it.
 - With both handovers, one of two runs at a load average near 300 still had pauses of 3.0 s (a follower's restart) and 4.2 s (a mirror's). Their cause was not established.
+
+## Pauses with release builds
+
+`benchmarks/rolling_upgrade.py` with its default options on a tmpfs, three concurrent runs for each signal, on a shared 32-core machine at a load of 190 to 410.
+The target for an upgrade, which uses SIGTERM, is 2 s.
+
+| The longest pause in each run, in seconds | SIGTERM | SIGKILL (`--kill`) |
+|---|---|---|
+| A restart of the log's leader | 0.18, 0.22, 0.16 | 1.44, 1.43, 1.62 |
+| A restart of a scheduler | 0.79, 0.78, 0.83 | 1.80, 2.35, 1.97 |
+| Any step | 0.79, 0.78, 0.83 | 1.80, 2.35, 1.97 |
+
+With SIGTERM, no other step paused appends for more than 0.28 s, so the 3.0 and 4.2 s of the debug builds did not recur. While a scheduler restarts, the log is up and has nothing to append.
