@@ -248,3 +248,44 @@ publishes and promotes chained [replacements](../docs/replacements.md), some wit
 recipes from the log, and recomputes every closure that an install may have. It also fails if a client returns from a
 rebuild to its replacement, if the promoted channel refuses a package, or if the last fix does not reach both channels
 through every bad source.
+
+## The check of release 0.2.0's procedures
+
+A further model, which wrote none of the product, ran a318260f as real processes at a load of 80 to 380 on 32 cores. Its
+checker shares no code with the product, and compares each recorded answer with a model of the final log. The model
+follows the documents, now also for roster changes, the weight cap and risk divisors. It detected 11 of 11 tampered histories.
+
+| Runs | Faults | Procedures | Checks | Alarms |
+|---|---|---|---|---|
+| 20 | 1,061 | 122 | 669,602 | 5: three from one bug, and two from the checker's own rules |
+
+Runs made while the checker was being written are not counted, nor is one with an invalid configuration.
+
+| Procedure, under load and faults | Result |
+|---|---|
+| 40 joins of an empty replica, mirror or scheduler, 27 with a kill, a pause or reset links. The schedulers' log had 214,000 entries | No wrong answer. A failed copy of a snapshot fell back to a replay |
+| 14 restores of a minority, and 12 of a whole log with an accepted loss. Some commands were killed first | The bug below. Backups of running and of terminated leaders held every acknowledged entry |
+| 45 backups with a flipped bit, a truncated file or a deleted one | Each restore failed and left no log. The next backup repaired the damage |
+| The upgrade from 0.1.0 by the changelog's steps | No violation |
+| 10 drains, 8 with active runs, some with links cut | The mirrors held each output, and no record followed until `resume`, even after a restart |
+| `export-repository` after 45 damaged files, without load | It repaired each one |
+
+**The bug:** the backup of a killed replica omitted acknowledged entries and exited 0, because the commit index is saved
+only every 3 s. Under load it lacked 88 leaves, which the mirrors still had. With the only mirror stopped and every disk
+lost afterwards, 10 acknowledged entries were gone.
+
+The author corrected two rules after they failed, and no other model has reviewed that.
+
+- After a change of a mirror's URL, the check allowed 45 s for the handover, but a mirror waits 60 s for a variant that
+  nobody uploaded. The timeout now starts after that wait.
+- `status PACKAGE` counted a dependency as `building` while its `doc` was unbound, as the manual says. The check now
+  allows that only if the report shows the accepted `out` and names outputs that are really unbound.
+
+| Earlier lead | Measurement |
+|---|---|
+| `/v1/state` grows with the roster's history | 52 bytes before and after 100 changes |
+| A builder that cannot reach the log keeps getting runs | With two of seven cut off, 1 of 15 small rollouts took 4.7 s instead of 0.3 s, in each of two runs |
+| A change of replicas is slow on a long log | One replacement took 5.6 s at over 210,000 entries |
+| A crowd turns `upgrade` into "not known" | Undecided: 24 threads of reads caused neither that nor any 429 |
+
+Not covered: power loss, TLS, S3, `blob_store`, and `lost` during a handover.
