@@ -12,11 +12,12 @@ use hearth_transfer::run_blocking;
 use hearth_verify::{Detail, Freshness, Policy, Query, VerifiedGraph, Verifier};
 use rand::seq::SliceRandom;
 
+use crate::discovery::PeerSearch;
 use crate::state::{
     SavedState, StateDirectory, create_log_client, get_state_directory, read_state,
 };
 use crate::yanks::migrate_profile_yanks;
-use crate::{ClientError, Directories, Settings, load_policy};
+use crate::{ClientError, Directories, Discovery, Settings, load_policy};
 
 /// How long a client whose query has failed looks for newer mirrors and replicas.
 const CHARTER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -295,6 +296,20 @@ impl Client {
                 newer_result => newer_result,
             };
         }
+        if let Err(FetchError::Unavailable(failures)) = &result
+            && let peers = self.list_evidence_peers().await
+            && !peers.is_empty()
+        {
+            result = match fetcher
+                .fetch_graph(&peers, &get_recency, bind_charter(charter))
+                .await
+            {
+                Err(FetchError::Unavailable(peer_failures)) => Err(FetchError::Unavailable(
+                    [&failures[..], &peer_failures].concat(),
+                )),
+                peer_result => peer_result,
+            };
+        }
         let mut next = SavedState {
             verified: fetcher.get_state().clone(),
             charter: state.charter.clone(),
@@ -321,6 +336,16 @@ impl Client {
             })
         })
         .await
+    }
+
+    /// Returns the peers that are asked after every source has failed. Without mirrors there are none:
+    /// the log is not asked then, so a peer's omissions would cause no warning.
+    async fn list_evidence_peers(&self) -> Vec<SourceLocation> {
+        let method = self.settings.peers.get(&Discovery::Mdns);
+        let mut search = PeerSearch::start(self, method.filter(|_| self.settings.use_mirrors));
+        while search.wait_for_new_peer().await {}
+        let peers = search.list_peers().await;
+        peers.into_iter().map(|peer| peer.location).collect()
     }
 
     /// Returns the current charter if it lists other mirrors or replicas than `known`, so that an old

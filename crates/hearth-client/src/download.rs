@@ -11,6 +11,7 @@ use hearth_transfer::{
 };
 use hearth_verify::ClosurePackage;
 
+use crate::discovery::PeerSearch;
 use crate::lost_outputs::LossMonitor;
 use crate::store::StoreWriter;
 use crate::{Client, ClientError, Manifest, Reporter, Store};
@@ -37,8 +38,8 @@ pub(crate) struct Downloader<'a> {
     staged_ids: HashSet<BlobId>,
     /// Whether `staged_ids` is known to be all that the staging directory holds.
     is_staging_known: bool,
-    /// `None` until the first download.
-    peers: Option<Vec<Source>>,
+    /// `None` until the first query or download.
+    peer_search: Option<PeerSearch>,
     /// The sources that were slow to send evidence. The next download asks them last.
     pub(crate) slow_sources: Vec<SourceLocation>,
     /// The value of [`LossMonitor::release`].
@@ -69,8 +70,17 @@ impl Client {
     /// Returns a fetcher with the sources and the peers that an install would use.
     pub async fn create_output_fetcher(&self, charter: &Charter) -> Fetcher {
         let mut sources = self.list_blob_sources(charter);
-        add_new_sources(&mut sources, self.discover_peers(charter).await);
-        self.create_fetcher(sources)
+        let mut search = PeerSearch::start(self, &self.settings.peers);
+        add_new_sources(&mut sources, search.list_peers().await);
+        let fetcher = self.create_fetcher(sources.clone());
+        let updated_fetcher = fetcher.clone();
+        tokio::spawn(async move {
+            while search.wait_for_new_peer().await {
+                add_new_sources(&mut sources, search.list_peers().await);
+                updated_fetcher.set_sources(sources.clone());
+            }
+        });
+        fetcher
     }
 
     /// Returns the configured sources, followed by the nodes of `charter` if mirrors are in use.
@@ -120,7 +130,7 @@ impl<'a> Downloader<'a> {
             fetcher,
             staged_ids: HashSet::new(),
             is_staging_known: false,
-            peers: None,
+            peer_search: None,
             slow_sources: Vec::new(),
             release: None,
             cancellation: CancellationToken::new(),
@@ -131,6 +141,12 @@ impl<'a> Downloader<'a> {
     pub(crate) fn disable_waiting(&mut self) {
         let options = self.client.create_fetch_options();
         self.fetcher = Fetcher::with_options(self.client.http.clone(), Vec::new(), options);
+    }
+
+    /// Returns the search for peers, which the first call starts.
+    pub(crate) fn start_peer_search(&mut self) -> &mut PeerSearch {
+        self.peer_search
+            .get_or_insert_with(|| PeerSearch::start(self.client, &self.client.settings.peers))
     }
 
     pub(crate) fn get_source_reports(&self) -> Vec<SourceReport> {
@@ -149,6 +165,30 @@ impl<'a> Downloader<'a> {
         closure: &[ClosurePackage],
         charter: &Charter,
         reporter: &dyn Reporter,
+    ) -> Result<Vec<BlobRef>, ClientError> {
+        loop {
+            let restart = self.cancellation.child_token();
+            let result = self
+                .stage_from_known_sources(closure, charter, reporter, &restart)
+                .await;
+            let has_failed = matches!(&result, Err(error @ ClientError::Download { .. }) if error.get_io_error().is_none());
+            // The next attempt resumes this one, with the peers that have answered since.
+            let is_repeated = has_failed
+                && !self.cancellation.is_cancelled()
+                && (restart.is_cancelled() || self.start_peer_search().wait_for_new_peer().await);
+            if !is_repeated {
+                return result;
+            }
+        }
+    }
+
+    /// Cancels `restart`, and then fails, if a further peer answers during the download.
+    async fn stage_from_known_sources(
+        &mut self,
+        closure: &[ClosurePackage],
+        charter: &Charter,
+        reporter: &dyn Reporter,
+        restart: &CancellationToken,
     ) -> Result<Vec<BlobRef>, ClientError> {
         let store = Store::new(&self.client.directories.data);
         let mut seen_ids = HashSet::new();
@@ -170,11 +210,8 @@ impl<'a> Downloader<'a> {
         if blobs.is_empty() {
             return Ok(missing_blobs);
         }
-        if self.peers.is_none() {
-            self.peers = Some(self.client.discover_peers(charter).await);
-        }
         let mut sources = self.client.list_blob_sources(charter);
-        add_new_sources(&mut sources, self.peers.iter().flatten().cloned());
+        add_new_sources(&mut sources, self.start_peer_search().list_peers().await);
         self.fetcher.set_sources(sources);
         for source in self.slow_sources.drain(..) {
             self.fetcher.demote_source(&source);
@@ -191,7 +228,7 @@ impl<'a> Downloader<'a> {
         };
         let fetcher = self.fetcher.clone();
         let (result, loss_reasons) = monitor
-            .watch_download(&fetcher, self.fetch_blobs(&blobs, bases, reporter))
+            .watch_download(&fetcher, self.fetch_blobs(&blobs, bases, reporter, restart))
             .await;
         // A failed fetch may have completed trees that it did not report.
         self.is_staging_known = result.is_ok();
@@ -234,6 +271,7 @@ impl<'a> Downloader<'a> {
         blobs: &[BlobRef],
         bases: HashMap<BlobRef, DeltaBase>,
         reporter: &dyn Reporter,
+        restart: &CancellationToken,
     ) -> Result<(), hearth_transfer::FetchError> {
         let create_job = |blob: &BlobRef| {
             (
@@ -246,6 +284,14 @@ impl<'a> Downloader<'a> {
             .iter()
             .fold(0u64, |sum, blob| sum.saturating_add(blob.size));
         let initial_bytes = self.fetcher.get_verified_bytes();
+        let wait_for_peer = async {
+            if let Some(search) = &mut self.peer_search
+                && search.wait_for_new_peer().await
+            {
+                restart.cancel();
+            }
+            std::future::pending().await
+        };
         let report_progress = async {
             loop {
                 reporter.report_download(
@@ -260,12 +306,13 @@ impl<'a> Downloader<'a> {
         let record_blob = |index: usize| {
             self.staged_ids.insert(blobs[index].id);
         };
-        let fetch =
-            self.fetcher
-                .fetch_until_cancelled(&self.cancellation, jobs, bases, record_blob);
+        let fetch = self
+            .fetcher
+            .fetch_until_cancelled(restart, jobs, bases, record_blob);
         tokio::select! {
             result = fetch => result,
             never = report_progress => never,
+            never = wait_for_peer => never,
         }
     }
 }

@@ -29,6 +29,7 @@ mod report;
 mod restore;
 mod settings;
 mod share;
+mod shared_evidence;
 mod staging;
 mod state;
 mod store;

@@ -1,4 +1,4 @@
-//! Serves the outputs of the store to peers.
+//! Serves the outputs of the store, and their evidence, to peers.
 //!
 //! Each tree is hashed again and packed into the cache directory before it is served, so a
 //! modified tree is never served, and no request can make this machine compress anything.
@@ -12,21 +12,26 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use hearth_blob::{BlobDirectory, Durability};
 use hearth_core::BlobId;
+use hearth_evidence::PartialCopy;
 use hearth_io::fs::{DirectoryLock, ignore_not_found};
 use hearth_io::{CancellationToken, Listener};
-use hearth_transfer::peers::{ANNOUNCEMENT_LIFETIME, announce_peer};
+use hearth_transfer::peers::{ANNOUNCEMENT_LIFETIME, announce_listener};
 use hearth_transfer::run_blocking;
 use hearth_transfer::server::BlobServer;
 use rayon::prelude::*;
 use serde::Serialize;
+use tokio::net::UdpSocket;
 
-use crate::discovery::Advertisement;
+use crate::discovery::{Advertisement, answer_probes};
+use crate::shared_evidence::SharedEvidence;
 use crate::{Client, Store};
 
 /// How often the store is checked for installed and collected trees.
-const SCAN_INTERVAL: Duration = Duration::from_secs(5);
+pub(crate) const SCAN_INTERVAL: Duration = Duration::from_secs(5);
 /// Failed trees are packed again after this multiple of the duration of the last attempt.
 const RETRY_DELAY_FACTOR: u32 = 20;
+/// How long the start waits for the first evidence, whose download then continues.
+const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const MEMORY_CACHE_BYTES: u64 = 32 << 20;
 
 #[derive(Debug, Clone, Copy)]
@@ -116,8 +121,13 @@ impl Client {
         let listener = Listener::bind(options.listen, None)?;
         let address = listener.get_address();
         let blobs = BlobDirectory::open(&directory, Durability::Unsynced)?;
-        let router =
-            BlobServer::new(blobs.clone(), MEMORY_CACHE_BYTES, Arc::new(())).create_router();
+        let evidence = SharedEvidence::open(self);
+        let router = BlobServer::new(blobs.clone(), MEMORY_CACHE_BYTES, Arc::new(()))
+            .create_router()
+            .merge(PartialCopy::create_router(evidence.copies.subscribe()));
+        let first_update = CancellationToken::new();
+        let evidence_task =
+            tokio::spawn(evidence.follow_log(first_update.clone(), shutdown.clone()));
         let packer = Packer {
             store: Store::new(&self.directories.data),
             blobs,
@@ -141,7 +151,18 @@ impl Client {
         } else {
             Vec::new()
         };
-        self.announce_to_mirrors(&mirror_urls, address.port()).await;
+        if options.announces_to_mirrors {
+            let serve_probes = async move {
+                let result =
+                    async { answer_probes(network, UdpSocket::bind(address).await?).await };
+                if let Err(error) = result.await {
+                    tracing::warn!(%error, "hints cannot lead to this peer from behind its own router");
+                }
+            };
+            tokio::spawn(shutdown.clone().run_until_cancelled_owned(serve_probes));
+        }
+        self.announce_to_mirrors(&mirror_urls, address).await;
+        let _ = tokio::time::timeout(EVIDENCE_TIMEOUT, first_update.cancelled()).await;
         on_ready(ShareReport {
             address,
             blob_count,
@@ -160,7 +181,7 @@ impl Client {
         let repeat_announcements = async {
             loop {
                 tokio::time::sleep(ANNOUNCEMENT_LIFETIME / 3).await;
-                self.announce_to_mirrors(&mirror_urls, address.port()).await;
+                self.announce_to_mirrors(&mirror_urls, address).await;
             }
         };
         let result = tokio::select! {
@@ -171,13 +192,14 @@ impl Client {
         if let Some(advertisement) = advertisement {
             advertisement.unregister().await;
         }
+        evidence_task.await?;
         result
     }
 
-    async fn announce_to_mirrors(&self, urls: &[String], port: u16) {
+    async fn announce_to_mirrors(&self, urls: &[String], address: SocketAddr) {
         let requests: Vec<_> = urls
             .iter()
-            .map(|url| announce_peer(&self.http, url, port))
+            .map(|url| announce_listener(&self.http, url, address))
             .collect();
         for (url, result) in urls.iter().zip(futures::future::join_all(requests).await) {
             if let Err(error) = result {

@@ -38,6 +38,11 @@ pub(crate) trait FileSource: Send + Sync {
 
     /// Returns exactly the bytes of each range. Ranges of one file are adjacent in `ranges`.
     fn read_ranges(&self, ranges: &[FileRange]) -> Result<Vec<Bytes>, ReadError>;
+
+    /// Whether nearby ranges are read as one, with the bytes between them.
+    fn coalesces_ranges(&self) -> bool {
+        true
+    }
 }
 
 /// Merges nearby `ranges` into few reads. Returns the reads, and for each range the index of the

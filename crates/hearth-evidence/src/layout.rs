@@ -30,7 +30,7 @@ const CHECKSUM_KEY: u64 = u64::MAX;
 /// A timestamp and an Ed25519 signature.
 const COSIGNATURE_BYTES: usize = 72;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum FileName {
     Head,
     /// An earlier head whose files have been synced.

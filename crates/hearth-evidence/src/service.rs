@@ -42,7 +42,7 @@ pub const PACKAGES_PATH: &str = "/v1/packages";
 const SIZE_PATH: &str = "/v1/evidence-size";
 
 /// Enough for 100,000 package names and the maximum number of fingerprints.
-const MAX_REQUEST_BYTES: usize = 4 << 20;
+pub(crate) const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// How long a request waits for the mirror to reach the client's checkpoint.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a request waits for a core before the mirror answers 503.
@@ -227,7 +227,7 @@ async fn set_cache_control(uri: Uri, response: Response) -> impl IntoResponse {
     ([(header::CACHE_CONTROL, value)], response)
 }
 
-fn encode_answer(value: &impl BorshSerialize) -> Result<Bytes, LookupError> {
+pub(crate) fn encode_answer(value: &impl BorshSerialize) -> Result<Bytes, LookupError> {
     let body = encode(&Ok::<_, LookupError>(value));
     // The conversion drops the spare capacity, which a cache would not count.
     (body.len() <= MAX_BUNDLE_BYTES)

@@ -65,7 +65,11 @@ impl Snapshot {
     }
 
     pub(crate) fn read_ranges(&mut self, ranges: &[FileRange]) -> Result<Vec<Bytes>, ReadError> {
-        let (reads, read_indexes) = coalesce_ranges(ranges);
+        let (reads, read_indexes) = if self.files.coalesces_ranges() {
+            coalesce_ranges(ranges)
+        } else {
+            (ranges.to_vec(), Vec::from_iter(0..ranges.len()))
+        };
         // Overlapping ranges are read once but may be copied separately, so both sums count.
         let sum_lengths = |ranges: &[FileRange]| {
             ranges

@@ -1,6 +1,6 @@
 //! Peer hints: a mirror's list of clients that offer to share. Both sides opt in.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use hearth_io::wire::{check_status, encode, fetch_bytes, read_body};
@@ -11,6 +11,8 @@ use crate::{Source, SourceRole};
 /// `POST` a `u16` port to announce a peer at the connection's own address, so that nobody can
 /// direct clients at a third party. `GET` returns a `Vec<SocketAddr>`.
 pub const PEERS_PATH: &str = "/v1/peers";
+/// The query of an announcement is this and the peer's private address. Earlier mirrors ignore it.
+pub const LAN_PARAMETER: &str = "lan=";
 pub const MAX_HINT_COUNT: usize = 16;
 /// How long an announcement lasts. Repeat it every third of this.
 pub const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(180);
@@ -19,26 +21,67 @@ const HINT_TIMEOUT: Duration = Duration::from_millis(500);
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_RESPONSE_BYTES: usize = 1024;
 
+/// What one mirror has named.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Hints {
+    /// No more private than the mirror's own address.
+    pub addresses: Vec<SocketAddr>,
+    /// Said to be behind the client's router. No request may go to one before it has shown to be a peer.
+    pub lan_addresses: Vec<SocketAddr>,
+}
+
+pub fn create_peer_source(address: SocketAddr) -> Source {
+    Source::new(&format!("http://{address}"), SourceRole::Nearby)
+}
+
 /// Tells the mirror at `mirror_url` that this machine serves blobs over HTTP on `port`.
 pub async fn announce_peer(
     http: &HttpClient,
     mirror_url: &str,
     port: u16,
 ) -> Result<(), RequestError> {
-    let request = http
-        .post([mirror_url, PEERS_PATH].concat())
-        .body(encode(&port));
+    send_announcement(http, [mirror_url, PEERS_PATH].concat(), port).await
+}
+
+/// As [`announce_peer`], with the private address at which the local network reaches `listener`.
+pub async fn announce_listener(
+    http: &HttpClient,
+    mirror_url: &str,
+    listener: SocketAddr,
+) -> Result<(), RequestError> {
+    let query = find_lan_host(listener, mirror_url)
+        .await
+        .map_or_else(String::new, |host| format!("?{LAN_PARAMETER}{host}"));
+    send_announcement(
+        http,
+        [mirror_url, PEERS_PATH, &query].concat(),
+        listener.port(),
+    )
+    .await
+}
+
+async fn send_announcement(http: &HttpClient, url: String, port: u16) -> Result<(), RequestError> {
+    let request = http.post(url).body(encode(&port));
     fetch_bytes(request.timeout(ANNOUNCE_TIMEOUT), MAX_RESPONSE_BYTES)
         .await
         .map(drop)
 }
 
-/// Asks the mirror at `mirror_url` for peers. A mirror is not trusted, so it can name only
-/// addresses that are no more private than its own.
-pub async fn fetch_peer_hints(
-    http: &HttpClient,
-    mirror_url: &str,
-) -> Result<Vec<Source>, RequestError> {
+/// Returns the source address of the route from `listener` to the mirror, if it is a private one.
+async fn find_lan_host(listener: SocketAddr, mirror_url: &str) -> Option<IpAddr> {
+    let find_source = |destination| {
+        // Connecting a UDP socket selects a route, and sends nothing.
+        let socket = UdpSocket::bind((listener.ip(), 0)).ok()?;
+        socket.connect(destination).ok()?;
+        let host = socket.local_addr().ok()?.ip().to_canonical();
+        (AddressScope::classify_host(host) == Some(AddressScope::Private)).then_some(host)
+    };
+    let destinations = resolve_url(&mirror_url.parse().ok()?).await;
+    destinations.into_iter().find_map(find_source)
+}
+
+/// Asks the mirror at `mirror_url` for peers.
+pub async fn fetch_hints(http: &HttpClient, mirror_url: &str) -> Result<Hints, RequestError> {
     let request = http
         .get([mirror_url, PEERS_PATH].concat())
         .timeout(HINT_TIMEOUT);
@@ -46,12 +89,24 @@ pub async fn fetch_peer_hints(
     let mirror_scope = find_scope(&response).await.unwrap_or(AddressScope::Public);
     let body = read_body(response, MAX_RESPONSE_BYTES).await?;
     let addresses: Vec<SocketAddr> = borsh::from_slice(&body).map_err(RequestError::Malformed)?;
-    Ok(addresses
-        .into_iter()
-        .filter(|address| mirror_scope.admits_address(*address))
-        .take(MAX_HINT_COUNT)
-        .map(|address| Source::new(&format!("http://{address}"), SourceRole::Nearby))
-        .collect())
+    let mut hints = Hints::default();
+    for address in addresses.into_iter().take(MAX_HINT_COUNT) {
+        if mirror_scope.admits_address(address) {
+            hints.addresses.push(address);
+        } else if is_lan_peer_address(address) {
+            hints.lan_addresses.push(address);
+        }
+    }
+    Ok(hints)
+}
+
+/// Returns the peers of [`Hints::addresses`].
+pub async fn fetch_peer_hints(
+    http: &HttpClient,
+    mirror_url: &str,
+) -> Result<Vec<Source>, RequestError> {
+    let addresses = fetch_hints(http, mirror_url).await?.addresses;
+    Ok(addresses.into_iter().map(create_peer_source).collect())
 }
 
 /// Returns whether an untrusted machine on the local network may name `address` as a peer.

@@ -49,7 +49,7 @@ pub(crate) fn print_freshness(
     }
 }
 
-fn format_time(time: CosignedTime) -> String {
+pub(crate) fn format_time(time: CosignedTime) -> String {
     match time
         .0
         .and_then(|seconds| get_unix_seconds().checked_sub(seconds))

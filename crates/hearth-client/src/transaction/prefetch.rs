@@ -32,6 +32,7 @@ impl Transaction<'_> {
         let recency = self.get_unchanged_recency();
         let get_recency = |graph: &VerifiedGraph| select_recency(graph, manifest, recency);
         self.downloader.release = Some((query.channel.clone(), query.release_sequence));
+        self.downloader.start_peer_search();
         let cancellation = self.downloader.cancellation.clone();
         let previewed = OnceLock::new();
         let verified = OnceLock::<VerifiedGraph>::new();

@@ -8,7 +8,7 @@ use crate::client::{ProfileArguments, convert_install_error, open_client, warn_o
 use crate::context::Context;
 use crate::exit::{get_exit_status, replace_message};
 use crate::format::format_count;
-use crate::freshness::print_freshness;
+use crate::freshness::{format_time, print_freshness};
 use crate::launch::warn_of_conflicts;
 use crate::replacement::{format_affected_packages, format_replacement};
 use crate::reporter::ProgressReporter;
@@ -169,7 +169,8 @@ fn print_install_report(report: &InstallReport, context: &Context) -> anyhow::Re
         if release.freshness == hearth_verify::Freshness::Current {
             context.print_warning(format_args!(
                 "{channel} release {sequence} is unconfirmed, because the log did not answer: it \
-                 may not be the latest, and may have yanked versions"
+                 may not be the latest, and may have yanked versions; its evidence is of {}",
+                format_time(release.cosigned_at)
             ));
         }
         if release.is_stale {

@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::format::format_count;
 use crate::shutdown::cancel_on_signal;
 
-/// Serve the installed outputs to other machines, until SIGTERM or SIGINT.
+/// Serve the installed outputs and their evidence to other machines, until SIGTERM or SIGINT.
 ///
 /// Anyone who can reach the address can find out what is installed here. A compressed copy of each
 /// output is kept in the cache directory.

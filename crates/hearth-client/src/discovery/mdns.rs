@@ -1,74 +1,25 @@
-//! Finds peers, by mDNS on the local network and by hints from mirrors. Both are opt-in, because a
-//! peer learns which outputs a client asks for.
+//! Advertises and browses peers by mDNS.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use futures::stream::{SelectAll, StreamExt};
-use hearth_core::{Charter, NetworkId};
-use hearth_transfer::peers::{MAX_HINT_COUNT, fetch_peer_hints, is_lan_peer_address};
-use hearth_transfer::{Source, SourceRole};
+use hearth_core::NetworkId;
+use hearth_transfer::peers::{MAX_HINT_COUNT, is_lan_peer_address};
 use if_addrs::IfAddr;
 use mdns_sd::{IfKind, ServiceDaemon, ServiceEvent, ServiceInfo};
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
-use crate::Client;
-
-const SERVICE_TYPE: &str = "_hearth._tcp.local.";
+pub(super) const SERVICE_TYPE: &str = "_hearth._tcp.local.";
 /// The TXT key whose value is the network id.
-const NETWORK_PROPERTY: &str = "network";
+pub(super) const NETWORK_PROPERTY: &str = "network";
 /// How long to wait for a first answer. A responder repeats a record at most once a second (RFC
 /// 6762, section 6), so a peer that has just answered another client answers only the second query.
 const BROWSE_TIMEOUT: Duration = Duration::from_millis(1300);
 /// How long to wait for more peers after the first.
 const ADDITIONAL_PEER_TIMEOUT: Duration = Duration::from_millis(120);
 const UNREGISTER_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A way to find peers.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Discovery {
-    Mdns,
-    Hints,
-}
-
-impl Client {
-    /// Returns the peers that the enabled methods find. A failure only means fewer peers.
-    pub(crate) async fn discover_peers(&self, charter: &Charter) -> Vec<Source> {
-        let is_enabled = |method| self.settings.peers.contains(&method);
-        let browse = async {
-            if !is_enabled(Discovery::Mdns) {
-                return Vec::new();
-            }
-            let addresses = browse_peers(&self.genesis.compute_network_id()).await;
-            let addresses = addresses
-                .inspect_err(|error| tracing::warn!(%error, "mDNS discovery failed"))
-                .unwrap_or_default();
-            addresses
-                .iter()
-                .map(|address| Source::new(&format!("http://{address}"), SourceRole::Nearby))
-                .collect()
-        };
-        let urls = charter
-            .services
-            .mirror_urls
-            .iter()
-            .filter(|_| is_enabled(Discovery::Hints));
-        let requests: Vec<_> = urls
-            .take(MAX_HINT_COUNT)
-            .map(|url| fetch_peer_hints(&self.http, url))
-            .collect();
-        let (mut peers, hints) = tokio::join!(browse, futures::future::join_all(requests));
-        for peer in hints.into_iter().flatten().flatten() {
-            if peers.len() < 2 * MAX_HINT_COUNT && !peers.contains(&peer) {
-                peers.push(peer);
-            }
-        }
-        peers
-    }
-}
 
 /// Stops its thread when dropped.
 struct Daemon(ServiceDaemon);
@@ -80,8 +31,10 @@ impl Drop for Daemon {
     }
 }
 
-/// Returns one address of each peer.
-async fn browse_peers(network: &NetworkId) -> anyhow::Result<BTreeSet<SocketAddr>> {
+/// Returns one address of each peer, by the full name of its service.
+pub(super) async fn browse_peers(
+    network: &NetworkId,
+) -> anyhow::Result<BTreeMap<String, SocketAddr>> {
     // A peer sends each address only over its own protocol. A single daemon would list the answer
     // over one protocol as known, which suppresses that over the other (RFC 6762, section 7.1).
     let mut daemons = Vec::new();
@@ -122,7 +75,7 @@ async fn browse_peers(network: &NetworkId) -> anyhow::Result<BTreeSet<SocketAddr
             }
         }
     }
-    Ok(addresses.into_values().collect())
+    Ok(addresses)
 }
 
 fn is_in_subnet(ip: IpAddr, interface: &IfAddr) -> bool {
