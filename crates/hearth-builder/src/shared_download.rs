@@ -13,6 +13,10 @@ use crate::{Builder, CachedInput, RunError};
 
 /// The time that the next run has to claim a cancelled download. It covers a poll's round trip.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
+/// Under `max_download_rate` this fraction of the download's age is added. The planner
+/// restarts a slow run that it cannot replace, after a backoff that grows with the run's age.
+const LIMITED_CLAIM_DIVISOR: u32 = 4;
+const MAX_LIMITED_CLAIM_TIMEOUT: Duration = Duration::from_secs(40);
 
 /// Counts in [`CachedInput::waiting_run_count`] of each input until it is dropped.
 struct Claim(Arc<[Arc<CachedInput>]>);
@@ -43,15 +47,23 @@ pub(crate) async fn share_download(
 ) -> Result<(), RunError> {
     let _claim = Claim::new(inputs.clone());
     let (mut sender, receiver) = oneshot::channel();
+    let is_limited = builder.http.get_max_download_rate().is_some();
+    let started_at = tokio::time::Instant::now();
     builder.spawn_task(async move {
         let is_claimed = |input: &Arc<CachedInput>| {
             input.is_missing() && input.waiting_run_count.load(Relaxed) > 0
         };
         let wait_until_unclaimed = async {
             sender.closed().await;
-            tokio::time::sleep(CLAIM_TIMEOUT).await;
-            while inputs.iter().any(is_claimed) {
+            loop {
                 tokio::time::sleep(CLAIM_TIMEOUT).await;
+                if is_limited && !inputs.iter().any(is_claimed) {
+                    let timeout = started_at.elapsed() / LIMITED_CLAIM_DIVISOR;
+                    tokio::time::sleep(timeout.min(MAX_LIMITED_CLAIM_TIMEOUT)).await;
+                }
+                if !inputs.iter().any(is_claimed) {
+                    break;
+                }
             }
         };
         let result = tokio::select! {
@@ -75,28 +87,38 @@ mod tests {
 
     use super::*;
     use crate::InputCache;
-    use crate::builder::tests::create_builder;
+    use crate::builder::tests::{create_builder, create_options};
 
     #[tokio::test(start_paused = true)]
     async fn a_cancelled_download_continues_only_while_a_run_waits_for_its_input() {
         let directory = tempfile::tempdir().unwrap();
         let cache = InputCache::open_deduplicated(directory.path(), 0).unwrap();
         let builder = create_builder("", None);
-        let wait_for_input = |name: &[u8], seconds| {
+        let rate = serde_json::from_str("\"1 Mbit/s\"").unwrap();
+        let mut options = create_options("", None);
+        options.traffic_shaper = Some(hearth_io::TrafficShaper::new(rate, None));
+        let limited_builder = Builder::new(options, None).unwrap();
+        let wait_for_input = |builder, name: &[u8], seconds| {
             let inputs = cache.pin_inputs(&[BlobRef::from_nar(name)]);
             let (sender, receiver) = oneshot::channel::<()>();
             let download = async move {
                 let _sender = sender;
                 std::future::pending().await
             };
-            let wait = share_download(&builder, inputs.into(), download);
+            let wait = share_download(builder, inputs.into(), download);
             (timeout(Duration::from_secs(seconds), wait), receiver)
         };
-        for (next_name, expected_seconds) in [(&b"other"[..], 12), (b"input", 62)] {
+        for (builder, next_name, next_start, expected_seconds) in [
+            (&builder, &b"other"[..], 11, 12),
+            (&builder, b"input", 11, 62),
+            (&builder, b"input", 14, 12),
+            (&limited_builder, b"other", 14, 15),
+            (&limited_builder, b"input", 14, 81),
+        ] {
             let start = Instant::now();
-            let (first_run, download_end) = wait_for_input(b"input", 10);
-            let next_run =
-                sleep(Duration::from_secs(11)).then(|()| wait_for_input(next_name, 50).0);
+            let (first_run, download_end) = wait_for_input(builder, b"input", 10);
+            let next_run = sleep(Duration::from_secs(next_start))
+                .then(|()| wait_for_input(builder, next_name, 50).0);
             let seconds = download_end.map(|_| start.elapsed().as_secs());
             assert_eq!(
                 tokio::join!(first_run, next_run, seconds).2,

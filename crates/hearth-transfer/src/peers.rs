@@ -17,7 +17,7 @@ pub const MAX_HINT_COUNT: usize = 16;
 /// How long an announcement lasts. Repeat it every third of this.
 pub const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(180);
 /// Hints are optional, so they must not hold up an install.
-const HINT_TIMEOUT: Duration = Duration::from_millis(500);
+pub const HINT_TIMEOUT: Duration = Duration::from_millis(500);
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_RESPONSE_BYTES: usize = 1024;
 
@@ -81,10 +81,12 @@ async fn find_lan_host(listener: SocketAddr, mirror_url: &str) -> Option<IpAddr>
 }
 
 /// Asks the mirror at `mirror_url` for peers.
-pub async fn fetch_hints(http: &HttpClient, mirror_url: &str) -> Result<Hints, RequestError> {
-    let request = http
-        .get([mirror_url, PEERS_PATH].concat())
-        .timeout(HINT_TIMEOUT);
+pub async fn fetch_hints(
+    http: &HttpClient,
+    mirror_url: &str,
+    timeout: Duration,
+) -> Result<Hints, RequestError> {
+    let request = http.get([mirror_url, PEERS_PATH].concat()).timeout(timeout);
     let response = check_status(request.send().await?).await?;
     let mirror_scope = find_scope(&response).await.unwrap_or(AddressScope::Public);
     let body = read_body(response, MAX_RESPONSE_BYTES).await?;
@@ -105,7 +107,7 @@ pub async fn fetch_peer_hints(
     http: &HttpClient,
     mirror_url: &str,
 ) -> Result<Vec<Source>, RequestError> {
-    let addresses = fetch_hints(http, mirror_url).await?.addresses;
+    let addresses = fetch_hints(http, mirror_url, HINT_TIMEOUT).await?.addresses;
     Ok(addresses.into_iter().map(create_peer_source).collect())
 }
 

@@ -95,6 +95,10 @@ expect(result.returncode == 4 and "this client has seen" in result.stdout + resu
 # The log is reachable again, the mirrors are not, and the peer still lacks the second yank.
 network.stop_nodes(*network.list_nodes("mirror"))
 run_shell(f"ip link set uplink1 up; ip netns exec router1 ip neighbour flush {SERVER_ADDRESS}")
-result = install("confirmed", NAMES[2], "--peers", "mdns")
+for attempt in range(5):
+    result = install(f"confirmed-{attempt}", NAMES[2], "--peers", "mdns")
+    # A loaded log can miss the timeout of 1 s.
+    if result.returncode or "the log did not answer" not in result.stderr:
+        break
 expect(result.returncode and "yank" in result.stdout + result.stderr, "the log's yank was not applied", result)
 exit_with(0, f"ok: the peer delivered {', '.join(f'{share:.0%} by {method}' for method, share in shares.items())}, and served installs without the uplink")

@@ -25,6 +25,10 @@ use crate::{BuildResult, ControlRequest, Run, RunError, send_control_request};
 
 /// Returns a builder whose charter names `url` for every role.
 pub(crate) fn create_builder(url: &str, data_directory: Option<&Path>) -> Builder {
+    Builder::new(create_options(url, data_directory), None).unwrap()
+}
+
+pub(crate) fn create_options(url: &str, data_directory: Option<&Path>) -> BuilderOptions {
     let key = SecretKey::from_seed(KEY_SEED);
     let genesis = Charter {
         origin: String::new(),
@@ -50,7 +54,7 @@ pub(crate) fn create_builder(url: &str, data_directory: Option<&Path>) -> Builde
             target_policy: DrawPolicy::DEFAULT,
         },
     };
-    let options = BuilderOptions {
+    BuilderOptions {
         genesis: genesis.into(),
         key,
         platform: Platform::get_host(),
@@ -62,8 +66,7 @@ pub(crate) fn create_builder(url: &str, data_directory: Option<&Path>) -> Builde
         data_directory: data_directory.map(Path::to_owned),
         max_output_bytes: 1 << 20,
         traffic_shaper: None,
-    };
-    Builder::new(options, None).unwrap()
+    }
 }
 
 const KEY_SEED: [u8; 32] = [1; 32];

@@ -16,7 +16,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use hearth_core::NetworkId;
 use hearth_io::CancellationToken;
-use hearth_transfer::peers::{MAX_HINT_COUNT, create_peer_source, fetch_hints};
+use hearth_transfer::peers::{HINT_TIMEOUT, MAX_HINT_COUNT, create_peer_source, fetch_hints};
 use hearth_transfer::{Source, run_blocking};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -28,6 +28,8 @@ pub(crate) use mdns::Advertisement;
 
 /// How long a download waits for answers from the local network. A peer on Wi-Fi may take longer.
 const LAN_TIMEOUT: Duration = Duration::from_millis(30);
+/// Hints that arrive after [`HINT_TIMEOUT`] still join a running download.
+const LATE_HINT_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_PEER_COUNT: usize = 2 * MAX_HINT_COUNT;
 
 /// A way to find peers.
@@ -62,10 +64,10 @@ impl Finder {
         });
     }
 
-    /// Runs `search`, and lets the download start after [`LAN_TIMEOUT`] at the latest.
-    async fn search_lan(&self, search: impl Future) {
+    /// Runs `search`, and lets the download start after `timeout` at the latest.
+    async fn run_search(&self, timeout: Duration, search: impl Future) {
         let mut search = pin!(search);
-        let result = tokio::time::timeout(LAN_TIMEOUT, &mut search).await;
+        let result = tokio::time::timeout(timeout, &mut search).await;
         self.ready.cancel();
         if result.is_err() {
             search.await;
@@ -74,7 +76,7 @@ impl Finder {
 
     /// A one-shot query is answered at once. Browsing also finds IPv6 peers, and passes a host's firewall.
     async fn find_mdns_peers(self) {
-        self.search_lan(async {
+        self.run_search(LAN_TIMEOUT, async {
             let mut names = HashSet::new();
             let mut add_peer = |(name, address)| {
                 if names.insert(name) {
@@ -103,11 +105,12 @@ impl Finder {
             return;
         };
         let urls = charter.services.mirror_urls.iter().take(MAX_HINT_COUNT);
-        join_all(urls.map(|url| self.ask_mirror(url))).await;
+        self.run_search(HINT_TIMEOUT, join_all(urls.map(|url| self.ask_mirror(url))))
+            .await;
     }
 
     async fn ask_mirror(&self, url: &str) {
-        let Ok(hints) = fetch_hints(&self.client.http, url).await else {
+        let Ok(hints) = fetch_hints(&self.client.http, url, LATE_HINT_TIMEOUT).await else {
             return;
         };
         for address in hints.addresses {
@@ -118,8 +121,11 @@ impl Finder {
                 self.add_peer(address);
             }
         };
-        self.search_lan(join_all(hints.lan_addresses.into_iter().map(probe_peer)))
-            .await;
+        self.run_search(
+            LAN_TIMEOUT,
+            join_all(hints.lan_addresses.into_iter().map(probe_peer)),
+        )
+        .await;
     }
 }
 
