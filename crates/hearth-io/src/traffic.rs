@@ -20,6 +20,8 @@ use crate::Rate;
 
 /// The time that one slice of a body takes at the limit.
 const SLICE_DURATION: Duration = Duration::from_millis(4);
+/// Each slice is sent at once. With 500 bytes, at 1 Mbit/s, the packets' headers would add 13%.
+const MIN_UPLOAD_SLICE_BYTES: usize = 4096;
 /// Unused time is kept for this long, which compensates for late timers and round trips.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(100);
 /// An estimate of a message's first line and of the headers that hyper adds.
@@ -29,23 +31,22 @@ const IMPLICIT_HEAD_BYTES: usize = 128;
 #[derive(Debug)]
 struct Pacer {
     max_rate: Option<Rate>,
+    slice_size: usize,
     /// When the bytes that were reserved so far will have passed.
     idle_at: Mutex<Instant>,
     unreported_bytes: AtomicU64,
 }
 
 impl Pacer {
-    fn new(max_rate: Option<Rate>) -> Arc<Self> {
+    fn new(max_rate: Option<Rate>, min_slice_size: usize) -> Arc<Self> {
+        let slice_size = max_rate.map_or(usize::MAX, |rate| {
+            (rate.get_bytes_per_second() * SLICE_DURATION.as_secs_f64()) as usize
+        });
         Arc::new(Self {
             max_rate,
+            slice_size: slice_size.max(min_slice_size),
             idle_at: Mutex::new(Instant::now()),
             unreported_bytes: AtomicU64::new(0),
-        })
-    }
-
-    fn get_slice_size(&self) -> usize {
-        self.max_rate.map_or(usize::MAX, |rate| {
-            (rate.get_bytes_per_second() * SLICE_DURATION.as_secs_f64()) as usize
         })
     }
 
@@ -108,7 +109,7 @@ impl<B: Body<Data = Bytes> + Unpin> Body for PacedBody<B> {
             }
             self.pacer.count_bytes(self.buffer.len());
         }
-        let size = self.buffer.len().min(self.pacer.get_slice_size());
+        let size = self.buffer.len().min(self.pacer.slice_size);
         if self.delay.is_none() {
             self.delay = self.pacer.reserve_bytes(size).map(Box::pin);
         }
@@ -138,8 +139,8 @@ pub struct TrafficShaper {
 impl TrafficShaper {
     pub fn new(max_download_rate: Option<Rate>, max_upload_rate: Option<Rate>) -> Self {
         Self {
-            download: Pacer::new(max_download_rate),
-            upload: Pacer::new(max_upload_rate),
+            download: Pacer::new(max_download_rate, 1),
+            upload: Pacer::new(max_upload_rate, MIN_UPLOAD_SLICE_BYTES),
         }
     }
 
@@ -199,7 +200,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn bodies_share_the_rate_and_a_small_one_does_not_wait_for_large_ones() {
-        let pacer = Pacer::new(create_rate("1 MB/s"));
+        let pacer = Pacer::new(create_rate("1 MB/s"), 1);
         let start = Instant::now();
         let measure_body = async |size| {
             let body = pacer.wrap_body(axum::body::Body::from(vec![0; size]));

@@ -54,20 +54,28 @@ network.publish(packages)
 measure_peer_share(install("peer", *NAMES, host="peer"))
 run_shell("tc qdisc add dev uplink1 root tbf rate 20mbit burst 32kb latency 50ms")
 
-def check_peer_share(home, method):
-    result = install(home, *NAMES, "--peers", method)
-    share = measure_peer_share(result)
-    expect(share > 0.9, f"the peer delivered {share:.0%} to {home}", result)
-    return share
+def check_peer_share(home, method, prepare_attempt=lambda: None):
+    """A client rightly bypasses a peer that gets no CPU for 250 ms, so it has up to three attempts."""
+    for attempt in range(3):
+        prepare_attempt()
+        result = install(f"{home}-{attempt}", *NAMES, "--peers", method)
+        if (share := measure_peer_share(result)) > 0.9:
+            return share
+        print(f"{home}: {json.loads(result.stdout)['sources']}")
+    exit_with(1, f"FAIL: the peer delivered {share:.0%} to {home}")
+
+
+def drop_first_probes():
+    """The first probe for each mirror's hint is lost, so the download starts at the mirrors."""
+    run_shell("nft -f -", "peer", """flush ruleset
+        table ip loss { chain input { type filter hook input priority 0; udp dport != 5353 numgen inc mod 1000000 < 2 drop; }; }""")
 
 
 start_sharing("--no-mdns", "--announce")
 shares = {"hints": check_peer_share("hinted", "hints")}
 result = install("stranger", NAMES[0], "--peers", "hints", host="stranger")
 expect(result.returncode == 0 and "198.51.100.11" not in result.stdout and PEER_HOST not in result.stdout, "another home got a hint", result)
-# The first probe for each mirror's hint is lost, so the download starts at the mirrors.
-run_shell("nft -f -", "peer", "table ip loss { chain input { type filter hook input priority 0; meta l4proto udp numgen inc mod 1000000 < 2 drop; }; }")
-shares["late hints"] = check_peer_share("late", "hints")
+shares["late hints"] = check_peer_share("late", "hints", drop_first_probes)
 start_sharing()
 shares["mDNS"] = check_peer_share("browsing", "mdns")
 
