@@ -36,4 +36,5 @@ later answer restarts the download, which resumes.
 | 40 MB: the peer's share in each of 10 | 0% | 100% | 100% |
 
 The debug build's query takes longer than 30 ms, and hides the wait. `tests/system/client/lan_peer_serves_installs.py` covers the late answer, the failed uplink and the yanks.
-Real Wi-Fi was not tested.
+At a load of over 200 on 32 cores, 5 of 20 runs had an install with only 45 to 90% from the peer, all in the same few seconds: a client
+demotes a source that is silent for 250 ms. The script therefore allows three attempts. Real Wi-Fi was not tested.
