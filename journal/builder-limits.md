@@ -31,9 +31,9 @@ a share of the limit, with a debug build on a loaded machine. The upload limit i
 At 1 Mbit/s, four connections are about 550 kB ahead from the start, which is 1.68 in 8 s. The script uses a longer window there. That run also showed a
 loss that the short ones could not: 200 s of inputs took 615 s. With no other operator to ask, the planner restarts a run that is still fetching
 after 60 s, and its backoff outlasted the 2 s for which a cancelled download waits for the next run. A limited builder now waits for a further quarter of the download's
-age. With that it took 204 s. The restart itself remains, and counts as an abandoned run; it needs a download below 4 Mbit/s for each run. An unlimited builder on an equally slow link still discards its download.
+age. With that it took 204 s. The restart itself remains, and counted 12 abandoned runs for 8 completed ones, so the script fails at that rate; it needs a download below 4 Mbit/s for each run. An unlimited builder on an equally slow link still discards its download.
 
-Uploads at 1 Mbit/s reached 1.13, because each slice of 500 bytes was a packet. An upload's slice now has at least 4 KiB.
+Uploads at 1 Mbit/s reached 1.13, because each slice of 500 bytes was a packet. An upload's slice now has at least 4 KiB, which gave 1.04 in any 80 s, with 1.07 for downloads.
 
 ## Monthly traffic
 

@@ -16,7 +16,7 @@ mDNS search that found nobody took 1.4 s where the install alone took 0.1 s.
 A consistency proof needs the hashes around the client's checkpoint, which the peer cannot know in advance. So the copy has those of the last 2^19 leaves. Accepting
 evidence that is older than the client's checkpoint would serve more installs, but could hide a release or a yank, and was rejected.
 
-Peers are asked last, instead of joining the race of sources. That costs 8 to 9 s of timeouts with the uplink down, but a machine on the local network
+Peers are asked last, instead of joining the race of sources. That costs 8 to 9 s of timeouts with the uplink down, or 12.5 s if the router drops packets silently, but a machine on the local network
 gains no say while any mirror answers. With `--no-mirrors` they are not asked at all, because such an answer has no warning.
 
 ## Hints
