@@ -97,6 +97,9 @@ impl CacheClient {
         let url = format!("http://{}", cache.entry.get_address());
         let options = FetchOptions {
             stall_timeout,
+            // With one source there is no hedge. An earlier check would take a held request for a
+            // stall, and discard the connections to all caches.
+            min_hedge_delay: stall_timeout,
             retry_window: Duration::ZERO,
             ..FetchOptions::default()
         };
@@ -203,5 +206,27 @@ impl CacheClient {
             let result = repeat_while_pending(deadline, send_request).await;
             cache.record_probe(result.unwrap_or(Ok(())));
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hearth_core::BlobRef;
+
+    use super::*;
+    use crate::progress::ProgressCheck;
+    use crate::stream::RequestContext;
+    use crate::volunteers::health::tests::create_state;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_held_request_ends_before_its_progress_is_judged() {
+        let client = CacheClient {
+            http: hearth_io::build_client(&Default::default()).unwrap(),
+            request_count: Arc::default(),
+            unreported_bytes: Arc::default(),
+        };
+        let engine = client.create_engine(&create_state(), [], STALL_TIMEOUT);
+        let check = ProgressCheck::start(&RequestContext::new(engine, BlobRef::from_nar(b"")));
+        assert!(check.deadline > Instant::now() + 2 * CACHE_HOLD_DURATION);
     }
 }

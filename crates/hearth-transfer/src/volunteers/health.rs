@@ -114,11 +114,24 @@ impl VolunteerState {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use hearth_api::caches::AccessKey;
     use hearth_core::{PublicKey, SecretKey};
 
     use super::*;
+
+    pub(in crate::volunteers) fn create_state() -> VolunteerState {
+        VolunteerState::new(
+            CacheEntry {
+                key: PublicKey([0; 32]),
+                operator: OperatorId(0),
+                host: [127, 0, 0, 1].into(),
+                port: 7490,
+                access_key: AccessKey::derive_secret(&SecretKey::generate()),
+            },
+            OperatorId(0),
+        )
+    }
 
     async fn wait_for_probe(state: &VolunteerState) -> u64 {
         let start = Instant::now();
@@ -131,16 +144,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn passing_probes_does_not_erase_recent_failures() {
-        let state = VolunteerState::new(
-            CacheEntry {
-                key: PublicKey([0; 32]),
-                operator: OperatorId(0),
-                host: [127, 0, 0, 1].into(),
-                port: 7490,
-                access_key: AccessKey::derive_secret(&SecretKey::generate()),
-            },
-            OperatorId(0),
-        );
+        let state = create_state();
         state.record_failure(&Failure::Busy);
         assert!(!state.is_demoted());
         for expected in [2, 4, 8, 16, 32, 64, 128, 256, 512, 512] {
