@@ -44,7 +44,7 @@ pub struct FetchOptions {
     /// How much longer a source that is still receiving the blob is asked, besides 1 s for each MiB.
     pub pending_window: Duration,
     /// Whether the mirror that receives a blob's upload is asked before faster ones of its tier.
-    /// Mirrors set it, because they copy blobs that the others probably lack too.
+    /// Mirrors and volunteers' caches set it, because they copy new blobs, which the others probably lack.
     pub prefers_upload_target: bool,
     /// A fetch fails once nothing has been verified for this long, if every source has stalled. By
     /// default only the timeouts above apply, which outlast a congestion. Set it where a user waits.

@@ -136,6 +136,10 @@ impl Builder {
             pending_window: INPUT_UPLOAD_TIMEOUT,
             ..background_options
         };
+        let fill_options = FetchOptions {
+            prefers_upload_target: true,
+            ..background_options
+        };
         let volunteers = VolunteerList::new(cache_http.clone());
         Ok(Self(Arc::new(Shared {
             profiles: RwLock::new(options.profiles.clone()),
@@ -160,7 +164,7 @@ impl Builder {
             fill_fetcher: Fetcher::with_options(
                 http.clone(),
                 Source::list_nodes(charter, resolve_url),
-                background_options,
+                fill_options,
             ),
             list_offer: watch::Sender::default(),
             long_downloads: Semaphore::new(options.slot_count as usize),

@@ -473,3 +473,27 @@ async fn an_assignment_with_a_lost_closure_node_is_not_run_and_resets_the_decode
         encode_assignment(&mut SentNodes::default());
     wait_until(|| get_poll().active_runs.len() == 1).await;
 }
+
+#[tokio::test]
+async fn a_cache_fills_from_the_mirror_that_receives_the_upload() {
+    let builder = create_builder("", None);
+    for index in 0..20_u8 {
+        let bind_listener = |_| tokio::net::TcpListener::bind("127.0.0.1:0");
+        let listeners = futures::future::try_join_all((0..3).map(bind_listener));
+        let listeners = listeners.await.unwrap();
+        let addresses = listeners.iter().map(|each| each.local_addr().unwrap());
+        let urls = Vec::from_iter(addresses.map(|address| format!("http://{address}")));
+        let mut charter = Charter::clone(&builder.get_charter());
+        charter.sequence += 1;
+        charter.services.mirror_urls = urls.clone();
+        builder.adopt_charter(charter.into());
+        let blob = BlobRef::from_nar(&[index]);
+        // In rank order, so that a hedge to another mirror is never seen first.
+        let ranks = hearth_transfer::rank_mirrors(blob.id, &urls);
+        let connections = ranks.iter().map(|&rank| Box::pin(listeners[rank].accept()));
+        tokio::select! {
+            (_, position, _) = futures::future::select_all(connections) => assert_eq!(position, 0),
+            result = builder.fill_fetcher.fetch_nar(blob) => panic!("no mirror was asked: {result:?}"),
+        }
+    }
+}
