@@ -72,13 +72,11 @@ impl Reader {
         let byte_count = counts.acknowledged_bytes - self.sampled_bytes;
         let is_sending = counts.queued_bytes > 0;
         sample.acknowledged_bytes += byte_count;
-        if (self.was_sending || is_sending)
-            && self.request_count <= u32::from(is_sending)
-            && (byte_count as f64) < TARGET_BYTES_PER_SECOND * sample.duration.as_secs_f64()
-        {
-            sample.slow_count += 1;
-        } else {
+        if byte_count as f64 >= TARGET_BYTES_PER_SECOND * sample.duration.as_secs_f64() {
             sample.fast_bytes += byte_count;
+        } else if (self.was_sending || is_sending) && self.request_count <= u32::from(is_sending) {
+            sample.slow_bytes += byte_count;
+            sample.slow_count += 1;
         }
         self.sampled_bytes = counts.acknowledged_bytes;
         self.was_sending = is_sending;
@@ -143,6 +141,7 @@ impl Admission {
             duration: now - std::mem::replace(&mut self.sampled_at, now),
             acknowledged_bytes: 0,
             fast_bytes: 0,
+            slow_bytes: 0,
             slow_count: 0,
             response_count: self.foreground.response_count + self.background.response_count,
             has_refusals: std::mem::take(&mut self.has_refusals),

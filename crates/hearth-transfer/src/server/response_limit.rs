@@ -11,8 +11,12 @@ pub(super) const TARGET_BYTES_PER_SECOND: f64 = 256.0 * 1024.0;
 const MIN_RESPONSE_COUNT: usize = 4;
 /// Rates that differ by less than this share count as equal.
 const RATE_TOLERANCE: f64 = 0.08;
-/// If connections that are not slow carry this share of the bytes, the link is not congested.
+/// If responses at the target rate carry this share of the bytes, the link is not congested.
 const MIN_FAST_SHARE: f64 = 0.25;
+/// A limit begins when slow connections carry the first share of the bytes, and rises below the second.
+/// For responses that take under a second, the share is about their duration in seconds.
+const CONGESTED_SLOW_SHARE: f64 = 0.75;
+const ACCEPTABLE_SLOW_SHARE: f64 = 0.4;
 const GROWTH_FACTOR: f64 = 1.25;
 /// A probe that raises the rate by this factor is repeated.
 const MIN_PROBE_GAIN: f64 = 1.15;
@@ -25,10 +29,11 @@ const PROBE_PAUSE_COUNT: u32 = 2;
 pub(super) struct Sample {
     pub(super) duration: Duration,
     pub(super) acknowledged_bytes: u64,
-    /// The connections that waited for a response, and received less than [`TARGET_BYTES_PER_SECOND`].
-    pub(super) slow_count: usize,
-    /// The part of `acknowledged_bytes` that the other connections received.
+    /// The part that connections received at [`TARGET_BYTES_PER_SECOND`] or more.
     pub(super) fast_bytes: u64,
+    /// The part that the other connections received while they waited for one response, and their number.
+    pub(super) slow_bytes: u64,
+    pub(super) slow_count: usize,
     /// The responses that were unfinished at its end.
     pub(super) response_count: usize,
     pub(super) has_refusals: bool,
@@ -73,7 +78,10 @@ impl ResponseLimit {
         let response_count = sample.response_count;
         let scale_count = |count: usize, factor: f64| (count as f64 * factor) as usize;
         let raised_count = scale_count(response_count, GROWTH_FACTOR);
-        let is_fast = sample.fast_bytes as f64 >= sample.acknowledged_bytes as f64 * MIN_FAST_SHARE;
+        let compute_share = |bytes: u64| bytes as f64 / sample.acknowledged_bytes.max(1) as f64;
+        let slow_share = compute_share(sample.slow_bytes);
+        let is_fast = compute_share(sample.fast_bytes) >= MIN_FAST_SHARE
+            || slow_share < ACCEPTABLE_SLOW_SHARE;
         let is_higher = |rate: f64, other_rate: f64| rate > other_rate * (1.0 + RATE_TOLERANCE);
         let max_count = self.get_max_count().unwrap_or(usize::MAX);
         let probe = Phase::Probing {
@@ -86,7 +94,8 @@ impl ResponseLimit {
             Phase::Unlimited => {
                 self.peak_rate = rate;
                 let target_count = (rate / TARGET_BYTES_PER_SECOND) as usize;
-                let is_slow = !is_fast && sample.slow_count > target_count.max(MIN_RESPONSE_COUNT);
+                let is_slow = slow_share > CONGESTED_SLOW_SHARE
+                    && sample.slow_count > target_count.max(MIN_RESPONSE_COUNT);
                 if is_slow && !is_higher(rate, previous_peak) {
                     self.max_count = scale_count(response_count, REDUCTION_FACTOR);
                     self.phase = Phase::Reducing { pause_count: 0 };
@@ -159,6 +168,7 @@ mod tests {
                 duration: Duration::from_secs(1),
                 acknowledged_bytes: rate as u64,
                 fast_bytes: if is_fast { rate as u64 } else { 0 },
+                slow_bytes: if is_fast { 0 } else { rate as u64 },
                 slow_count: if is_fast { 0 } else { response_count },
                 response_count,
                 has_refusals: response_count < READER_COUNT,
@@ -195,6 +205,7 @@ mod tests {
                 duration: Duration::from_secs(1),
                 acknowledged_bytes,
                 fast_bytes,
+                slow_bytes: acknowledged_bytes - fast_bytes,
                 slow_count: if fast_bytes == 0 { 200 } else { 0 },
                 response_count: 200,
                 has_refusals: false,
@@ -208,6 +219,29 @@ mod tests {
         for (link_rate, expected) in [(125e6, 125e6), (1e9, 500e6)] {
             let (rate, _) = simulate_readers(&mut ResponseLimit::default(), link_rate, 50e3, 0.02);
             assert!(rate > 0.9 * expected, "{rate} of {expected}");
+        }
+    }
+
+    #[test]
+    fn short_responses_start_no_limit_and_raise_one_only_if_they_are_quick() {
+        let mut limit = ResponseLimit::default();
+        for (slow_percent, expected) in [
+            (60, None),
+            (60, None),
+            (100, Some(85)),
+            (60, Some(72)),
+            (30, Some(125)),
+        ] {
+            limit.record_sample(Sample {
+                duration: Duration::from_secs(1),
+                acknowledged_bytes: 1_000_000,
+                fast_bytes: 0,
+                slow_bytes: slow_percent * 10_000,
+                slow_count: slow_percent as usize,
+                response_count: 100,
+                has_refusals: true,
+            });
+            assert_eq!(limit.get_max_count(), expected, "{slow_percent}%");
         }
     }
 }
