@@ -60,15 +60,16 @@ That cost and the new counts were not measured at full scale.
 To save connections, builders briefly fetched every input of up to 4 KiB from a mirror, in one batch. Three alternating runs on 32 idle cores, of
 `deep --scale 0.15 --time-factor 0.02 --seed 270110305`, then gave:
 
-| | c4c34014 | bb2f9226, with that rule |
-|---|---|---|
-| p99 of all actions | 111 to 131 s | 130 to 137 s |
-| 90% of the demand | 70 to 71 s | 84 to 93 s |
-| Mirror egress | 106 to 123 MB | 513 to 549 MB |
-| CPU time for each run | 16.6 to 18.6 ms | 19.9 to 20.5 ms |
+| | c4c34014 | bb2f9226, with that rule | f0f4810d, without it |
+|---|---|---|---|
+| p99 of all actions | 111 to 131 s | 130 to 137 s | 143 to 154 s |
+| 90% of the demand | 61 to 71 s | 84 to 93 s | 91 to 120 s |
+| Mirror egress | 106 to 129 MB | 513 to 549 MB | 328 to 384 MB |
+| CPU time for each run | 16.6 to 19.9 ms | 19.9 to 20.5 ms | 23.4 to 26.2 ms |
 
-The simulator, which lacks the rule, showed no difference in egress. The size factor of 0.01 makes inputs of up to 400 kB that small. The rule was removed as the
-likely cause; the two commits differ in much else.
+c4c34014 ran beside each of the others, so its column has both series. The size factor of 0.01 makes inputs of up to 400 kB that small. The rule was removed
+as the likely cause of the slowdown, without a measurement. That guess was wrong: the cause was [the mirrors' admission](false-congestion.md). The rule
+stays removed, because it moves bytes to the mirrors. It was not measured with the repaired admission.
 
 ## Who pays for a fill
 
