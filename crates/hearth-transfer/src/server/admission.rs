@@ -21,6 +21,8 @@ use crate::ranking::{BUSY_PAUSE, MAX_BUSY_PAUSE};
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// While the limit is reached, finished responses are noticed this often.
 const SCAN_INTERVAL: Duration = Duration::from_millis(50);
+/// A connection with this many requests in one sample gets quick responses, whatever its rate.
+const MIN_QUICK_REQUEST_COUNT: u32 = 3;
 /// Foreground responses may reach this multiple of the limit, and background ones keep this part of it.
 const FOREGROUND_FACTOR: usize = 4;
 /// Refused clients return one at a time, each after the link has carried this much. So refusals take
@@ -66,7 +68,7 @@ impl Reader {
     /// Adds the traffic since the previous call to `sample`, and returns whether the connection is open.
     ///
     /// A low rate alone does not make a reader slow, because small responses have one on an idle link.
-    /// It is slow only if it also waited for bytes, and no response both began and ended in `sample`.
+    /// It is slow only if it also waited for bytes, and sent few requests.
     fn add_to_sample(&mut self, sample: &mut Sample) -> bool {
         let counts = self.queue.read_counts();
         let byte_count = counts.acknowledged_bytes - self.sampled_bytes;
@@ -74,7 +76,7 @@ impl Reader {
         sample.acknowledged_bytes += byte_count;
         if byte_count as f64 >= TARGET_BYTES_PER_SECOND * sample.duration.as_secs_f64() {
             sample.fast_bytes += byte_count;
-        } else if (self.was_sending || is_sending) && self.request_count <= u32::from(is_sending) {
+        } else if (self.was_sending || is_sending) && self.request_count < MIN_QUICK_REQUEST_COUNT {
             sample.slow_bytes += byte_count;
             sample.slow_count += 1;
         }

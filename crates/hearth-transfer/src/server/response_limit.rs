@@ -14,7 +14,6 @@ const RATE_TOLERANCE: f64 = 0.08;
 /// If responses at the target rate carry this share of the bytes, the link is not congested.
 const MIN_FAST_SHARE: f64 = 0.25;
 /// A limit begins when slow connections carry the first share of the bytes, and rises below the second.
-/// For responses that take under a second, the share is about their duration in seconds.
 const CONGESTED_SLOW_SHARE: f64 = 0.75;
 const ACCEPTABLE_SLOW_SHARE: f64 = 0.4;
 const GROWTH_FACTOR: f64 = 1.25;
@@ -31,7 +30,7 @@ pub(super) struct Sample {
     pub(super) acknowledged_bytes: u64,
     /// The part that connections received at [`TARGET_BYTES_PER_SECOND`] or more.
     pub(super) fast_bytes: u64,
-    /// The part that the other connections received while they waited for one response, and their number.
+    /// The part that slow connections received, and their number. Quick small responses are in neither part.
     pub(super) slow_bytes: u64,
     pub(super) slow_count: usize,
     /// The responses that were unfinished at its end.
