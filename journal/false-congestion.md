@@ -32,13 +32,15 @@ majority of attestations and the benchmark's proxy were suspected too. None need
 | Delete admission | An install beside 200 builders takes over 200 s again |
 | Exempt small responses | Not built. A request only claims its size, and the real size costs the work that a refusal saves |
 | A connection is slow only if it has unacknowledged bytes at an end of the second, and completes no request in it | No refusal in that workload. But responses of up to 0.75 s then raised the limit on a really full link |
-| The same to begin a limit, which then rises only below 0.4 s (chosen) | See below |
+| Two thresholds: a limit begins when slow connections carry 75% of the bytes, and rises only below 40% | Back-to-back responses of 0.6 s still raised it |
+| Also, only three requests in the second keep a connection from being slow (chosen) | Installs are as fast as before |
 
 | `mirror/full_link_starves_installs`, four runs of a debug build on a loaded machine | Install | Builders' share of the link |
 |---|---|---|
 | 0.2.0 | 6.0 to 7.2 s | 96 to 98% |
 | One threshold | 11.9 to 20.0 s | 96 to 97% |
-| Two thresholds | HYST |
+| Two thresholds | 9.1 to 12.0 s | 97% or more |
+| Also three requests | 4.0 to 7.7 s | 95 to 99% |
 
 ## Result
 
@@ -62,7 +64,7 @@ The regression is gone, and the gain over c4c34014 is within the noise. The two 
 ## What is left
 
 Fetches took 3.0 and 8.1% of the slots' time in the two rounds whose account was read, the latter while the virtual machine waited for its host. In the
-better round, over half of that was the timeout of 1 s at an offline or stalling cache, which the time factor makes 50 times too long. A faster data
+better round, up to half of that was the timeout of 1 s at an offline or stalling cache, which the time factor makes 50 times too long. A faster data
 plane can therefore gain about 3% here. The builders' hosts have a flat profile: 33% in the kernel, about 6% in the allocator, and no function above 4%.
 
 Slow readers still begin a limit, because only a probe tells their links from the mirror's. While they carry over 40% of the bytes, builders may be held
