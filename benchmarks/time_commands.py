@@ -6,6 +6,7 @@ its nondeterminism are kept and its builds take no time. The run fails if it has
 """
 
 import argparse
+import contextlib
 import json
 import os
 import re
@@ -15,17 +16,28 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import endpoints
 import timer
-from timer import find_node, read_json, run_command, time_command, time_once
+from timer import find_node, list_nodes, read_json, run_command, time_command, time_once
 
-# These run until a signal.
-LONG_RUNNING_COMMANDS = {"dashboard", "node", "share"}
+UNTIMED_COMMANDS = [
+    # These run until a signal.
+    *["dashboard", "node", "share", "watch", "operator join"],
+    # These need a registry: time_imports.sh times them.
+    *["import cargo", "import npm", "import pypi", "import toolchain", "serve pypi"],
+    # These need Debian's archive or apt.
+    *["import debian", "debian compare", "debian export-repository", "debian follow", "debian apt-method", "debian apt-hook"],
+    # These write to /pkg and /etc.
+    *["link", "debian setup-apt"],
+]
 IDLE_TIMEOUT_SECONDS = 600
 PACKAGES_PER_FILE = 100
+MAX_LOCK_ENTRY_COUNT = 20_000
+MAX_APPLICANT_COUNT = 400
 PUBLISH_COMMAND = "publish collection --channel staging"
 WAIT_COMMAND = "status --channel staging --wait"
 # Generated packages have no build log and no program, and a small workload may have no dispute.
@@ -117,27 +129,67 @@ def time_queries(package: str) -> None:
     commands = ["list", "list --all", "list --generations", "search", f"search {package[:-1]}", "policy explain"]
     commands += ["status", f"status {package}", f"why {package}", "why disputed", "disputes", "diff disputed"]
     commands += ["logs logged", "logs failed", f"export {package}", "audit", "fsck", "run shell -c true"]
+    commands += [f"info {package}", "env", "shell true", f"pin {package}", f"pin --remove {package}", "fleet", "roster export"]
     commands += ["hash collection", "completions bash", "roster show", "network show", "replica status"]
     for command in [*commands, "devnet status --directory network"]:
         time_command(command)
     time_once("audit --log")
-    time_once(f"fsck mirror --config {get_config_path('mirror')}")
+    time_once(f"fsck mirror --config {get_config_path(find_node('mirror'))}")
     time_once(f"build collection {package}", "cold")
     time_command(f"build collection {package}", "cached")
     time_command(f"challenge {package}")
+    time_once(f"export oci {package} --no-entrypoint --output-directory image")
+
+
+def time_project(package: str, lock_entry_count: int) -> None:
+    """Times the commands that read a project's files. The release covers no entry of its uv.lock."""
+    Path("hearth.toml").write_text(f'packages = ["{package}"]\n')
+    time_once("sync", "no lock file")
+    time_command("sync --locked", "no change")
+    Path("hearth.toml").unlink()
+    entries = (
+        f'[[package]]\nname = "library{index}"\nversion = "1"\nsource = {{ registry = "https://example.org/simple" }}\n'
+        f'sdist = {{ url = "https://example.org/library{index}-1.tar.gz", hash = "sha256:{index:064x}" }}\n'
+        f'wheels = [{{ url = "https://example.org/library{index}-1-py3-none-any.whl", hash = "sha256:{index:064x}" }}]\n'
+        for index in range(lock_entry_count)
+    )
+    Path("uv.lock").write_text("version = 1\n" + "".join(entries))
+    time_command("verify uv.lock", f"{lock_entry_count} entries")
 
 
 def time_second_release(packages: list[Package], package: str) -> None:
     write_collection(packages, package)
+    time_command("review collection --no-build", "one change")
+    time_once("review collection", "one change")
     time_once(PUBLISH_COMMAND, "one change")
     wait_until_idle()
     time_once("upgrade", "one change")
     time_command("upgrade", "no change")
     time_once("promote staging stable")
+    time_once(f"yank {package} 2 --channel staging --message benchmark")
+    time_once(f"yank {package} 2 --channel staging --undo")
     time_once("rollback")
     time_command("gc", "no garbage")
     time_once(f"remove {package}")
     time_once("gc --keep 0", "a whole closure")
+
+
+def time_builder_control() -> None:
+    for command in ("status", "pause", "drain", "resume"):
+        time_command(f"builder {command} --config {get_config_path(find_node('builder'))}")
+
+
+def time_admission(applicant_count: int) -> None:
+    Path("requests").mkdir()
+    commands = [
+        f"operator apply applicant-{index} --name applicant-{index} --root-key applicant-{index}.key -o requests/{index}.json"
+        for index in range(applicant_count)
+    ]
+    time_once(commands[0])
+    for command in commands[1:]:
+        run_command(command)
+    time_once("roster admit requests --output admission.json", f"{applicant_count} requests")
+    time_once("roster measure --duration 1s --output weights.json")
 
 
 def time_administration() -> None:
@@ -159,6 +211,7 @@ def time_administration() -> None:
     charter = run_command("network show").output.decode()
     Path("charter.toml").write_text(charter.replace("mirror_urls = [", 'mirror_urls = ["http://127.0.0.1:7601", '))
     time_once("network propose charter.toml --output charter.json")
+    time_once("network propose-domain staging --output domain.json")
     replica_keys = run_command("key generate --replica replica.key").output.decode().strip()
     time_once(f"replica replace 1 --url http://127.0.0.1:7602 --keys {replica_keys} --output replica.json")
     nodes = " ".join(f"--log http://127.0.0.1:{port}" for port in (7603, 7606, 7607))
@@ -166,24 +219,59 @@ def time_administration() -> None:
     time_once(f"network create --origin example.org/hearth --directory created {nodes}")
 
 
-def get_config_path(role: str) -> Path:
-    return Path(find_node(role)["data_directory"]).with_name("config.toml")
+def get_config_path(node: dict[str, Any]) -> Path:
+    return Path(node["data_directory"]).with_name("config.toml")
 
 
-def time_stopped_replica() -> None:
-    replica = find_node("log")
-    os.kill(replica["pid"], signal.SIGTERM)
-    subprocess.run(["flock", replica["data_directory"], "true"], check=True, timeout=IDLE_TIMEOUT_SECONDS)
-    time_once(f"fsck log --config {get_config_path('log')}")
-    # Without three recovered peers, the restarted replica waits for a declaration.
-    nodes = json.loads(Path("network/devnet.json").read_text())["nodes"]
-    for peer in [node for node in nodes if node["role"] == "log"][1:3]:
-        os.kill(peer["pid"], signal.SIGKILL)
-    with subprocess.Popen([timer.HEARTH, "node", "log", "--config", get_config_path("log")]) as process:
+def stop_node(node: dict[str, Any], signal_number: int) -> None:
+    os.kill(node["pid"], signal_number)
+    subprocess.run(["flock", node["data_directory"], "true"], check=True, timeout=IDLE_TIMEOUT_SECONDS)
+
+
+@contextlib.contextmanager
+def run_replica(replica: dict[str, Any]) -> Iterator[None]:
+    command = [timer.HEARTH, "node", "log", "--config", str(get_config_path(replica))]
+    with open("replicas.log", "a") as log_file, subprocess.Popen(command, stderr=log_file) as process:
         try:
-            time_once(f"replica declare-lost 2 3 --data-directory {replica['data_directory']}")
+            yield
         finally:
             process.terminate()
+
+
+def time_stopped_replica(replicas: list[dict[str, Any]]) -> None:
+    stop_node(replicas[0], signal.SIGTERM)
+    time_once(f"fsck log --config {get_config_path(replicas[0])}")
+    # Without three recovered peers, the restarted replica waits for a declaration.
+    for peer in replicas[1:3]:
+        stop_node(peer, signal.SIGKILL)
+    with run_replica(replicas[0]):
+        time_once(f"replica declare-lost 2 3 --data-directory {replicas[0]['data_directory']}")
+
+
+def time_new_epoch(replicas: list[dict[str, Any]]) -> None:
+    """Loses the disks of all `replicas`, of which the first three are stopped, and continues from the backup."""
+    for replica in replicas[3:]:
+        stop_node(replica, signal.SIGKILL)
+    for replica in replicas:
+        shutil.rmtree(replica["data_directory"])
+    time_once(f"replica restore backups --config {get_config_path(replicas[0])}")
+    with contextlib.ExitStack() as stack:
+        for replica in replicas:
+            stack.enter_context(run_replica(replica))
+        data_directory = replicas[0]["data_directory"]
+        time_once(f"replica declare-lost --accept-data-loss --output epoch.json --data-directory {data_directory}")
+        run_command("proposal sign epoch.json --key network/keys/curator.key")
+        time_once(f"replica start-epoch epoch.json --data-directory {data_directory}")
+
+
+def time_recovery() -> None:
+    replicas = list_nodes("log")
+    Path("backups").mkdir()
+    backup_command = f"replica backup backups --config {get_config_path(replicas[0])}"
+    time_once(backup_command, "everything")
+    time_once(backup_command, "no change")
+    time_stopped_replica(replicas)
+    time_new_epoch(replicas)
 
 
 def list_subcommands(command: str = "") -> list[str]:
@@ -200,22 +288,25 @@ def check_coverage() -> None:
     missed_commands = [
         name
         for name in list_subcommands()
-        if not any(f"{timed} ".startswith(f"{name} ") for timed in [*timer.timed_commands, *LONG_RUNNING_COMMANDS])
+        if not any(f"{timed} ".startswith(f"{name} ") for timed in [*timer.timed_commands, *UNTIMED_COMMANDS])
     ]
     if missed_commands:
-        sys.exit(f"neither timed nor in LONG_RUNNING_COMMANDS: {', '.join(missed_commands)}")
+        sys.exit(f"neither timed nor in UNTIMED_COMMANDS: {', '.join(missed_commands)}")
 
 
 def time_network(packages: list[Package], package: str, dashboard_url: str) -> None:
     closure = time_first_release(packages, package)
     time_queries(package)
+    time_project(package, min(len(packages) // 10, MAX_LOCK_ENTRY_COUNT))
     endpoints.time_log(closure)
     endpoints.time_scheduler(package)
     endpoints.time_mirror(package, closure)
     endpoints.time_dashboard(dashboard_url, package)
     time_second_release(packages, package)
+    time_builder_control()
+    time_admission(min(1 + len(packages) // 50, MAX_APPLICANT_COUNT))
     time_administration()
-    time_stopped_replica()
+    time_recovery()
 
 
 def main() -> None:

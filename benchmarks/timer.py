@@ -89,7 +89,11 @@ def time_request(role: str, method: str, url: str, path: str, body: bytes | None
     return print_timing(label, lambda: send_request(method, url + path, body), REPEAT_COUNT)
 
 
+def list_nodes(role: str) -> list[dict[str, Any]]:
+    nodes = json.loads(Path("network/devnet.json").read_text())["nodes"]
+    return [node for node in nodes if node["role"] == role]
+
+
 def find_node(role: str) -> dict[str, Any]:
     """Returns the first node of `role` in the devnet."""
-    nodes = json.loads(Path("network/devnet.json").read_text())["nodes"]
-    return next(dict(node) for node in nodes if node["role"] == role)
+    return list_nodes(role)[0]
