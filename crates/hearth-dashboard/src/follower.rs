@@ -78,7 +78,8 @@ fn apply_entries(
     let mut state = dashboard.state.write();
     let start = state.get_size();
     for entry in entries {
-        state.apply_entry(entry)?;
+        let events = state.apply_entry(entry)?;
+        dashboard.undisputed_actions.apply_events(&events);
         if let Entry::Record(_) = entry {
             dashboard.unsampled_record_count.fetch_add(1, Relaxed);
         } else if let Entry::Amendment(_) = entry {

@@ -38,10 +38,11 @@ fn read_results(dashboard: &Dashboard, logged: LoggedRelease) -> anyhow::Result<
     let mut reproducibility = Reproducibility::default();
     for batch in catalog.members.chunks(MEMBERS_PER_LOCK) {
         let state = dashboard.state.read();
-        for member in batch
-            .iter()
-            .filter(|member| !snapshot.unfinished.contains_key(&member.derivation))
-        {
+        for member in batch {
+            if snapshot.unfinished.contains_key(&member.derivation) {
+                snapshot.find_dispute(&state, member)?;
+                continue;
+            }
             let dispute = &member.read_final_result(&state)?.dispute;
             reproducibility.built_count += 1;
             reproducibility.reproduced_count += u32::from(

@@ -10,6 +10,7 @@ mod error_lines;
 mod follower;
 mod indexer;
 mod observations;
+mod open_disputes;
 mod package_history;
 mod pages;
 mod reports;

@@ -29,6 +29,7 @@ use crate::error_lines::{FailedActions, download_error_lines};
 use crate::follower::{backfill_activity, follow_log};
 use crate::indexer::index_channels;
 use crate::observations::{Observations, sample_progress};
+use crate::open_disputes::UndisputedActions;
 use crate::reports::{ReportKey, Reports};
 use crate::trends::Reproducibility;
 
@@ -44,6 +45,7 @@ pub(crate) struct Dashboard {
     pub(crate) state: RwLock<LogState>,
     pub(crate) applied_size: watch::Sender<u64>,
     catalogs: Catalogs,
+    pub(crate) undisputed_actions: Arc<UndisputedActions>,
     pub(crate) yank_finders: quick_cache::sync::Cache<ReportKey, Arc<Mutex<YankFinder>>>,
     /// By channel and sequence, with the log's size at which each was read.
     pub(crate) earlier_views: quick_cache::sync::Cache<(ChannelName, u64), (u64, Arc<ReleaseView>)>,
@@ -114,6 +116,7 @@ pub async fn serve_dashboard(
         applied_size: watch::Sender::new(state.get_size()),
         state: RwLock::new(state),
         catalogs: Catalogs::default(),
+        undisputed_actions: Arc::default(),
         yank_finders: quick_cache::sync::Cache::new(MAX_YANK_FINDER_COUNT),
         earlier_views: quick_cache::sync::Cache::new(MAX_EARLIER_VIEW_COUNT),
         failed_actions: Mutex::default(),

@@ -13,8 +13,9 @@ use parking_lot::Mutex;
 use tokio::task::block_in_place;
 
 use crate::LogState;
-use crate::catalog::{Catalog, Member, read_dispute};
+use crate::catalog::{Catalog, Member};
 use crate::error_lines::request_error_line;
+use crate::open_disputes::UndisputedActions;
 use crate::reports::{MirrorReport, ReportKey};
 use crate::server::Dashboard;
 
@@ -29,6 +30,7 @@ pub(crate) struct Snapshot {
     pub(crate) key: ReportKey,
     pub(crate) yanks: Arc<Mutex<YankFinder>>,
     pub(crate) unfinished: Arc<UnfinishedStatuses>,
+    undisputed_actions: Arc<UndisputedActions>,
     /// `None` if no mirror was asked, or none answered.
     pub(crate) mirror_report: Option<Arc<MirrorReport>>,
     /// `None` if no planner was asked, or none had anything to add.
@@ -108,6 +110,7 @@ impl Snapshot {
         Ok(Self {
             is_latest: state.get_channels()[channel].release.body.sequence == sequence,
             unfinished: Arc::new(statuses.collect()),
+            undisputed_actions: dashboard.undisputed_actions.clone(),
             mirror_report: None,
             planned: None,
             log_size: state.get_size(),
@@ -253,7 +256,10 @@ impl Snapshot {
         match self.unfinished.get(&member.derivation) {
             None => Ok(member.read_final_result(state)?.dispute.as_deref().cloned()),
             Some((_, None)) => Ok(None),
-            Some(_) => read_dispute(state, &*state.get_derivation(&member.derivation)?),
+            Some((_, Some(action))) => {
+                self.undisputed_actions
+                    .find_dispute(state, &member.derivation, *action)
+            }
         }
     }
 

@@ -498,3 +498,23 @@ fn comparison_lists_disputes_that_leave_the_status_unchanged() {
         "{page}"
     );
 }
+
+#[test]
+fn disputes_page_lists_an_open_action_once_it_escalates() {
+    let network = TestNetwork::start();
+    let dashboard = Dashboard::start(&network);
+    // No builder takes it, so it has only the records that this test appends.
+    publish_without_waiting(&network, &[format_oversized_recipe("huge")]);
+    let page = dashboard.wait_for_status("huge", "unbuildable");
+    let action = find_link(&page, "/actions/");
+    let action = action.rsplit('/').next().unwrap().parse().unwrap();
+    let path = "/channels/stable/disputes";
+    dashboard.wait_for_text(path, "reproduce: <b>0</b>");
+    for index in 0..network.devnet.operators.len() {
+        let nar = Tree::from_contents(format!("variant {index}")).to_nar();
+        append_record(&network, index, action, nar, |blob| Outcome::Success {
+            outputs: blob.into(),
+        });
+    }
+    dashboard.wait_for_text(path, "now build it again on one CPU");
+}
