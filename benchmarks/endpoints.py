@@ -57,6 +57,7 @@ def time_log(closure: list[dict[str, Any]]) -> None:
 
 def time_scheduler(package: str) -> None:
     paths = ["/health", "/metrics", "/v1/status", f"/v1/releases/{CHANNEL}"]
+    paths += ["/v1/machines", "/v1/capacities", "/v1/builder-versions"]
     time_gets("scheduler", find_node("scheduler")["url"], [*paths, f"/v1/releases/{CHANNEL}?package={package}"])
 
 
@@ -66,6 +67,7 @@ def time_mirror(package: str, closure: list[dict[str, Any]]) -> None:
     blob_path = f"/blobs/{outputs[0]['id'][:2]}/{outputs[0]['id']}"
     batch = ",".join(f"{output['id']}.{output['size']}" for output in outputs[:MAX_BATCH_LENGTH])
     paths = ["/health", "/metrics", "/v1/lost-outputs", "/v1/peers", "/v1/evidence-size", "/evidence/head"]
+    paths += [f"/v1/{report}/{CHANNEL}/1?min_size=0" for report in ("availability", "disputes")]
     time_gets("mirror", url, [*paths, blob_path, f"/v1/blobs?{batch}"])
     time_request("mirror", "HEAD", url, blob_path)
     time_request("mirror", "POST", url, "/v1/has-blobs", encode_ids([output["id"] for output in outputs]))
@@ -87,5 +89,8 @@ def time_dashboard(url: str, package: str) -> None:
     disputed_path, failed_path = f"{channel_path}/packages/disputed", f"{channel_path}/packages/failed"
     paths = ["/", "/style.css", "/operators", "/cluster", channel_path, f"{channel_path}?name={package[:-1]}"]
     paths += [f"{channel_path}/disputes", f"{channel_path}/packages/{package}", disputed_path]
+    paths += ["/trends", f"/search?name={package[:-1]}", f"{disputed_path}/history", find_link(url, "/operators", "/operators/")]
+    paths += [f"{channel_path}/{page}" for page in ("failures", "releases", "releases/1")]
+    paths += [f"{channel_path}/{page}?packages={package}" for page in ("watch", "feed")]
     paths += [find_link(url, disputed_path, pattern) for pattern in ("/actions/", "/diff/")]
     time_gets("dashboard", url, [*paths, find_link(url, failed_path, "/logs/")])

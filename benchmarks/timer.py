@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 HEARTH = os.path.abspath(os.environ["HEARTH"])
 REPEAT_COUNT = 7
 REQUEST_TIMEOUT_SECONDS = 60
+RETRY_DELAY_SECONDS = 0.1
 # Exit status 3 is an answer: the package is refused.
 ANSWER_STATUSES = (0, 3)
 HEADER = "median ms    max ms    CPU ms output kB"
@@ -49,14 +50,19 @@ def read_json(command: str) -> Any:
 
 
 def send_request(method: str, url: str, body: bytes | None = None) -> Sample:
+    """Repeats a request that exceeds a node's rate limit, and includes that wait in the time."""
     parts = urllib.parse.urlsplit(url)
     start = time.perf_counter()
-    connection = http.client.HTTPConnection(parts.netloc, timeout=REQUEST_TIMEOUT_SECONDS)
-    connection.request(method, url.split(parts.netloc, 1)[1] or "/", body)
-    response = connection.getresponse()
-    output = response.read()
-    wall_seconds = time.perf_counter() - start
-    connection.close()
+    while True:
+        connection = http.client.HTTPConnection(parts.netloc, timeout=REQUEST_TIMEOUT_SECONDS)
+        connection.request(method, url.split(parts.netloc, 1)[1] or "/", body)
+        response = connection.getresponse()
+        output = response.read()
+        wall_seconds = time.perf_counter() - start
+        connection.close()
+        if response.status != http.HTTPStatus.TOO_MANY_REQUESTS or wall_seconds > REQUEST_TIMEOUT_SECONDS:
+            break
+        time.sleep(RETRY_DELAY_SECONDS)
     if response.status != http.HTTPStatus.OK:
         sys.exit(f"{method} {url}: HTTP {response.status}: {output[:200]!r}")
     return Sample(wall_seconds, 0, output)
