@@ -44,7 +44,7 @@ The list for searches held every decoded package of a release at once, and now h
 ## Backups
 
 A backup has archives, blobs and the certificate, and no vote. The existing rule for an empty disk then applies to a restored one, so a restored majority waits for a
-new epoch instead of silently forking. Only committed entries are exported, because a running replica can replace the others during the read.
+new epoch instead of silently forking. At first only committed entries were exported, which [lost acknowledged ones](bugs/log/backup_of_crashed_replica_omits_entries.md).
 
 ## The blob store
 

@@ -1,6 +1,10 @@
-//! Copies the committed entries of a directory as archives, and builds a directory from those.
+//! Copies the entries of a directory as archives, and builds a directory from those.
+//!
+//! The *tail* is the durable entries after the saved committed position. That position lags, so
+//! they may have been acknowledged. A leader may also replace them, so they are imported as a segment.
 
 use std::io::{self, Read};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -13,9 +17,13 @@ use crate::commit_file::{read_committed, write_committed};
 use crate::durable_count::read_durable_count;
 use crate::frame::{FrameReader, SEGMENT_HEADER_BYTES, decode_segment_header};
 use crate::recovery_rule::DiskState;
+use crate::scan::list_segments;
 use crate::segments::SEGMENT_EXTENSION;
-use crate::types::{Payload, Position, Vote};
+use crate::store::Store;
+use crate::types::{Entry, Membership, Payload, Position, Vote};
 use crate::vote_file::VoteFile;
+
+const TAIL_FILE_NAME: &str = "tail";
 
 pub struct ExportedArchive {
     path: PathBuf,
@@ -23,6 +31,24 @@ pub struct ExportedArchive {
 }
 
 impl ExportedArchive {
+    /// Writes `content` to `path`. Fails unless it is intact, has `name`, and starts at `first_index`.
+    fn create(path: PathBuf, name: &str, first_index: u64, content: &[u8]) -> anyhow::Result<Self> {
+        write_durable(&path, content)?;
+        let summary = Summary::read(&path)?.filter(|summary| {
+            summary.get_first_index() == first_index
+                && summary.get_name() == name
+                && summary.matches_content(content)
+        });
+        let summary = summary.with_context(|| {
+            format!("archive {name} is corrupt, or does not start at entry {first_index}")
+        })?;
+        Ok(Self { path, summary })
+    }
+
+    pub fn get_last_index(&self) -> u64 {
+        self.summary.get_last_position().index
+    }
+
     /// Archives of different content have different names.
     pub fn get_name(&self) -> String {
         self.summary.get_name()
@@ -135,17 +161,58 @@ impl LogExport {
         Ok(Some(ExportedArchive { path, summary }))
     }
 
-    /// Archives the valid and committed entries of `segment`.
-    fn archive_segment(&self, mut segment: fs_err::File, path: &Path) -> anyhow::Result<()> {
-        let first_index = self.next_index;
-        let mut header = [0; SEGMENT_HEADER_BYTES];
-        segment.read_exact(&mut header)?;
-        let salt = decode_segment_header(&header)?;
-        let mut frames = FrameReader::new(segment, salt.unwrap_or_default());
-        let mut entries = (first_index..=self.last.index)
-            .map_while(|index| frames.read_frame(index).transpose())
-            .map(|frame| frame.map(|(entry, _)| entry))
+    /// Returns the valid entries that follow all archives of [`Self::export_archive`] and precede `durable_count`.
+    pub fn export_tail(&self, durable_count: u64) -> anyhow::Result<Option<ExportedArchive>> {
+        // A running replica can replace the tail during a read, which would mix two logs.
+        let first_copy = self.archive_tail(durable_count)?;
+        let second_copy = self.archive_tail(durable_count)?;
+        ensure!(
+            first_copy == second_copy,
+            "the log has changed after entry {}; repeat the command",
+            self.last.index
+        );
+        let path = self.scratch_directory.join(TAIL_FILE_NAME);
+        Ok(second_copy.map(|summary| ExportedArchive { path, summary }))
+    }
+
+    fn archive_tail(&self, durable_count: u64) -> anyhow::Result<Option<Summary>> {
+        if self.next_index >= durable_count {
+            return Ok(None);
+        }
+        let files = list_segments(&self.directory)?;
+        let earlier_count = files.partition_point(|(index, _)| *index <= self.next_index);
+        let mut segments = Vec::new();
+        for (first_index, path) in &files[earlier_count.saturating_sub(1)..] {
+            let segment = fs_err::File::open(path.with_extension(SEGMENT_EXTENSION));
+            if let Some(segment) = ignore_not_found(segment)? {
+                segments.push(read_entries(segment, *first_index..durable_count)?);
+            }
+        }
+        let has_index = |entry: &io::Result<Entry>, is_expected: &dyn Fn(u64) -> bool| {
+            entry
+                .as_ref()
+                .map_or(true, |entry| is_expected(entry.position.index))
+        };
+        let mut entries = segments
+            .into_iter()
+            .flatten()
+            .filter(|entry| has_index(entry, &|index| index >= self.next_index))
+            .zip(self.next_index..)
+            .take_while(|(entry, expected)| has_index(entry, &|index| index == *expected))
+            .map(|(entry, _)| entry)
             .peekable();
+        if entries.peek().is_none() {
+            return Ok(None);
+        }
+        let (file, summary) = write_archive(&self.scratch_directory, entries)?;
+        file.commit(&self.scratch_directory.join(TAIL_FILE_NAME))?;
+        Ok(Some(summary))
+    }
+
+    /// Archives the valid and committed entries of `segment`.
+    fn archive_segment(&self, segment: fs_err::File, path: &Path) -> anyhow::Result<()> {
+        let first_index = self.next_index;
+        let mut entries = read_entries(segment, first_index..self.last.index + 1)?.peekable();
         ensure!(
             entries.peek().is_some(),
             "entry {first_index} is corrupt or missing"
@@ -153,6 +220,20 @@ impl LogExport {
         let (file, _) = write_archive(&self.scratch_directory, entries)?;
         Ok(file.commit(path)?)
     }
+}
+
+/// Returns the entries of `segment`, which starts at `indexes.start`, up to the first invalid one.
+fn read_entries(
+    mut segment: fs_err::File,
+    indexes: Range<u64>,
+) -> anyhow::Result<impl Iterator<Item = io::Result<Entry>>> {
+    let mut header = [0; SEGMENT_HEADER_BYTES];
+    segment.read_exact(&mut header)?;
+    let salt = decode_segment_header(&header)?;
+    let mut frames = FrameReader::new(segment, salt.unwrap_or_default());
+    Ok(indexes
+        .map_while(move |index| frames.read_frame(index).transpose())
+        .map(|frame| frame.map(|(entry, _)| entry)))
 }
 
 /// Builds a directory without a vote. A replica therefore counts it as a lost disk: it needs its peers
@@ -178,21 +259,13 @@ impl LogImport {
     ) -> anyhow::Result<ExportedArchive> {
         let first_index = self.last.map_or(0, |last| last.index + 1);
         let path = get_archive_path(&self.directory, first_index);
-        write_durable(&path, content)?;
-        let summary = Summary::read(&path)?.filter(|summary| {
-            summary.get_first_index() == first_index
-                && summary.get_name() == name
-                && summary.matches_content(content)
-        });
-        let summary = summary.with_context(|| {
-            format!("archive {name} is corrupt, or does not start at entry {first_index}")
-        })?;
-        self.last = Some(summary.get_last_position());
-        Ok(ExportedArchive { path, summary })
+        let archive = ExportedArchive::create(path, name, first_index, content)?;
+        self.last = Some(archive.summary.get_last_position());
+        Ok(archive)
     }
 
     /// Fails unless the archives end at `expected_index`.
-    pub fn finish(self, group_id: NetworkId, expected_index: u64) -> io::Result<()> {
+    pub fn finish(&self, group_id: NetworkId, expected_index: u64) -> io::Result<()> {
         let last = self
             .last
             .filter(|last| last.index == expected_index)
@@ -206,5 +279,26 @@ impl LogImport {
             disk_state: DiskState::Empty,
         };
         vote_file.write(&self.directory, true)
+    }
+
+    /// Appends the archive of [`LogExport::export_tail`] as uncommitted entries, after [`Self::finish`].
+    pub fn import_tail(
+        self,
+        group_id: NetworkId,
+        name: &str,
+        content: &[u8],
+    ) -> anyhow::Result<ExportedArchive> {
+        let first_index = self.last.map_or(0, |last| last.index + 1);
+        let path = self.directory.join(TAIL_FILE_NAME);
+        let archive = ExportedArchive::create(path, name, first_index, content)?;
+        fs_err::remove_file(&archive.path)?;
+        // The genesis membership applies only to an empty log.
+        let store = Store::open(&self.directory, group_id, Membership::from_voters(&[]))?;
+        let entries = archive
+            .summary
+            .iterate_entries(io::Cursor::new(content), first_index)?;
+        store.append_in_batches(entries)?;
+        store.close();
+        Ok(archive)
     }
 }

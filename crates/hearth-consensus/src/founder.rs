@@ -5,12 +5,11 @@ use std::io;
 use std::path::Path;
 
 use bytes::Bytes;
-use futures::executor::block_on;
 use hearth_core::NetworkId;
 
 use crate::absence::Absences;
 use crate::commit_file::write_committed;
-use crate::store::{BATCH_BYTES, Store, write_founding_marker};
+use crate::store::{Store, write_founding_marker};
 use crate::types::{Entry, Member, Membership, Payload, Position};
 
 /// Writes `commands` as the committed entries from index 1 on, and declares `lost_ids` lost. It blocks.
@@ -26,23 +25,14 @@ pub fn create_founder_directory(
 ) -> anyhow::Result<()> {
     write_founding_marker(directory)?;
     let store = Store::open(directory, group_id, Membership::from_voters(members))?;
-    let mut batch = Vec::new();
-    let mut byte_count = 0;
     let mut last = Position::default();
-    for command in commands {
+    store.append_in_batches(commands.map(|command| {
         last.index += 1;
-        let entry = Entry {
+        Ok(Entry {
             position: last,
             payload: Payload::Command(command?),
-        };
-        byte_count += entry.get_size();
-        batch.push(entry);
-        if byte_count >= BATCH_BYTES {
-            block_on(store.append_durably(std::mem::take(&mut batch)))?;
-            byte_count = 0;
-        }
-    }
-    block_on(store.append_durably(batch))?;
+        })
+    }))?;
     write_committed(directory, last)?;
     // Every founder makes the same declarations, so the return of a replica ends them all.
     Ok(Absences::from_ids(lost_ids, 0).write(directory)?)

@@ -378,11 +378,7 @@ pub fn check_directory(
         Ok(DiskState::Intact) if scan.entry_count == 0 => Some("the log has no genesis entry"),
         Ok(DiskState::Intact) => None,
         // Only a restored backup has a committed position before its first recovery.
-        Ok(DiskState::Empty)
-            if read_committed(directory).is_some_and(|last| last.index + 1 == scan.entry_count) =>
-        {
-            None
-        }
+        Ok(DiskState::Empty) if read_committed(directory).is_some() => None,
         Ok(_) => Some("the replica has not finished recovering"),
         Err(_) => Some("the vote file is missing or corrupt"),
     };

@@ -378,6 +378,25 @@ impl Store {
         completion.await
     }
 
+    /// Appends `entries` durably, with bounded memory. It blocks.
+    pub(crate) fn append_in_batches(
+        &self,
+        entries: impl Iterator<Item = io::Result<Entry>>,
+    ) -> anyhow::Result<()> {
+        let mut batch = Vec::new();
+        let mut byte_count = 0;
+        for entry in entries {
+            let entry = entry?;
+            byte_count += entry.get_size();
+            batch.push(entry);
+            if byte_count >= BATCH_BYTES {
+                futures::executor::block_on(self.append_durably(std::mem::take(&mut batch)))?;
+                byte_count = 0;
+            }
+        }
+        Ok(futures::executor::block_on(self.append_durably(batch))?)
+    }
+
     async fn execute(&self, operation: Operation) -> io::Result<()> {
         let (callback, completion) = create_completion();
         self.submit(operation, callback);
@@ -717,7 +736,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn an_export_holds_the_committed_entries_and_imports_as_a_lost_disk() {
+    async fn an_export_holds_the_durable_entries_and_imports_as_a_lost_disk() {
         // The saved position can precede the end of an archive, and be anywhere in a segment.
         for (committed_index, expected_index) in [(5, 12), (24, 24), (30, 30), (37, 37)] {
             let [source, scratch, copy] = [(); 3].map(|()| tempfile::tempdir().unwrap());
@@ -737,10 +756,21 @@ mod tests {
                     .unwrap();
             }
             import.finish(NetworkId([0; 32]), expected_index).unwrap();
+            let (durable_count, _) = store.get_write_progress();
+            if let Some(tail) = export.export_tail(durable_count).unwrap() {
+                let content = tail.read_content().unwrap();
+                import
+                    .import_tail(NetworkId([0; 32]), &tail.get_name(), &content)
+                    .unwrap();
+            }
+            assert_eq!(
+                crate::commit_file::read_committed(copy.path()),
+                Some(create_entry(expected_index).position)
+            );
             let restored = open_store(copy.path());
             assert_eq!(restored.lock_state().vote_file.disk_state, DiskState::Empty);
             let last = restored.lock_state().positions.last;
-            assert_eq!(last, create_entry(expected_index).position);
+            assert_eq!(last, store.lock_state().positions.last);
             assert_eq!(
                 restored.compute_prefix_checksum(last).await.unwrap(),
                 store.compute_prefix_checksum(last).await.unwrap()

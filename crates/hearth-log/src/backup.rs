@@ -1,10 +1,10 @@
-//! Backups of a replica's committed Raft log, certificate and blobs. They hold no key, vote or index.
+//! Backups of a replica's Raft log, certificate and blobs. They hold no key, vote or index.
 //!
 //! | Object | Content |
 //! |---|---|
 //! | `archives/NAME` | consecutive Raft entries |
 //! | `blobs/ab/ID` | a stored blob |
-//! | `manifests/EPOCH-INDEX.json` | one backup. It is written last, and the greatest name is the newest |
+//! | `manifests/EPOCH-INDEX[_TAIL].json` | one backup. It is written last, and the greatest name is the newest |
 //!
 //! No object is deleted, and only a corrupt one is replaced. The archives alone say which blobs a backup
 //! needs, and every object is read and verified each time, so no name, count or listing is trusted.
@@ -44,14 +44,33 @@ struct Manifest {
     version: u32,
     last_index: u64,
     archive_names: Vec<String>,
+    /// The archive of the entries after `last_index`, which are not known to be committed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    tail: Option<Tail>,
     /// The file, which is empty for epoch 0.
     #[serde(with = "hex")]
     certificate: Vec<u8>,
 }
 
+#[derive(Serialize, Deserialize)]
+struct Tail {
+    archive_name: String,
+    last_index: u64,
+}
+
 impl Manifest {
+    /// A tail orders only backups with the same committed entries, because a leader may have replaced it.
     fn get_key(&self, epoch: u64) -> String {
-        format!("manifests/{epoch:020}-{:020}.json", self.last_index)
+        let tail = self.tail.as_ref();
+        let suffix = tail.map_or_else(String::new, |tail| format!("_{:020}", tail.last_index));
+        format!("manifests/{epoch:020}-{:020}{suffix}.json", self.last_index)
+    }
+
+    fn count_entries(&self) -> u64 {
+        self.tail
+            .as_ref()
+            .map_or(self.last_index, |tail| tail.last_index)
+            + 1
     }
 }
 
@@ -71,7 +90,7 @@ pub struct BackupReport {
     pub missing_blob_ids: Vec<BlobId>,
     /// The archives and blobs that the destination lacked.
     pub copied_count: usize,
-    /// Durable entries that the replica did not know to be committed, and that the backup lacks.
+    /// Entries that were durable at the start, and that are corrupt or have been replaced since.
     pub omitted_entry_count: u64,
 }
 
@@ -143,10 +162,10 @@ impl BlobCopy {
         }
     }
 
-    fn create_report(self, epoch: u64, last_index: u64, archive_count: usize) -> BackupReport {
+    fn create_report(self, epoch: u64, entry_count: u64, archive_count: usize) -> BackupReport {
         BackupReport {
             epoch,
-            raft_entry_count: last_index + 1,
+            raft_entry_count: entry_count,
             blob_count: self.present_count + self.copied_count,
             missing_blob_ids: self.missing_ids.into_iter().collect(),
             copied_count: archive_count + self.copied_count,
@@ -241,7 +260,7 @@ pub async fn create_backup(
     let mut archive_names = Vec::new();
     let mut copied_count = 0;
     let mut blob_copy = BlobCopy::default();
-    while let Some(archive) = block_in_place(|| export.export_archive())? {
+    let mut upload_archive = async |archive: &ExportedArchive| {
         let key = format!("archives/{}", archive.get_name());
         let read_intact_object = async || {
             let content = storage.read_object(&key).await?;
@@ -256,8 +275,18 @@ pub async fn create_backup(
             let content = read_intact_object().await?;
             content.with_context(|| format!("{key} differs from the upload"))?
         };
-        block_in_place(|| blob_copy.add_archive(&archive, &content))?;
-        archive_names.push(archive.get_name());
+        block_in_place(|| blob_copy.add_archive(archive, &content))?;
+        anyhow::Ok(archive.get_name())
+    };
+    while let Some(archive) = block_in_place(|| export.export_archive())? {
+        archive_names.push(upload_archive(&archive).await?);
+    }
+    let mut tail = None;
+    if let Some(archive) = block_in_place(|| export.export_tail(durable_count))? {
+        tail = Some(Tail {
+            archive_name: upload_archive(&archive).await?,
+            last_index: archive.get_last_index(),
+        });
     }
     ensure!(
         read_certificate_file()? == certificate,
@@ -266,11 +295,11 @@ pub async fn create_backup(
     let scratch = BlobDirectory::open(scratch_directory.path(), Durability::Unsynced)?;
     upload_blobs(config, genesis, &storage, &scratch, &mut blob_copy).await?;
     blob_copy.check_completeness(policy, "the replica")?;
-    let last_index = export.last.index;
     let manifest = Manifest {
         version: VERSION,
-        last_index,
+        last_index: export.last.index,
         archive_names,
+        tail,
         certificate,
     };
     let key = manifest.get_key(epoch.get_number());
@@ -278,8 +307,8 @@ pub async fn create_backup(
         .write_object(&key, serde_json::to_vec_pretty(&manifest)?.as_slice())
         .await?;
     Ok(BackupReport {
-        omitted_entry_count: durable_count.saturating_sub(last_index + 1),
-        ..blob_copy.create_report(epoch.get_number(), last_index, copied_count)
+        omitted_entry_count: durable_count.saturating_sub(manifest.count_entries()),
+        ..blob_copy.create_report(epoch.get_number(), manifest.count_entries(), copied_count)
     })
 }
 
@@ -366,9 +395,12 @@ pub async fn restore_backup(
     remove_tree(&staging_directory)?;
     let mut import = LogImport::new(&staging_directory);
     let mut blob_copy = BlobCopy::default();
-    for name in &manifest.archive_names {
+    let read_archive = async |name: &str| {
         let content = storage.read_object(&format!("archives/{name}")).await?;
-        let content = content.with_context(|| format!("archive {name} is missing"))?;
+        content.with_context(|| format!("archive {name} is missing"))
+    };
+    for name in &manifest.archive_names {
+        let content = read_archive(name).await?;
         block_in_place(|| {
             blob_copy.add_archive(&import.import_archive(name, &content)?, &content)
         })?;
@@ -385,10 +417,17 @@ pub async fn restore_backup(
         "the content of {manifest_key} does not match its name"
     );
     import.finish(epoch.group_id, manifest.last_index)?;
+    if let Some(Tail { archive_name, .. }) = &manifest.tail {
+        let content = read_archive(archive_name).await?;
+        block_in_place(|| {
+            let archive = import.import_tail(epoch.group_id, archive_name, &content)?;
+            blob_copy.add_archive(&archive, &content)
+        })?;
+    }
     download_blobs(config, genesis, &storage, &mut blob_copy).await?;
     blob_copy.check_completeness(policy, "the backup")?;
     fs_err::rename(staging_directory, layout.raft_directory)?;
     sync_directory(data_directory)?;
-    let archive_count = manifest.archive_names.len();
-    Ok(blob_copy.create_report(epoch.get_number(), manifest.last_index, archive_count))
+    let archive_count = manifest.archive_names.len() + usize::from(manifest.tail.is_some());
+    Ok(blob_copy.create_report(epoch.get_number(), manifest.count_entries(), archive_count))
 }

@@ -90,7 +90,7 @@ pub(super) fn create_backup(arguments: &Arguments, context: &Context) -> anyhow:
         let content = describe_content(report);
         match report.omitted_entry_count {
             0 => format!("Backed up {content}"),
-            count => format!("Backed up {content}\nOmitted the last {count}, which the replica does not know to be committed"),
+            count => format!("Backed up {content}\nOmitted the last {count}, which are corrupt or have been replaced"),
         }
     })
 }

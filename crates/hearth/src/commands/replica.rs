@@ -45,7 +45,7 @@ enum Command {
         #[command(flatten)]
         network: NetworkArguments,
     },
-    /// Copy a replica's committed log and its sources. The replica may be running.
+    /// Copy a replica's log and its sources. The replica may be running.
     ///
     /// A later backup to the same location copies only what is new. The replica's key file is not copied.
     Backup(backup::Arguments),
