@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use axum::http::StatusCode;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -14,7 +15,7 @@ use openraft::async_runtime::WatchReceiver;
 use crate::messages::Request;
 use crate::silence::SilenceTracker;
 use crate::types::Raft;
-use crate::{Consensus, Role};
+use crate::{Consensus, PeerError, Role};
 
 /// A replica is stalled during a sample if entries wait and none becomes durable, or none is applied.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -72,6 +73,12 @@ impl Activity {
             .is_some_and(|time| self.sample_count - time <= APPEND_SAMPLE_COUNT)
     }
 
+    fn has_recent_request(&self, id: u64) -> bool {
+        self.request_times
+            .get(&id)
+            .is_some_and(|time| self.sample_count - time <= RECENT_SAMPLE_COUNT)
+    }
+
     fn is_connected_to_majority(&self, own_id: u64, voter_ids: &BTreeSet<u64>) -> bool {
         let is_connected = |id: &&u64| {
             let time = self.connection_times.get(id).copied().unwrap_or(0);
@@ -101,10 +108,7 @@ impl Consensus {
     /// It is current on the leader only.
     pub fn list_live_voter_ids(&self) -> BTreeSet<u64> {
         let (mut ids, activity) = (self.get_status().voter_ids, self.0.activity.lock());
-        let is_recent = |time: &u64| activity.sample_count - time <= RECENT_SAMPLE_COUNT;
-        ids.retain(|id| {
-            !self.has_peer_failed(*id) || activity.request_times.get(id).is_some_and(is_recent)
-        });
+        ids.retain(|id| !self.has_peer_failed(*id) || activity.has_recent_request(*id));
         ids
     }
 
@@ -258,13 +262,29 @@ impl Consensus {
         let transport = &self.0.transport;
         let check_peer = async |id: u64| {
             let can_lead = transport.call::<bool>(id, &Request::CheckCandidacy, CANDIDACY_TIMEOUT);
-            can_lead.await.ok()?.then_some(id)
+            (id, can_lead.await)
         };
         let mut results = FuturesUnordered::from_iter(self.list_other_voter_ids().map(check_peer));
-        loop {
-            if let Some(id) = results.next().await? {
-                return Some(id);
+        let mut has_outdated_peer = false;
+        while let Some((id, result)) = results.next().await {
+            match result {
+                Ok(true) => return Some(id),
+                Err(PeerError::Request(error)) => {
+                    has_outdated_peer |= error.get_status() == Some(StatusCode::BAD_REQUEST);
+                }
+                _ => {}
             }
         }
+        if !has_outdated_peer {
+            return None;
+        }
+        // A voter of an earlier build cannot decode the request, so a running majority must suffice.
+        let mut running_ids = self.list_responsive_voter_ids(MAX_STALL_COUNT).await;
+        let other_ids = self.list_other_voter_ids();
+        running_ids.extend(other_ids.filter(|id| self.0.activity.lock().has_recent_request(*id)));
+        let voter_count = self.get_status().voter_ids.len();
+        BTreeSet::from_iter(running_ids)
+            .into_iter()
+            .nth(voter_count / 2)
     }
 }

@@ -21,6 +21,7 @@ votes after the handover, and its own broken links say nothing about those betwe
 **Fix.** The leader hands over once one voter answers `CheckCandidacy`: it has no service failure, no slow disk, and a majority answers it.
 That replaces the inference from recent read requests.
 
-**Cost.** One more peer request. A follower without it refuses the request, so it is not a successor.
+**Cost.** One more peer request. A follower of a318260f refuses it. At first such followers then kept the leader in its role during a rolling upgrade,
+as an independent model-run test found. After a refusal, a running majority without the leader now suffices, as before.
 
-**Tests:** the script, log/undialable_leader_with_bare_majority, and seed 1168 in tests/interop/simulation.sh.
+**Tests:** the script, log/undialable_leader_with_bare_majority, upgrade/upgraded_leader_keeps_role, and seed 1168 in tests/interop/simulation.sh.
