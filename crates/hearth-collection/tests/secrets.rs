@@ -202,6 +202,10 @@ async fn private_key_is_refused_in_every_text_form() {
         ),
         format_key("PRIVATE KEY", "\\n\");\n    builder.append(\""),
         format_key("PRIVATE KEY", "\n// "),
+        format_key("PRIVATE KEY", "\" + \"").replace(
+            KEY_BODY,
+            "MC4CAQAwBQYDK2VwBCIEIKthisbodyhasmanylowercaseletters/bychance0A",
+        ),
         format!("PuTTY-User-Key-File-3: ssh-rsa\nPrivate-Lines: 1\n{KEY_BODY}\n"),
     ];
     let offsets = [65_400, 65_500, 65_530, 200_000];

@@ -267,7 +267,11 @@ fn contains_encoded_key(bytes: &[u8]) -> bool {
     })
 }
 
+/// The base64 of a DER sequence, which may follow the `n` of `\n`, never counts as words.
 fn consists_of_words(text: &[u8]) -> bool {
+    if let [b'M', b'A'..=b'I', ..] = text.strip_prefix(b"n").unwrap_or(text) {
+        return false;
+    }
     let run_lengths = text
         .split(|byte| !byte.is_ascii_lowercase())
         .map(<[u8]>::len);
