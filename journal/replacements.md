@@ -44,6 +44,8 @@ A promoted second fix overwrote the name of the first check. After its yank, `up
 | **A line `fallbacks=` before the trailer lists the earlier checks** | Chosen. It costs a query only after a yank. Clients of 0.2.0 read only the last line, so they behave as before |
 
 A lock or a pin records the index of its check. Without that, `yank --undo` of the newer check would change a locked closure.
+A test with liblzma found that a package which was already rebuilt for the first fix kept the withdrawn library: the fallback changed nothing in its base, and an upgrade may
+not take an older one. Such a base now supplies its closure unchanged.
 Only the yank of a check selects a fallback. If a refusal by the policy did too, an installed fix could move to an older one without any yank.
 The yank of a library's version refuses the closures that have it, as for any package, and no longer ends the fixes of the check's other libraries.
 

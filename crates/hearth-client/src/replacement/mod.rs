@@ -33,6 +33,7 @@ pub struct InstalledReplacement {
     /// The index of the check among those that the root's release lists. It is 0 unless it is a fallback.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub check_index: usize,
+    /// It is empty if the base already has the libraries of a fallback.
     pub packages: BTreeSet<ReplacedPackage>,
     /// The packages that declare `replaces`. The others of `packages` are their runtime dependencies.
     pub libraries: BTreeSet<PackageName>,

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use hearth_core::{ActionId, OutputRef, PackageName};
 use hearth_evidence::{FetchError, LookupError};
 use hearth_verify::{
-    ComposedGraph, Embedder, Query, Refusal, ReplacementError, ReplacementTrailer, Status,
-    VerifiedGraph,
+    ComposedClosure, ComposedGraph, Embedder, Query, Refusal, ReplacementError, ReplacementTrailer,
+    Status, VerifiedGraph,
 };
 
 use super::{AcceptedCheck, InstalledReplacement, ReplacedRoots};
@@ -127,16 +127,17 @@ impl ReplacementPlan {
             match find_package_refusal(&graph.base, &candidate.roots) {
                 Some(refusal) if refusal.status.is_known() => refused_candidates.push(candidate),
                 Some(refusal) => self.add_failure(candidate.package, Box::new(refusal).into()),
-                // A fallback replaces nothing in a base that has its libraries, but in an older one.
+                // A base may have the library of a newer check, which its fallback has not compared.
                 None if check.skipped_yank.is_some()
                     && candidate.refusal.is_some()
-                    && graph
-                        .compose_closure(&candidate.roots)
-                        .is_ok_and(|closure| closure.replaced_packages.is_empty()) =>
+                    && matches!(
+                        graph.compose_closure(&candidate.roots),
+                        Err(ReplacementError::UnlistedOutput(_))
+                    ) =>
                 {
                     refused_candidates.push(candidate)
                 }
-                None => roots.extend(self.compose_candidate(&graph, candidate)),
+                None => roots.extend(self.compose_candidate(&graph, check, candidate)),
             }
         }
         if !roots.is_empty() {
@@ -155,9 +156,26 @@ impl ReplacementPlan {
     }
 
     /// Returns the roots of `candidate`, which the base of `graph` accepts, if they are replaced.
-    fn compose_candidate(&mut self, graph: &ComposedGraph, candidate: Candidate) -> Vec<OutputRef> {
+    fn compose_candidate(
+        &mut self,
+        graph: &ComposedGraph,
+        check: &AcceptedCheck,
+        candidate: Candidate,
+    ) -> Vec<OutputRef> {
+        // An earlier release that was rebuilt with the libraries of a fallback supplies its closure unchanged.
+        let libraries = &graph.replacement.get_scope().libraries;
+        let is_rebuilt_for_fallback = |closure: &ComposedClosure| {
+            check.index > 0
+                && graph.base.release.sequence != graph.replacement.release.sequence
+                && closure
+                    .packages
+                    .iter()
+                    .any(|package| libraries.contains(&package.name))
+        };
         match graph.compose_closure(&candidate.roots) {
-            Ok(closure) if !closure.replaced_packages.is_empty() => {
+            Ok(closure)
+                if !closure.replaced_packages.is_empty() || is_rebuilt_for_fallback(&closure) =>
+            {
                 if let Some(refusal) = candidate
                     .refusal
                     .filter(|refusal| refusal.status.is_proved_refusal())

@@ -198,10 +198,17 @@ pub(crate) fn format_replacement(replacement: &InstalledReplacement) -> String {
             )
         }
     }));
+    let changes = if changes.is_empty() {
+        format!(
+            "the same {} as",
+            format_names(&Vec::from_iter(&replacement.libraries))
+        )
+    } else {
+        format!("{} from", format_names(&changes))
+    };
     format!(
-        "replaced: the build of release {}, with {} from {} release {}, checked by {CHECK_NAME} {}",
+        "replaced: the build of release {}, with {changes} {} release {}, checked by {CHECK_NAME} {}",
         replacement.base_sequence,
-        format_names(&changes),
         replacement.check_channel,
         replacement.check_sequence,
         replacement.check_version

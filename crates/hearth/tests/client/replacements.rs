@@ -639,6 +639,62 @@ fn the_yank_of_a_second_librarys_fix_keeps_the_first_library_fixed() {
 }
 
 #[test]
+fn a_package_that_was_rebuilt_for_the_first_fix_returns_to_that_build() {
+    let fixture = Fixture::start();
+    fixture.write_file("hearth.toml", "packages = ['dynamic']\n");
+    fixture.write_library("2", REPLACES);
+    // This dependent keeps the rebuild unfinished.
+    let fields = format!("runtime_dependencies = ['lib']\n{UNBUILDABLE}");
+    fixture.write_file("recipes/slow.toml", format_program("slow", &fields, "true"));
+    fixture.publish_check();
+    fixture.run_and_wait("status dynamic --wait --timeout 120");
+    fixture.write_dependents(UNBUILDABLE);
+    let version = fixture.publish_later_fix(3);
+    fixture.run("install dynamic");
+    fixture.assert_all_answers("staging", "dynamic", "lib 3");
+    fixture.yank_check(&version, "--channel staging");
+    fixture.assert_all_answers("staging", "dynamic", "lib 2");
+    let replacement = &fixture.run_json("list")[0]["replacement"];
+    assert_eq!(replacement["base_sequence"], 2);
+    assert!(
+        fixture
+            .run("why dynamic")
+            .contains("the same lib as staging release 2")
+    );
+    fixture.run("audit");
+    fixture.run("export dynamic");
+    fixture.run("--home other init --trust-file network/trust.toml --channel staging");
+    fixture.run("--home other sync --locked");
+}
+
+#[test]
+fn a_fallback_skips_a_base_that_was_rebuilt_for_a_withdrawn_fix() {
+    let fixture = Fixture::start();
+    // Its recipe differs in each release, so that it keeps each rebuild unfinished.
+    let write_slow_package = |index| {
+        let fields = format!("runtime_dependencies = ['lib']\n{UNBUILDABLE}");
+        fixture.write_file(
+            "recipes/slow.toml",
+            format_program("slow", &fields, &format!("exit {index}")),
+        );
+    };
+    write_slow_package(1);
+    fixture.publish_fix();
+    write_slow_package(2);
+    fixture.write_dependents("");
+    let second_version = fixture.publish_later_fix(3);
+    fixture.run_and_wait("status dynamic --wait --timeout 120");
+    write_slow_package(3);
+    fixture.write_dependents(UNBUILDABLE);
+    let third_version = fixture.publish_later_fix(4);
+    for version in [second_version, third_version] {
+        fixture.yank_check(&version, "--channel staging");
+    }
+    fixture.run("install dynamic");
+    fixture.assert_answer("dynamic", "lib 2");
+}
+
+#[test]
 fn the_first_fix_is_promoted_and_kept_after_a_yank_of_the_second() {
     let fixture = Fixture::start();
     fixture.publish_fix();
