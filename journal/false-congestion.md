@@ -61,6 +61,9 @@ The regression is gone, and the gain over c4c34014 is within the noise. The two 
 - A held request discards no connections. A cache's hold of 250 ms equalled the hedge delay, so it counted as a stall. The measured build skipped
   the report of the stall. The committed one judges progress only at the stall timeout.
 
+The chosen rule ran only on a machine with a load of over 100. The mirrors refused no download in one run of this workload (132.6 s, 106 MiB), and none
+in three of `noop --scale 0.2 --unlimited-links` with `--policy three`, on which 0.2.0 had stalled.
+
 ## What is left
 
 Fetches took 3.0 and 8.1% of the slots' time in the two rounds whose account was read, the latter while the virtual machine waited for its host. In the
