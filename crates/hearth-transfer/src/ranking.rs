@@ -19,6 +19,9 @@ const SAMPLE_WEIGHT: f64 = 0.2;
 /// A failed source is demoted for this long, doubled for each earlier consecutive demotion.
 const FIRST_DEMOTION: Duration = Duration::from_secs(3);
 const MAX_DEMOTION_DOUBLINGS: u32 = 4;
+/// A demoted [`SourceRole::Nearby`] source is probed at this interval, doubled after each probe.
+const FIRST_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_PROBE_DOUBLINGS: u32 = 6;
 /// A source that sent corrupt data is the last resort for this long.
 const CORRUPTION_DEMOTION: Duration = Duration::from_secs(600);
 /// A source that answered 429 gets no request for this long.
@@ -115,6 +118,8 @@ pub(crate) struct Health {
     demoted_until: Option<Instant>,
     distrusted_until: Option<Instant>,
     paused_until: Option<Instant>,
+    probe_count: u32,
+    next_probe_at: Option<Instant>,
 }
 
 impl Health {
@@ -162,6 +167,39 @@ impl SourceState {
 
     pub(crate) fn is_mirror(&self) -> bool {
         matches!(self.source.role, SourceRole::Mirror { .. })
+    }
+
+    pub(crate) fn is_nearby(&self) -> bool {
+        self.source.role == SourceRole::Nearby
+    }
+
+    /// Returns whether the source may race one that is delivering. A demoted source may if it was only
+    /// slow, has no request, and its probe interval has elapsed. That starts the next interval.
+    pub(crate) fn try_start_probe(&self) -> bool {
+        let (mut health, now) = (self.health.lock(), Instant::now());
+        if health.distrusted_until.max(health.paused_until) > Some(now) {
+            return false;
+        }
+        if health.demoted_until <= Some(now) {
+            return true;
+        }
+        let is_due = matches!(health.report.failure, None | Some(Failure::Slow))
+            && self.request_count.load(Relaxed) == 0
+            && health.next_probe_at <= Some(now);
+        if is_due {
+            let doubling_count = health.probe_count.min(MAX_PROBE_DOUBLINGS);
+            health.next_probe_at = Some(now + FIRST_PROBE_INTERVAL * (1 << doubling_count));
+            health.probe_count += 1;
+        }
+        is_due
+    }
+
+    pub(crate) fn end_demotion(&self) {
+        let mut health = self.health.lock();
+        health.demoted_until = None;
+        health.demotion_count = 0;
+        health.next_probe_at = None;
+        health.probe_count = 0;
     }
 
     /// Returns whether the source has recently stalled, failed or been overtaken.

@@ -22,6 +22,7 @@ use crate::delta::FrameError;
 use crate::fetcher::Engine;
 use crate::frame_reader::{BlobContext, FrameReader, PartialFrame};
 use crate::progress::{Progress, ProgressCheck};
+use crate::ranking::SourceLease;
 use crate::stream::RequestContext;
 use crate::watchdog::{Verdict, Watchdog};
 use crate::{Failure, FetchError, SourceFailure, SourceRole};
@@ -62,9 +63,17 @@ struct Race {
     active_indexes: Vec<usize>,
     /// Whether a mirror that may be congested is asked too.
     asks_all: bool,
+    /// The source that [`Transfer::probe_nearby_source`] has added.
+    probe_index: Option<usize>,
 }
 
 impl Race {
+    /// Excludes the probe, which must not delay a hedge.
+    fn count_hedged_attempts(&self) -> usize {
+        let is_hedged = |index: &&usize| self.probe_index != Some(**index);
+        self.active_indexes.iter().filter(is_hedged).count()
+    }
+
     fn add_attempt(
         &mut self,
         source_index: usize,
@@ -179,13 +188,20 @@ impl Transfer {
             Some(reader) => race.add_attempt(reader.lease.index, async { Ok(reader) }),
             None => self.ask_next_source(&mut race),
         }
+        self.probe_nearby_source(&mut race);
+        // A probe that starts with the frame counts as overtaken if it loses.
+        race.active_indexes.reverse();
         let mut hedged_at = Instant::now();
         let mut check = ProgressCheck::start(&self.context);
         loop {
             let Ok(finished) = tokio::time::timeout_at(check.deadline, race.attempts.next()).await
             else {
                 self.apply_watchdog(watchdog, &mut race)?;
-                match check.advance(&self.context, race.attempts.len()) {
+                let progress = check.advance(&self.context, race.attempts.len());
+                if progress == Progress::Acceptable {
+                    self.probe_nearby_source(&mut race);
+                }
+                match progress {
                     // A cache holds a request while it fetches. Its stall timeout still applies.
                     _ if race
                         .active_indexes
@@ -196,7 +212,7 @@ impl Transfer {
                     }
                     Progress::Acceptable => continue,
                     Progress::Poor
-                        if race.attempts.len() > 1
+                        if race.count_hedged_attempts() > 1
                             && hedged_at.elapsed() < REPEATED_HEDGE_INTERVAL =>
                     {
                         continue;
@@ -219,12 +235,17 @@ impl Transfer {
             let Some((source_index, result)) = finished else {
                 return Ok(None);
             };
+            let is_probe = race.probe_index == Some(source_index);
             let failure = match self.verify_result(result).await {
                 Ok(frame) => {
+                    let winner = &self.blob_context.sources.states[source_index];
+                    if winner.is_nearby() && race.active_indexes.len() > 1 {
+                        winner.end_demotion();
+                    }
                     let overtaken = race
                         .active_indexes
                         .iter()
-                        .take_while(|&&index| index != source_index);
+                        .take_while(|&&index| index != source_index && !is_probe);
                     for &index in overtaken {
                         self.blob_context.sources.states[index].record_overtaking();
                         self.failures.insert(index, Failure::Slow);
@@ -267,6 +288,8 @@ impl Transfer {
             }
             if race.attempts.is_empty() {
                 self.context.activity.lock().packet_timer = PacketTimer::default();
+            } else if is_probe {
+                continue;
             }
             self.ask_next_source(&mut race);
             check = ProgressCheck::start(&self.context);
@@ -386,20 +409,41 @@ impl Transfer {
             .select_source(*blob, &typical, is_preferred)
             .or_else(|| sources.select_source(*blob, &typical, is_eligible))
         {
-            let context = self.context.with_source(&lease.state);
-            let blob_context = self.blob_context.clone();
-            let frames = self.frames.clone();
-            race.add_attempt(
-                lease.index,
-                FrameReader::open(
-                    context,
-                    blob_context,
-                    lease,
-                    frames,
-                    self.partial_frame.clone(),
-                ),
-            );
+            self.start_attempt(race, lease);
         }
+    }
+
+    /// Adds a nearby source that was slow to a race that has none, so that a peer that has paused
+    /// gets the transfer back as soon as it is faster than the current source.
+    fn probe_nearby_source(&self, race: &mut Race) {
+        let sources = &self.blob_context.sources;
+        let is_local = |&index: &usize| sources.states[index].is_nearby() || self.is_cache(index);
+        if race.active_indexes.is_empty() || race.active_indexes.iter().any(is_local) {
+            return;
+        }
+        race.probe_index = (0..sources.states.len()).find(|index| {
+            sources.states[*index].is_nearby()
+                && !race.asked_indexes.contains(index)
+                && !self.blob_context.deferred_indexes.contains(index)
+                && matches!(self.failures.get(index), None | Some(Failure::Slow))
+                && sources.states[*index].try_start_probe()
+        });
+        if let Some(index) = race.probe_index {
+            self.start_attempt(race, sources.lease_source(index));
+        }
+    }
+
+    fn start_attempt(&self, race: &mut Race, lease: SourceLease) {
+        race.add_attempt(
+            lease.index,
+            FrameReader::open(
+                self.context.with_source(&lease.state),
+                self.blob_context.clone(),
+                lease,
+                self.frames.clone(),
+                self.partial_frame.clone(),
+            ),
+        );
     }
 
     async fn verify_result(

@@ -322,6 +322,21 @@ async fn batches_small_blobs_and_completes_them_elsewhere() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn returns_to_a_nearby_source_that_stalled_once() {
+    let fixture = Fixture::new();
+    let blob = fixture.insert_blob(30 * FRAME_BYTES);
+    let servers = fixture.start_servers(&[Fault::StallsOnce, Fault::IsThrottled]);
+    let sources = vec![
+        Source::new(&servers[0].url, SourceRole::Nearby),
+        Source::parse(&servers[1].url),
+    ];
+    let fetcher = Fetcher::new(create_http_client(), sources);
+    install_blobs(&fixture, &fetcher, &[blob]).await.unwrap();
+    let reports = fetcher.get_source_reports();
+    assert!(reports[0].byte_count > blob.size / 2, "{reports:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn asks_only_the_mirrors_on_which_a_blob_is_placed() {
     let fixtures = [(); 6].map(|()| Fixture::new());
     let servers = fixtures

@@ -37,6 +37,8 @@ pub(crate) enum Fault {
     Stalls,
     StallsMidstream,
     Trickles,
+    /// Sends 64 KiB every 100 ms.
+    IsThrottled,
     Errors,
     /// Answers its first request with 429.
     IsBusyOnce,
@@ -139,6 +141,13 @@ async fn apply_fault(fault: Fault, mut request: Request, next: Next) -> Response
             parts.headers.remove(header::CONTENT_LENGTH);
             Body::from_stream(stream::repeat_with(|| {
                 io::Result::Ok(Bytes::from_static(&[0; 4096]))
+            }))
+        }
+        Fault::IsThrottled => {
+            let chunks = Vec::from_iter(bytes.chunks(64 << 10).map(<[u8]>::to_vec));
+            Body::from_stream(stream::iter(chunks).then(|chunk| async move {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                io::Result::Ok(chunk)
             }))
         }
         Fault::Trickles => Body::from_stream(stream::iter(bytes).then(|byte| async move {
