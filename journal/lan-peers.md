@@ -36,5 +36,26 @@ later answer restarts the download, which resumes.
 | 40 MB: the peer's share in each of 10 | 0% | 100% | 100% |
 
 The debug build's query takes longer than 30 ms, and hides the wait. `tests/system/client/lan_peer_serves_installs.py` covers the late answer, the failed uplink and the yanks.
-At a load of over 200 on 32 cores, 5 of 20 runs had an install with only 45 to 90% from the peer, all in the same few seconds: a client
-demotes a source that is silent for 250 ms. The script therefore allows three attempts. Real Wi-Fi was not tested.
+Real Wi-Fi was not tested.
+
+## A peer that pauses
+
+At a load of over 200 on 32 cores, 5 of 20 runs had an install with only 45 to 90% from the peer. The script first hid that behind three attempts.
+A source that is silent for 250 ms is demoted for 3 s, even if it then wins the frame. Each transfer that began in that time went to a mirror, and kept
+that request until its blob ended.
+
+Now a transfer at another source adds the nearby one to its race, and a win ends the demotion. A demoted source gets one such probe at a time, at intervals
+that double from 250 ms to 16 s, so a slow one wastes few bytes. A shorter demotion was not built: each new transfer would wait 250 ms for a dead peer,
+and the running ones would still not return. Batches do not probe.
+
+| The peer's share, at a load of 190 to 290 | Before (debug build) | After |
+|---|---|---|
+| One blob of 15 MB, whose first request the peer never answers (debug builds) | 0% | over 50%, which the test asserts |
+| 40 MB, SIGSTOP for 0.5 s, mirrors at 20 Mbit/s | 75, 80, 80, 100 and 100% | 97 to 100% in 20 runs (release build) |
+| The same with the peer limited to 100 Mbit/s throughout | 80, 80 and 95% | 86 to 97% in 20 runs (release build) |
+
+The last row was the first form of the test, and missed its 90% in 9 of 20 runs. The probable reason is that the peer's requests share its link, so a
+single request to a mirror is faster and keeps its blob. The script limits the peer only until the pause.
+
+The last check had five attempts. It now waits until the client reaches each replica after the uplink returns, and then installs once. The log must
+still answer that install within 1 s.

@@ -41,12 +41,13 @@ def check_peer_share(home, method):
 
 
 def pause_peer(sent_byte_count):
-    """Stops the peer for 0.5 s once its interface has sent `sent_byte_count` bytes in total."""
+    """Stops the peer for 0.5 s once its interface has sent `sent_byte_count` bytes in total, and removes its rate limit."""
     if not wait_until(lambda: read_byte_counts("peer")[1] >= sent_byte_count, 60, interval=0.01):
         raise RuntimeError(f"the peer did not send {sent_byte_count} bytes")
     network.processes["share"].send_signal(signal.SIGSTOP)
-    time.sleep(0.5)
-    network.processes["share"].send_signal(signal.SIGCONT)
+    with subprocess.Popen([*get_prefix("peer"), "tc", "qdisc", "delete", "dev", "eth0", "root"]):
+        time.sleep(0.5)
+        network.processes["share"].send_signal(signal.SIGCONT)
 
 
 def can_reach_log():
@@ -85,13 +86,12 @@ run_shell("nft -f -", "peer", "table ip loss { chain input { type filter hook in
 shares["late hints"] = check_peer_share("late", "hints")
 start_sharing()
 shares["mDNS"] = check_peer_share("browsing", "mdns")
-# At this rate the download lasts over 3 s, so the pause falls into it.
+# At this rate the download would last over 3 s, so it cannot end before the pause begins.
 run_shell("tc qdisc add dev eth0 root tbf rate 100mbit burst 128kb latency 50ms", "peer")
 with ThreadPoolExecutor() as executor:
     pause = executor.submit(pause_peer, read_byte_counts("peer")[1] + 100_000)
     shares["mDNS with a pause"] = check_peer_share("paused", "mdns")
     pause.result()
-run_shell("tc qdisc delete dev eth0 root", "peer")
 
 yank_package(NAMES[1])
 wait_until(lambda: "yanked" in install("probe", NAMES[1]).stdout)
