@@ -58,6 +58,8 @@ pub(super) struct Prior {
     domain: TrustDomain,
     unscaled_work: Option<f32>,
     pub agreement: Agreement,
+    /// What the forecast assumes. It outlasts a change of the recipe, and affects only priorities.
+    pub likely_agreement: Agreement,
     /// It is `Some` if the history is of another recipe of the package.
     log_slowdown: Option<f32>,
     /// [`FirstBuilds::get_mean_work`] of the recipe's release.
@@ -73,6 +75,18 @@ impl Prior {
     /// Whether this very recipe has a build time, and not only another version of its package.
     pub(super) fn is_recipe_measured(&self) -> bool {
         self.is_package_measured() && self.log_slowdown.is_none()
+    }
+
+    /// Returns how many more times the build's duration passes before a verdict, after its first runs.
+    pub(super) fn estimate_dispute_rounds(&self) -> f32 {
+        match (self.agreement, self.likely_agreement) {
+            (_, Agreement::Unanimous) => 0.0,
+            // Both levels start at once, and the proof may lack a few runs.
+            (Agreement::Unreproducible | Agreement::Escalated, _) => 0.5,
+            (_, Agreement::Contested) => 1.0,
+            // The rest of the base level's proof, and then the serial level.
+            (_, Agreement::Unreproducible | Agreement::Escalated) => 2.0,
+        }
     }
 
     pub(super) fn apply_slowdown(&mut self, slowdown: Slowdown) {
@@ -278,6 +292,7 @@ impl Estimates {
             } else {
                 history.agreement
             },
+            likely_agreement: history.agreement,
             log_slowdown: is_changed.then_some(0.0),
             release_work_ms: 0.0,
         }

@@ -8,12 +8,13 @@ use hearth_state::{Action, ActionStatus, Draw, State, Store};
 use super::constants::{GRACE_MS, HEDGES_PER_DOUBLING, MAX_BACKOFF_MS, REVIEW_INTERVAL_MS};
 use super::cost::CostModel;
 use super::demand::{Demand, DemandInput, Purpose};
+use super::estimates::Agreement;
 use super::job::{Job, Stage};
 use super::priority::Priority;
 use super::run::Run;
 use super::selection::Quorum;
 use super::storage::{Replication, Waiter};
-use super::tally::{has_local_output, list_votes};
+use super::tally::{Tally, has_local_output, list_votes};
 use super::task::{Needs, compute_requirements, list_local_inputs};
 use super::tickets::TicketIssuer;
 use super::{Planner, Result};
@@ -111,6 +112,11 @@ impl Planner {
             other_job: self.jobs.get_job(&other_id),
         };
         let demand = input.compute_demand();
+        if demand.get_tally().is_some_and(Tally::has_no_agreement)
+            && let Some(vertex) = self.graph.get_vertex_mut(&job.derivation)
+        {
+            vertex.prior.likely_agreement = Agreement::Unreproducible;
+        }
         if (job.id.level, action.status) == (Level::Base, ActionStatus::Building(Level::Base))
             && job.stage == Stage::Admitted
             && input.expects_dispute() != input.other_job.is_some()

@@ -6,6 +6,8 @@
 
 use std::collections::BTreeMap;
 
+use hearth_core::Level;
+
 use super::admission::Flow;
 use super::constants::{
     GRACE_MS, HALF_SLACK_DEMAND_SHARE, LATENESS_COST, MIN_DEMAND_RATE_SHARE, REVIEW_INTERVAL_MS,
@@ -18,7 +20,7 @@ use super::job::{Job, Stage};
 use super::job_table::JobTable;
 use super::speculation::Speculation;
 use crate::Millis;
-use crate::protocol::Class;
+use crate::protocol::{Class, JobId};
 
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct VertexForecast {
@@ -31,6 +33,8 @@ pub(super) struct VertexForecast {
     finish_ms: f32,
     /// The longest chain of local builds that its runs are expected to need, by the recipes' histories.
     local_work_ms: f32,
+    /// The part of `duration_ms` that follows its current runs, because they are likely to differ.
+    dispute_ms: f32,
     /// Its own demand, and an equal part of each dependent's.
     pub demand: f32,
     /// Whether it is in the build graph of an expedited vertex, which counts as a small release.
@@ -54,12 +58,16 @@ pub(super) struct Priority {
     pub output_due_ms: Option<f32>,
     /// What one millisecond of lateness costs, in builds.
     pub lateness_cost: f32,
+    /// The time from the start of its release until it is due.
+    pub release_ms: f32,
 }
 
 /// What remains of an action or of a release.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Remainder {
     pub path_ms: f32,
+    /// See [`VertexForecast::dispute_ms`].
+    dispute_ms: f32,
     /// How long it would occupy the whole fleet.
     pub load_ms: f32,
 }
@@ -75,7 +83,20 @@ impl Remainder {
         let fleet = &fleet.platforms[vertex.platform];
         let mut work_ms = estimates.get_expected_work(vertex.prior);
         let mut local_work_ms = vertex.forecast.local_work_ms;
-        if let Some(job) = jobs.find_job(vertex)
+        let job = jobs.find_job(vertex);
+        let round_work_ms = job
+            .filter(|job| !job.runs.is_empty())
+            .map_or(work_ms + local_work_ms, Job::get_total_work);
+        let mut dispute_ms =
+            vertex.prior.estimate_dispute_rounds() * round_work_ms / fleet.quorum_speed;
+        let has_serial_job = |job: &Job| {
+            jobs.get_job(&JobId::new(job.id.action, Level::Serial))
+                .is_some()
+        };
+        if dispute_ms > 0.0 && job.is_some_and(has_serial_job) {
+            dispute_ms = 0.0;
+        }
+        if let Some(job) = job
             && let (Stage::Admitted, Some(time)) = (job.stage, job.expected_finish_at)
         {
             work_ms =
@@ -83,7 +104,10 @@ impl Remainder {
             local_work_ms = 0.0;
         }
         Remainder {
-            path_ms: (work_ms + local_work_ms) / fleet.quorum_speed + estimates.get_overhead_ms(),
+            path_ms: (work_ms + local_work_ms) / fleet.quorum_speed
+                + estimates.get_overhead_ms()
+                + dispute_ms,
+            dispute_ms,
             load_ms: work_ms * fleet.threshold as f32 / fleet.total_speed.max(1.0),
         }
     }
@@ -100,7 +124,7 @@ fn forecast_local_work(graph: &mut Graph, estimates: &Estimates) {
             .map(|&each| inherited_works[each as usize]);
         let work_ms = works.fold(vertex.forecast.local_work_ms, f32::max);
         vertex.forecast.local_work_ms = work_ms;
-        inherited_works[index] = match vertex.prior.agreement {
+        inherited_works[index] = match vertex.prior.likely_agreement {
             Agreement::Unreproducible => work_ms + estimates.get_expected_work(vertex.prior),
             _ => work_ms,
         };
@@ -162,6 +186,7 @@ impl Forecaster {
                 finish_ms,
                 local_work_ms: vertex.forecast.local_work_ms,
                 due_at: Millis::MAX,
+                dispute_ms: own.dispute_ms,
                 demand: vertex.demand,
                 is_expedited: vertex.is_expedited,
             };
@@ -262,7 +287,10 @@ impl Priority {
         };
         let forecast = vertex.forecast;
         let height_ms = build_ms + forecast.chain_ms;
-        let available_ms = forecast.due_at.saturating_sub(now) as f32;
+        let due_at = forecast
+            .due_at
+            .saturating_sub(forecast.dispute_ms as Millis);
+        let available_ms = due_at.saturating_sub(now) as f32;
         // While machines are idle, any delay wastes capacity, so nothing has slack.
         let fill = fleet.get_queue_fill(Class::Bulk);
         let demand_share = forecast.demand / release.demand.max(1.0);
@@ -279,8 +307,7 @@ impl Priority {
         let has_dependents = !vertex.dependents.is_empty() && !vertex.has_output;
         let is_overhead_bound = estimates.is_overhead_bound(work_ms);
         let can_speculate = job.speculation != Speculation::Useless && !is_overhead_bound;
-        let latest_start_at = forecast
-            .due_at
+        let latest_start_at = due_at
             .max(now)
             .saturating_sub((URGENCY_FACTOR * height_ms) as Millis);
         let release_ms = (now - release.opened_at + GRACE_MS) as f32 + due_ms;
@@ -309,6 +336,7 @@ impl Priority {
                 due_ms
             },
             output_due_ms: (has_dependents && can_speculate).then_some(output_due_ms),
+            release_ms,
             lateness_cost: f32::from(!is_overhead_bound && !job.budget.is_over_budget)
                 * LATENESS_COST
                 * (release.package_count as f32).cbrt()

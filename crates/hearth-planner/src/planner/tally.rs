@@ -192,6 +192,11 @@ impl Tally {
         ((dissent_count as f32 + prior_count) / (self.total_support + 3) as f32).min(0.5)
     }
 
+    /// Whether at least three votes are credible, and no two of them agree.
+    pub(super) fn has_no_agreement(&self) -> bool {
+        self.total_support >= 3 && self.get_leader_support() <= 1
+    }
+
     pub(super) fn get_leader_support(&self) -> usize {
         self.groups.first().map_or(0, |group| group.support)
     }
