@@ -101,6 +101,11 @@ pub(super) const GRACE_MS: Millis = 2_000;
 /// Until a run finishes, this many are hedged each time that their age doubles. A long build then
 /// costs a logarithmic number of runs, and a few stalling operators are passed in one step.
 pub(super) const HEDGES_PER_DOUBLING: u32 = 3;
+/// A lost run takes about this many to replace: its own vote, and one for skipping its operator.
+pub(super) const VOTES_PER_LOST_RUN: f32 = 2.0;
+/// Multiplies [`LATENESS_COST`] for the delay that a spare run prevents. It sets the trade-off between
+/// a release's last action and its 99th percentile (`journal/spare-runs.md`).
+pub(super) const SPARE_DELAY_WEIGHT: f32 = 3.0;
 /// Fetching counts toward a run's age only beyond the time that its inputs take at this rate. That
 /// is 4 Mbit/s: a slow home link that several slots share.
 pub(super) const MIN_LINK_BYTES_PER_MS: u64 = 500;

@@ -5,12 +5,13 @@ use hearth_state::Draw;
 
 use super::constants::{
     ABSENT_RUN_COST, CONGESTION_COST, CONGESTION_SMOOTHING, HEDGES_PER_DOUBLING, OVERDUE_FACTOR,
-    PROBE_SPARE_COUNT, QUEUE_DELAY_PER_FAILURE_MS, QUEUED_RUNS_PER_SLOT, URGENCY_FACTOR,
+    PROBE_SPARE_COUNT, QUEUE_DELAY_PER_FAILURE_MS, QUEUED_RUNS_PER_SLOT, SPARE_DELAY_WEIGHT,
+    URGENCY_FACTOR, VOTES_PER_LOST_RUN,
 };
 use super::demand::Purpose;
 use super::estimates::Estimates;
 use super::fleet::Fleet;
-use super::hedging::compute_loss_margin;
+use super::hedging::choose_spare_count;
 use super::job::Job;
 use super::pool::{Request, Timing};
 use super::priority::Priority;
@@ -224,6 +225,29 @@ impl<'a> CostModel<'a> {
         Some(Quorum::from_members(members.collect()))
     }
 
+    /// Returns how many votes to add to `quorum` for its runs that will be lost with their machines. `build_ms`
+    /// is the duration of a new run.
+    fn count_spare_votes(&self, quorum: &Quorum, build_ms: f32) -> usize {
+        if self.class == Class::Idle || !quorum.is_sufficient {
+            return 0;
+        }
+        let Selector { fleet, estimates } = self.selector;
+        let exposures = quorum.members.iter().map(|member| member.1.min(build_ms));
+        let loss_count: f32 = exposures
+            .map(|time| estimates.get_loss_probability(time))
+            .sum();
+        // A replacement starts halfway, on average.
+        let delay_ms =
+            (quorum.finish_ms / 2.0 + build_ms - self.priority.due_ms).clamp(0.0, build_ms);
+        // The longer the delay, the likelier the action is the last of its release.
+        let last_probability = (delay_ms / self.priority.release_ms).min(1.0);
+        let delay_cost =
+            SPARE_DELAY_WEIGHT * self.get_lateness_cost() * delay_ms * last_probability;
+        let fill = fleet.platforms[self.job.platform].get_queue_fill(Class::Bulk);
+        let run_cost = 1.0 + self.congestion_cost * fill;
+        choose_spare_count(VOTES_PER_LOST_RUN * loss_count, delay_cost / run_cost)
+    }
+
     /// Returns the cheapest quorum, or without `tally` the cheapest few operators.
     pub(super) fn choose_quorum(&self, draw: &Draw, tally: Option<&Tally>) -> Quorum {
         let Self { job, priority, .. } = *self;
@@ -238,19 +262,10 @@ impl<'a> CostModel<'a> {
         let quorum_size = draw.rule.quorum_size() as usize;
         let build_ms =
             job.get_total_work() / self.selector.fleet.platforms[job.platform].quorum_speed;
-        let exposure_ms = build_ms - job.get_build_age_ms(self.now);
         let is_critical = self.class != Class::Idle && priority.due_ms < URGENCY_FACTOR * build_ms;
-        let margin = if is_critical {
-            compute_loss_margin(
-                quorum_size,
-                self.selector.estimates.get_loss_probability(exposure_ms),
-            )
-        } else {
-            0
-        };
         let mut goal = Goal {
             rule: &draw.rule,
-            margin,
+            margin: 0,
             count_threshold: tally.map_or(HEDGES_PER_DOUBLING as usize, |_| {
                 draw.rule.count_threshold()
             }),
@@ -258,6 +273,7 @@ impl<'a> CostModel<'a> {
             lateness_cost: self.get_lateness_cost(),
         };
         let mut quorum = select_quorum(list_candidates(), &goal);
+        let spare_count = self.count_spare_votes(&quorum, build_ms).min(quorum_size);
         // Without time for another round, the expected dissenters are replaced in advance.
         let dissent_share = tally.filter(|_| is_critical).map_or(0.0, |tally| {
             tally.estimate_dissent_share(job.id.level, job.prior.agreement)
@@ -273,8 +289,8 @@ impl<'a> CostModel<'a> {
         if job.purpose == Purpose::ConfirmedVote && job.hedging.answer_count == 0 {
             extra_count = extra_count.max(1);
         }
-        if extra_count > 0 {
-            goal.margin += extra_count;
+        if spare_count + extra_count > 0 {
+            goal.margin = spare_count + extra_count;
             goal.count_threshold += extra_count;
             quorum.members = select_quorum(list_candidates(), &goal).members;
         }

@@ -47,10 +47,19 @@ pub(super) fn compute_backoff_ms(earlier_failure_count: u32) -> Millis {
     double_duration(GRACE_MS / 2, earlier_failure_count).min(MAX_BACKOFF_MS)
 }
 
-/// Returns the score beyond `threshold` that covers the runs that are lost with their machines.
-pub(super) fn compute_loss_margin(threshold: usize, loss_probability: f32) -> usize {
-    let expected_count = loss_probability.max(0.0) * threshold as f32;
-    ((expected_count + expected_count.sqrt()) as usize).min(threshold)
+/// Returns the number of spare runs beyond which one more saves less than it costs. The number of lost
+/// runs is Poisson distributed with mean `loss_count`, and a shortage costs `shortage_cost` runs.
+pub(super) fn choose_spare_count(loss_count: f32, shortage_cost: f32) -> usize {
+    let mut spare_count = 0;
+    let mut probability = (-loss_count).exp();
+    let mut shortage_probability = 1.0 - probability;
+    // Rounding can leave a remainder of `shortage_probability` that no further term removes.
+    while shortage_probability * shortage_cost > 1.0 && probability > 0.0 {
+        spare_count += 1;
+        probability *= loss_count / spare_count as f32;
+        shortage_probability -= probability;
+    }
+    spare_count
 }
 
 impl Hedging {
@@ -75,15 +84,6 @@ impl Hedging {
 }
 
 impl Job {
-    /// Returns how long the job's oldest run has been building.
-    pub(super) fn get_build_age_ms(&self, now: Millis) -> f32 {
-        let runs = self
-            .runs
-            .iter()
-            .filter(|run| run.is_started() || run.is_credible);
-        runs.fold(0.0, |age_ms, run| run.times.get_build_ms(now).max(age_ms))
-    }
-
     /// Returns the time from which the run's age counts. It can be in the future.
     fn get_age_origin(&self, run: &Run) -> Millis {
         let latest_at = run
