@@ -1,7 +1,7 @@
 //! The open jobs, and when each is planned next.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 
 use foldhash::HashMap;
 use hearth_core::ActionId;
@@ -24,6 +24,8 @@ pub(super) struct Timer {
 pub(super) struct JobTable {
     jobs: HashMap<JobId, Box<Job>>,
     dirty_ids: VecDeque<JobId>,
+    /// The jobs that are short of operators. Machines of a large fleet arrive too often for a scan of all.
+    short_ids: BTreeSet<JobId>,
     /// An entry is outdated unless its time is the job's `review_at`.
     timers: BinaryHeap<Reverse<(Millis, JobId)>>,
 }
@@ -90,6 +92,12 @@ impl JobTable {
         }
     }
 
+    pub(super) fn reselect_short_jobs(&mut self) {
+        for id in self.short_ids.clone() {
+            self.reselect_job(id);
+        }
+    }
+
     pub(super) fn pop_dirty_id(&mut self) -> Option<JobId> {
         self.dirty_ids.pop_front()
     }
@@ -97,6 +105,9 @@ impl JobTable {
     pub(super) fn take_job(&mut self, id: &JobId) -> Option<Box<Job>> {
         let mut job = self.jobs.remove(id)?;
         job.timer.is_dirty = false;
+        if job.is_short_of_operators {
+            self.short_ids.remove(id);
+        }
         Some(job)
     }
 
@@ -106,6 +117,8 @@ impl JobTable {
             job.timer.review_at = Some(review_at);
             self.timers.push(Reverse((review_at, job.id)));
         }
+        self.short_ids
+            .extend(job.is_short_of_operators.then_some(job.id));
         self.jobs.insert(job.id, job);
     }
 

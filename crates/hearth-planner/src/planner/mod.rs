@@ -374,11 +374,13 @@ impl Planner {
             let arrival_count = std::mem::take(&mut self.fleet.arrival_count);
             // After an outage, the queued runs that replace the absent operators are not needed.
             let is_recovery = arrival_count.pow(2) > self.fleet.list_operators().count();
-            if arrival_count > 0 {
+            if is_recovery {
                 self.jobs.reselect_jobs(|job| {
                     job.is_short_of_operators
-                        || (is_recovery && matches!(job.stage, Stage::Admitted | Stage::Starved))
+                        || matches!(job.stage, Stage::Admitted | Stage::Starved)
                 });
+            } else if arrival_count > 0 {
+                self.jobs.reselect_short_jobs();
             }
         }
         if now >= self.next_sweep_at {
