@@ -17,7 +17,7 @@ use crate::planner::pool::Machine;
 use crate::planner::priority::Priority;
 use crate::planner::reservation::Reservations;
 use crate::planner::selection::Quorum;
-use crate::planner::tally::list_operators;
+use crate::planner::tally::{Tally, list_operators};
 use crate::planner::tickets::TicketIssuer;
 use crate::protocol::{Class, ListedRun, Offer, Requirements};
 
@@ -74,6 +74,32 @@ fn start_run<'a>(job: &'a mut Job, fleet: &mut Fleet, now: Millis) -> &'a mut Ru
     let run = job.get_or_add_run(OperatorId(0));
     run.start(now, fleet, (KeyIndex(0), 1.0), &listed);
     run
+}
+
+fn create_draw(job: &Job, operator_count: usize) -> Draw {
+    let rule = Arc::new(DrawRule::new(
+        vec![1; operator_count],
+        &DrawPolicy::THREE,
+        Format::V3,
+    ));
+    Draw {
+        action: job.id.action,
+        seed: Seed([7; 32]),
+        rule: rule.clone(),
+        latest_rule: rule,
+    }
+}
+
+/// Makes `job` selectable, in the flow of a channel.
+fn prepare_job(job: &mut Job, work_ms: f32) {
+    Admission::default().charge_flow(job, Some(Flow::Channel("stable".parse().unwrap())));
+    job.work_ms = work_ms;
+    job.payload.requirements = Some(Arc::new(Requirements {
+        platform: Platform::get_host(),
+        profiles: Vec::new(),
+        resources: Default::default(),
+        exceeded_capacities: Vec::new(),
+    }));
 }
 
 fn create_queue_entry(now: Millis) -> QueueEntry {
@@ -220,13 +246,7 @@ fn a_saturated_fleet_waits_for_an_absent_operator_even_if_the_action_is_due_earl
     let mut job = create_job(0);
     let mut fleet = create_fleet();
     let estimates = Estimates::default();
-    let rule = Arc::new(DrawRule::new(vec![1; 60], &DrawPolicy::THREE, Format::V3));
-    let draw = Draw {
-        action: job.id.action,
-        seed: Seed([7; 32]),
-        rule: rule.clone(),
-        latest_rule: rule,
-    };
+    let draw = create_draw(&job, 60);
     let absent_operator = list_operators(&draw).next().unwrap();
     for index in (0..60).filter(|&index| index != absent_operator.0) {
         add_operator(&mut fleet, index);
@@ -241,14 +261,7 @@ fn a_saturated_fleet_waits_for_an_absent_operator_even_if_the_action_is_due_earl
         }
     }
     assert!(!fleet.is_online(absent_operator));
-    Admission::default().charge_flow(&mut job, Some(Flow::Channel("stable".parse().unwrap())));
-    job.work_ms = 5_000.0;
-    job.payload.requirements = Some(Arc::new(Requirements {
-        platform: Platform::get_host(),
-        profiles: Vec::new(),
-        resources: Default::default(),
-        exceeded_capacities: Vec::new(),
-    }));
+    prepare_job(&mut job, 5_000.0);
     let selector = Selector {
         fleet: &fleet,
         estimates: &estimates,
@@ -265,4 +278,35 @@ fn a_saturated_fleet_waits_for_an_absent_operator_even_if_the_action_is_due_earl
             "due_ms {due_ms}: {quorum:?}"
         );
     }
+}
+
+#[test]
+fn a_late_replacement_of_a_long_build_gets_spare_runs_if_machines_are_lost() {
+    let count_members = |work_ms, has_losses| {
+        let mut job = create_job(0);
+        let mut fleet = create_fleet();
+        (1..400).for_each(|index| add_operator(&mut fleet, index));
+        let mut estimates = Estimates::default();
+        estimates.add_exposure(HOUR_MS / 3, has_losses);
+        prepare_job(&mut job, work_ms);
+        let finished_run = start_run(&mut job, &mut fleet, 0);
+        finished_run.is_credible = true;
+        finished_run.record(&mut fleet);
+        let priority = Priority {
+            due_ms: work_ms,
+            lateness_cost: 0.001,
+            release_ms: 2.0 * HOUR_MS as f32,
+            ..Priority::default()
+        };
+        let selector = Selector {
+            fleet: &fleet,
+            estimates: &estimates,
+        };
+        let costs = CostModel::new(selector, HOUR_MS, &job, &priority);
+        let quorum = costs.choose_quorum(&create_draw(&job, 400), Some(&Tally::default()));
+        quorum.members.len()
+    };
+    let needed_count = count_members(300_000.0, false);
+    assert!(count_members(300_000.0, true) > needed_count);
+    assert_eq!(count_members(3_000.0, true), needed_count);
 }

@@ -344,3 +344,7 @@ impl Priority {
         }
     }
 }
+
+#[cfg(test)]
+#[path = "priority_tests.rs"]
+mod tests;
