@@ -137,7 +137,7 @@ deferred, because a deferred package has no impact. The manual states the limit.
 
 - An action that several channels need waits in each of their flows.
 - Admission compares the runs of a channel's two flows together.
-- A chain includes the local builds that its recipes' histories predict.
+- A chain includes the local builds and the [rounds of disputes](spare-runs.md) that its packages' histories predict.
 - All actions of a release of at most 32 packages are due with its longest chain.
 - If a thousandth of a release's demand waits for an action, its slack is halved.
 

@@ -92,4 +92,4 @@ beyond the time that its inputs take at 4 Mbit/s. Release 0.2.0 handles these ca
 | The same, and a finished run has no record | If its operator has another machine, the run is repeated after its build time, and at least 10 s. |
 | Only an earlier planner timed the successes, and the recipe is new or changed | Their median delay since the draw caps the expected duration, and a restart waits for 4 times that delay. The node dates them by the log sizes that it samples every second. Its outage at the time of the draw adds to the delay, by at most an hour. |
 | A success is logged after its machine lost its dispatcher | It permits restarts too. They wait for 4 times its delay since the lease. |
-| A build is too long to repeat before its due time | It starts with extra runs for the machines that are expected to go offline, and for the votes that are expected to dissent. |
+| A build is too long to repeat before its due time | It has [spare runs](spare-runs.md) for the machines that are expected to go offline, and for the votes that are expected to dissent. |
