@@ -244,7 +244,8 @@ impl<'a> CostModel<'a> {
         let delay_cost =
             SPARE_DELAY_WEIGHT * self.get_lateness_cost() * delay_ms * last_probability;
         let fill = fleet.platforms[self.job.platform].get_queue_fill(Class::Bulk);
-        let run_cost = 1.0 + self.congestion_cost * fill;
+        // Even without a queue, a spare can take the slot that another action needs next.
+        let run_cost = 1.0 + CONGESTION_COST.max(self.congestion_cost * fill);
         choose_spare_count(VOTES_PER_LOST_RUN * loss_count, delay_cost / run_cost)
     }
 
