@@ -217,6 +217,18 @@ impl InputCache {
         }
     }
 
+    /// Adds to a deduplicated cache, without a download, each input of `run` that another cache of the
+    /// same directory has stored.
+    pub fn adopt_stored_inputs(&self, run: &Run) {
+        let (blobs, nodes): (Vec<_>, Vec<_>) = list_input_nodes(run).unzip();
+        for (input, node) in self.pin_inputs(&blobs).iter().zip(nodes) {
+            if input.is_missing() && input.get_path().exists() {
+                input.is_fetched.store(true, Relaxed);
+                self.record_base(get_output_name(node), input);
+            }
+        }
+    }
+
     /// Fetches every blob in the closure of `run`, outside its lease.
     pub async fn fetch_closure(
         self: &Arc<Self>,

@@ -32,6 +32,7 @@ pub(super) struct HostContext {
     pub(super) packages: EncodedPackages,
     pub(super) node_pool: NodePool,
     pub(super) setup_time_factor: f64,
+    pub(super) shares_setup_inputs: bool,
     pub(super) state: watch::Receiver<DriverState>,
     /// Runs that started after setup and are not reported yet.
     pub(super) started_runs: Mutex<Vec<(ActionId, Instant)>>,
@@ -177,6 +178,9 @@ impl ScriptedExecutor {
         timer: &mut RunTimer<'_>,
     ) -> Result<RunInputs, RunError> {
         let task = &run.assignment.task;
+        if self.host.shares_setup_inputs && !self.host.state.borrow().is_setup_complete {
+            self.cache.adopt_stored_inputs(run);
+        }
         let trees = self.cache.fetch_closure(run).await?;
         timer.start_next_phase();
         let builds = task

@@ -49,6 +49,12 @@ pub struct HostCommand {
     /// Holds the builders' unpacked inputs and their caches. Hosts may share it. The default is a temporary one.
     #[arg(long, value_name = "DIR")]
     cache_directory: Option<PathBuf>,
+    /// During the untimed setup, download no input that another builder has stored in `--cache-directory`.
+    // `large` needs it: its setup's downloads otherwise saturate the hosts. It is off by default because
+    // hosts that all share one directory would leave each blob in only one volunteer's cache, and so
+    // lose deltas. See journal/where-time-goes.md.
+    #[arg(long, requires = "cache_directory")]
+    share_setup_inputs: bool,
 }
 
 impl HostCommand {
@@ -77,6 +83,7 @@ impl HostCommand {
             packages,
             node_pool: Default::default(),
             setup_time_factor: script.setup_time_factor,
+            shares_setup_inputs: self.share_setup_inputs,
             state,
             started_runs: Default::default(),
             ended_runs: Default::default(),
