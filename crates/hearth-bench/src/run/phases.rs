@@ -18,6 +18,8 @@ use crate::replacement::find_check;
 use crate::workload::{EventKind, Phase};
 
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A check makes the planner count its open actions, which must not take a share of its thread.
+const CHECK_INTERVAL_PER_PACKAGE: Duration = Duration::from_micros(4);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// A phase has stalled when nothing advances for this long, plus [`STALL_BUILD_COUNT`] times the
 /// longest open build, with its own local inputs, on the slowest machine.
@@ -48,7 +50,8 @@ impl ProgressMonitor {
 
     /// Sleeps for one check interval. Returns false if `value` has stalled.
     async fn wait_for_check(&mut self, driver: &Driver, revision: usize, value: usize) -> bool {
-        tokio::time::sleep(CHECK_INTERVAL).await;
+        let package_count = driver.workload.packages.len() as u32;
+        tokio::time::sleep(CHECK_INTERVAL.max(CHECK_INTERVAL_PER_PACKAGE * package_count)).await;
         if std::mem::replace(&mut self.value, value) != value {
             self.advanced_at = self.advanced_at.max(Instant::now());
         }
