@@ -2,6 +2,7 @@
 //! batches over HTTP. Any failure ends the session, and the next one starts from a snapshot.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
@@ -12,6 +13,7 @@ use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
 use hearth_io::{HttpError, RequestError};
 use hearth_planner::Millis;
 use hearth_planner::protocol::{NodeIndex, Order, Report};
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::driver::Driver;
@@ -31,8 +33,6 @@ const SESSION_TIMEOUT_MS: Millis = 2_000;
 /// A new session costs the planner a snapshot, so a dispatcher waits for one that is only busy. The
 /// election, and not this timeout, notices a planner that is lost.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
-/// A batch ends once its tasks hold this many closure nodes and orders.
-const MAX_BATCH_WEIGHT: usize = 50_000;
 /// A batch of reports ends once it has this many bytes.
 const MAX_REPORT_BATCH_BYTES: usize = 2 << 20;
 
@@ -76,29 +76,38 @@ struct Session {
     report_batch_count: u64,
     order_batch_count: u64,
     reports: Vec<Report>,
-    orders: VecDeque<Order>,
-    encoder: OrderEncoder,
-    waiter: Option<(Millis, oneshot::Sender<OrderBatch>)>,
+    orders: Vec<Order>,
+    /// Only the request that [`PendingOrders`] answers holds the lock for long.
+    encoder: Arc<Mutex<OrderEncoder>>,
+    waiter: Option<(Millis, oneshot::Sender<PendingOrders>)>,
 }
 
 impl Session {
     fn answer_waiter(&mut self) {
-        let Some((_, sender)) = self.waiter.take() else {
-            return;
-        };
-        let mut weight = 0;
-        let is_within_limit = |order: &&Order| {
-            let was_within_limit = weight < MAX_BATCH_WEIGHT;
-            weight += if let Order::Enqueue { task, .. } = order {
-                4 + task.closure.len()
-            } else {
-                1
-            };
-            was_within_limit
-        };
-        let length = self.orders.iter().take_while(is_within_limit).count();
-        let orders = self.orders.drain(..length).collect();
-        let _ = sender.send(self.encoder.encode_orders(orders));
+        if let Some((_, sender)) = self.waiter.take() {
+            let _ = sender.send(PendingOrders {
+                orders: std::mem::take(&mut self.orders),
+                encoder: self.encoder.clone(),
+            });
+        }
+    }
+
+    fn has_unsent_orders(&self) -> bool {
+        let encoder = self.encoder.try_lock();
+        !self.orders.is_empty() || encoder.is_some_and(|encoder| encoder.has_backlog())
+    }
+}
+
+/// The answer to a request for orders. The request's task encodes it, which spares the driver thread.
+#[derive(Debug)]
+pub(crate) struct PendingOrders {
+    orders: Vec<Order>,
+    encoder: Arc<Mutex<OrderEncoder>>,
+}
+
+impl PendingOrders {
+    pub(crate) fn encode_batch(self) -> OrderBatch {
+        self.encoder.lock().encode_batch(self.orders)
     }
 }
 
@@ -115,14 +124,14 @@ impl Sessions {
 
     pub(crate) fn push_order(&mut self, node: NodeIndex, order: Order) {
         if let Some(session) = self.0.get_mut(&node) {
-            session.orders.push_back(order);
+            session.orders.push(order);
         }
     }
 
     pub(crate) fn send_orders(&mut self) {
         self.0
             .values_mut()
-            .filter(|session| !session.orders.is_empty())
+            .filter(|session| session.has_unsent_orders())
             .for_each(Session::answer_waiter);
     }
 
@@ -152,7 +161,7 @@ impl Driver {
     pub(crate) fn handle_link_request(
         &mut self,
         request: Signed<LinkRequest>,
-    ) -> Result<Option<oneshot::Receiver<OrderBatch>>, HttpError> {
+    ) -> Result<Option<oneshot::Receiver<PendingOrders>>, HttpError> {
         let node = self
             .schedulers
             .iter()
@@ -184,8 +193,8 @@ impl Driver {
                     report_batch_count: 0,
                     order_batch_count: 0,
                     reports: Vec::new(),
-                    orders: VecDeque::new(),
-                    encoder: OrderEncoder::default(),
+                    orders: Vec::new(),
+                    encoder: Arc::default(),
                     waiter: None,
                 };
                 self.sessions.0.insert(node, session);

@@ -17,6 +17,7 @@ use hearth_io::metrics::register_host_metrics;
 use hearth_io::version::{NodeVersion, VERSION_HEADER};
 use hearth_io::wire::encode_compressed;
 use hearth_io::{Borsh, HttpError, create_monitoring_router};
+use hearth_transfer::run_blocking;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::sleep;
 
@@ -215,10 +216,12 @@ async fn handle_link_request(
         .call(|driver| driver.handle_link_request(request))
         .await?
     {
-        Some(receiver) => receiver
-            .await
-            .map(Borsh)
-            .map_err(|_| HttpError::unavailable("the session has ended")),
+        Some(receiver) => {
+            let orders = receiver
+                .await
+                .map_err(|_| HttpError::unavailable("the session has ended"))?;
+            Ok(Borsh(run_blocking(|| orders.encode_batch()).await))
+        }
         None => Ok(Borsh(OrderBatch::default())),
     }
 }
