@@ -81,21 +81,25 @@ impl RemoteOptions {
         }
     }
 
-    /// Starts the nodes of a new `devnet`, or waits until they run at their remote addresses.
+    /// Starts the nodes of a new `devnet`, or waits until those of `awaited_roles` are healthy at their
+    /// remote addresses.
     /// Serves `router` beside the remote nodes' files, and returns its URL.
     pub(crate) async fn start_nodes(
         &self,
         devnet: &mut Devnet,
         http: &HttpClient,
         router: Router,
+        awaited_roles: &[Role],
     ) -> Result<String> {
         let router = self.relocate_nodes(devnet, http)?.merge(router);
         let listener = Listener::bind(self.listen, None)?;
         let url = listener.get_url();
         tokio::spawn(listener.serve(router, CancellationToken::new()));
         if self.has_remote_nodes() {
-            for index in 0..devnet.nodes.len() {
-                devnet.wait_until_healthy(index).await?;
+            for &role in awaited_roles {
+                for index in devnet.list_indexes(role) {
+                    devnet.wait_until_healthy(index).await?;
+                }
             }
             tracing::info!("the remote nodes are ready");
         } else {

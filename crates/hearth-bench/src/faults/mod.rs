@@ -188,8 +188,9 @@ impl FaultsCommand {
         }
         let mut links = Links::default();
         if self.remote.has_remote_nodes() {
+            let roles = [Role::Log, Role::Scheduler, Role::Mirror];
             self.remote
-                .start_nodes(&mut devnet, http, Router::new())
+                .start_nodes(&mut devnet, http, Router::new(), &roles)
                 .await?;
             return Ok((devnet, links, UrlOverrides::default()));
         }

@@ -391,9 +391,11 @@ impl RunCommand {
             &devnet.curator_key,
             is_restored,
         ));
+        // The mirrors of a large setup check their files while the observer replays the log.
+        let awaited_roles = [Role::Log, Role::Scheduler];
         let driver_url = self
             .remote
-            .start_nodes(&mut devnet, &http, fleet.create_router())
+            .start_nodes(&mut devnet, &http, fleet.create_router(), &awaited_roles)
             .await?;
         let genesis = devnet.genesis.clone();
         let log = devnet.log.clone();

@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use hearth_api::log::{ReplicaStatus, STATUS_PATH};
-use hearth_api::status::{NODE_STATUS_PATH, NodeStatus};
+use hearth_api::status::{MAX_STATUS_BYTES, NODE_STATUS_PATH, NodeStatus};
 use hearth_core::Charter;
 use hearth_devnet::{Devnet, Role, Signal};
 use hearth_io::HttpClient;
+use hearth_io::wire::fetch_bytes;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -23,6 +24,8 @@ use crate::workload::{FaultKind, FaultRole};
 
 pub(super) const DRIVER_ROLE: &str = "driver";
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// A restored mirror of `large` checks its files for over 200 s.
+const MIRROR_HEALTH_TIMEOUT: Duration = Duration::from_secs(600);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// The resource use of the local processes of one role.
@@ -99,6 +102,25 @@ impl Network {
             .nodes
             .iter_mut()
             .for_each(|node| node.kill());
+    }
+
+    pub(super) async fn wait_for_healthy_mirrors(&self) -> Result<()> {
+        let deadline = Instant::now() + MIRROR_HEALTH_TIMEOUT;
+        for url in &self.genesis.services.mirror_urls {
+            let create_request = || {
+                self.http
+                    .get(format!("{url}/health"))
+                    .timeout(STATUS_TIMEOUT)
+            };
+            while let Err(error) = fetch_bytes(create_request(), MAX_STATUS_BYTES).await {
+                anyhow::ensure!(
+                    Instant::now() < deadline,
+                    "mirror {url} is not healthy after {MIRROR_HEALTH_TIMEOUT:?}: {error}"
+                );
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the active planner's index among the schedulers, and its status.

@@ -173,6 +173,7 @@ impl Driver {
         while Some(self.observer.observations.lock().state.get_size()) < self.restored_size {
             tokio::time::sleep(CHECK_INTERVAL).await;
         }
+        self.network.wait_for_healthy_mirrors().await?;
         self.observe_revision(0)?;
         self.fleet.synchronize_hosts().await?;
         self.fleet.wait_for_cache_lists().await?;
