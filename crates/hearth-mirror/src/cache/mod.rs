@@ -3,6 +3,7 @@
 
 mod accounts;
 mod cycles;
+mod eviction;
 mod evidence;
 mod freshness;
 mod store;
