@@ -3,7 +3,6 @@
 
 mod accounts;
 mod cycles;
-mod eviction;
 mod evidence;
 mod freshness;
 mod store;

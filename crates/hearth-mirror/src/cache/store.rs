@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, select_ok};
 use hearth_blob::{BlobDirectory, BlobError, get_max_stored_size};
 use hearth_core::{BlobId, BlobRef};
-use hearth_io::Registry;
+use hearth_io::{Registry, SizedLru};
 use hearth_transfer::server::{Fill, ServerHooks};
 use hearth_transfer::{
     Destination, FetchError, PlacedJob, PlacementKey, VolunteerFetcher, run_blocking,
@@ -21,7 +21,6 @@ use tokio::sync::Semaphore;
 
 use super::accounts::Accounts;
 use super::cycles::get_upstream_headers;
-use super::eviction::{BlobOrigin, EvictionOrder};
 use super::evidence::Upstream;
 use crate::preamble::fetch_blob_ref;
 
@@ -47,7 +46,7 @@ pub(super) struct CacheStore {
     /// After this the client is told to ask again.
     hold_duration: Duration,
     max_stored_bytes: u64,
-    usage: Mutex<EvictionOrder>,
+    usage: Mutex<SizedLru<BlobId, ()>>,
     /// Keyed by size too, so that a client with a wrong size fails only its own request.
     downloads: Mutex<HashMap<BlobRef, Download>>,
     download_slots: Semaphore,
@@ -98,9 +97,7 @@ impl CacheStore {
                 .and_then(|file| file.modified())
                 .ok()
         });
-        for id in ids {
-            store.admit_blob(id, BlobOrigin::Upstream);
-        }
+        ids.into_iter().for_each(|id| _ = store.admit_blob(id));
         Ok(Arc::new(store))
     }
 
@@ -123,13 +120,13 @@ impl CacheStore {
     }
 
     /// Accounts for a new file and deletes others to free space. Returns the file's size. This blocks.
-    fn admit_blob(&self, id: BlobId, origin: BlobOrigin) -> u64 {
+    fn admit_blob(&self, id: BlobId) -> u64 {
         let Ok(metadata) = self.directory.get_path(id).metadata() else {
             return 0;
         };
         self.usage
             .lock()
-            .insert_blob(id, metadata.len().next_multiple_of(BLOCK_BYTES), origin);
+            .insert(id, (), metadata.len().next_multiple_of(BLOCK_BYTES));
         self.evict_blobs(|_| self.max_stored_bytes);
         metadata.len()
     }
@@ -140,11 +137,11 @@ impl CacheStore {
         let evicted = {
             let mut usage = self.usage.lock();
             let max_bytes = compute_limit(usage.get_total_size());
-            let evicted = usage.evict_blobs(max_bytes);
+            let evicted = usage.evict_entries(max_bytes, |()| true);
             self.stored_bytes.set(usage.get_total_size() as i64);
             evicted
         };
-        for &id in &evicted {
+        for &(id, ()) in &evicted {
             if let Err(error) = self.directory.remove(id) {
                 tracing::warn!(%error, "cannot delete an evicted blob");
             }
@@ -241,11 +238,6 @@ impl CacheStore {
         }
         let _slot = self.download_slots.acquire().await;
         let _blocks = self.download_blocks.acquire_many(block_count).await;
-        let origin = if self.fetcher.list.has_fill_source(placement) {
-            BlobOrigin::OtherCache
-        } else {
-            BlobOrigin::Upstream
-        };
         let job = PlacedJob {
             blob,
             placement,
@@ -274,7 +266,7 @@ impl CacheStore {
         }
         self.download_count.inc();
         let store = self.clone();
-        Ok(run_blocking(move || store.admit_blob(blob.id, origin)).await)
+        Ok(run_blocking(move || store.admit_blob(blob.id)).await)
     }
 
     /// Reads the size from an upstream header, for a plain HTTP client that did not state it.
@@ -311,11 +303,11 @@ impl ServerHooks for CacheHooks {
     }
 
     fn report_corruption(&self, id: BlobId) {
-        self.0.usage.lock().remove_blob(id);
+        self.0.usage.lock().remove(&id);
     }
 
     fn record_use(&self, id: BlobId) {
-        self.0.usage.lock().record_use(id);
+        self.0.usage.lock().get(&id);
     }
 }
 

@@ -106,20 +106,6 @@ impl VolunteerList {
         });
     }
 
-    /// Returns whether this machine's cache now fills blobs of `placement` from another cache.
-    pub fn has_fill_source(&self, placement: PlacementKey) -> bool {
-        let find_source = |caches: &CacheSet| {
-            let is_usable = |index: usize| !caches.states[index].is_demoted();
-            let order = CacheOrder::new(&caches.identities, placement);
-            order.select_fill_source(caches.own_index?, 0, is_usable)
-        };
-        self.caches
-            .read()
-            .as_deref()
-            .and_then(find_source)
-            .is_some()
-    }
-
     pub fn count_entries(&self) -> usize {
         self.caches
             .read()
