@@ -65,6 +65,35 @@ A promotion check stops the promotion of a replacement unless it waits for a dep
 
 ## Measurements
 
-docs/performance.md has the figures, from a planner that gives the check no priority. Over five simulated seeds, the mean scored p99 was 54.4 s without a
-replacement and 51.6 s with one; the seeds differ by more than that. A second fix at level 6 took 2.3 times its builds, against a target of twice the idle time.
-No real run had an idle machine, so that target and the rebuild's 2% are not measured on real processes.
+The targets: `fix_p99_ms` is at most twice `fix_idle_ms`, and `all_p99_ms` at most 1.02 times that without a replacement.
+
+Release binaries ran `hearth-bench generate deep --scale 0.02 --time-factor 0.01 --seed SEED` on real processes. The four variants of a row ran at the same time on a shared
+32-core machine. The seeds were chosen beforehand. *Two changes* is the workload of `--second-fix` without the check's line in `packages.jsonl`. Times are in seconds, and no run had a violation.
+
+| Seed | Load at start and end | `all_p99_ms`: plain | `--replace` | Two changes | `--second-fix` | Fix / idle: `--replace` | `--second-fix` |
+|---|---|---|---|---|---|---|---|
+| 9101 | 88, 25 | 41.1 | 40.6 | 51.0 | 55.5 | 0.86 / 0.59 | 9.92 / 6.82 |
+| 9101 | 20, 15 | 38.5 | 39.6 | 47.7 | 53.2 | 0.80 / 0.43 | 7.46 / 6.20 |
+| 9102 | 25, 32 | 48.0 | 44.1 | 62.8 | 53.4 | **0.31 / 0.12** | 0.53 / 0.34 |
+| 9102 | 15, 66 | 45.7 | 45.7 | 55.0 | 58.0 | **0.61 / 0.18** | **0.83 / 0.36** |
+| 9103 | 32, 20 | 27.5 | 31.4 | 33.0 | 31.3 | 1.30 / 1.11 | 1.36 / 1.03 |
+
+**The fix's target held in 7 of 10 runs.** The three misses have the shortest builds, 0.1 and 0.4 s. In the eight runs with builds under 2 s, the fix took 0.19 to 0.48 s longer than on
+the idle network, whatever their length. The simulator, which has no CPU time, gives 0.13 and 0.35 s for seed 9102, about the idle times. So the likely cause is the nodes' work on the whole release,
+which the time factor does not shorten, and not a wait for slots. Publishing takes 0.03 to 0.16 s of it; the rest was not traced.
+
+**The rebuild's target holds for the means, but five pairs cannot resolve 2%.** The means have the ratio 1.003 for `--replace`, and single pairs 0.92 to 1.14. `--second-fix` takes 1.25 times as long as
+the plain workload, because a second change restarts part of the rebuild. Against the same two changes without a replacement, it is 1.008, with pairs from 0.85 to 1.12.
+
+The simulator ran the same workloads with 20 seeds of the draws each (`simulate --replica-count 5`). Each ratio of means has a standard error of 2 to 5%.
+
+| Seed | `--replace` / plain | `--second-fix` / two changes |
+|---|---|---|
+| 9101 | 1.023 | 1.025 |
+| 9102 | 1.035 | 1.011 |
+| 9103 | 0.972 | 1.011 |
+
+Earlier runs of 0.2.0 on the same seeds had a load of 80 to 270. There the fix took 1.16 to 2.50 times the idle time and missed in 3 of 6 runs, and `--replace` gave 0.84 to 1.23 times the plain `all_p99_ms`.
+Twelve runs at once, at a load of 350, all timed out after 400 s.
+
+`tests/interop/replacement.sh` patches upstream zlib. The fix reaches the dynamic dependents before their rebuild, the static one is reported as affected, and a removed symbol fails the check.
