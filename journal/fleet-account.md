@@ -101,6 +101,8 @@ the largest are the estimate of a run's time and the lookups in the machines' ca
 
 ## What remains
 
+[spare-runs.md](spare-runs.md) continues with the last actions.
+
 - That probability of 1e-3 beside colluders is [fixed in part](bugs/scheduler/probes_keep_package_local.md).
 - Builds of over 64 s take 15 runs instead of 11, mostly because their machines go offline. The planner does not learn which do.
 - A run's own output could serve as its machine's local copy.

@@ -24,7 +24,34 @@ The runs of the last chains of seeds 801 to 803 showed two causes.
 2. **Spare runs follow a cost.** The losses of the open runs are taken as Poisson distributed, each by its remaining time. A spare is added while the
    probability of a shortage times the cost of its delay exceeds the cost of a run. That cost is quadratic in the delay, so short builds get none.
 
+Seeds 811 to 813 were not used to choose. Each cell has their mean, and then each seed. No run had a violation.
 
+| | p99 | p100 | Demand p90 | Runs for each action |
+|---|---|---|---|---|
+| c4c34014, without a saved setup | 546 (555, 561, 521) | 1,037 (1,037, 1,015, 1,058) | 252 (264, 261, 230) | 12.82 |
+| 0.2.0 | 491 (505, 499, 469) | 1,101 (994, 1,372, 938) | 231 (227, 248, 218) | 11.51 |
+| With the forecast | 490 (504, 498, 468) | 923 (891, 1,067, 811) | 234 (239, 240, 222) | 11.52 |
+| And with the spares | 495 (506, 504, 474) | 826 (829, 809, 841) | 229 (250, 214, 224) | 11.51 |
+
+So p100 is 0.75 times that of 0.2.0, for 1% at p99. Against c4c34014 the ratios are 0.91, 0.80 and 0.91, and each misses the target of 0.67. The spares were not measured
+without the forecast on these seeds, and `uniform` and `large` not at all.
+
+The variants of `benchmarks/derive_workload.py` other than `debian`, at scale 0.15 on seeds 821 to 823, took these multiples of the means of 0.2.0:
+
+| | p99 | p100 | Demand p90 |
+|---|---|---|---|
+| `bootstrap` | 1.02 | 0.99 | 1.01 |
+| `both-leaders` | 0.84 | 0.90 | 1.00 |
+| `dominant` | 1.00 | 1.02 | **1.07** |
+| `largest-abstain` | **1.11** | 0.95 | 1.00 |
+| `largest-forge` | 1.04 | 0.99 | 1.01 |
+| `late-colluders` | 0.93 | 1.05 | 0.98 |
+| `overlapping` | 0.99 | 0.99 | 0.93 |
+| `returning` | 1.04 | 1.00 | 0.98 |
+
+One seed gave all of that 1.11, with 503 s against 367 s. Six further seeds of `largest-abstain` had two such outliers the other way, and the nine together give 0.98. The 1.07 was not repeated.
+
+`hearth-bench liveness --replica-count 5` had no violation in 20,000 seeds from 32,000,001, nor in 20,000 from there with `--extended-faults`.
 
 ## What was tried
 
@@ -40,6 +67,8 @@ by 40% between similar planners, so the table also has the mean of the last ten 
 | Such spares with the forecast, and 0.4 times the lateness cost | 476 | 752 | 665 | 222 | 11.50 | small releases got slower |
 
 Assuming late runs gave every small release spares on a stable fleet, and an action that always differs took 24 runs against a limit of 22. Only the measured loss rate counts now.
+While a spare cost only one build without a queue, the test of a site's outage took 29.9 s against its limit of 25 s. The likely cause is that the outage's losses bought spares at the end of the rebuild,
+on slots that the last actions needed. A spare now costs at least five builds.
 
 On seeds 801 and 802 alone, whose means before were 468 s at p99 and 208 s for the demand, none of these was beyond the noise:
 
