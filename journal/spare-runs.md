@@ -51,7 +51,8 @@ The variants of `benchmarks/derive_workload.py` other than `debian`, at scale 0.
 
 One seed gave all of that 1.11, with 503 s against 367 s. Six further seeds of `largest-abstain` had two such outliers the other way, and the nine together give 0.98. The 1.07 was not repeated.
 
-`hearth-bench liveness --replica-count 5` had no violation in 20,000 seeds from 32,000,001, nor in 20,000 from there with `--extended-faults`.
+`hearth-bench liveness --replica-count 5` had no violation in 20,000 seeds from 32,000,001. With `--extended-faults`, 2 of the same 20,000 miss the bound:
+32,019,120 and 32,019,205. In each, the runs in progress of one action are overdue and none is queued. Both fail in the same way with 0.2.0, and the cause is not known.
 
 ## What was tried
 
