@@ -27,7 +27,7 @@ The checker found no violation. The shares and the steps are the report's [`acco
 | The limit | **About 290 s at p99**, so the run took 1.7 times that. It is the run's own time in needed votes (231 s of the whole fleet) and in local inputs (42 s), over the fleet's online share (94%): a schedule without an idle slot, a fetch, a dispute or a spare vote. The workload's [bound](../docs/benchmarks.md#time-to-installable) for the 76% of scored actions is 176 s, against 481 s measured (2.7 times). At p100 the longest chain on the fastest machine takes 315 s |
 | Publishing | 1.7 s. The first action was scheduled after 4.5 s |
 | Actions installable: half; 90%; 99%; the last | 190; 454; 501; 1,006 s |
-| Machines that had ended their last run: half; 90%; 99%; the last | 479; 838; 956; 1,006 s. Small releases arrive throughout, and count as runs |
+| Machines that had ended their last run: half; 90%; 99%; the last | 479; 838; 956; 1,006 s |
 | Single requests: typical; slowest 1% | fetching a run's inputs 17 ms; 3.4 s. A build's end until its record is in the log 28 ms; 582 ms. A binding until a mirror serves it 54; 103 ms. A small release's first run 283 ms and its acceptance 4.5 s at p99. An install 1.8; 5.4 s |
 | Online slot time until 90% | **computing 77.9%**: needed votes 52.5, local inputs 9.2, votes that compensate for skipped operators 8.6, disputes 4.3, surplus and dissenting votes 1.7, lost runs 1.5, small releases 0.1. **Receiving 6.7%**. Disk under 0.1%. **Waiting 15.4%**: for a draw 5.4, for a run after its draw 4.3, with no further run 5.1, between runs 0.6. Sending outputs and records takes 1.4% and holds no slot |
 | Who waited | The fifths of the capacity, from the smallest operators to the largest, were 4, 3, 5, 9 and 57% idle |
@@ -69,6 +69,25 @@ setup, the links were full after 400 s, and the run had 127,500 installable pack
 
 So the fleet has the blobs and does not find them. Whether the first cache had evicted them, had been offline, or had demoted its predecessors was not measured. Two changes
 were not tried: a cache asks its successors, without a fill, before a mirror; and a builder's window does not grow on 202.
+
+## Three sites, with a crowd and faults
+
+`large` did not finish in one site, so this is `deep` at scale 1, seed 902, at 60d45464 with the change of row 3 below and 8ca03683. The sites were 80 ms apart, and had two, two and one
+replicas, a scheduler, a mirror of 8 cores, 6 hosts and 4 client machines each. The driver had no delay to any site, and was not cut off. The setup had `--share-setup-inputs`.
+The clients ran `crowd --scenario faulty` from 10 to 310 s.
+
+| Time | Fault | What followed |
+|---|---|---|
+| 109 s | The site with one replica was cut off for 45 s | Its scheduler made itself a planner after 2 s, and yielded 3 s after the healing. Its mirror was healthy 10 s after the healing |
+| 125 s | The log's leader, the planner and a second mirror lost power for 20 s. That left three replicas, one scheduler and one mirror | A new leader after 0.7 s and a new planner after 0.5 s, by probes every 0.3 s. The replica followed 3 s after its restart, and the mirror was healthy after 28 s |
+
+The power loss dropped the unsynced writes of the replica and the scheduler. The mirror's directory was on a disk that keeps them.
+
+| | |
+|---|---|
+| Runs a second: before; during the faults; 10 s after | 1,550; 470 to 840; 1,600 |
+| Installs | 17,061 at 56 a second. **None failed or was wrong**, in the cut-off site too. By client machine, p50 was 1.3 to 1.5 s, and p99 1.9 to 2.4 s, or 4.0 to 4.5 s in that site. The slowest took 5.6 s |
+| The rebuild | By the driver's progress lines, 120 actions were open after 588 s, and 4 after 839 s |
 
 ## What broke before `large` ran
 
