@@ -46,7 +46,7 @@ The checker found no violation. The shares and the steps are the report's [`acco
 ## `large` at scale 1
 
 Seed 901. It had 82 machines with 342 cores: 70 hosts of 4 cores with 691 processes, replicas of 4, schedulers of 5, mirrors of 7 and a driver of 6. The build was
-2200aa59 with 9cc8a937 and the change of row 3 below. **With the workload's three mirrors of 1 Gbit/s it did not finish**, and was stopped after 909 s, before its checker.
+2200aa59 with 9cc8a937 and the change of row 3 below. **With the workload's three mirrors of 1 Gbit/s it was not seen to finish**: it was stopped after 909 s, still slowing, and before its checker.
 
 | | |
 |---|---|
@@ -56,6 +56,9 @@ Seed 901. It had 82 machines with 342 cores: 70 hosts of 4 cores with 691 proces
 | From 450 s | All three mirrors' links were full. The fleet fell to 1,200 runs a second at 570 s, and to 240 at 900 s, with every slot occupied. 93,000 of about 160,000 packages had become installable |
 | What machines waited for | Inputs. In 3 s of one host's traffic, 3,169 of 3,476 responses were 202. The planner's thread fell to 0.42 cores, and the hosts rose to 74% from repeated requests |
 | What stands in the way | The caches, below |
+
+Not all of that fall is the caches'. Long builds come later, and `deep` too falls to a fifth of its runs a second for a while. A third run from the same setup, with mirrors of 10 Gbit/s,
+also had 1,200 runs a second at 575 s, and 131,900 installable packages against 126,500. Whether the first run would have recovered is unknown.
 
 **The caches.** A builder whose cache is busy or waiting asks one of twice as many, which copies the blob. A cache fills only from caches that precede it in
 the blob's order, and otherwise from a mirror. The 100 caches have 150 MB each, 62 are online at a time, and a fifth are faulty. When the first run was stopped, the online ones
