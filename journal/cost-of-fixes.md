@@ -17,7 +17,7 @@ The likely cause is that a majority attests every receipt (`attestations.md`). N
 
 ## `noop`, `log` and a cold install at 8d86f03
 
-docs/performance.md has the ranges. By the medians, `noop` lost 23% of its rate and the log 36%. The install is unchanged on a tmpfs, where
+[The earlier figures](earlier-figures.md) have the ranges. By the medians, `noop` lost 23% of its rate and the log 36%. The install is unchanged on a tmpfs, where
 flushing is free.
 
 ## Sandbox profile 3

@@ -77,5 +77,5 @@ Both finished. The second reached p99 within 3% of its links' time, and its last
 
 ## On the idle machine
 
-The figures of `noop`, `log`, `chain` and the cold install in `docs/performance.md` are of adcb535. With `--host-count 28` in place of 7, `noop` gave 2,960 to 3,510 runs/s,
+The figures of `noop`, `log`, `chain` and the cold install in [the earlier page](earlier-figures.md) are of adcb535. With `--host-count 28` in place of 7, `noop` gave 2,960 to 3,510 runs/s,
 so the single-threaded hosts are not what limits it.
