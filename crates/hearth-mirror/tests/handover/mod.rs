@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use hearth_api::mirror::PRIMARY_BLOBS_PATH;
 use hearth_blob::get_blob_path;
+use hearth_blob::{BlobDirectory, Durability};
 use hearth_core::{BlobRef, CharterChange, SandboxProfile};
 use hearth_evidence::fixture::{create_recipe, derive_key};
 use hearth_io::wire::{encode, fetch_borsh};
@@ -355,9 +356,16 @@ async fn a_replay_restores_the_third_copies_that_fit_once_they_are_compressed() 
     let profile = SandboxProfile::default;
     recipes
         .extend((0..8).map(|index| create_command(&format!("tool-{index}"), &["root"], profile())));
+    // The running mirror's sweep would delete another writer's temporary files from its shards.
+    let staging_directory = tempfile::tempdir().unwrap();
+    let staged_blobs = BlobDirectory::open(staging_directory.path(), Durability::Unsynced).unwrap();
     let insert_output = |byte| {
         let nar = hearth_blob::Tree::from_contents(vec![byte; 100_000]).to_nar();
-        network.directories[0].insert_nar(&nar).unwrap()
+        let blob = staged_blobs.insert_nar(&nar).unwrap();
+        let path = network.directories[0].get_path(blob.id);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::rename(staged_blobs.get_path(blob.id), path).unwrap();
+        blob
     };
     wait_for_health(&network, 0, "ok").await;
     let outputs = Vec::from_iter((0..9).map(insert_output));
