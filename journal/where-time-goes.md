@@ -42,6 +42,7 @@ The checker found no violation. The shares and the steps are the report's [`acco
 |---|---|---|---|---|---|---|
 | c4c34014 | 555 s | 1,153 s | 253 s | 13.9 | 4.8 GB | 0.73; 1.00; 1.24 cores |
 | 60d45464 | 501 s | 1,006 s | 235 s | 12.2 | 2.1 GB | 0.56; 0.87; 1.25 cores |
+| That with the change of row 3 below and 8ca03683, later on the machines of c4c34014 | 485 s | 994 s | 234 s | 12.2 | 3.2 GB | |
 
 ## `large` at scale 1
 
@@ -59,6 +60,11 @@ Seed 901. It had 82 machines with 342 cores: 70 hosts of 4 cores with 691 proces
 
 Not all of that fall is the caches'. Long builds come later, and `deep` too falls to a fifth of its runs a second for a while. A third run from the same setup, with mirrors of 10 Gbit/s,
 also had 1,200 runs a second at 575 s, and 131,900 installable packages against 126,500. Whether the first run would have recovered is unknown.
+
+That third run then held 1,200 to 1,800 runs a second, and had 153,000 installable packages at 800 s, against 136,500. From 510 to 1,230 s **each mirror sent 121 MB/s, nearly five times
+the workload's link**, and the hosts were 72% busy. It too was stopped before its checker, after 1,630 s and 2.45 million runs, with 21,400 of the 200,000 actions unfinished, so it has no p99.
+From about 1,270 s only half of the slots were busy, and the ten packages that `status` listed were all of the first platform. Why that platform lagged was not found. The run had no election and no
+change of the planner. One mirror was still checking its files after 385 s.
 
 **The caches.** A builder whose cache is busy or waiting asks one of twice as many, which copies the blob. A cache fills only from caches that precede it in
 the blob's order, and otherwise from a mirror. The 100 caches have 150 MB each, 62 are online at a time, and a fifth are faulty. When the first run was stopped, the online ones
@@ -90,7 +96,9 @@ The power loss dropped the unsynced writes of the replica and the scheduler. The
 |---|---|
 | Runs a second: before; during the faults; 10 s after | 1,550; 470 to 840; 1,600 |
 | Installs | 17,061 at 56 a second. **None failed or was wrong**, in the cut-off site too. By client machine, p50 was 1.3 to 1.5 s, and p99 1.9 to 2.4 s, or 4.0 to 4.5 s in that site. The slowest took 5.6 s |
-| The rebuild | By the driver's progress lines, 120 actions were open after 588 s, and 4 after 839 s |
+| The rebuild | **p99 571 s**, p100 1,995 s, 90% of the demand 306 s, 12.4 runs for each action, and no violation. Half of the actions took 234 s, and 90% took 532 s. This seed has no run without faults to compare with |
+| Online slot time until 90% | computing 73.2%, receiving 9.5%, waiting 17.3% |
+| Why the last were last | More work. The last chain had a disputed build of 575 s, and spent 1,127 s on local inputs |
 
 ## What broke before `large` ran
 
@@ -102,7 +110,7 @@ Its setup builds 246,000 packages at 200 times the real speed, so it loads every
 | 2 | 10 elections of the log in 190 s, with no fault. Every replica accepted 6,000 connections a second | A slow leader makes builders ask all five replicas, and above 11,250 connections a replica closed its peers' too after one response | Peers' connections stay open. The timed runs had no election without a fault, before that change too |
 | 3 | After 122,000 packages, 2,700 records a second gave under one package a second. 51,000 runs were queued and 200 ran, on 25,000 slots. Actions had 30 to 230 records. The planner's own dispatcher started a seventh as many runs as each other one | **A batch of orders ended at 50,000 closure nodes**, and a session has one batch in flight. The orders to other dispatchers queued without bound, and the planner's memory grew by 600 MB. They ran stale orders, while the planner saw those operators as late and chose more | A batch is sized by its distinct nodes, and is encoded outside the planner's thread. After the three schedulers were replaced in that same setup, it went from 230 to 520 packages a second, and from 24 to 16 entries for each |
 | 4 | 7 changes of the planner in 5 minutes, with no fault | Not found. The first three came with the elections of row 2. Its thread was saturated throughout | A planner now logs why it loses its role |
-| 5 | A restored mirror reported "checking the blob files" for minutes, and the driver gave up after 120 s | It scans 600,000 files, and scans again while it copies variants | The driver waits 600 s, during its replay of the log. It took 6 minutes once. Two timed runs used the old driver, and passed that check with a temporary stand-in for `/health`. In the first, the mirrors were healthy before the clock started |
+| 5 | A restored mirror reported "checking the blob files" for minutes, and the driver gave up after 120 s | It scans 600,000 files, and scans again while it copies variants | The driver waits 600 s, during its replay of the log. It took 6 minutes once. Two timed runs of `large`, the first and the third, passed the old driver's check with a temporary stand-in for `/health`. In the first, the mirrors were healthy before the clock started |
 | 6 | A mirror that was moved to a smaller disk stayed in one transaction for over 40 s | `Pool::shrink_to` reads every operator's account for each claim that it drops | None |
 
 Row 3's comparison is not alternating, and the order of the packages differs between its two periods. With one scheduler, which has no session, the backlog
