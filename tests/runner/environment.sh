@@ -8,7 +8,7 @@ install_dependencies() {
   apt-get update -qq
   DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends \
     acl b3sum btrfs-progs busybox-static chromium chromium-driver curl dpkg-dev e2fsprogs faketime fonts-dejavu-core \
-    git gnupg golang-go golang-golang-x-mod-dev gpgv iproute2 jq mercurial nftables nginx-light nix-bin openssh-client openssl \
+    fuse3 git gnupg golang-go golang-golang-x-mod-dev gpgv iproute2 jq libarchive-tools mercurial nftables nginx-light nix-bin openssh-client openssl \
     pkgconf shellcheck skopeo socat strace systemd tinyproxy-bin umoci xfsprogs xz-utils zstd >/dev/null
   python3 -m venv "$python_directory"
   "$python_directory/bin/pip" install --quiet blake3 cryptography mypy pynacl ruff uv zstandard

@@ -75,7 +75,10 @@ def parse_script(path: Path, text: str, cost: Cost, is_open: bool) -> Script:
         return values
 
     is_interop = path.parent.name == "interop"
-    is_required = bool(list_values("CI", "required")) or is_interop
+    ci_modes = list_values("CI", "required|skipped")
+    if len(ci_modes) > 1:
+        raise ValueError(f"{path}: `# CI:` is declared {len(ci_modes)} times")
+    is_required = "required" in ci_modes or is_interop
     needs = set(list_values("Needs", "disk|host network|two CPUs")) | ({"disk"} if is_interop else set())
     tier = next(iter(list_values("Tier", "|".join(TIERS))), "system")
     is_intermittent = bool(list_values("Open bug", "intermittent"))
@@ -93,7 +96,7 @@ def parse_script(path: Path, text: str, cost: Cost, is_open: bool) -> Script:
         core_count=max([TIERS[tier], measured_core_count, *map(int, list_values("Cores", "[0-9]+"))]),
         cost=cost,
         needs=frozenset(needs),
-        runs_in_ci=is_required or (is_open and not needs_released_binary and not is_intermittent),
+        runs_in_ci=is_required or (is_open and not ("skipped" in ci_modes or needs_released_binary or is_intermittent)),
         expected_statuses=frozenset(expected_statuses),
     )
 

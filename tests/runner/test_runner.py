@@ -30,6 +30,13 @@ class DeclarationTests(unittest.TestCase):
         self.assertFalse(create_script("# Open bug: intermittent\n", is_open=True).runs_in_ci)
         self.assertFalse(create_script().runs_in_ci)
 
+    def test_a_skipped_open_bug_must_still_fail(self) -> None:
+        script = create_script("# CI: skipped, it is slow\n", is_open=True)
+        self.assertFalse(script.runs_in_ci)
+        self.assertEqual(script.expected_statuses, {1})
+        with self.assertRaises(ValueError):
+            create_script("# CI: skipped, it is slow\n# CI: required\n")
+
     def test_a_mistyped_declaration_is_an_error(self) -> None:
         for line in ("# CI: requierd\n", "# Tier: timing\n", "# Needs: network\n", "# Cores: many\n"):
             with self.assertRaises(ValueError):
