@@ -4,8 +4,7 @@
 # `tar --one-file-system` act alike. The outputs are merged in a tmpfs with a bind mount for each entry, so their devices differ.
 # Expected: the copy has the header. Got: its directory is empty, and the build succeeds. CONTROL=1 puts the header into `out`.
 . "$(dirname "$0")/../lib/sandbox.sh"
-# shellcheck disable=SC1007
-outputs='outputs = { dev = ["include"] }' dependencies='"library", "library:dev"'; is_control && outputs= dependencies='"library"'
+outputs='outputs = { dev = ["include"] }' dependencies='"library", "library:dev"'; is_control && outputs='' dependencies='"library"'
 write_root_package mkdir cp ls
 write_recipe library "$outputs" <<<'mkdir $out/include $out/lib; echo 1 >$out/include/library.h; echo 2 >$out/lib/library.a'
 write_recipe bundle "build_dependencies = [$dependencies]" <<<'cp -ax /pkg/library copy; echo $(ls copy/include) >$out/result'
