@@ -130,28 +130,17 @@ impl BlobDirectory {
 
     /// Reads the NAR size from the blob's header.
     pub fn read_blob_ref(&self, id: BlobId) -> Result<BlobRef, BlobError> {
-        let mut preamble = Vec::with_capacity(PREAMBLE_BYTES);
-        let file = fs_err::File::open(self.get_path(id))?;
-        file.take(PREAMBLE_BYTES as u64)
-            .read_to_end(&mut preamble)?;
-        parse_preamble(id, &preamble)
+        read_file_preamble(id, &self.get_path(id))
     }
 
     /// Verifies the blob while it writes the NAR to `output`.
     pub fn read_nar<W: Write>(&self, blob: BlobRef, output: W) -> Result<W, BlobError> {
-        let file = fs_err::File::open(self.get_path(blob.id))?;
-        let mut decoder = Decoder::new(blob, output);
-        let capacity = get_max_stored_size(blob.size.min(FRAME_BYTES as u64));
-        let mut reader = BufReader::with_capacity(capacity as usize, file);
-        io::copy(&mut reader, &mut decoder)?;
-        decoder.finish()
+        decode_file(blob, &self.get_path(blob.id), output)
     }
 
     /// Decompresses and hashes the whole blob.
     pub fn verify(&self, id: BlobId) -> Result<BlobRef, BlobError> {
-        let blob = self.read_blob_ref(id)?;
-        self.read_nar(blob, io::sink())?;
-        Ok(blob)
+        verify_file(id, &self.get_path(id))
     }
 
     /// Lists every blob, in no particular order. Other files are ignored.
@@ -262,7 +251,10 @@ impl BlobDirectory {
             file.as_file().sync_all()?;
         }
         file.persist(self.get_path(id))?;
-        self.sync_entry(id)
+        self.sync_entry(id)?;
+        // There is rarely such a file, and one that remains only takes space.
+        let _ = std::fs::remove_file(self.get_unreadable_path(id));
+        Ok(())
     }
 
     /// Makes an existing file as durable as an inserted one.
@@ -289,6 +281,29 @@ impl BlobDirectory {
             Durability::Unsynced => Ok(()),
         }
     }
+}
+
+fn read_file_preamble(id: BlobId, path: &Path) -> Result<BlobRef, BlobError> {
+    let mut preamble = Vec::with_capacity(PREAMBLE_BYTES);
+    fs_err::File::open(path)?
+        .take(PREAMBLE_BYTES as u64)
+        .read_to_end(&mut preamble)?;
+    parse_preamble(id, &preamble)
+}
+
+fn decode_file<W: Write>(blob: BlobRef, path: &Path, output: W) -> Result<W, BlobError> {
+    let file = fs_err::File::open(path)?;
+    let mut decoder = Decoder::new(blob, output);
+    let capacity = get_max_stored_size(blob.size.min(FRAME_BYTES as u64));
+    let mut reader = BufReader::with_capacity(capacity as usize, file);
+    io::copy(&mut reader, &mut decoder)?;
+    decoder.finish()
+}
+
+pub(crate) fn verify_file(id: BlobId, path: &Path) -> Result<BlobRef, BlobError> {
+    let blob = read_file_preamble(id, path)?;
+    decode_file(blob, path, io::sink())?;
+    Ok(blob)
 }
 
 /// An insertion in progress. Dropping it leaves nothing behind.

@@ -7,12 +7,14 @@
 mod diff;
 mod directory;
 mod error;
+mod failure;
 mod nar;
 mod stored;
 
 pub use diff::{ByteRange, FileDifference, Node, TreeDifference, diff_trees};
 pub use directory::{BlobDirectory, Durability, PendingBlob, PendingCopy, get_blob_path};
 pub use error::BlobError;
+pub use failure::ReadFailure;
 pub use nar::{
     MAX_DEPTH, NarParser, NarVisitor, Tree, TreeReader, Unpacker, hash_path, unpack_nar,
     write_file_nar, write_nar,
