@@ -8,7 +8,7 @@ source "$tests_directory/interop/lib/client.sh"
 source "$tests_directory/interop/lib/nodes.sh"
 enter_namespaces
 
-for fixture in v1 v2 v3 v3-rules2 v3-rules3; do
+for fixture in v1 v2 v3 v3-rules2 v3-rules3 v3-rules4; do
   mkdir "$HEARTH_TEST_DIRECTORY/$fixture"
   cd "$HEARTH_TEST_DIRECTORY/$fixture"
   tar -xf "$tests_directory/fixtures/$fixture.tar.xz"

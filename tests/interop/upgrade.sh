@@ -84,6 +84,10 @@ check_v3_rules3() {
   check_v3_rules2
 }
 
+check_v3_rules4() {
+  check_v3_rules2
+}
+
 read_action_id() {
   "$HEARTH" --home "$1" --json why hello | jq -er .action
 }
@@ -112,7 +116,7 @@ publish_again() {
 }
 
 declare -A yanked_counts=([v2]=1)
-for fixture in v1 v2 v3 v3-rules2 v3-rules3; do
+for fixture in v1 v2 v3 v3-rules2 v3-rules3 v3-rules4; do
   mkdir "$HEARTH_TEST_DIRECTORY/$fixture"
   cd "$HEARTH_TEST_DIRECTORY/$fixture"
   open_fixture "$fixture" "${yanked_counts[$fixture]:-0}"
