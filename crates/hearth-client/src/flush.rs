@@ -3,12 +3,20 @@
 //! `syncfs` is cheaper for many files, but also waits for the writes of every other program. It is
 //! the only safe choice without [`has_ordered_metadata`]: ext4 without a journal would lose the
 //! symlinks, and btrfs can fail to replay its log once a directory has moved after its `fsync`.
+//!
+//! The `fsync` of a reopened file reports a failed write only while the kernel caches the inode. An
+//! evicted inode has no cached pages, so hashing the tree after the `fsync` shows every other failure.
 
+use std::fs::FileType;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use hearth_io::fs::{has_ordered_metadata, sync_symlinks};
+use hearth_blob::hash_path;
+use hearth_io::fs::{does_syncfs_report_errors, has_ordered_metadata, sync_symlinks};
+use rayon::prelude::*;
+
+use crate::TreeId;
 
 /// Up to this many files and directories are flushed one by one, even on an idle machine.
 const BASE_FSYNC_COUNT: usize = 128;
@@ -18,32 +26,68 @@ const DIRTY_BYTES_PER_FSYNC: u64 = 32 << 10;
 const MAX_THREAD_COUNT: usize = 32;
 const MIN_FSYNCS_PER_THREAD: usize = 4;
 
-/// Flushes the trees at `paths`, which hold about `total_bytes` and are on the file system of
-/// `directory`.
+/// Flushes `trees`, which hold about `total_bytes` and are on the file system of `directory`, and
+/// fails unless the disk has taken all of their bytes. `directory` was opened before they were written.
 pub(crate) fn sync_trees(
-    paths: impl Iterator<Item = PathBuf>,
+    trees: &[(TreeId, PathBuf)],
     total_bytes: u64,
     directory: &fs_err::File,
 ) -> io::Result<()> {
+    if trees.is_empty() {
+        return Ok(());
+    }
     let max_count = if has_ordered_metadata(directory.path()) {
         compute_max_fsync_count(&read_meminfo(), total_bytes)
     } else {
         0
     };
-    let mut entry_paths = Vec::new();
-    for entry in paths.flat_map(|path| walkdir::WalkDir::new(path).follow_root_links(false)) {
-        let entry = entry?;
-        if entry_paths.len() == max_count {
-            return rustix::fs::syncfs(directory).map_err(|errno| {
-                let message = format!("cannot flush {}: {errno}", directory.path().display());
-                io::Error::new(errno.kind(), message)
-            });
+    let mut paths = list_paths(trees, |file_type| !file_type.is_symlink())
+        .take(max_count + 1)
+        .collect::<io::Result<Vec<_>>>()?;
+    if paths.len() > max_count || max_count == 0 {
+        rustix::fs::syncfs(directory).map_err(|errno| {
+            let message = format!("cannot flush {}: {errno}", directory.path().display());
+            io::Error::new(errno.kind(), message)
+        })?;
+        if does_syncfs_report_errors(directory.path()) {
+            return Ok(());
         }
-        if !entry.path_is_symlink() {
-            entry_paths.push(entry.into_path());
-        }
+        paths = list_paths(trees, |file_type| file_type.is_file()).collect::<io::Result<_>>()?;
     }
-    sync_entries(&entry_paths)
+    sync_entries(&paths)?;
+    trees
+        .par_iter()
+        .try_for_each(|(id, path)| verify_flushed_tree(*id, path))
+}
+
+fn list_paths(
+    trees: &[(TreeId, PathBuf)],
+    is_selected: fn(FileType) -> bool,
+) -> impl Iterator<Item = io::Result<PathBuf>> {
+    trees
+        .iter()
+        .flat_map(|(_, path)| walkdir::WalkDir::new(path).follow_root_links(false))
+        .filter(move |entry| {
+            entry
+                .as_ref()
+                .map_or(true, |entry| is_selected(entry.file_type()))
+        })
+        .map(|entry| Ok(entry?.into_path()))
+}
+
+fn verify_flushed_tree(id: TreeId, path: &Path) -> io::Result<()> {
+    // `Store::write_union` has flushed each file that is no link to a stored one.
+    let (TreeId::Fetched(expected) | TreeId::Local(expected)) = id else {
+        return Ok(());
+    };
+    let actual = hash_path(path)?.id;
+    if actual == expected {
+        return Ok(());
+    }
+    Err(io::Error::other(format!(
+        "the disk has lost a write: {} hashes to {actual} after its flush, expected {expected}",
+        path.display()
+    )))
 }
 
 /// Flushes a tree of symlinks and of hard links to flushed files, without starting a thread. Flushing
@@ -116,6 +160,26 @@ fn sync_entries(paths: &[PathBuf]) -> io::Result<()> {
 mod tests {
     use super::*;
 
+    fn describe_tree(path: &Path) -> (TreeId, PathBuf) {
+        (hash_path(path).unwrap().id.into(), path.to_owned())
+    }
+
+    #[test]
+    fn a_lost_write_is_reported_wherever_syncfs_does_not_prove_it() {
+        let tree = tempfile::tempdir().unwrap();
+        let path = tree.path().join("file");
+        // The first selects an `fsync` for each file, and the `syncfs` of the second reports nothing.
+        for mount_point in ["/dev/shm", "/proc"] {
+            let directory = fs_err::File::open(mount_point).unwrap();
+            fs_err::write(&path, "bytes").unwrap();
+            let trees = [describe_tree(tree.path())];
+            sync_trees(&trees, 0, &directory).unwrap();
+            fs_err::write(&path, [0; 5]).unwrap();
+            let error = sync_trees(&trees, 0, &directory).unwrap_err();
+            assert!(error.to_string().contains("lost a write"), "{error}");
+        }
+    }
+
     #[test]
     fn only_the_dirty_data_of_other_programs_raises_the_fsync_count() {
         let meminfo =
@@ -133,7 +197,7 @@ mod tests {
             // `syncfs` fails on this descriptor with EBADF.
             let descriptor = open(mount_point, OFlags::PATH, Mode::empty()).unwrap();
             let directory = fs_err::File::from_parts(descriptor.into(), mount_point);
-            sync_trees([tree.path().to_owned()].into_iter(), 0, &directory)
+            sync_trees(&[describe_tree(tree.path())], 0, &directory)
         };
         sync_tree("/proc").unwrap_err();
         std::os::unix::fs::symlink("absent", tree.path().join("link")).unwrap();
@@ -148,9 +212,9 @@ mod tests {
         // `syncfs` fails on this descriptor with EBADF.
         let descriptor = open(tree.path(), OFlags::PATH, Mode::empty()).unwrap();
         let directory = fs_err::File::from_parts(descriptor.into(), tree.path());
-        // The path count exceeds any result of `compute_max_fsync_count`.
-        let paths = std::iter::repeat(tree.path().to_owned());
-        let error = sync_trees(paths, u64::MAX, &directory).unwrap_err();
+        // The path count exceeds the result of `compute_max_fsync_count`.
+        let trees = vec![describe_tree(tree.path()); BASE_FSYNC_COUNT + 1];
+        let error = sync_trees(&trees, u64::MAX, &directory).unwrap_err();
         assert!(error.to_string().starts_with("cannot flush"), "{error}");
     }
 

@@ -105,7 +105,7 @@ impl Store {
             store: self.clone(),
             store_file: fs_err::File::open(self.get_directory())?,
             staging: StagingDirectory::acquire(&self.data_directory)?,
-            _lock: lock,
+            lock,
         })
     }
 }
@@ -146,7 +146,7 @@ pub(crate) struct StoreWriter {
     store_file: fs_err::File,
     /// Dropped before the lock.
     staging: StagingDirectory,
-    _lock: DirectoryLock,
+    lock: DirectoryLock,
 }
 
 impl StoreWriter {
@@ -166,6 +166,11 @@ impl StoreWriter {
         ids: &HashSet<BlobId>,
         own_ids: &HashSet<BlobId>,
     ) -> io::Result<HashSet<BlobId>> {
+        if ids.is_empty() {
+            self.lock.require_no_other_holder()?;
+        } else {
+            self.lock.require_lock_file()?;
+        }
         let entries =
             fs_err::read_dir(self.get_staging_directory())?.collect::<io::Result<Vec<_>>>()?;
         if entries.is_empty() {
@@ -234,9 +239,10 @@ impl StoreWriter {
 
     /// Flushes the staged trees `ids`, whose archives have `total_bytes`, to stable storage.
     pub(crate) fn sync_staged(&self, ids: &[TreeId], total_bytes: u64) -> io::Result<()> {
-        let paths = ids.iter().map(|id| self.get_staging_path(*id));
+        let trees = Vec::from_iter(ids.iter().map(|id| (*id, self.get_staging_path(*id))));
         // The usual cause of a failure is a full disk, which needs the space.
-        sync_trees(paths, total_bytes, &self.store_file).inspect_err(|_| drop(self.clear_staging()))
+        sync_trees(&trees, total_bytes, &self.store_file)
+            .inspect_err(|_| drop(self.clear_staging()))
     }
 
     /// Moves trees that [`Self::sync_staged`] has flushed into the store, durably.
@@ -260,6 +266,7 @@ impl StoreWriter {
         if self.store.contains(id) {
             return Ok(());
         }
+        self.lock.require_lock_file()?;
         let path = self.get_staging_path(id);
         remove_tree(&path)?;
         write(&path)?;
@@ -283,6 +290,7 @@ impl StoreWriter {
         self.clear_staging()?;
         remove_tombstones::<TreeId>(&self.store.get_directory())?;
         for id in ids {
+            self.lock.require_no_other_holder()?;
             let path = self.store.get_path(*id);
             if fs_err::symlink_metadata(&path)?.is_dir() {
                 fs_err::set_permissions(&path, Permissions::from_mode(0o755))?;

@@ -80,7 +80,10 @@ impl Store {
                         .map_err(io::Error::other)?,
                 );
                 if !entry.file_type().is_dir() {
-                    link_or_copy(entry.path(), &path)?;
+                    // A union has no hash to check, so only this descriptor proves the write.
+                    if let Some(copy) = link_or_copy(entry.path(), &path)? {
+                        copy.sync_all()?;
+                    }
                     continue;
                 }
                 // A symlink of another part at this path makes `create_dir` fail, so none is followed.

@@ -19,6 +19,7 @@ pub const TEMPORARY_PREFIX: &str = ".tmp-";
 const PUBLIC_MODE: u32 = 0o644;
 const SECRET_MODE: u32 = 0o600;
 /// Values of `f_type` in statfs(2).
+const BTRFS_MAGIC: rustix::fs::FsWord = 0x9123_683e;
 const EXT4_MAGIC: rustix::fs::FsWord = 0xef53;
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 const XFS_MAGIC: rustix::fs::FsWord = 0x5846_5342;
@@ -67,6 +68,15 @@ pub fn has_ordered_metadata(path: &Path) -> bool {
         Ok(EXT4_MAGIC) => has_ext4_journal() == Some(true),
         _ => false,
     }
+}
+
+/// Returns whether `syncfs` is known to report every failed write on the file system of `path`. On
+/// overlayfs and FUSE it reports none.
+pub fn does_syncfs_report_errors(path: &Path) -> bool {
+    matches!(
+        rustix::fs::statfs(path).map(|statistics| statistics.f_type),
+        Ok(BTRFS_MAGIC | EXT4_MAGIC | TMPFS_MAGIC | XFS_MAGIC)
+    )
 }
 
 /// Precedes the [`sync_directory`] of new symlinks below `directory`. A symlink cannot be opened for
@@ -271,14 +281,16 @@ pub fn remove_temporary_files(directory: &Path) -> io::Result<()> {
 }
 
 /// Creates `destination` as a hard link to the file or symlink `source`. Where the file system refuses
-/// the link, as at its limit of links per file, it writes a copy with the same mode and time.
-pub fn link_or_copy(source: &Path, destination: &Path) -> io::Result<()> {
+/// the link, as at its limit of links per file, it writes a copy with the same mode and time, and
+/// returns the copied file for the caller to flush.
+pub fn link_or_copy(source: &Path, destination: &Path) -> io::Result<Option<fs_err::File>> {
     if std::fs::hard_link(source, destination).is_ok() {
-        return Ok(());
+        return Ok(None);
     }
     let metadata = fs_err::symlink_metadata(source)?;
     if metadata.is_symlink() {
-        return fs_err::os::unix::fs::symlink(fs_err::read_link(source)?, destination);
+        fs_err::os::unix::fs::symlink(fs_err::read_link(source)?, destination)?;
+        return Ok(None);
     }
     // Opening a FIFO would block.
     if !metadata.is_file() {
@@ -288,7 +300,8 @@ pub fn link_or_copy(source: &Path, destination: &Path) -> io::Result<()> {
     let mut file = fs_err::File::create_new(destination)?;
     io::copy(&mut fs_err::File::open(source)?, &mut file)?;
     file.set_permissions(metadata.permissions())?;
-    file.file().set_modified(metadata.modified()?)
+    file.file().set_modified(metadata.modified()?)?;
+    Ok(Some(file))
 }
 
 /// Raises the soft limit on open files to the hard limit, and returns the limit in effect.

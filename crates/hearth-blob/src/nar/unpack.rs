@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -195,6 +195,7 @@ impl NarVisitor for Unpacker {
             if self.starts_writeback && size >= MIN_WRITEBACK_FILE_BYTES && !is_linked {
                 start_writeback(&file, size);
             }
+            close_file(file).map_err(|error| self.add_context(error))?;
             self.node_path.pop();
         }
         Ok(())
@@ -205,6 +206,16 @@ impl NarVisitor for Unpacker {
             rustix::fs::symlinkat(target, parent, path)?;
             rustix::fs::utimensat(parent, path, &FIXED_TIMES, AtFlags::SYMLINK_NOFOLLOW)
         })
+    }
+}
+
+/// Closes `file`, and returns the error that dropping it would ignore. Network file systems report a
+/// failed write here.
+fn close_file(file: File) -> io::Result<()> {
+    // SAFETY: the descriptor is owned, and Linux releases it whether or not the call succeeds.
+    match unsafe { libc::close(file.into_raw_fd()) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 

@@ -6,7 +6,7 @@
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, fchown};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use fs_err::OpenOptions;
@@ -26,7 +26,17 @@ const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// is the only one where that file cannot be written, as on a full or read-only file system. Drop
 /// the lock before removing the directory, because NFS keeps a name for each open file.
 #[derive(Debug)]
-pub struct DirectoryLock(Vec<File>);
+pub struct DirectoryLock {
+    files: Vec<File>,
+    missing_lock_file: Option<MissingLockFile>,
+}
+
+/// The lock file that a [`DirectoryLock`] could not open.
+#[derive(Debug)]
+struct MissingLockFile {
+    path: PathBuf,
+    error: io::Error,
+}
 
 impl DirectoryLock {
     /// Like [`Self::try_acquire`], but blocks for up to 5 s. A killed process holds its lock until
@@ -55,6 +65,25 @@ impl DirectoryLock {
         Self::acquire_with(directory, |file| file.lock().map_err(add_path(directory)))
     }
 
+    /// Fails unless this lock holds the lock file, and so excludes other machines too.
+    pub fn require_lock_file(&self) -> io::Result<()> {
+        match &self.missing_lock_file {
+            Some(MissingLockFile { error, .. }) => {
+                Err(io::Error::new(error.kind(), error.to_string()))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// As [`Self::require_lock_file`], but also succeeds while no lock file exists, so that no other
+    /// machine can hold it. This suffices for the deletions that free a full disk.
+    pub fn require_no_other_holder(&self) -> io::Result<()> {
+        match &self.missing_lock_file {
+            Some(MissingLockFile { path, .. }) if fs_err::exists(path)? => self.require_lock_file(),
+            _ => Ok(()),
+        }
+    }
+
     fn acquire_with(
         directory: &Path,
         lock_file: impl Fn(&File) -> io::Result<()>,
@@ -62,13 +91,19 @@ impl DirectoryLock {
         create_directory(directory)?;
         let directory_file = fs_err::File::open(directory)?.into_file();
         lock_file(&directory_file)?;
-        let mut lock = Self(vec![directory_file]);
+        let mut lock = Self {
+            files: vec![directory_file],
+            missing_lock_file: None,
+        };
         match open_lock_file(directory) {
             Ok(file) => {
                 lock_file(&file)?;
-                lock.0.push(file);
+                lock.files.push(file);
             }
-            Err(error) if is_unwritable(&error) => {}
+            Err(error) if is_unwritable(&error) => {
+                let path = directory.join(LOCK_FILE_NAME);
+                lock.missing_lock_file = Some(MissingLockFile { path, error });
+            }
             Err(error) => return Err(error),
         }
         Ok(lock)
@@ -78,7 +113,7 @@ impl DirectoryLock {
 impl Drop for DirectoryLock {
     fn drop(&mut self) {
         // A child between fork and exec shares the descriptors, so closing alone may not unlock.
-        for file in self.0.iter().rev() {
+        for file in self.files.iter().rev() {
             let _ = file.unlock();
         }
     }
@@ -134,4 +169,29 @@ fn is_unwritable(error: &io::Error) -> bool {
             | ErrorKind::ReadOnlyFilesystem
             | ErrorKind::StorageFull
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lock_without_its_file_permits_only_deletions_until_another_machine_creates_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(LOCK_FILE_NAME);
+        let lock = DirectoryLock {
+            files: Vec::new(),
+            missing_lock_file: Some(MissingLockFile {
+                path,
+                error: ErrorKind::QuotaExceeded.into(),
+            }),
+        };
+        let error = lock.require_lock_file().unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::QuotaExceeded);
+        lock.require_no_other_holder().unwrap();
+
+        let other_lock = DirectoryLock::acquire(directory.path()).unwrap();
+        other_lock.require_lock_file().unwrap();
+        lock.require_no_other_holder().unwrap_err();
+    }
 }
