@@ -29,22 +29,34 @@ the profiles, which suggests a race. Those probes were dropped, and one for the 
 All versions keep the changes that only void a run or that decide a race: the senders of signals, failed pages, short results of calls that stop anyway, reads of `/dev/zero`
 that an ignored signal shortens, and the order of stops in version 3.
 
+## Version 5
+
+It exists because two defects of version 4 gave wrong bytes on which every builder agreed: a missing `getdents`, and metadata changes that ignored a sleep.
+Both are data of the stub or rules of the filter, so version 5 runs the stub of version 4 unchanged. The key of a root layer and the shared limits of inotify needed no version:
+the first gives the bytes of an empty cache, and the second only voids a run.
+
 ## Every difference between the versions
 
-[Sandbox](../docs/sandbox.md) and [Sealing](../docs/sealing.md) specify version 4.
+[Sandbox](../docs/sandbox.md) and [Sealing](../docs/sealing.md) specify version 5.
 `crates/hearth-executor/tests/old_actions` pins the outputs that the released binaries built, and `SandboxFeatures` in
 `hearth-core` has a flag for each difference.
 
-| Action | Runs as in | Differences from version 4 |
+| Action | Runs as in | Differences from version 5 |
 |---|---|---|
-| version 3 | c4c34014 | the first list below |
-| version 2, [format](../docs/formats.md) 3 | 4ae497b | both lists |
+| version 4 | a58d3112 | the first list below |
+| version 3 | c4c34014 | the first two lists |
+| version 2, [format](../docs/formats.md) 3 | 4ae497b | all three lists |
 | version 2, format 2 | f65d1ca | also: each root layer is a whole copy with owner-writable files, its script has no capability, and paths have no limit |
 
 Builders of 4ae497b ran the root scripts of format 2 as those of format 3. So if such an action does not give its bound
 outputs, a builder, a local build and `hearth challenge` also run it that way, and use the result that matches.
 
-Versions 2 and 3 have these defects:
+Versions 2 to 4 have these defects:
+
+- In a sealed build, `getdents` fails with ENOSYS.
+- `chmod`, `chown`, `unlink`, `rmdir` and their variants do not advance the file clock to the end of a sleep.
+
+Versions 2 and 3 also have these:
 
 - A socket's timeout takes logical time only in a process that has set one and in its later children, and never in
   `write`. An ignored signal can extend it, and interrupts `preadv2`, `pwritev2`, `sendmmsg` and `splice` on such a

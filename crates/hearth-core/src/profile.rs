@@ -12,7 +12,7 @@ use crate::Level;
 /// environment, the identity and the system call rules. Raise it when any of them changes, and keep
 /// the behavior of the earlier versions behind [`crate::SandboxFeatures`]: their actions must rebuild to
 /// the same bytes.
-pub const SANDBOX_VERSION: u32 = 4;
+pub const SANDBOX_VERSION: u32 = 5;
 /// The earliest version that this binary executes.
 const MIN_SANDBOX_VERSION: u32 = 2;
 pub const MAX_CPU_COUNT: u32 = 1024;
@@ -215,9 +215,9 @@ mod tests {
     }
 
     #[test]
-    fn versions_2_to_4_are_offered_and_executable() {
+    fn versions_2_to_5_are_offered_and_executable() {
         let offers = SandboxProfile::list_executable();
-        for (version, is_supported) in [(2, true), (3, true), (4, true), (5, false)] {
+        for (version, is_supported) in [(2, true), (3, true), (4, true), (5, true), (6, false)] {
             let isolated = SandboxProfile::Isolated { version };
             for profile in [isolated.to_root_profile(), isolated.to_serial(), isolated] {
                 assert_eq!(profile.get_version(), version);

@@ -82,4 +82,10 @@ define_features! {
         /// A root script may start with an unpack script: see [`crate::split_root_script`].
         unpacks_layer_inputs,
     }
+    5 => {
+        /// `getdents` lists a directory as `getdents64` does.
+        emulates_getdents,
+        /// A removal and a change of mode or owner advance the file clock to the end of a sleep.
+        dates_metadata_changes,
+    }
 }

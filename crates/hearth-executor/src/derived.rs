@@ -61,6 +61,8 @@ type VerifiedTrees = BTreeMap<OutputName, VerifiedTree>;
 pub struct DerivedTrees {
     pub outputs: Outputs,
     pub(crate) trees: VerifiedTrees,
+    /// `None` with [`FileTimes::Reset`], and without a tree.
+    pub(crate) times_digest: Option<TimesDigest>,
     directory: PathBuf,
     _manifest: Arc<File>,
 }
@@ -167,7 +169,13 @@ impl DerivedCache {
         };
         let trees = outputs.iter().map(|(name, blob)| (name, *blob));
         match trees.map(verify_tree).collect() {
-            Some(trees) => Ok(Some(self.record_entry(directory, outputs, trees, manifest))),
+            Some(trees) => Ok(Some(self.record_entry(
+                directory,
+                outputs,
+                trees,
+                times_digest,
+                manifest,
+            ))),
             None => self.remove_unverified_entry(&directory).map(|()| None),
         }
     }
@@ -266,9 +274,10 @@ impl DerivedCache {
         let staging = TemporaryTree::new(&self.scratch_directory);
         fs_err::create_dir_all(staging.join("trees"))?;
         let mut manifest_bytes = hearth_core::encode(&outputs);
+        let mut times_digest = None;
         for (name, _, tree) in trees.0 {
             if file_times == FileTimes::Kept {
-                manifest_bytes.extend(write_times(&staging, &tree)?);
+                manifest_bytes.extend(*times_digest.insert(write_times(&staging, &tree)?));
             }
             fs_err::rename(&*tree, staging.join("trees").join(name.as_str()))?;
         }
@@ -286,7 +295,7 @@ impl DerivedCache {
             Ok((name.clone(), tree))
         };
         let trees = outputs.iter().map(create_tree).collect::<io::Result<_>>()?;
-        Ok(self.record_entry(directory, outputs, trees, manifest))
+        Ok(self.record_entry(directory, outputs, trees, times_digest, manifest))
     }
 
     fn record_entry(
@@ -294,6 +303,7 @@ impl DerivedCache {
         directory: PathBuf,
         outputs: Outputs,
         trees: VerifiedTrees,
+        times_digest: Option<TimesDigest>,
         manifest: File,
     ) -> DerivedTrees {
         self.verified_entries
@@ -302,6 +312,7 @@ impl DerivedCache {
         DerivedTrees {
             outputs,
             trees,
+            times_digest,
             directory,
             _manifest: Arc::new(manifest),
         }

@@ -93,10 +93,14 @@ impl ComposedRoot {
         self.layers.into_iter().chain(self.unused_inputs)
     }
 
-    /// The key covers this root's content, so a layer is never stacked on another result of an earlier
+    /// The key covers this root's content and file times, so a layer is never stacked on another result of an earlier
     /// script than the one on which it ran.
     pub(crate) fn compute_next_key(&self, layer_key: DerivedKey) -> DerivedKey {
-        let contents = Vec::from_iter(self.layers.iter().map(|layer| &layer.outputs));
+        let contents = Vec::from_iter(
+            self.layers
+                .iter()
+                .map(|layer| (&layer.outputs, layer.times_digest)),
+        );
         DerivedKey(hash_in_domain("root-stack", &(contents, layer_key.0)))
     }
 

@@ -12,7 +12,8 @@ use super::resources::FIXED_LIMITS;
 use super::seal::signal_watch::START_CALLS;
 use super::seal::{
     EMULATED_CALLS, MASK_CALLS, MILLISECOND_TIMEOUTS, NEW_TIMEOUT_OPTIONS, POINTER_TIMEOUTS,
-    SIGNAL_CALLS, TIMEOUT_OPTIONS, TIMESTAMP_OPTIONS, TIMESTAMP_REQUESTS, is_stub_call,
+    SHARED_LIMIT_CALLS, SIGNAL_CALLS, TIMEOUT_OPTIONS, TIMESTAMP_OPTIONS, TIMESTAMP_REQUESTS,
+    is_stub_call,
 };
 use crate::error::{Context, check_errno};
 
@@ -100,13 +101,6 @@ pub(super) fn compile_filter(profile: &SandboxProfile) -> Vec<sock_filter> {
         jump_if(BPF_JGE, FIRST_UNKNOWN_CALL, 0, 1),
         return_action(fail_with(ENOSYS)),
     ]);
-    if is_sealed {
-        filter.add_sealing_rules(profile);
-    }
-    filter.add_unconditional(UNAVAILABLE_CALLS, fail_with(ENOSYS));
-    filter.add_unconditional(UNSUPPORTED_CALLS, fail_with(EOPNOTSUPP));
-    // The host's supplementary groups cannot be dropped without privileges, so report none.
-    filter.add_unconditional(&[libc::SYS_getgroups], fail_with(0));
     // The kernel rejects an id outside the namespace with EINVAL. An ordinary user gets EPERM, which
     // is the error that `fakeroot`, `tar` and `cp` tolerate.
     for (calls, indexes) in IDENTITY_CALLS {
@@ -118,8 +112,15 @@ pub(super) fn compile_filter(profile: &SandboxProfile) -> Vec<sock_filter> {
                 return_action(fail_with(EPERM)),
             ]
         });
-        filter.add_rule(calls, tests.chain([return_action(ALLOW)]).collect());
+        filter.add_rule(calls, tests.chain([load_word(NUMBER)]).collect());
     }
+    if is_sealed {
+        filter.add_sealing_rules(profile);
+    }
+    filter.add_unconditional(UNAVAILABLE_CALLS, fail_with(ENOSYS));
+    filter.add_unconditional(UNSUPPORTED_CALLS, fail_with(EOPNOTSUPP));
+    // The host's supplementary groups cannot be dropped without privileges, so report none.
+    filter.add_unconditional(&[libc::SYS_getgroups], fail_with(0));
     // The operator's limit on CPUs may rest on the affinity.
     filter.add_unconditional(&[libc::SYS_sched_setaffinity], fail_with(0));
     // A nested user namespace would give the build capabilities again.
@@ -210,7 +211,7 @@ pub(super) fn install_filter(filter: &[sock_filter], flags: libc::c_ulong) -> io
     check_errno(result).context("install the seccomp filter")
 }
 
-/// Between rules the accumulator holds the call's number, and the body of every rule returns.
+/// Between rules the accumulator holds the call's number, so the body of a rule returns or loads it again.
 struct Filter(Vec<sock_filter>);
 
 impl Filter {
@@ -231,7 +232,8 @@ impl Filter {
             &stub_calls,
             [&allow_marked_call[..], &[return_action(TRACE)]].concat(),
         );
-        self.add_unconditional(&[libc::SYS_flock, libc::SYS_mq_open], TRACE);
+        self.add_unconditional(&[libc::SYS_flock], TRACE);
+        self.add_unconditional(&SHARED_LIMIT_CALLS, TRACE);
         let signal_calls = [
             libc::SYS_rt_sigtimedwait,
             libc::SYS_signalfd,
@@ -350,8 +352,14 @@ impl Filter {
             &[libc::SYS_adjtimex, libc::SYS_clock_adjtime],
             fail_with(EPERM),
         );
+        let getdents_action = if features.emulates_getdents {
+            TRACE
+        } else {
+            fail_with(ENOSYS)
+        };
+        self.add_unconditional(&[libc::SYS_getdents], getdents_action);
         // With `rseq`, the kernel would publish the number of the real CPU in the thread's memory.
-        self.add_unconditional(&[libc::SYS_getdents, libc::SYS_rseq], fail_with(ENOSYS));
+        self.add_unconditional(&[libc::SYS_rseq], fail_with(ENOSYS));
         // The results of these depend on the builder's I/O priority and locked memory limit.
         let ignored_calls = [
             libc::SYS_ioprio_get,

@@ -229,3 +229,18 @@ fn quota_or_failed_read_voids_an_isolated_run_of_version_2() {
 fn exceeded_quota_voids_the_run() {
     list_profiles().into_iter().for_each(assert_quota_voids_run);
 }
+
+#[test]
+fn exhausted_shared_limit_voids_the_run_unless_the_descriptor_limit_explains_it() {
+    for profile in list_profiles() {
+        let fixture = Fixture::new(profile);
+        let call = libc::SYS_inotify_init;
+        let script = format!("ulimit -n 8; perl -e '1 while syscall({call}) >= 0; print $!'");
+        assert_eq!(fixture.read_log(&script), "Too many open files");
+        // The count exceeds `fs.aio-max-nr`, so the call takes nothing from other tests.
+        let call = libc::SYS_io_setup;
+        let script = format!("perl -e 'syscall({call}, 4e6, $context = \"\\0\" x 8)'");
+        let result = fixture.run_script(&script);
+        assert!(matches!(result, Err(HostError::Disturbed(_))), "{result:?}");
+    }
+}

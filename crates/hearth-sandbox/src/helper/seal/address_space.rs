@@ -54,7 +54,8 @@ impl CallSite {
             // mov eax, NUMBER
             [.., 0xb8, low, high, 0, 0] => {
                 let call = u16::from_le_bytes([low, high]).into();
-                let is_runtime_wait = classify_call(call)? == CallClass::RuntimeWait;
+                let is_runtime_wait =
+                    classify_call(call, program.features)? == CallClass::RuntimeWait;
                 (is_stub_call(call, program.features) || is_runtime_wait && program.is_go())
                     .then_some(5)?
             }

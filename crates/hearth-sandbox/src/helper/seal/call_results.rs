@@ -4,12 +4,12 @@ use std::io;
 
 use libc::c_long;
 use rustix::fs::{FileType, fstat};
-use rustix::process::{self, getrlimit};
 
 use super::disk_errors::{DISK_ERRORS, find_failed_file_call};
 use super::input_locks::InputLocks;
 use super::page_faults::find_failed_page_fault;
 use super::partial_failures::check_partial_result;
+use super::shared_limits::{SHARED_LIMIT_CALLS, find_exhausted_limit};
 use super::signal_target::{SignalTargets, restore_signal_code};
 use super::signals::OwnKills;
 use super::stub::{get_output_descriptor_index, is_file_call};
@@ -65,27 +65,27 @@ impl CallResults {
         match number {
             libc::SYS_rt_sigtimedwait if result > 0 => {
                 restore_signal_code(tracee, registers.rsi);
-own_kills.read_outside_signal(tracee, tracee, registers.rsi).map(Report::Signalled)
+                own_kills
+                    .read_outside_signal(tracee, tracee, registers.rsi)
+                    .map(Report::Signalled)
             }
-            libc::SYS_read if result > 0 => find_outside_record(tracee, &registers, own_kills, signal_targets),
+            libc::SYS_read if result > 0 => {
+                find_outside_record(tracee, &registers, own_kills, signal_targets)
+            }
             libc::SYS_flock => self.finish_lock_call(tracee, Some(result)),
-            // Under a finite limit, the build's own share cannot be told from that of the whole user.
-            libc::SYS_mq_open if has_error(libc::EMFILE) => {
-                getrlimit(process::Resource::Msgqueue).maximum.map(|limit| {
-                    Report::Disturbed(format!(
-                        "mq_open failed under the hard limit RLIMIT_MSGQUEUE of {limit}, which all builds share; raise it to unlimited"
-                    ))
-                })
+            _ if SHARED_LIMIT_CALLS.contains(&number) => {
+                find_exhausted_limit(tracee, number, result)
             }
             _ if (has_error(libc::ENOSPC) || has_error(libc::EDQUOT)) && is_file_call(number) => {
-                let output_type = get_output_descriptor_index(number).and_then(|index| {
-                    get_file_type(tracee, arguments[index])
-                });
+                let output_type = get_output_descriptor_index(number)
+                    .and_then(|index| get_file_type(tracee, arguments[index]));
                 // A character device is `/dev/full`.
                 (output_type != Some(FileType::CharacterDevice))
                     .then_some(Report::Exhausted(Resource::Disk))
             }
-            _ if DISK_ERRORS.into_iter().any(has_error) => find_failed_file_call(tracee, number, &arguments),
+            _ if DISK_ERRORS.into_iter().any(has_error) => {
+                find_failed_file_call(tracee, number, &arguments)
+            }
             _ => None,
         }
     }

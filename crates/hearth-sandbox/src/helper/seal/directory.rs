@@ -24,7 +24,8 @@ const MAX_SNAPSHOT_ID: u64 = (1 << (31 - INDEX_BITS)) - 1;
 pub(super) const END_OFFSET: u64 = (1 << INDEX_BITS) - 1;
 /// Bounds the memory of snapshots that their readers abandoned. An evicted one is taken again.
 pub(super) const MAX_RETAINED_ENTRIES: usize = 4 << 20;
-/// The offset of `d_name` in `struct linux_dirent64`.
+/// The offsets of `d_reclen` and `d_name` in `struct linux_dirent64`.
+const LENGTH_OFFSET: usize = 16;
 const NAME_OFFSET: usize = 19;
 
 pub(super) struct Entry {
@@ -47,6 +48,16 @@ impl Entry {
         records.push(self.entry_type);
         records.extend(&self.name);
         records.resize(end, 0);
+    }
+}
+
+/// Turns each `struct linux_dirent64` into a `struct linux_dirent`. That has the same length, but its
+/// type is the last byte instead of the one before the name.
+pub(super) fn convert_to_getdents_records(mut records: &mut [u8]) {
+    while let Some(&[low, high]) = records.get(LENGTH_OFFSET..LENGTH_OFFSET + 2) {
+        let (record, rest) = records.split_at_mut(u16::from_le_bytes([low, high]).into());
+        record[NAME_OFFSET - 1..].rotate_left(1);
+        records = rest;
     }
 }
 

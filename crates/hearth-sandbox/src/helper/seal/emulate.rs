@@ -7,7 +7,7 @@ use rustix::fs::FileType;
 
 use super::Shared;
 use super::call_results::{add_signal_buffer, is_signal_descriptor};
-use super::directory::OpenDirectory;
+use super::directory::{OpenDirectory, convert_to_getdents_records};
 use super::disk_errors::find_failed_file_call;
 use super::file_clock::{MICROSECOND, SECOND};
 use super::partial_failures::check_partial_result;
@@ -15,6 +15,7 @@ use super::process::Task;
 use super::receives::convert_receive;
 use super::restarts::{CallTimeout, INTERRUPTED_RESULT};
 use super::scheduling::is_process_absent;
+use super::shared_limits::SHARED_LIMIT_CALLS;
 use super::socket_timeouts::{is_timeout_option, read_socket_timeout, sets_socket_timeout};
 use super::stub::{self, NOTIFICATION_CALL, is_stub_call};
 use super::tracee::{Registers, Tracee, encode_words, rewind_call};
@@ -341,7 +342,7 @@ impl<'a, 'b> Call<'a, 'b> {
                 let length = second.min(MAX_GETRANDOM_BYTES) as usize;
                 write_result(first, &self.task.random.read_bytes(length), length)
             }
-            libc::SYS_getdents64 => {
+            libc::SYS_getdents | libc::SYS_getdents64 => {
                 let (process_id, capacity) = (self.task.process.borrow().id, third as u32 as usize);
                 let records = match OpenDirectory::duplicate(tracee, process_id, first as i32)? {
                     Some(directory) if !self.shared.features.has_stable_directory_offsets => self
@@ -353,7 +354,12 @@ impl<'a, 'b> Call<'a, 'b> {
                     None => None,
                 };
                 match records {
-                    Some(Ok(records)) => write_result(second, &records, records.len()),
+                    Some(Ok(mut records)) => {
+                        if self.number == libc::SYS_getdents {
+                            convert_to_getdents_records(&mut records);
+                        }
+                        write_result(second, &records, records.len())
+                    }
                     Some(Err(error)) => fail_with(error.raw_os_error()),
                     None => Disposition::Run,
                 }
@@ -429,7 +435,9 @@ impl<'a, 'b> Call<'a, 'b> {
             libc::SYS_read if is_signal_descriptor(tracee, first) => {
                 Disposition::RunUntilExit(Completion::RestoreArguments)
             }
-            libc::SYS_mq_open => Disposition::RunUntilExit(Completion::RestoreArguments),
+            number if SHARED_LIMIT_CALLS.contains(&number) => {
+                Disposition::RunUntilExit(Completion::RestoreArguments)
+            }
             libc::SYS_flock => {
                 self.shared
                     .call_results

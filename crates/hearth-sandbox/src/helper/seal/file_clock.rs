@@ -13,6 +13,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use hearth_core::SandboxFeatures;
 use rustix::fs::{AtFlags, CWD, MemfdFlags, Stat, Timespec, Timestamps, UTIME_NOW};
 use rustix::time::ClockId;
 
@@ -62,7 +63,12 @@ pub(super) struct FileClock {
 }
 
 impl FileClock {
-    pub(super) fn new(epoch: u64, procfs: impl AsFd, pins_file_times: bool) -> io::Result<Self> {
+    pub(super) fn new(
+        epoch: u64,
+        procfs: impl AsFd,
+        features: SandboxFeatures,
+    ) -> io::Result<Self> {
+        let pins_file_times = features.pins_file_times;
         // A process can attach a System V segment without a path and without a free descriptor.
         // SAFETY: the segment is as large as `SharedData`, for which zero bytes are valid, and is
         // never detached. Its mode lets only the supervisor's capabilities attach it for writing.
@@ -87,8 +93,9 @@ impl FileClock {
         let device = rustix::fs::fstat(procfs)?.st_dev;
         data.procfs_device = device;
         data.procfs_device_pair = [rustix::fs::major(device), rustix::fs::minor(device)];
-        data.call_classes =
-            std::array::from_fn(|call| classify_call(call as i64).map_or(0, |class| class as u8));
+        data.call_classes = std::array::from_fn(|call| {
+            classify_call(call as i64, features).map_or(0, |class| class as u8)
+        });
         data.length_arguments = std::array::from_fn(|call| {
             get_length_argument(call as i64).map_or(0, |argument| argument as u8)
         });

@@ -35,6 +35,7 @@ mod receives;
 mod restarts;
 mod scheduling;
 mod sender_queries;
+mod shared_limits;
 mod signal_target;
 pub(super) mod signal_watch;
 mod signals;
@@ -75,6 +76,7 @@ use self::process::{Process, Task};
 pub(super) use self::processor::pin_processor;
 use self::random::RandomStream;
 use self::restarts::{Restarts, is_signal_ignored};
+pub(super) use self::shared_limits::SHARED_LIMIT_CALLS;
 use self::signals::OwnKills;
 pub(super) use self::signals::SIGNAL_CALLS;
 pub(super) use self::socket_timeouts::{NEW_TIMEOUT_OPTIONS, TIMEOUT_OPTIONS};
@@ -157,7 +159,7 @@ impl<'a> Supervisor<'a> {
             is_serial,
             features,
             listings: DirectoryListings::default(),
-            file_clock: FileClock::new(parameters.epoch, &mounts.procfs, features.pins_file_times)?,
+            file_clock: FileClock::new(parameters.epoch, &mounts.procfs, features)?,
             mounts,
             writes: WriteHistory::default(),
             has_socket_timestamps: false,

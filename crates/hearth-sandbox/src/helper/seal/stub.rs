@@ -12,7 +12,7 @@ use std::mem::offset_of;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use hearth_core::SandboxFeatures;
+use hearth_core::{SandboxFeatures, SandboxProfile};
 use libc::c_long;
 
 use super::clock::READ_DURATION;
@@ -134,7 +134,7 @@ pub(super) enum CallClass {
     Statx,
     Open,
     OpenAt,
-    /// Allocates disk space.
+    /// Changes a file or a directory, but does not replace the content at a path.
     Write,
     /// Replaces the content at a path.
     Replace,
@@ -144,8 +144,23 @@ pub(super) enum CallClass {
     Read,
 }
 
-pub(super) fn classify_call(call: c_long) -> Option<CallClass> {
+/// The calls that change the times of a file or of its directory, but no content.
+const METADATA_CALLS: [c_long; 10] = [
+    libc::SYS_chmod,
+    libc::SYS_chown,
+    libc::SYS_fchmod,
+    libc::SYS_fchmodat,
+    libc::SYS_fchown,
+    libc::SYS_fchownat,
+    libc::SYS_lchown,
+    libc::SYS_rmdir,
+    libc::SYS_unlink,
+    libc::SYS_unlinkat,
+];
+
+pub(super) fn classify_call(call: c_long, features: SandboxFeatures) -> Option<CallClass> {
     Some(match call {
+        _ if features.dates_metadata_changes && METADATA_CALLS.contains(&call) => CallClass::Write,
         libc::SYS_stat | libc::SYS_fstat | libc::SYS_lstat => CallClass::Stat,
         libc::SYS_newfstatat => CallClass::StatAt,
         libc::SYS_statx => CallClass::Statx,
@@ -231,12 +246,16 @@ pub(super) fn get_output_descriptor_index(call: c_long) -> Option<usize> {
 }
 
 pub(super) fn is_file_call(call: c_long) -> bool {
-    classify_call(call).is_some_and(|class| class != CallClass::RuntimeWait)
+    is_stub_call(call, SandboxProfile::default().get_features())
 }
 
 /// Returns whether every program must make `call` through the stub.
 pub(in crate::helper) fn is_stub_call(call: c_long, features: SandboxFeatures) -> bool {
-    is_file_call(call) && (features.has_read_stub || classify_call(call) != Some(CallClass::Read))
+    match classify_call(call, features) {
+        None | Some(CallClass::RuntimeWait) => false,
+        Some(CallClass::Read) => features.has_read_stub,
+        Some(_) => true,
+    }
 }
 
 const fn get_shared_offset(offset: usize) -> u64 {

@@ -233,3 +233,10 @@ fn replacement_with_an_explicit_access_time_takes_a_second() {
     );
     assert_eq!(log, "1 1600000000\n");
 }
+
+#[test]
+fn removal_and_change_of_mode_or_owner_follow_a_sleep() {
+    let mut fixture = Fixture::new(SandboxProfile::default());
+    fixture.add_c_program("metadata", include_str!("metadata_times.c"), &[]);
+    assert_eq!(fixture.read_log("/src/metadata"), "");
+}

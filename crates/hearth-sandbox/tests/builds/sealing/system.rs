@@ -93,3 +93,14 @@ fn serial_profile_pins_the_processor_or_is_refused() {
     assert!(log.starts_with("1 1 1\n106a5 10800 0 0 1 "), "{log}");
     assert!(log.ends_with("139\n"), "{log}");
 }
+
+#[test]
+fn getdents_lists_names_and_types_from_version_5() {
+    let listing = ".:4 ..:4 a:8 four:10 named:4 thirteen-long:8 ";
+    for (version, expected) in [(4, "Function not implemented"), (5, listing)] {
+        let mut fixture = Fixture::new(SandboxProfile::Isolated { version }.to_root_profile());
+        fixture.add_c_program("list", include_str!("getdents.c"), &[]);
+        let script = "mkdir -p top/named; cd top; touch thirteen-long a; ln -s a four; /src/list";
+        assert_eq!(fixture.read_log(script), expected);
+    }
+}
