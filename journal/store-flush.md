@@ -1,0 +1,21 @@
+# Proving that the disk has a tree
+
+A tree may enter the store only once its bytes are on the disk. Three independent finds showed that a successful flush does not prove it.
+
+| Flush | Misses |
+|---|---|
+| `syncfs` on a descriptor that was opened before the writes | everything on overlayfs and FUSE |
+| `fsync` of a reopened file | an error whose inode the kernel has evicted |
+| either | an error that a network file system reported at `close` |
+
+## Options
+
+1. **`fsync` on each writing descriptor.** It misses nothing, but gives up `syncfs` for large installs on every file system, and needs a flusher in the download, the copy and the union. Not built.
+2. **Keep the descriptors open until the flush.** A closure has more files than the limit of descriptors. Not built.
+3. **Hash after the `fsync`.** While the inode is cached, the `fsync` reports the error. Once it is evicted, so are its pages, and the hash reads the disk. One of the two always sees the failure.
+
+The third is built, in the one function that flushes trees. `syncfs` alone remains the proof on ext4, XFS, btrfs and tmpfs, so a large cold install there does the same work as before.
+On any other file system, `syncfs` still comes first for the symlinks, and then each file gets its `fsync`. Directories get none there, because an overlay can lie on btrfs,
+whose [log replay fails after that](bugs/client/power_loss_without_symlinks_breaks_btrfs.md). A union has no hash, so a file that it must copy is flushed through the descriptor that wrote it.
+
+An install still waits for other programs' writes wherever it needs `syncfs`, because [no other call writes a symlink](bugs/client/install_waits_for_other_writes.md).
