@@ -4,8 +4,8 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use hearth_blob::{BlobDirectory, BlobError, Durability};
-use hearth_core::BlobRef;
+use hearth_blob::{BlobDirectory, BlobError, Durability, ReadFailure};
+use hearth_core::{BlobId, BlobRef};
 use hearth_io::{SizedLru, remove_tree};
 use hearth_transfer::{run_blocking, run_disk_step};
 use parking_lot::Mutex;
@@ -25,11 +25,14 @@ pub(crate) struct OutputStore {
     /// Without a directory, each output stays in the form in which it was inserted.
     directory: Option<BlobDirectory>,
     max_bytes: u64,
-    outputs: Arc<Mutex<SizedLru<BlobRef, PinnedOutput>>>,
+    outputs: Arc<Mutex<SizedLru<BlobId, PinnedOutput>>>,
+    /// Held from the removal of an entry until its file is deleted, since a new file gets the same path.
+    deletion_lock: Arc<Mutex<()>>,
 }
 
 impl OutputStore {
-    /// Evicts nothing, so that the caller can first pin the outputs of unfinished uploads.
+    /// Evicts nothing, so that the caller can first pin the outputs of unfinished uploads. It reads
+    /// no file, so an output that cannot be read now is pinned too, and its upload is retried.
     pub(crate) fn open(path: Option<&Path>, max_bytes: u64) -> io::Result<Self> {
         let open_directory = |path| BlobDirectory::open(path, Durability::Synced);
         let directory = path.map(open_directory).transpose()?;
@@ -38,21 +41,19 @@ impl OutputStore {
             let mut files = Vec::new();
             for id in directory.list_ids()? {
                 let metadata = fs_err::metadata(directory.get_path(id))?;
-                match directory.read_blob_ref(id) {
-                    Ok(blob) => files.push((metadata.modified()?, blob, metadata.len())),
-                    Err(_) => directory.remove(id)?,
-                }
+                files.push((metadata.modified()?, id, metadata.len()));
             }
             files.sort_unstable();
-            for (_, blob, size) in files {
-                let content = Arc::new(Content::StoredFile(directory.get_path(blob.id)));
-                outputs.insert(blob, content, size.next_multiple_of(BLOCK_BYTES));
+            for (_, id, size) in files {
+                let content = Arc::new(Content::StoredFile(directory.get_path(id)));
+                outputs.insert(id, content, size.next_multiple_of(BLOCK_BYTES));
             }
         }
         Ok(Self {
             directory,
             max_bytes,
             outputs: Arc::new(Mutex::new(outputs)),
+            deletion_lock: Arc::default(),
         })
     }
 
@@ -61,7 +62,7 @@ impl OutputStore {
     }
 
     pub(crate) fn pin_output(&self, blob: BlobRef) -> Option<PinnedOutput> {
-        self.outputs.lock().get(&blob).cloned()
+        self.outputs.lock().get(&blob.id).cloned()
     }
 
     /// Whether `content` should be in the directory, and could not be written to it.
@@ -87,20 +88,25 @@ impl OutputStore {
         content: Content,
     ) -> PinnedOutput {
         // An eviction of the existing entry would delete the file that replaces it.
-        let _existing = self.pin_output(blob);
+        let _existing = {
+            let _lock = self.deletion_lock.lock();
+            self.pin_output(blob)
+        };
         let stored_path = directory.get_path(blob.id);
-        let write_file = || -> Result<u64, BlobError> {
+        let write_file = || -> Result<PinnedOutput, BlobError> {
             match &content {
                 Content::Nar(nar) => drop(directory.insert_nar(nar)?),
                 Content::Path(path) => directory.insert_path(blob, path)?,
                 Content::StoredFile(path) => directory.insert_stored(blob, &fs_err::read(path)?)?,
             }
-            Ok(fs_err::metadata(&stored_path)?.len())
+            let _lock = self.deletion_lock.lock();
+            let size = fs_err::metadata(&stored_path)?.len();
+            Ok(self.add_entry(blob, Content::StoredFile(stored_path), size))
         };
         match write_file() {
-            Ok(size) => {
+            Ok(output) => {
                 delete_content(&content);
-                self.add_entry(blob, Content::StoredFile(stored_path), size)
+                output
             }
             Err(error) => {
                 tracing::warn!(blob = %blob.id, %error, "cannot compress an output to disk");
@@ -112,7 +118,7 @@ impl OutputStore {
     /// Keeps an existing entry, because uploads may have pinned it.
     fn add_entry(&self, blob: BlobRef, content: Content, size: u64) -> PinnedOutput {
         let mut outputs = self.outputs.lock();
-        if let Some(existing) = outputs.get(&blob).cloned() {
+        if let Some(existing) = outputs.get(&blob.id).cloned() {
             drop(outputs);
             if *existing != content {
                 delete_content(&content);
@@ -120,23 +126,22 @@ impl OutputStore {
             return existing;
         }
         let content = Arc::new(content);
-        outputs.insert(blob, content.clone(), size.next_multiple_of(BLOCK_BYTES));
+        outputs.insert(blob.id, content.clone(), size.next_multiple_of(BLOCK_BYTES));
         content
     }
 
-    /// Returns false, and deletes the output, if its file is damaged.
+    /// Returns false, and deletes the output, if its file is absent or corrupt.
     pub(crate) async fn verify_output(&self, blob: BlobRef, content: &Content) -> bool {
         let (Some(directory), Content::StoredFile(_)) = (self.directory.clone(), content) else {
             return true;
         };
-        let outputs = self.outputs.clone();
+        let store = self.clone();
         run_disk_step(move || match directory.verify(blob.id) {
-            Err(error) if error.is_not_found() || matches!(error, BlobError::Corrupt { .. }) => {
+            Err(error) if ReadFailure::from_error(&error) != ReadFailure::Unavailable => {
                 tracing::warn!(%error, "deleting a damaged output");
-                outputs
-                    .lock()
-                    .remove(&blob)
-                    .inspect(|content| delete_content(content));
+                let _lock = store.deletion_lock.lock();
+                let content = store.outputs.lock().remove(&blob.id);
+                content.inspect(|content| delete_content(content));
                 false
             }
             _ => true,
@@ -146,30 +151,28 @@ impl OutputStore {
 
     /// Deletes the least recently used outputs that are not pinned, until the rest fit the budget.
     pub(crate) async fn evict_outputs(&self) {
-        let mut evicted = self
-            .outputs
-            .lock()
-            .evict_entries(self.max_bytes, is_unpinned);
-        evicted.retain(|(_, content)| !matches!(**content, Content::Nar(_)));
-        if !evicted.is_empty() {
-            run_disk_step(move || {
-                evicted
-                    .iter()
-                    .for_each(|(_, content)| delete_content(content))
-            })
-            .await;
+        if self.directory.is_none() {
+            self.shrink_to(self.max_bytes);
+        } else if self.get_total_size() > self.max_bytes {
+            let store = self.clone();
+            run_disk_step(move || store.shrink_to(store.max_bytes)).await;
         }
+    }
+
+    /// Returns whether it evicted any output. It blocks.
+    fn shrink_to(&self, max_bytes: u64) -> bool {
+        let _lock = self.deletion_lock.lock();
+        let evicted = self.outputs.lock().evict_entries(max_bytes, is_unpinned);
+        for (_, content) in &evicted {
+            delete_content(content);
+        }
+        !evicted.is_empty()
     }
 }
 
 impl Evictable for OutputStore {
     fn shrink_cache(&self, compute_limit: &dyn Fn(u64) -> u64) -> io::Result<bool> {
-        let max_bytes = compute_limit(self.get_total_size());
-        let evicted = self.outputs.lock().evict_entries(max_bytes, is_unpinned);
-        for (_, content) in &evicted {
-            delete_content(content);
-        }
-        Ok(!evicted.is_empty())
+        Ok(self.shrink_to(compute_limit(self.get_total_size())))
     }
 }
 
@@ -220,5 +223,19 @@ mod tests {
         assert!(store.verify_output(blobs[0], &pinned).await);
         assert!(!store.verify_output(blobs[2], &recent).await);
         assert!(store.pin_output(blobs[2]).is_none() && !path.exists());
+    }
+
+    #[tokio::test]
+    async fn keeps_an_output_that_cannot_be_read() {
+        let root = tempfile::tempdir().unwrap();
+        let blob = BlobRef::from_nar(&Tree::from_contents("output").to_nar());
+        let path = root.path().join(hearth_blob::get_blob_path(blob.id));
+        fs_err::create_dir_all(path.with_file_name("")).unwrap();
+        // Reading the unmapped address 0 gives EIO.
+        std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+        let store = OutputStore::open(Some(root.path()), 0).unwrap();
+        let output = store.pin_output(blob).unwrap();
+        assert!(store.verify_output(blob, &output).await);
+        assert!(path.is_symlink());
     }
 }
