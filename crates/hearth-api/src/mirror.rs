@@ -18,7 +18,7 @@ pub const PRIMARY_BLOBS_PATH: &str = "/v1/primary-blobs";
 /// `GET`: the [`HandoverProgress`].
 pub const HANDOVER_PATH: &str = "/v1/handover";
 /// `GET`: a `bool` that is true while the mirror's handover waits for another, which may store outputs
-/// that it lists as lost.
+/// that it lists as lost. It is false once the awaited mirrors have been silent for five minutes.
 pub const HANDOVER_WAIT_PATH: &str = "/v1/handover-wait";
 /// `GET`: a `bool` that is true if the mirror's bound blobs fit in its `max_bound_bytes`.
 pub const WITHIN_BUDGET_PATH: &str = "/v1/within-budget";

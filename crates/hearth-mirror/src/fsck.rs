@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use hearth_blob::{BlobDirectory, BlobError};
+use hearth_blob::BlobDirectory;
 use hearth_core::{BlobId, Charter};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -34,7 +34,7 @@ pub struct FsckReport {
 }
 
 /// Decompresses and hashes every blob under `data_directory`, which may belong to a running node.
-/// With `should_repair` it deletes the corrupt ones, and the node fetches them again.
+/// With `should_repair` it discards the corrupt and the unreadable ones, and the node fetches them again.
 pub fn check_directory(data_directory: &Path, should_repair: bool) -> io::Result<FsckReport> {
     let directory = BlobDirectory::open_read_only(data_directory);
     let results: Vec<_> = directory
@@ -52,8 +52,8 @@ pub fn check_directory(data_directory: &Path, should_repair: bool) -> io::Result
             // A running node evicted it.
             Err(error) if error.is_not_found() => {}
             Err(error) => {
-                if should_repair && matches!(error, BlobError::Corrupt { .. }) {
-                    directory.remove(id)?;
+                if should_repair {
+                    directory.discard_damaged(id, &error)?;
                 }
                 report.damaged_blobs.insert(id, error.to_string());
             }

@@ -16,7 +16,7 @@ use futures::future::join_all;
 use hearth_api::mirror::{PRIMARY_BLOBS_PATH, WITHIN_BUDGET_PATH};
 use hearth_core::{BlobId, BlobRef};
 use hearth_io::wire::{encode, fetch_borsh};
-use hearth_io::{Borsh, HttpClient, HttpError};
+use hearth_io::{Borsh, HttpClient, HttpError, RequestError};
 use hearth_transfer::{Destination, FetchOptions, Fetcher, Source};
 use tokio::time::timeout;
 
@@ -78,12 +78,21 @@ pub(crate) async fn check_budget(
     ))
 }
 
+/// Returns, for each of `ids`, whether the mirror at `url` has a copy that counts for the rule.
+pub(crate) async fn fetch_confirmations(
+    http: &HttpClient,
+    url: &str,
+    ids: &[BlobId],
+) -> Result<Vec<bool>, RequestError> {
+    let request = http.post([url, PRIMARY_BLOBS_PATH].concat());
+    let request = request.timeout(QUERY_TIMEOUT).body(encode(&ids));
+    fetch_borsh(request, size_of::<u32>() + ids.len()).await
+}
+
 /// Returns those of `blobs` that the mirror at `url` confirms, and whether it answered in time.
 async fn query_copies(http: HttpClient, url: String, blobs: Vec<BlobRef>) -> (Vec<BlobRef>, bool) {
     let ids = Vec::from_iter(blobs.iter().map(|blob| blob.id));
-    let request = http.post([&url, PRIMARY_BLOBS_PATH].concat());
-    let request = request.timeout(QUERY_TIMEOUT).body(encode(&ids));
-    let Ok(flags) = fetch_borsh::<Vec<bool>>(request, size_of::<u32>() + ids.len()).await else {
+    let Ok(flags) = fetch_confirmations(&http, &url, &ids).await else {
         return (Vec::new(), false);
     };
     let kept_blobs = blobs.into_iter().zip(flags).filter(|(_, is_kept)| *is_kept);
@@ -128,7 +137,9 @@ impl Mirror {
         let (present, mut confirmed): (Copies, Copies) = copies
             .into_iter()
             .partition(|(blob, _)| present_ids.contains(&blob.id));
-        confirmed.extend(self.filter_copies(present, failed_urls, verify_copies));
+        let verified = self.filter_copies(present, failed_urls, verify_copies);
+        // A holder may have lost its disk while the other's copies were downloaded.
+        confirmed.extend(self.filter_copies(verified, failed_urls, query_copies));
         Ok(confirmed.into_keys().map(|blob| blob.id).collect())
     }
 

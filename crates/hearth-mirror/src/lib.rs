@@ -13,6 +13,7 @@ mod follower;
 mod fsck;
 mod last_copy;
 mod metrics;
+mod network_marker;
 mod node;
 mod peers;
 mod placement;

@@ -24,6 +24,7 @@ use tokio::sync::{Notify, Semaphore, broadcast, watch};
 use crate::admission::{LongQueries, QueryQueue, admit_query, admit_upload};
 use crate::follower::StateFile;
 use crate::metrics::Metrics;
+use crate::network_marker::claim_directory;
 use crate::placement::Placement;
 use crate::repair::{RepairHooks, RepairQueue, ScanRequests};
 use crate::run_logs::{self, RunLogStore};
@@ -96,7 +97,7 @@ pub struct Mirror {
     /// The size of the outputs that the handover has assigned to this mirror, and has no space for.
     pub(crate) deferred_bytes: AtomicU64,
     pub(crate) scan_requests: ScanRequests,
-    pub(crate) has_caught_up: AtomicBool,
+    pub(crate) has_caught_up: Arc<AtomicBool>,
     pub(crate) has_scanned: AtomicBool,
     pub(crate) metrics: Metrics,
     /// The latest failure of a disk operation, with its time.
@@ -119,6 +120,7 @@ impl Mirror {
         let genesis = read_trust_file(&config.trust_file)?;
         let lock = DirectoryLock::acquire(&config.data_directory)?;
         let store = BlobStore::open(&config.data_directory, Limits::from_config(&config)?)?;
+        claim_directory(&store, genesis.compute_network_id(), &config.trust_file)?;
         let evidence = EvidenceService::open(&config.data_directory, genesis.clone())?;
         let http = build_client(&ClientOptions::default())?;
         // The repair queue does the retrying, without holding a slot meanwhile.
@@ -151,6 +153,7 @@ impl Mirror {
                 &config.data_directory,
                 store.limits.max_unbound_bytes.clone(),
             ),
+            has_caught_up: store.has_caught_up.clone(),
             store,
             repairs: Mutex::new(RepairQueue::new(first_cursor)),
             state: StateFile::new(&config.data_directory, genesis.clone()),
@@ -172,7 +175,6 @@ impl Mirror {
             refused_bytes: AtomicU64::new(0),
             deferred_bytes: AtomicU64::new(0),
             scan_requests: ScanRequests::default(),
-            has_caught_up: AtomicBool::new(false),
             has_scanned: AtomicBool::new(false),
             disk_error: Mutex::default(),
             blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_TASK_COUNT)),
@@ -379,6 +381,12 @@ impl Mirror {
             let lost_count = repairs.count_lost_outputs();
             problems.push(format!("missing or damaged blobs: {damaged_count}; outputs that need a rebuild: {lost_count}"));
         }
+        if let Some(lag) = repairs.find_excessive_lag(Instant::now()) {
+            problems.push(format!(
+                "copies from other mirrors lag by {} s",
+                lag.as_secs()
+            ));
+        }
         let awaited_urls = self.scan_requests.awaited_urls.lock().join(", ");
         if !awaited_urls.is_empty() {
             problems.push(format!(
@@ -445,7 +453,8 @@ impl Mirror {
         self.scan_requests.request_scan();
         self.has_caught_up.store(true, Relaxed);
         self.sweep_requested.notify_one();
-        Ok(())
+        // Each update now ends by enforcing the quotas.
+        self.store.update(|_| Ok(()))
     }
 }
 

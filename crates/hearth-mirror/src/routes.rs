@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use axum::Router;
@@ -67,7 +68,8 @@ async fn get_handover_progress(
 }
 
 async fn check_handover_wait(State(mirror): State<Arc<Mirror>>) -> Borsh<bool> {
-    Borsh(!mirror.scan_requests.awaited_urls.lock().is_empty())
+    let requests = &mirror.scan_requests;
+    Borsh(!requests.awaited_urls.lock().is_empty() && !requests.has_silence_timed_out.load(SeqCst))
 }
 
 fn check_blob_count(count: usize, max_count: usize) -> Result<(), HttpError> {

@@ -1,6 +1,7 @@
 //! Uploads, replication, repair, quotas, hints and the cache, over sockets.
 
 mod common;
+mod disk_replacement;
 mod durability;
 mod handover;
 mod releases;

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it is slow
+# CI: required
 """Promise M11: a cache can be a client's only source. docs/blobs.md: `/health` answers 503 for disk errors.
 
 Trigger: one bit of one cached blob flips on the cache's disk, whose file system has checksums, so a read gives EIO.

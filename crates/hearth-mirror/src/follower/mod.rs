@@ -139,6 +139,14 @@ impl StateFile {
     }
 }
 
+/// Returns the network whose entries the table of `store` has applied.
+pub(crate) fn read_table_network(store: &BlobStore) -> io::Result<Option<NetworkId>> {
+    let row = store
+        .database
+        .read(|reader| reader.get(TABLE_POSITION, &()))?;
+    Ok(row.map(|(network, _)| network))
+}
+
 /// Applies the evidence of the mirror in `data_directory` to the empty `store`. It blocks.
 pub(crate) fn replay_evidence(
     data_directory: &Path,

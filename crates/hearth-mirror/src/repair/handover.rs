@@ -15,15 +15,17 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use hearth_api::mirror::{BlobState, HANDOVER_PATH, HandoverProgress};
-use hearth_core::BlobId;
+use hearth_core::{BlobId, BlobRef};
 use hearth_io::wire::fetch_borsh;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::queue::OPTIONAL_HANDOVER_TIMEOUT;
 use super::shared_copies::{Deferrals, Escalation, Stage};
-use super::{Cause, MAX_QUERY_LENGTH, QUERY_TIMEOUT};
+use super::{Cause, MAX_QUERY_LENGTH, MissingBlob, QUERY_TIMEOUT};
 use crate::Mirror;
+use crate::last_copy::fetch_confirmations;
 use crate::placement::MIN_COPY_COUNT;
-use crate::store::{IS_COMPLETE, Reader, Table};
+use crate::store::{BlobRow, IS_COMPLETE, Reader, Table};
 
 /// How often the other mirrors are asked for the blobs that this mirror has stopped expecting.
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(3600);
@@ -32,6 +34,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The pause after an attempt that a mirror did not answer, as a multiple of its duration.
 const RETRY_PAUSE_FACTOR: u32 = 2;
+/// Once every awaited mirror has been silent for this long, outputs may show as lost. The wait goes on.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(300);
 
 const PROGRESS: Table<(), HandoverProgress> = Table::new(b'P');
 /// The `url` for which `own_sequence` holds. A copy of the table may serve another mirror.
@@ -51,6 +55,8 @@ struct Attempt {
     /// The mirrors that failed to answer a query. They are not asked again in the attempt.
     failed_urls: HashSet<String>,
     awaited_urls: BTreeSet<String>,
+    /// Whether silent mirrors are awaited for the variants and failure logs that the queue has refused.
+    awaits_refused_blobs: bool,
     has_found_copies: bool,
     /// An absent blob is charged with its NAR size, so further outputs may fit once it has been copied.
     is_copying: bool,
@@ -62,7 +68,7 @@ struct Attempt {
 struct Locations {
     /// The mirrors that store it, listed or not.
     source_urls: Vec<String>,
-    /// The number of its other holders among them.
+    /// The number of its other holders that confirm a lasting copy.
     copy_count: usize,
     /// Set if a copy on this mirror is one of several ways to reach [`MIN_COPY_COUNT`]. It is true if
     /// the placement order selects this mirror.
@@ -291,10 +297,15 @@ impl Mirror {
         let is_repeat = progress.own_sequence == Some(list_sequence);
         let needs_progress = !is_repeat && progress.common_sequence < list_sequence;
         let mut has_found_copies = false;
-        let mut escalation = Escalation::new(Instant::now());
+        let first_attempt_at = Instant::now();
+        let mut answered_at = first_attempt_at;
+        let mut escalation = Escalation::new(first_attempt_at);
         loop {
             let started_at = Instant::now();
-            let mut attempt = Attempt::default();
+            let mut attempt = Attempt {
+                awaits_refused_blobs: started_at < first_attempt_at + OPTIONAL_HANDOVER_TIMEOUT,
+                ..Attempt::default()
+            };
             if needs_progress {
                 attempt.completed_urls = self.sync_handover_progress().await?;
                 attempt.unretired_urls = self.run_blocking(Self::list_unretired_urls).await?;
@@ -329,6 +340,13 @@ impl Mirror {
                 self.sync_former_progress(unretired_urls).await?;
             }
             let is_complete = awaited_urls.is_empty() && !attempt.is_copying && deferred_count == 0;
+            let is_silent = |url| attempt.failed_urls.contains(url);
+            if awaited_urls.is_empty() || !awaited_urls.iter().all(is_silent) {
+                answered_at = Instant::now();
+            }
+            requests
+                .has_silence_timed_out
+                .store(answered_at.elapsed() >= SILENCE_TIMEOUT, SeqCst);
             *requests.awaited_urls.lock() = Vec::from_iter(attempt.awaited_urls);
             if is_complete {
                 break;
@@ -355,8 +373,9 @@ impl Mirror {
 
     async fn query_missing_blobs(self: &Arc<Self>, attempt: &mut Attempt) -> io::Result<()> {
         self.query_damaged_blobs(attempt).await;
-        self.query_evicted_outputs(attempt).await?;
-        self.query_abandoned_blobs(attempt).await
+        self.query_refused_blobs(attempt).await?;
+        self.query_abandoned_blobs(attempt).await?;
+        self.query_evicted_outputs(attempt).await
     }
 
     /// Expects each evicted output of a command again that this mirror must or should hold.
@@ -372,7 +391,7 @@ impl Mirror {
             let mut shared_ids = Vec::new();
             let stage = attempt.stage;
             let mut deferrals = attempt.deferrals;
-            for (&id, locations) in ids.iter().zip(self.locate_blobs(&ids, attempt).await) {
+            for (&id, locations) in ids.iter().zip(self.count_copies(&ids, attempt).await) {
                 match (
                     locations.source_urls.is_empty(),
                     locations.has_too_few_copies(),
@@ -467,15 +486,96 @@ impl Mirror {
                 if !locations.source_urls.is_empty()
                     && let Some(row) = self.run_blocking(restore_row).await?
                 {
-                    self.queue_blob(id, row, Cause::Damage);
-                    self.scan_requests.request_scan();
+                    self.queue_located_blob(id, row);
                 }
             }
         }
     }
 
-    /// Asks every other mirror about `ids`, and returns the answers for each.
+    /// Queues each variant and failure log that a mirror stores, of those that the queue has refused.
+    async fn query_refused_blobs(self: &Arc<Self>, attempt: &mut Attempt) -> io::Result<()> {
+        if !self.repairs.lock().has_refused_blobs() {
+            return Ok(());
+        }
+        let mut start = None;
+        loop {
+            let list_rows = move |mirror: &Self| mirror.store.list_rows(start, MAX_QUERY_LENGTH);
+            let mut rows = self.run_blocking(list_rows).await?;
+            start = rows.last().map(|(id, _)| *id);
+            if start.is_none() {
+                return Ok(());
+            }
+            rows.retain(|&(id, row)| {
+                row.file.is_none()
+                    && row.retention.get_operator().is_some()
+                    && self.placement.read().is_holder(id)
+            });
+            rows.retain(|&(id, _)| !self.repairs.lock().contains(id));
+            let ids = Vec::from_iter(rows.iter().map(|(id, _)| *id));
+            for ((id, row), locations) in
+                rows.into_iter().zip(self.locate_blobs(&ids, attempt).await)
+            {
+                if !locations.source_urls.is_empty() {
+                    self.queue_located_blob(id, row);
+                } else if attempt.awaits_refused_blobs {
+                    attempt.awaited_urls.extend(locations.list_silent_urls());
+                }
+            }
+        }
+    }
+
+    /// Queues `id`, which a mirror stores. The requested scan and its handover wait for the copy.
+    fn queue_located_blob(&self, id: BlobId, row: BlobRow) {
+        if self.placement.read().is_holder(id) {
+            let size = row.nar_size;
+            let missing = MissingBlob {
+                blob: BlobRef { id, size },
+                retention: row.retention,
+            };
+            let now = std::time::Instant::now();
+            self.repairs.lock().add_located_blob(now, missing);
+            self.repairs_changed.notify_one();
+            self.scan_requests.request_scan();
+        }
+    }
+
+    /// Asks every other mirror about `ids`, and returns the answers for each. It counts no copies.
     async fn locate_blobs(&self, ids: &[BlobId], attempt: &mut Attempt) -> Vec<Locations> {
+        let sources = self.fetch_sources(ids, attempt).await;
+        self.summarize_locations(ids, sources, &HashSet::new(), attempt)
+    }
+
+    /// As [`Self::locate_blobs`], and counts the copies that their holders confirm. A file that is
+    /// being evicted, or that a quota may delete, is a source but no such copy.
+    async fn count_copies(&self, ids: &[BlobId], attempt: &mut Attempt) -> Vec<Locations> {
+        let sources = self.fetch_sources(ids, attempt).await;
+        let mut queries = HashMap::<_, Vec<_>>::new();
+        for (&id, source_urls) in ids.iter().zip(&sources) {
+            for url in BTreeSet::from_iter(self.placement.read().list_holder_urls(id)) {
+                if source_urls.contains(&url) {
+                    queries.entry(url).or_default().push(id);
+                }
+            }
+        }
+        let requests = Vec::from_iter(
+            queries
+                .iter()
+                .map(|(url, ids)| fetch_confirmations(&self.http, url, ids)),
+        );
+        let mut copies = HashSet::new();
+        for (answer, (url, ids)) in join_all(requests).await.into_iter().zip(&queries) {
+            attempt
+                .failed_urls
+                .extend(answer.is_err().then(|| url.clone()));
+            for (&id, is_confirmed) in ids.iter().zip(answer.unwrap_or_default()) {
+                copies.extend(is_confirmed.then_some((id, url.as_str())));
+            }
+        }
+        self.summarize_locations(ids, sources, &copies, attempt)
+    }
+
+    /// Returns, for each of `ids`, the other mirrors that have a file of it.
+    async fn fetch_sources(&self, ids: &[BlobId], attempt: &mut Attempt) -> Vec<Vec<String>> {
         let mut urls = {
             let placement = self.placement.read();
             [&placement.peer_urls[..], &placement.former_urls].concat()
@@ -494,8 +594,20 @@ impl Mirror {
                 }
             }
         }
+        sources
+    }
+
+    /// `copies` has each confirmed copy with the URL of its holder.
+    fn summarize_locations(
+        &self,
+        ids: &[BlobId],
+        sources: Vec<Vec<String>>,
+        copies: &HashSet<(BlobId, &str)>,
+        attempt: &Attempt,
+    ) -> Vec<Locations> {
         let placement = self.placement.read();
         let summarize_answers = |(&id, source_urls): (_, Vec<String>)| {
+            let has_copy = |url: &String| copies.contains(&(id, url.as_str()));
             let holder_urls = placement.list_holder_urls(id);
             // A holder that has completed its handover has asked the mirrors that held the blob earlier.
             let may_be_elsewhere = source_urls.is_empty()
@@ -512,10 +624,7 @@ impl Mirror {
                     && (attempt.unretired_urls.contains_key(url)
                         || placement.peer_urls.contains(url))
             });
-            let copy_count = source_urls
-                .iter()
-                .filter(|url| holder_urls.contains(url))
-                .count();
+            let copy_count = source_urls.iter().filter(|url| has_copy(url)).count();
             // `url_overrides` may map two mirrors to one.
             let has_alternative = silent_holder_urls.is_empty()
                 && BTreeSet::from_iter(&holder_urls).len() >= MIN_COPY_COUNT;
@@ -524,7 +633,7 @@ impl Mirror {
                 .filter(|_| has_alternative)
                 .map(|rank| {
                     let preceding_urls = holder_urls.iter().take(rank);
-                    let lacks_copy = |url: &&String| !source_urls.contains(url);
+                    let lacks_copy = |url: &&String| !has_copy(url);
                     copy_count + preceding_urls.filter(lacks_copy).count() < MIN_COPY_COUNT
                 });
             // Such a mirror has probably been removed, so the listed holders copy first.

@@ -1,10 +1,12 @@
-use hearth_core::{ActionId, BlobRef, CharterChange, KeyIndex, Level, Outcome, Record};
+use axum::routing::post;
+use hearth_api::mirror::{BLOB_STATES_PATH, PRIMARY_BLOBS_PATH};
+use hearth_core::{ActionId, CharterChange, KeyIndex, Level, OperatorId, Outcome, Record};
 use hearth_evidence::fixture::{TestLog, create_recipe, derive_key};
-use hearth_io::{CancellationToken, Listener};
+use hearth_io::{Borsh, CancellationToken, Listener};
 
 use super::*;
 use crate::Config;
-use crate::repair::MissingBlob;
+use crate::node::tests::open_mirror as open_unlisted_mirror;
 use crate::store::Retention;
 
 /// Opens the only listed mirror. It lacks an output, and a removed mirror fails each query.
@@ -52,14 +54,85 @@ async fn open_mirror() -> (Arc<Mirror>, tempfile::TempDir) {
     (mirror, root)
 }
 
+/// Opens a mirror with two peers. Both have the file of each id whose first byte is not 0, and only
+/// the first peer confirms it.
+fn open_mirror_with_peers() -> (Arc<Mirror>, tempfile::TempDir) {
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+    let urls = ["/first", "/second"].map(|path| listener.get_url() + path);
+    let create_router = |is_confirmed: bool| {
+        let get_states = async |Borsh(ids): Borsh<Vec<BlobId>>| {
+            let states = [BlobState::Missing, BlobState::Stored];
+            Borsh(Vec::from_iter(
+                ids.iter().map(|id| states[usize::from(id.0[0] > 0)]),
+            ))
+        };
+        let confirm_copies =
+            async move |Borsh(ids): Borsh<Vec<BlobId>>| Borsh(vec![is_confirmed; ids.len()]);
+        axum::Router::new()
+            .route(BLOB_STATES_PATH, post(get_states))
+            .route(PRIMARY_BLOBS_PATH, post(confirm_copies))
+    };
+    let router = axum::Router::new()
+        .nest("/first", create_router(true))
+        .nest("/second", create_router(false));
+    tokio::spawn(listener.serve(router, CancellationToken::new()));
+    let (root, mirror) = open_unlisted_mirror();
+    let mut charter = mirror.placement.read().charter.clone();
+    charter.services.mirror_urls = urls.to_vec();
+    mirror.adopt_charter(charter, &[]);
+    (mirror, root)
+}
+
+#[tokio::test]
+async fn a_file_that_its_holder_does_not_confirm_is_a_source_but_no_copy() {
+    let (mirror, _root) = open_mirror_with_peers();
+    let mut attempt = Attempt::default();
+    let locations = &mirror.count_copies(&[BlobId([1; 32])], &mut attempt).await[0];
+    assert_eq!((locations.source_urls.len(), locations.copy_count), (2, 1));
+    assert!(locations.has_too_few_copies());
+}
+
+#[tokio::test]
+async fn variants_that_no_mirror_stores_hide_no_stored_one() {
+    let (mirror, _root) = open_mirror_with_peers();
+    let retention = Retention::Variant([0; 32], OperatorId(0));
+    let create_blob = |number: u32| {
+        let mut id = BlobId([0; 32]);
+        id.0[..4].copy_from_slice(&number.to_be_bytes());
+        BlobRef { id, size: 100 }
+    };
+    for blob in (0..2000).chain([u32::MAX]).map(create_blob) {
+        let row = mirror
+            .store
+            .update(|update| update.retain_blob(blob, retention, || 0));
+        mirror.queue_blob(blob.id, row.unwrap().unwrap(), Cause::Damage);
+    }
+    let is_queued = |number| mirror.repairs.lock().contains(create_blob(number).id);
+    let missing = MissingBlob {
+        blob: create_blob(2000),
+        retention,
+    };
+    let now = Instant::now().into();
+    mirror
+        .repairs
+        .lock()
+        .add_blob(now, missing, Cause::Replication);
+    assert_eq!([2000, u32::MAX].map(is_queued), [true, false]);
+    let mut attempt = Attempt::default();
+    mirror.query_missing_blobs(&mut attempt).await.unwrap();
+    assert_eq!([1999, u32::MAX].map(is_queued), [false, true]);
+}
+
 #[tokio::test]
 async fn a_handover_has_no_timeout() {
     let (mirror, _root) = open_mirror().await;
     let pass_days = async {
-        for _ in 0..3 {
+        for day in 0..3 {
             while std::mem::take(&mut *mirror.scan_requests.awaited_urls.lock()).is_empty() {
                 sleep(Duration::from_millis(10)).await;
             }
+            let has_timed_out = mirror.scan_requests.has_silence_timed_out.load(SeqCst);
+            assert_eq!(has_timed_out, day > 0);
             tokio::time::pause();
             tokio::time::advance(Duration::from_secs(86_400)).await;
             tokio::time::resume();

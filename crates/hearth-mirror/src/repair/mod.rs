@@ -76,6 +76,15 @@ impl Mirror {
         Ok(is_stored)
     }
 
+    /// Stops counting the file of `id` until it is verified again, and queues the blob. It blocks.
+    fn invalidate_file(&self, id: BlobId) -> io::Result<()> {
+        self.store.update(|update| update.record_missing_file(id))?;
+        if let Some(row) = self.store.find_row(id)? {
+            self.queue_blob(id, row, Cause::Damage);
+        }
+        Ok(())
+    }
+
     /// Starts copying `blob` for a scheduler, or keeps it if it is stored, and returns whether it
     /// is stored. It blocks.
     pub(crate) fn sync_blob(&self, blob: BlobRef) -> io::Result<bool> {
@@ -317,10 +326,10 @@ impl Mirror {
                 }
                 _ => {}
             }
-            let mut repairs = self.repairs.lock();
+            let (mut repairs, now) = (self.repairs.lock(), Instant::now());
             for (&id, state) in ids.iter().zip(answer.unwrap_or_default()) {
                 match state {
-                    BlobState::Stored => repairs.schedule_copy(id),
+                    BlobState::Stored => repairs.record_source(now, id),
                     BlobState::Receiving => drop(receiving_ids.insert(id)),
                     BlobState::Missing => {}
                 }
@@ -396,6 +405,8 @@ impl Mirror {
         let new_keys = self.state.read(list_new_keys).unwrap_or_default();
         self.repairs.lock().add_keys(new_keys);
         for MissingBlob { blob, retention } in blobs {
+            // The read errors of this mirror's own copy may have ended. The next query finds the file.
+            let _ = self.store.directory.restore_unreadable(blob.id);
             let find_signers = || match self.store.find_action(retention)? {
                 Some(action) => self
                     .state
@@ -500,7 +511,7 @@ impl ServerHooks for RepairHooks {
 
     fn report_corruption(&self, id: BlobId) {
         if let Some(mirror) = self.0.upgrade()
-            && let Err(error) = mirror.check_blob(id)
+            && let Err(error) = mirror.invalidate_file(id)
         {
             mirror.report_disk_error(&error);
         }

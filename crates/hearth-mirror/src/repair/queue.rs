@@ -17,7 +17,8 @@ const MAX_ENTRY_COUNT: usize = 1 << 20;
 /// A scan waits beyond this, because each entry delays the queries for new blobs.
 const MAX_SCANNED_ENTRY_COUNT: usize = 1 << 17;
 /// The most entries that only records call for, for one operator and in all. So records that name
-/// blobs which do not exist displace no required blob, and few of another operator.
+/// blobs which do not exist displace no required blob, and few of another operator. A scan fills only
+/// half, since a new table expects every variant that a quota has ever evicted.
 const MAX_OPERATOR_ENTRY_COUNT: usize = 1 << 10;
 const MAX_RECORD_ENTRY_COUNT: usize = 1 << 16;
 /// A blob is queried again after this fraction of its time in the queue, within the next two bounds.
@@ -63,7 +64,12 @@ const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 const OPTIONAL_BLOB_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a handover waits for a silent mirror that may store a variant or a failure log. The blob is
 /// still copied if that mirror answers later.
-const OPTIONAL_HANDOVER_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const OPTIONAL_HANDOVER_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A mirror is unhealthy once a blob that a peer may store has waited for this long, and until none
+/// has waited for the next duration. The difference keeps `/health` from flapping.
+const MAX_COPY_LAG: Duration = Duration::from_secs(30);
+const RECOVERED_COPY_LAG: Duration = Duration::from_secs(10);
 
 /// Why a blob is queued, in increasing order of priority.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -136,6 +142,8 @@ struct Entry {
     added_at: Instant,
     /// When it was added, or an upload was last pending.
     unavailable_since: Instant,
+    /// Since when a peer may store it, unless the latest query found no copy.
+    copyable_since: Option<Instant>,
     phase: Phase,
     listing: Option<Listing>,
     /// Whether builders were asked for this damaged blob, and no rebuild was.
@@ -168,6 +176,16 @@ struct Entry {
 impl Entry {
     fn is_damaged(&self) -> bool {
         self.is_damage && self.missing.retention.is_required()
+    }
+
+    /// Returns the key in [`RepairQueue::pending_copies`].
+    fn get_pending_key(&self) -> Option<(Instant, BlobId)> {
+        let is_expected =
+            self.cause != Cause::Restoration && self.missing.retention != Retention::Unbound;
+        Some((
+            self.copyable_since.filter(|_| is_expected)?,
+            self.missing.blob.id,
+        ))
     }
 
     fn get_bound_bytes(&self) -> u128 {
@@ -205,6 +223,8 @@ pub(crate) struct RepairQueue {
     waiting: BTreeSet<(Instant, BlobId)>,
     /// By [`Cause`].
     ready: [BTreeSet<(Instant, BlobId)>; 4],
+    /// Those that this mirror should hold and a peer may store, the oldest first.
+    pending_copies: BTreeSet<(Instant, BlobId)>,
     /// By recipient and cursor.
     listed: BTreeMap<(Recipient, u64), BlobRef>,
     /// Those that a silent mirror may store and nothing waits for, which are not reported; the others
@@ -217,6 +237,10 @@ pub(crate) struct RepairQueue {
     operator_entry_counts: HashMap<OperatorId, usize>,
     record_entry_count: usize,
 
+    /// Whether a variant or a failure log has been refused since [`Self::mark_pending_copies`].
+    has_refused_blobs: bool,
+    /// Whether [`Self::find_excessive_lag`] found any at the latest heartbeat.
+    is_lagging: bool,
     keys: HashMap<PublicKey, Signer>,
     notice_times: BTreeMap<Recipient, Instant>,
     last_cursor: u64,
@@ -255,6 +279,25 @@ impl RepairQueue {
             }
             _ => self.damaged_count,
         }
+    }
+
+    /// Returns how long the oldest pending copy has waited, if that makes the mirror unhealthy.
+    pub(crate) fn find_excessive_lag(&self, now: Instant) -> Option<Duration> {
+        let max_lag = if self.is_lagging {
+            RECOVERED_COPY_LAG
+        } else {
+            MAX_COPY_LAG
+        };
+        let &(since, _) = self.pending_copies.first()?;
+        Some(now - since).filter(|&lag| lag >= max_lag)
+    }
+
+    pub(super) fn has_refused_blobs(&self) -> bool {
+        self.has_refused_blobs
+    }
+
+    pub(super) fn contains(&self, id: BlobId) -> bool {
+        self.entries.contains_key(&id)
     }
 
     pub(crate) fn is_lost(&self, id: BlobId) -> bool {
@@ -316,13 +359,27 @@ impl RepairQueue {
 
     /// Adds `missing`, or raises its priority to that of `cause`.
     pub(crate) fn add_blob(&mut self, now: Instant, missing: MissingBlob, cause: Cause) {
+        let divisor = if cause == Cause::Damage { 2 } else { 1 };
         if let Some(operator) = missing.retention.get_operator()
-            && !self.entries.contains_key(&missing.blob.id)
-            && (self.record_entry_count >= MAX_RECORD_ENTRY_COUNT
-                || self.operator_entry_counts.get(&operator) >= Some(&MAX_OPERATOR_ENTRY_COUNT))
+            && !self.contains(missing.blob.id)
+            && (self.record_entry_count >= MAX_RECORD_ENTRY_COUNT / divisor
+                || self.operator_entry_counts.get(&operator)
+                    >= Some(&(MAX_OPERATOR_ENTRY_COUNT / divisor)))
         {
+            self.has_refused_blobs = true;
             return;
         }
+        self.admit_blob(now, missing, cause);
+    }
+
+    /// Adds `missing`, which a mirror stores, whatever the entries that its operator has.
+    pub(super) fn add_located_blob(&mut self, now: Instant, missing: MissingBlob) {
+        if !self.is_congested() {
+            self.admit_blob(now, missing, Cause::Damage);
+        }
+    }
+
+    fn admit_blob(&mut self, now: Instant, missing: MissingBlob, cause: Cause) {
         let previous = self.remove_entry(missing.blob.id);
         if self.entries.len() >= MAX_ENTRY_COUNT {
             let Some(&id) = self.lost[..2].iter().flat_map(BTreeMap::keys).next() else {
@@ -336,6 +393,7 @@ impl RepairQueue {
             is_damage: cause == Cause::Damage,
             added_at: now,
             unavailable_since: now,
+            copyable_since: (cause != Cause::Damage).then_some(now),
             phase: Phase::Waiting(now),
             listing: None,
             awaits_refill: false,
@@ -362,6 +420,9 @@ impl RepairQueue {
             // Other builders may hold it now, and its delays start again.
             entry.listing = None;
             entry.added_at = now;
+            if entry.missing.retention == Retention::Unbound {
+                entry.copyable_since = Some(now);
+            }
             entry.claimed_at = None;
             if let Phase::Waiting(due_at) = &mut entry.phase {
                 *due_at = now.min(*due_at);
@@ -388,6 +449,7 @@ impl RepairQueue {
         now: Instant,
         is_primary: impl Fn(BlobId) -> bool,
     ) {
+        self.has_refused_blobs = false;
         let ids = self
             .entries
             .iter()
@@ -434,6 +496,7 @@ impl RepairQueue {
     pub(crate) fn record_heartbeat(&mut self, now: Instant) {
         self.stall = self.find_latest_stall(now);
         self.heartbeat_at = Some(now);
+        self.is_lagging = self.find_excessive_lag(now).is_some();
     }
 
     fn find_latest_stall(&self, now: Instant) -> Option<Range<Instant>> {
@@ -493,6 +556,15 @@ impl RepairQueue {
             .is_some_and(|entry| entry.phase != Phase::Copying)
         {
             self.set_phase(id, Phase::ReadyToCopy);
+        }
+    }
+
+    /// As [`Self::schedule_copy`], because a peer has answered that it stores `id`.
+    pub(super) fn record_source(&mut self, now: Instant, id: BlobId) {
+        if let Some(mut entry) = self.remove_entry(id) {
+            entry.copyable_since.get_or_insert(now);
+            self.insert_entry(entry);
+            self.schedule_copy(id);
         }
     }
 
@@ -557,6 +629,10 @@ impl RepairQueue {
         let was_lost_everywhere = entry.is_lost_everywhere();
         entry.is_absent = failure == Failure::Absent;
         entry.has_failed = true;
+        if entry.phase == Phase::Querying && !(failure == Failure::Busy && retention.is_required())
+        {
+            entry.copyable_since = None;
+        }
         let receiving_timeout =
             RECEIVING_TIMEOUT + Duration::from_secs(blob.size / MIN_UPLOAD_BYTES_PER_SECOND);
         entry.busy_at = (failure == Failure::Busy).then_some(now).or(entry.busy_at);
@@ -803,6 +879,7 @@ impl RepairQueue {
             };
             self.lost[entry.get_lost_index()].insert(blob.id, output);
         }
+        self.pending_copies.extend(entry.get_pending_key());
         self.bound_bytes += entry.get_bound_bytes();
         self.damaged_count += usize::from(entry.is_damaged());
         self.lost_everywhere_count += usize::from(entry.is_lost_everywhere());
@@ -823,6 +900,9 @@ impl RepairQueue {
             self.record_entry_count -= 1;
         }
         self.lost[entry.get_lost_index()].remove(&id);
+        if let Some(key) = entry.get_pending_key() {
+            self.pending_copies.remove(&key);
+        }
         self.bound_bytes -= entry.get_bound_bytes();
         self.damaged_count -= usize::from(entry.is_damaged());
         self.lost_everywhere_count -= usize::from(entry.is_lost_everywhere());

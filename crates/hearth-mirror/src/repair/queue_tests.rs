@@ -174,6 +174,31 @@ fn new_blobs_are_copied_before_damaged_ones() {
 }
 
 #[test]
+fn a_copy_lags_only_while_a_peer_may_store_the_blob() {
+    let mut queue = RepairQueue::new(0);
+    let mut now = Instant::now();
+    let [first, second] = [0, 1].map(create_output);
+    queue.add_blob(now, first, Cause::Replication);
+    assert_eq!(queue.begin_copy(Cause::Damage), Some(first));
+    assert_eq!(queue.find_excessive_lag(now + 29 * SECOND), None);
+    assert!(queue.find_excessive_lag(now + 30 * SECOND).is_some());
+
+    queue.record_failure(now, first.blob.id, Failure::Unavailable);
+    fail_queries(&mut queue, &mut now, 600 * SECOND, Failure::Receiving);
+    assert_eq!(queue.find_excessive_lag(now), None);
+
+    queue.record_source(now, first.blob.id);
+    queue.add_blob(now + 15 * SECOND, second, Cause::Replication);
+    now += 30 * SECOND;
+    queue.record_heartbeat(now);
+    assert_eq!(queue.find_excessive_lag(now), Some(30 * SECOND));
+    queue.record_arrival(now, first.blob.id);
+    assert_eq!(queue.find_excessive_lag(now), Some(15 * SECOND));
+    queue.record_arrival(now, second.blob.id);
+    assert_eq!(queue.find_excessive_lag(now), None);
+}
+
+#[test]
 fn a_full_queue_admits_a_blob_only_in_exchange_for_a_lost_output() {
     let mut queue = RepairQueue::new(0);
     let mut now = Instant::now();

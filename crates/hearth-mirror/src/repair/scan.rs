@@ -4,12 +4,12 @@ use std::io;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{
-    AtomicU64,
+    AtomicBool, AtomicU64,
     Ordering::{Relaxed, SeqCst},
 };
 use std::time::{Duration, Instant};
 
-use hearth_blob::BlobError;
+use hearth_blob::ReadFailure;
 use hearth_core::BlobId;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -23,8 +23,8 @@ const SCAN_STEP_ROW_COUNT: usize = 1_000;
 /// The pause after a step, as a multiple of its duration, while no damage has been found.
 const SCAN_PAUSE_FACTOR: u32 = 20;
 const MAX_SCAN_PAUSE: Duration = Duration::from_secs(2);
-/// The pause before a requested scan is repeated.
-const RESCAN_PAUSE: Duration = Duration::from_millis(200);
+/// How often a requested scan checks whether the copies that it started have been attempted.
+const COPY_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const SCRUB_PAUSE: Duration = Duration::from_secs(20);
 /// The least that scrubbing one file counts for, since it costs a seek.
 const MIN_SCRUB_BYTES: u64 = 64 << 10;
@@ -72,6 +72,8 @@ pub(crate) struct ScanRequests {
     pub(super) scanned: Notify,
     /// The mirrors that hold a missing blob, or may hold one and have not answered.
     pub(crate) awaited_urls: Mutex<Vec<String>>,
+    /// Whether those have been silent for so long that they no longer delay the report of a loss.
+    pub(crate) has_silence_timed_out: AtomicBool,
 }
 
 impl ScanRequests {
@@ -145,11 +147,9 @@ impl Mirror {
         self.run_blocking(mark_copies).await;
         self.scan_table().await?;
         // Variants and failure logs may not exist, so they count as missing only until one attempt has
-        // ended. The queue takes a limited number of them from each pass.
-        let is_copying = || self.repairs.lock().has_untried_optional_blobs();
-        while is_copying() {
-            sleep(RESCAN_PAUSE).await;
-            self.scan_table().await?;
+        // ended. The handover looks for those that the queue has refused.
+        while self.repairs.lock().has_untried_optional_blobs() {
+            sleep(COPY_POLL_INTERVAL).await;
         }
         self.scan_requests
             .scanned_count
@@ -231,10 +231,10 @@ impl Mirror {
     fn scrub_blob(&self, id: BlobId) -> io::Result<()> {
         match self.server.scrub_blob(id) {
             // The error may be transient, so the file stays. A scan hashes it again, or has it replaced.
-            Err(BlobError::Io(error)) if error.kind() != io::ErrorKind::NotFound => self
+            Err(error) if ReadFailure::from_error(&error) == ReadFailure::Unavailable => self
                 .store
                 .update(|update| update.record_missing_file(id))
-                .and(Err(error)),
+                .and(Err(error.into())),
             _ => Ok(()),
         }
     }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_blob::ReadFailure;
 use hearth_io::fs::{create_directory, ignore_not_found};
 use hearth_store::CheckedFile;
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard};
@@ -23,6 +24,8 @@ type Slice = &'static [u8];
 const ROWS: TableDefinition<Slice, Slice> = TableDefinition::new("rows-v2");
 /// The rows without checksums that 4ae497b and earlier versions wrote.
 const UNCHECKED_ROWS: TableDefinition<Slice, Slice> = TableDefinition::new("rows-v1");
+/// Replaces the extension of a file with a bad sector, until a new table is complete.
+const UNREADABLE_EXTENSION: &str = "unreadable";
 /// The kernel's page cache holds the rest of the file.
 const CACHE_BYTES: usize = 2 << 20;
 /// A writer waits for a flush once this many changed rows, about 10 MB, are in memory.
@@ -334,7 +337,22 @@ impl Database {
         Ok(())
     }
 
+    pub(super) fn remove_unreadable_file(&self) -> io::Result<()> {
+        let path = self.path.with_extension(UNREADABLE_EXTENSION);
+        ignore_not_found(fs_err::remove_file(path)).map(drop)
+    }
+
+    /// After a failure, it moves an unreadable file aside, so that the next call starts empty.
     fn reopen(&self, file: &mut Option<redb::Database>) -> io::Result<()> {
+        let result = self.open_file(file);
+        if result.is_err() && ReadFailure::probe_file(&self.path) == ReadFailure::Unreadable {
+            tracing::warn!(path = ?self.path, "replacing the unreadable table of blobs");
+            fs_err::rename(&self.path, self.path.with_extension(UNREADABLE_EXTENSION))?;
+        }
+        result
+    }
+
+    fn open_file(&self, file: &mut Option<redb::Database>) -> io::Result<()> {
         let mut rows = self.rows.write();
         self.record_errors(|| {
             drop((rows.take(), file.take()));
@@ -474,6 +492,27 @@ mod tests {
         assert!(!matches!(read_row(&database), Ok(Some(_))));
         database.flush().unwrap();
         assert_eq!(read_row(&database).unwrap(), None);
+    }
+
+    #[test]
+    fn an_unreadable_file_is_moved_aside_and_an_unavailable_one_stays() {
+        let directory = tempfile::tempdir().unwrap();
+        // Reading the unmapped address 0 gives EIO, and a link to itself ELOOP.
+        for (name, target, is_replaced) in
+            [("bad", "/proc/self/mem", true), ("loop", "loop", false)]
+        {
+            let path = directory.path().join(name);
+            std::os::unix::fs::symlink(target, &path).unwrap();
+            let database = Database::open(path.clone());
+            assert_eq!(
+                database.read(|reader| reader.get(ROWS, &1)).is_ok(),
+                is_replaced
+            );
+            assert_eq!(
+                path.with_extension(UNREADABLE_EXTENSION).is_symlink(),
+                is_replaced
+            );
+        }
     }
 
     #[test]

@@ -12,8 +12,10 @@ mod rows;
 use std::collections::HashMap;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use hearth_blob::{BlobDirectory, BlobError};
+use hearth_blob::{BlobDirectory, BlobError, ReadFailure};
 use hearth_core::{ActionId, BlobId, BlobRef, OperatorId};
 use hearth_io::CancellationToken;
 use hearth_io::fs::ignore_not_found;
@@ -49,6 +51,8 @@ pub(crate) struct BlobStore {
     pub(crate) database: Database,
     pub(crate) evicted_count: Counter,
     pub(crate) limits: Limits,
+    /// Whether this process has applied the log up to its end. Until then no quota deletes a blob.
+    pub(crate) has_caught_up: Arc<AtomicBool>,
     /// Cancels each upload in progress if its reservation is evicted.
     reservations: Mutex<HashMap<Item, CancellationToken>>,
     /// One for each shard, so that concurrent calls hash a file, or write a small one, once.
@@ -66,6 +70,7 @@ impl BlobStore {
             database: Database::open(data_directory.join(DATABASE_FILE)),
             evicted_count: Counter::default(),
             limits,
+            has_caught_up: Arc::default(),
             reservations: Mutex::default(),
             verification_locks: std::array::from_fn(|_| Mutex::default()),
         };
@@ -88,25 +93,35 @@ impl BlobStore {
         Ok(free_bytes)
     }
 
-    /// Applies `change` atomically, and deletes what it evicts.
+    /// Applies `change` atomically, and deletes what it or a quota evicts.
     pub(crate) fn update<T>(
         &self,
         change: impl FnOnce(&mut Update) -> io::Result<T>,
     ) -> io::Result<T> {
+        self.apply_update(change).map(|(value, _)| value)
+    }
+
+    /// As [`Self::update`], and also returns the evicted items.
+    fn apply_update<T>(
+        &self,
+        change: impl FnOnce(&mut Update) -> io::Result<T>,
+    ) -> io::Result<(T, Vec<Item>)> {
         self.database.write(|writer| {
             let limits = &self.limits;
-            let evicted = Vec::new();
             // Space may have been freed since the last flush.
             let free_bytes = self.directory.read_free_bytes().unwrap_or(0);
             limits.raise_unbound_limit(free_bytes, Pool::Unbound.read_used_size(writer)?);
+            let is_current = self.is_current(writer)?;
             let mut update = Update {
                 writer,
                 limits,
-                evicted,
+                charged: Vec::new(),
+                evicted: Vec::new(),
             };
             let value = change(&mut update)?;
+            update.enforce_quotas(is_current)?;
             // The transaction keeps a blob from becoming required before its file is deleted.
-            for item in update.evicted {
+            for &item in &update.evicted {
                 match item {
                     Item::Blob(id) => {
                         self.directory.remove(id)?;
@@ -121,8 +136,13 @@ impl BlobStore {
                     ),
                 }
             }
-            Ok(value)
+            Ok((value, update.evicted))
         })
+    }
+
+    /// Whether the table reflects the whole log. It is reset before `has_caught_up` is.
+    fn is_current(&self, reader: &Reader) -> io::Result<bool> {
+        Ok(self.has_caught_up.load(Relaxed) && reader.get(IS_COMPLETE, &())?.is_some())
     }
 
     pub(crate) fn find_row(&self, id: BlobId) -> io::Result<Option<BlobRow>> {
@@ -259,11 +279,11 @@ impl BlobStore {
     fn verify_file(&self, id: BlobId) -> io::Result<Option<BlobRef>> {
         match self.directory.verify(id) {
             Ok(blob) => ignore_not_found(self.directory.sync_blob(id).map(|()| blob)),
-            Err(BlobError::Io(error)) => ignore_not_found(Err(error)),
-            Err(error) => {
+            Err(error) if ReadFailure::from_error(&error) == ReadFailure::Corrupt => {
                 tracing::warn!(%error, "removing a damaged copy");
                 Ok(None)
             }
+            Err(error) => ignore_not_found(Err(error.into())),
         }
     }
 
@@ -274,16 +294,17 @@ impl BlobStore {
 
     /// Records a file that was just verified and inserted. If it is unbound, `owner` is charged.
     pub(crate) fn record_insertion(&self, blob: BlobRef, owner: Owner) -> io::Result<Insertion> {
-        self.update(|update| {
+        let (insertion, evicted) = self.apply_update(|update| {
             let Some(file) = self.read_fingerprint(blob.id)? else {
                 return Ok(Insertion::Deleted);
             };
             update.record_file(blob, file, vec![owner])?;
-            Ok(if update.evicted.contains(&Item::Blob(blob.id)) {
-                Insertion::Evicted
-            } else {
-                Insertion::Stored
-            })
+            Ok(Insertion::Stored)
+        })?;
+        Ok(if evicted.contains(&Item::Blob(blob.id)) {
+            Insertion::Evicted
+        } else {
+            insertion
         })
     }
 
@@ -299,6 +320,13 @@ impl BlobStore {
             && self.find_row(blob.id)?.and_then(|row| row.file) == Some(file)
         {
             return Ok(Insertion::Redundant);
+        }
+        let capacity = self.limits.max_unbound_bytes.load(Relaxed);
+        let lacks_space = self.database.read(|reader| {
+            Ok(!self.is_current(reader)? && Pool::Unbound.read_used_size(reader)? >= capacity)
+        })?;
+        if lacks_space && !self.is_required(blob) {
+            return Ok(Insertion::Evicted);
         }
         self.directory.insert_stored(blob, stored)?;
         Ok(self.record_insertion(blob, owner)?)
@@ -340,6 +368,7 @@ impl BlobStore {
     }
 
     pub(crate) fn mark_complete(&self) -> io::Result<()> {
+        self.database.remove_unreadable_file()?;
         self.database
             .write(|writer| writer.insert(IS_COMPLETE, &(), &()))
     }
@@ -376,32 +405,4 @@ impl BlobStore {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Config;
-
-    #[test]
-    fn a_late_upload_of_an_abandoned_variant_is_kept_as_a_variant() {
-        let root = tempfile::tempdir().unwrap();
-        let config = Config::new(
-            ([127, 0, 0, 1], 0).into(),
-            root.path().into(),
-            "trust.toml".into(),
-        );
-        let store = BlobStore::open(root.path(), Limits::from_config(&config).unwrap()).unwrap();
-        let nar = hearth_blob::Tree::from_contents(b"variant".to_vec()).to_nar();
-        let blob = BlobRef::from_nar(&nar);
-        let retention = Retention::Variant([0; 32], OperatorId(0));
-        store
-            .update(|update| update.retain_blob(blob, retention, || 0))
-            .unwrap();
-        store.update(|update| update.forget_blob(blob.id)).unwrap();
-        assert_eq!(store.find_row(blob.id).unwrap(), None);
-        store.directory.insert_nar(&nar).unwrap();
-        store.record_insertion(blob, Some(OperatorId(0))).unwrap();
-        assert_eq!(
-            store.find_row(blob.id).unwrap().unwrap().retention,
-            retention
-        );
-    }
-}
+mod tests;

@@ -6,6 +6,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_blob::{MAX_BLOB_BYTES, get_max_stored_size};
 use hearth_core::{BlobId, OperatorId};
 
 use super::database::{Reader, Table, Writer};
@@ -65,7 +66,27 @@ impl Pool {
         Ok(reader.get(ALLOCATIONS, &(self, item))?.is_some())
     }
 
-    /// Charges `item` to `owner`, and returns the items to delete, which may include `item`.
+    /// Charges `item` to `owner`. The pool may exceed its capacity until [`Self::shrink_to`].
+    pub(crate) fn charge(
+        self,
+        writer: &mut Writer,
+        owner: Owner,
+        item: Item,
+        size: u64,
+    ) -> io::Result<()> {
+        // A second upload replaces the file, and may be compressed less.
+        let previous_owners = self.release(writer, item)?;
+        let size = size.clamp(MIN_CHARGE_BYTES, get_max_stored_size(MAX_BLOB_BYTES));
+        let claims = Vec::new();
+        self.update_totals(writer, |totals| totals.used_size += size)?;
+        writer.insert(ALLOCATIONS, &(self, item), &Allocation { size, claims })?;
+        for claimant in previous_owners.into_iter().chain([owner]) {
+            self.add_claim(writer, claimant, item)?;
+        }
+        Ok(())
+    }
+
+    /// [`Self::charge`], and then [`Self::shrink_to`].
     pub(crate) fn allocate(
         self,
         writer: &mut Writer,
@@ -74,24 +95,29 @@ impl Pool {
         item: Item,
         size: u64,
     ) -> io::Result<Vec<Item>> {
-        // A second upload replaces the file, and may be compressed less.
-        let previous_owners = self.release(writer, item)?;
-        let size = size.max(MIN_CHARGE_BYTES);
-        let claims = Vec::new();
-        if size > capacity {
-            return Ok(vec![item]);
-        }
-        self.update_totals(writer, |totals| totals.used_size += size)?;
-        writer.insert(ALLOCATIONS, &(self, item), &Allocation { size, claims })?;
-        for claimant in previous_owners.into_iter().chain([owner]) {
-            self.add_claim(writer, claimant, item)?;
-        }
-        self.shrink_to(writer, capacity)
+        self.charge(writer, owner, item, size)?;
+        self.shrink_to(writer, capacity, &[item])
     }
 
-    /// Drops claims until the pool fits in `capacity`, and returns the items to delete.
-    pub(crate) fn shrink_to(self, writer: &mut Writer, capacity: u64) -> io::Result<Vec<Item>> {
+    /// Drops claims until the pool fits in `capacity`, and returns the items to delete. Those of
+    /// `new_items` that alone exceed `capacity` come first, so that they displace nothing.
+    pub(crate) fn shrink_to(
+        self,
+        writer: &mut Writer,
+        capacity: u64,
+        new_items: &[Item],
+    ) -> io::Result<Vec<Item>> {
         let mut evicted = Vec::new();
+        if self.read_used_size(writer)? <= capacity {
+            return Ok(evicted);
+        }
+        for &item in new_items {
+            let allocation = writer.get(ALLOCATIONS, &(self, item))?;
+            if allocation.is_some_and(|allocation| allocation.size > capacity) {
+                self.release(writer, item)?;
+                evicted.push(item);
+            }
+        }
         while self.read_used_size(writer)? > capacity {
             evicted.extend(self.drop_claim_of_largest_account(writer)?);
         }

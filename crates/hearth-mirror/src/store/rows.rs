@@ -144,6 +144,8 @@ impl BlobRow {
 pub(crate) struct Update<'a, 'b> {
     pub(crate) writer: &'a mut Writer<'b>,
     pub(super) limits: &'a Limits,
+    /// The items that this change has charged to a pool.
+    pub(super) charged: Vec<Item>,
     /// The files to delete and the uploads to cancel.
     pub(super) evicted: Vec<Item>,
 }
@@ -182,6 +184,9 @@ impl Update<'_, '_> {
                 size,
                 matches!(retention, Retention::Recomputable(_)),
             )?;
+        } else if retention.is_required() {
+            // A running eviction pass may have selected it as another action's refuted output.
+            budget::release_blob(self.writer, blob.id)?;
         }
         Ok(Some(row))
     }
@@ -403,20 +408,30 @@ impl Update<'_, '_> {
         item: Item,
         size: u64,
     ) -> io::Result<()> {
+        self.charged.push(item);
+        pool.charge(self.writer, owner, item, size)
+    }
+
+    /// Ends the change by shrinking each pool to its capacity. A blob that the change has made
+    /// required is in no pool by then. Unless `is_current`, an entry that has not been applied may
+    /// require any blob, so none is deleted, and a new upload that does not fit is cancelled.
+    pub(super) fn enforce_quotas(&mut self, is_current: bool) -> io::Result<()> {
         let mut evicted = Vec::new();
-        if VARIANT_POOLS.contains(&pool) {
-            let mut capacity = self.limits.max_variant_bytes;
-            for other in VARIANT_POOLS {
-                evicted.extend(if other == pool {
-                    pool.allocate(self.writer, capacity, owner, item, size)?
-                } else {
-                    other.shrink_to(self.writer, capacity)?
-                });
-                capacity = capacity.saturating_sub(other.read_used_size(self.writer)?);
+        let capacity = self.limits.max_unbound_bytes.load(Relaxed);
+        if is_current {
+            evicted = Pool::Unbound.shrink_to(self.writer, capacity, &self.charged)?;
+        } else if let [upload @ Item::Upload(..)] = self.charged[..]
+            && Pool::Unbound.read_used_size(self.writer)? > capacity
+        {
+            Pool::Unbound.release(self.writer, upload)?;
+            evicted.push(upload);
+        }
+        let mut capacity = self.limits.max_variant_bytes;
+        for pool in VARIANT_POOLS {
+            if is_current || pool == Pool::Pins {
+                evicted.extend(pool.shrink_to(self.writer, capacity, &self.charged)?);
             }
-        } else {
-            let capacity = self.limits.max_unbound_bytes.load(Relaxed);
-            evicted = pool.allocate(self.writer, capacity, owner, item, size)?;
+            capacity = capacity.saturating_sub(pool.read_used_size(self.writer)?);
         }
         for item in evicted {
             if let Item::Blob(id) = item {

@@ -85,13 +85,14 @@ async fn a_refuted_speculative_closure_is_kept_until_its_dependent_has_a_verdict
         (config.max_bound_bytes, config.max_variant_bytes) = (Some(1), Some(1))
     })
     .await;
-    let outputs @ [base, refuted, bound] = upload_outputs(&network, 100).await;
+    let outputs @ [base, refuted, bound, old] = upload_outputs(&network, 100).await;
     let dependent = network
         .update_log(|log| {
             let recipes = [
                 create_recipe("base", &[]),
                 create_recipe("library", &["base"]),
                 create_recipe("dependent", &["library"]),
+                create_recipe("old", &[]),
             ];
             log.publish_release(&recipes);
             bind_outputs(log, &recipes[0], base.into());
@@ -103,14 +104,15 @@ async fn a_refuted_speculative_closure_is_kept_until_its_dependent_has_a_verdict
             });
             let dependent = log.schedule_recipe(&recipes[2]);
             (0..4).for_each(|number| append_vote(log, number, library, bound.into()));
+            bind_outputs(log, &recipes[3], old.into());
             log.publish_release(&[create_recipe("other", &[])]);
             dependent
         })
         .await;
-    wait_until(async || !network.directories[0].contains(bound.id)).await;
+    wait_until(async || !network.directories[0].contains(old.id)).await;
     assert_eq!(
         check_blobs(&network, 0, &outputs).await,
-        [true, true, false]
+        [true, true, true, false]
     );
     let outputs_of_dependent = Outputs::from(create_nar(0).0);
     network
@@ -120,7 +122,9 @@ async fn a_refuted_speculative_closure_is_kept_until_its_dependent_has_a_verdict
             })
         })
         .await;
-    wait_until(async || check_blobs(&network, 0, &outputs).await == [false; 3]).await;
+    // The bound output had dissent, so it stays.
+    let expected = [false, false, true, false];
+    wait_until(async || check_blobs(&network, 0, &outputs).await == expected).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -21,7 +21,7 @@ use axum::routing::get;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{BoxFuture, join_all};
-use hearth_blob::{BlobDirectory, BlobError};
+use hearth_blob::{BlobDirectory, BlobError, ReadFailure};
 use hearth_core::{BlobId, BlobRef};
 use hearth_io::{HttpError, Registry};
 use prometheus_client::metrics::counter::Counter;
@@ -78,7 +78,7 @@ pub trait ServerHooks: Send + Sync + 'static {
         Box::pin(async { Fill::Missing })
     }
 
-    /// Called after a damaged copy was removed from the directory.
+    /// Called after a corrupt or unreadable copy was removed from the directory, or that failed.
     fn report_corruption(&self, id: BlobId) {}
 
     /// Called each time that a blob is served.
@@ -255,14 +255,18 @@ impl BlobServer {
         matches!(self.open_blob(id).await, Ok(Some(_)))
     }
 
-    /// Hashes the whole copy on disk, and removes and reports it if it is corrupt. This blocks.
+    /// Hashes the whole copy on disk, and discards and reports it if it is corrupt or unreadable.
+    /// This blocks.
     pub fn scrub_blob(&self, id: BlobId) -> Result<BlobRef, BlobError> {
         let result = self.directory.verify(id);
-        if let Err(error @ BlobError::Corrupt { .. }) = &result {
-            tracing::warn!(%error, "removing a damaged copy");
-            self.corrupt_count.inc();
-            self.directory.remove(id)?;
-            self.hooks.report_corruption(id);
+        if let Err(error) = &result {
+            let failure = self.directory.discard_damaged(id, error);
+            if !matches!(failure, Ok(ReadFailure::Absent | ReadFailure::Unavailable)) {
+                tracing::warn!(%error, "discarding a damaged copy");
+                self.corrupt_count.inc();
+                self.hooks.report_corruption(id);
+                failure?;
+            }
         }
         result
     }
@@ -411,6 +415,7 @@ impl BlobServer {
             Ok(blob) => Ok(Some(blob)),
             Err(BlobError::Corrupt { .. }) => Ok(None),
             Err(error) if error.is_not_found() => Ok(None),
+            Err(_) if matches!(self.directory.get_path(id).try_exists(), Ok(false)) => Ok(None),
             Err(error) => {
                 tracing::warn!(%error, "cannot read a blob");
                 Err(HttpError::unavailable(format!("cannot read blob {id}")))
@@ -420,7 +425,7 @@ impl BlobServer {
 
     fn remove_if_corrupt(&self, id: BlobId, error: &BlobError) {
         // The file may have been replaced since the failed read, so it is judged again.
-        if matches!(error, BlobError::Corrupt { .. }) {
+        if ReadFailure::from_error(error) != ReadFailure::Absent {
             let _ = self.scrub_blob(id);
         }
     }
