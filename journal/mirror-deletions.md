@@ -61,6 +61,16 @@ A handover still waits without a timeout, since the peer may hold last copies. B
 awaited mirror was silent, the mirror stops telling the scheduler that it waits, so its lost outputs show as `lost`.
 The scheduler still withholds `lost` while a *listed* holder is silent.
 
+## Result
+
+A release of 10,000 synthetic packages of 20 kB on a devnet with three mirrors, run alternately on 32 cores with a load
+of over 100. The load hides any difference below about 30%. `/health` was polled five times a second, and always was 200.
+
+| | Seconds until installable | The mirrors' CPU seconds |
+|---|---|---|
+| a58d3112 | 25, 27, 63 | 35, 32, 42 |
+| With these changes | 20, 39, 53 | 34, 44, 45 |
+
 ## What remains
 
 - A bad sector in `state.redb` or its runs is not classified. The operator deletes the file.
