@@ -122,12 +122,20 @@ pub fn check_directory(
             layout.scratch_directory.display()
         )
     })?;
+    // An index may hold the last copy of the entries that the Raft log lacks.
+    let mut is_index_derivable = raft.problems.is_empty();
     if let Some(Fingerprint { applied_index, .. }) = unconfirmed {
-        index_problem = Some(format!(
-            "the index differs from the Raft log's commands up to {applied_index}"
-        ));
+        is_index_derivable = applied_index < raft.entry_count;
+        index_problem = Some(if is_index_derivable {
+            format!("the index differs from the Raft log's commands up to {applied_index}")
+        } else {
+            format!(
+                "the index holds the commands up to {applied_index}, and the Raft log only {} entries, so the index is kept unchecked",
+                raft.entry_count
+            )
+        });
     }
-    if should_repair && index_problem.is_some() {
+    if should_repair && index_problem.is_some() && is_index_derivable {
         ExpectedRoot::save(data_directory)?;
         layout::remove_index(data_directory)?;
     }
