@@ -96,11 +96,42 @@ In the first two no one signs anything, so no certificate can tell the two sides
 **Four of five replicas still do not resume unaided.** An entry on the absent replica and on two restored ones is safe today, because the log waits. The four cannot
 tell that run from one without the entry ([recovery.md](recovery.md)).
 
-If the curators who sign have all lost their counters, and no answering replica remembers the previous epoch, the new number can be too low, and nothing
-could tell: the files and messages are those of a first loss. Two epochs of one number never mix, because their nonces differ, and neither replaces the other. A higher
-abandoned number does replace the new epoch, whose log is then archived. `--min-epoch` prevents that.
+See [numbers without a counter](#numbers-without-a-counter) and [the mirrors as witnesses](#the-mirrors-as-witnesses) for what narrows these cases.
 
 A lost `Schedule` and `Seed` give their action a second draw. Only the curators and a majority of the replicas can cause that, and that majority can already choose seeds.
+
+## Numbers without a counter
+
+A missing counter read as "no epoch yet". After a lost file or a rotated key the new number was too low, and an abandoned epoch replaced the new one.
+The files and messages of the replicas are those of a first loss, so the curators' side has to tell.
+
+Now a missing counter means unknown. Founding writes a counter of 0 for the key that it generates. A counter names its own inode and time of creation, so
+one from a backup is unknown too; without that, the counter of 0 in every early backup would have brought the bug back. The counters prove the next number
+only if all signers' are current and the curators have never changed. Otherwise the number is also at least the Unix time in seconds. The clock only ever
+raises a number, so a wrong one is no worse than the previous rule, and matters only if the counters prove nothing.
+
+| Rejected | Why |
+|---|---|
+| Refusing until the operator passes `--min-epoch` | After a disaster that number is a guess, and every existing network would need it at its first loss |
+| The clock for every epoch | It is simpler, and covers the two cases below that concern counters. But it changes the numbers 1, 2, ... that operators and tests rely on |
+| Deciding when a certificate arrives | A replica that has missed two epochs sees the same certificate as one that an abandoned epoch is about to replace |
+| A number from the mirrors | A checkpoint names no epoch, and the mirrors can be down |
+
+It remains wrong if a snapshot rolls the key's whole file system back, if two copies of one key sign alternately, or if the counter is unknown and the clock precedes the previous epoch.
+
+## The mirrors as witnesses
+
+A checkpoint names no epoch, so after epoch 0 a mirror's history may be abandoned.
+
+- **An accepted loss.** A mirror could replace the uncommitted tail of a Raft log, which holds up to 3 s of acknowledged entries. After epoch 0 any
+  contradiction now fails the command. The cost: if the tail is a deposed leader's, the operator must give that disk up.
+- **A second log.** The proof above holds only among replicas. The suggestion was to refuse a resumption if a mirror's checkpoint of the current or a later
+  epoch extends or contradicts the log. That needs the recovered log's tree. After a crash the index lags, and no entry of the tail may be applied before a
+  leader commits it, so each restart of a majority would replay the log into a scratch index. That was not built.
+  A second log beside later replicas needs an amendment that it lacks, and a mirror serves only committed amendments. So in epoch 0 a replica without a leader
+  treats each mirror's amendments as a summary, and waits until the replicas that they add answer or are declared lost. A silent mirror costs 2 s.
+  `log/restored_founders_ignore_mirror` shows it. Still open are a later epoch, where an abandoned amendment would block restarts, a rollback of a majority
+  without any change of replicas, and the case without a mirror, which `log/replaced_machines_found_second_log` shows.
 
 ## The index that was rebuilt in 1 of 71 runs
 

@@ -41,7 +41,9 @@ def check_promise(devnet):
     print(devnet.accept_loss(first).stdout)
     devnet.wait_for_health()
 
-    survivor, index = log.require(crash_after_yank(devnet, publisher, "acknowledged"), "the leader saved its committed position before the crash")
+    survivor, index = crash_after_yank(devnet, publisher, "acknowledged")
+    # The index is saved at intervals too, and shows that the yank was committed if one ended just before the crash.
+    shutil.rmtree(survivor.data_directory / "index")
     if log.os.environ.get("FROM_BACKUP"):
         devnet.run_hearth("replica", "backup", backup, "--config", survivor.config_path)
         shutil.rmtree(survivor.data_directory)

@@ -57,13 +57,14 @@ impl Candidate {
         urls.find(|url| !visited_urls.contains(*url)).cloned()
     }
 
-    /// Replaces this history by `other`, unless their committed leaves differ.
-    fn replace_with(&mut self, other: Self) -> anyhow::Result<()> {
-        let size = self.committed_size.min(other.committed_size);
+    /// Replaces this history by `other`, unless they differ in the first `protected_size` leaves.
+    fn replace_with(&mut self, other: Self, protected_size: u64) -> anyhow::Result<()> {
+        let size = protected_size.min(other.committed_size);
         ensure!(
             self.compute_root(size)? == other.compute_root(size)?,
-            "{} and {} hold different histories, so an earlier loss has abandoned one of them; \
-             omit that mirror with --without-mirror, or start that replica with an empty data directory",
+            "{} and {} hold different histories, so an earlier loss or a later leader has abandoned one of them; \
+             omit a mirror that has not followed the last epoch with --without-mirror, and otherwise stop that replica and name it as lost, \
+             or start it with an empty data directory",
             self.name,
             other.name
         );
@@ -214,7 +215,7 @@ impl Selection {
             format!("cannot read {name}; repeat the command, or stop that replica and name it as lost")
         })?;
         self.sources.push(format!("{name} has {size} entries"));
-        newest.replace_with(candidate)
+        newest.replace_with(candidate, newest.committed_size)
     }
 
     /// Returns the history of the mirror at `url`, if `newest` lacks a part of it. An invalid
@@ -277,7 +278,13 @@ impl Selection {
             })?;
             visited_urls.insert(url);
             if let Some(mirror) = mirror {
-                newest.replace_with(mirror)?;
+                // A checkpoint names no epoch. After epoch 0, one that contradicts a Raft log's tail may
+                // belong to an abandoned history, while that tail holds acknowledged entries.
+                let protected_size = match self.node.epoch.get_number() {
+                    0 => newest.committed_size,
+                    _ => newest.machine.get_store().count_leaves(),
+                };
+                newest.replace_with(mirror, protected_size)?;
             }
         }
         Ok(newest)
@@ -345,15 +352,17 @@ pub(super) async fn select_base(
 
 /// Copies `blobs` from `sources`, and returns how many are still absent. The other
 /// replicas get them from this one when they recover.
-async fn fetch_sources(node: &Node, sources: &[Source], blobs: BTreeSet<BlobRef>) -> usize {
+async fn fetch_sources(node: &Arc<Node>, sources: &[Source], blobs: BTreeSet<BlobRef>) -> usize {
     let fetch = |blob| async move {
         let result = node
             .fetch_blobs(&node.blobs, &[blob], sources.to_vec())
             .await;
         usize::from(result.is_err())
     };
-    let stubs = crate::offload::open_stubs(node.blobs.get_root());
-    let blobs = Vec::from_iter(blobs.into_iter().filter(|blob| !stubs.contains(blob.id)));
+    // A stub is no copy unless the blob store confirms its object.
+    let ids = blobs.iter().map(|blob| blob.id).collect();
+    let held_blobs = node.describe_blobs(ids).await.unwrap_or_default();
+    let blobs = &blobs - &held_blobs.into_iter().flatten().collect();
     let fetches = futures::stream::iter(blobs).map(fetch);
     let failure_counts: Vec<usize> = fetches
         .buffer_unordered(MAX_CONCURRENT_FETCH_COUNT)

@@ -41,6 +41,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A replica listens for this long before it resumes or founds the log without a leader. Its disk
 /// and its peers' may all precede the replicas that joined later, whose offers then arrive first.
 pub(super) const MIN_LISTEN_DURATION: Duration = Duration::from_secs(3);
+/// A silent mirror delays a start without a leader by this much.
+pub(super) const MIRROR_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_CONCURRENT_OFFER_COUNT: usize = 4;
 
@@ -143,7 +145,7 @@ impl Discovery {
     }
 
     /// Notes, for a waiting replica, that `signer` reports `amendments` as committed in the clock epoch `epoch`.
-    /// `signer` is `None` if an authenticated peer has checked it.
+    /// `signer` is `None` for a mirror, or if an authenticated peer has checked it.
     pub(super) async fn record_summary(
         &self,
         signer: Option<PublicKey>,
@@ -178,6 +180,24 @@ impl Discovery {
             .await?;
         self.record_summary(None, epoch, &amendments).await;
         Ok(())
+    }
+
+    /// Records the amendments of each mirror as a summary, because a mirror serves only committed ones.
+    /// They name no epoch, so after epoch 0 they may be abandoned, and are not requested.
+    pub(super) async fn copy_mirror_summaries(&self) {
+        if self.epochs.get_current().get_number() > 0 {
+            return;
+        }
+        let copy_summary = async |url: &String| {
+            let request = self.request_amendments(self.url_overrides.resolve_url(url));
+            let amendments = timeout(MIRROR_TIMEOUT, request).await.unwrap_or_default();
+            if amendments.starts_with(&self.get_applied_chain().amendments) {
+                self.record_summary(None, 0, &amendments).await;
+            }
+        };
+        let chain = self.get_chain();
+        let urls = chain.charter.services.mirror_urls.iter();
+        join_all(Vec::from_iter(urls.map(copy_summary))).await;
     }
 
     /// Returns the replicas of each amendment in the recovered log, and in a summary that extends

@@ -2,7 +2,6 @@
 //! deployed again after the log has entries, and would then start a second one.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use hearth_api::log::{KNOWN_AMENDMENTS_PATH, MAX_BODY_BYTES};
@@ -13,10 +12,9 @@ use hearth_io::wire::fetch_borsh;
 use hearth_io::{CancellationToken, ClientOptions, HttpClient, WithHint, build_client};
 use hearth_transfer::run_blocking;
 
+use super::discovery::MIRROR_TIMEOUT;
 use crate::layout::FOUNDING_MARKER_NAME;
 use crate::{Config, Layout};
-
-const MIRROR_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Moves the marker of [`crate::mark_founder`] into the data directory, unless the log is known to
 /// exist. Either way it leaves the record that makes a later marker void.

@@ -553,6 +553,7 @@ async fn recover(
             }
         }
         if !recovered.has_leader {
+            discovery.copy_mirror_summaries().await;
             for peer_id in &recovered.peer_ids {
                 if let Err(error) = discovery.copy_summary(node, *peer_id).await {
                     tracing::warn!(peer_id, %error, "cannot copy the history summary during recovery");

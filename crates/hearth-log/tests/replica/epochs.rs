@@ -369,6 +369,12 @@ async fn the_base_comes_from_an_index_that_has_outlasted_every_raft_log() {
     let mut bytes = std::fs::read(&path).unwrap();
     bytes[100] ^= 1;
     std::fs::write(path, bytes).unwrap();
+    let report = check_directory(
+        &cluster.get_data_directory(2),
+        &cluster.network.genesis,
+        true,
+    );
+    assert!(!report.unwrap().problems.is_empty());
     cluster.restart_replicas(&[0, 1], &[0, 1, 2]).await;
     cluster.accept_loss(&[], 0).await;
     for index in 0..3 {
@@ -432,6 +438,13 @@ async fn a_mirror_that_is_down_or_holds_an_abandoned_history_must_be_named() {
 
     cluster.restart_replicas(&[0, 1], &[0, 1, 2]).await;
     cluster.wait_for_status(0, |status| status.epoch == 1).await;
+    assert_refusal(cluster.propose_epoch(&[], 0).await, "different histories");
+    // The replica's entries then count as an uncommitted tail.
+    cluster.stop().await;
+    let layout = Layout::new(&cluster.get_data_directory(2));
+    std::fs::remove_file(layout.raft_directory.join("committed")).unwrap();
+    hearth_io::remove_tree(&layout.index_directory).unwrap();
+    cluster.restart_replicas(&[], &[0, 1, 2]).await;
     assert_refusal(cluster.propose_epoch(&[], 0).await, "different histories");
     stop.cancel();
     wait_until("the refusal", async || {

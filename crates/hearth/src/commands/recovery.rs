@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::anyhow;
 use hearth_core::MultiSigned;
@@ -110,13 +110,10 @@ fn accept_data_loss(arguments: DeclarationArguments, context: &Context) -> anyho
             anyhow!("--accept-data-loss needs the signatures of a majority of the curators");
         return Err(create_key_error(error));
     }
-    let mut min_number = arguments.min_epoch.map_or(1, u64::from);
-    let mut keys = Vec::new();
-    for path in &arguments.curator_key {
-        let key = CuratorKey::read(path)?;
-        min_number = min_number.max(key.read_next_number()?);
-        keys.push(key);
-    }
+    let paths = arguments.curator_key.iter();
+    let keys: Vec<_> = paths
+        .map(|path| CuratorKey::read(path))
+        .collect::<anyhow::Result<_>>()?;
     let lost_replica_ids = BTreeSet::from_iter(arguments.ids);
     let client =
         RecoveryClient::open(&arguments.data_directory, REQUEST_TIMEOUT).map_err(to_refusal)?;
@@ -125,7 +122,7 @@ fn accept_data_loss(arguments: DeclarationArguments, context: &Context) -> anyho
         omitted_mirror_urls: normalize_urls(&arguments.without_mirror),
         extra_mirror_urls: normalize_urls(&arguments.mirror),
         allow_empty_log: arguments.allow_empty_log,
-        min_number,
+        min_number: arguments.min_epoch.map_or(1, u64::from),
     };
     let proposal = client.propose_epoch(declaration).map_err(to_refusal)?;
     for source in &proposal.sources {
@@ -144,7 +141,10 @@ fn accept_data_loss(arguments: DeclarationArguments, context: &Context) -> anyho
             public_keys.len()
         )));
     }
-    let mut signed = MultiSigned::new(&proposal.network, [], proposal.epoch);
+    let mut epoch = proposal.epoch;
+    let has_all_keys = public_keys.len() >= curators.threshold as usize;
+    CuratorKey::raise_number(&keys, has_all_keys, &mut epoch, SystemTime::now())?;
+    let mut signed = MultiSigned::new(&proposal.network, [], epoch);
     for key in &keys {
         key.sign_epoch(&proposal.network, &mut signed)?;
     }

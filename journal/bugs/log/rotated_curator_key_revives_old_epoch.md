@@ -1,0 +1,11 @@
+# log/rotated_curator_key_revives_old_epoch
+
+Found by an independent model-run check of the log. After a rotation of the curator's key, an abandoned epoch replaced a later one with 20 acknowledged yanks.
+
+**Cause.** The new key had no counter, which read as no earlier epoch.
+
+**Fix.** After any change of the curators the number is at least the Unix time. See [log epochs](../../log-epochs.md).
+
+**Cost:** large epoch numbers.
+
+**Test:** `tests/system/log/rotated_curator_key_revives_old_epoch.py`, and `a_later_epoch_has_a_higher_number_whichever_counter_is_lost_or_restored`.
