@@ -17,7 +17,7 @@ use crate::commit_file::{read_committed, write_committed};
 use crate::durable_count::read_durable_count;
 use crate::frame::{FrameReader, SEGMENT_HEADER_BYTES, decode_segment_header};
 use crate::recovery_rule::DiskState;
-use crate::scan::list_segments;
+use crate::scan::{CommandContent, list_segments, scan_directory};
 use crate::segments::SEGMENT_EXTENSION;
 use crate::store::Store;
 use crate::types::{Entry, Membership, Payload, Position, Vote};
@@ -33,20 +33,33 @@ pub struct ExportedArchive {
 impl ExportedArchive {
     /// Writes `content` to `path`. Fails unless it is intact, has `name`, and starts at `first_index`.
     fn create(path: PathBuf, name: &str, first_index: u64, content: &[u8]) -> anyhow::Result<Self> {
+        let archive = Self::from_content(path, name, content)?;
+        ensure!(
+            archive.summary.get_first_index() == first_index,
+            "archive {name} does not start at entry {first_index}"
+        );
+        Ok(archive)
+    }
+
+    /// Writes `content` to `path`. Fails unless it is intact and has `name`.
+    pub fn from_content(path: PathBuf, name: &str, content: &[u8]) -> anyhow::Result<Self> {
         write_durable(&path, content)?;
-        let summary = Summary::read(&path)?.filter(|summary| {
-            summary.get_first_index() == first_index
-                && summary.get_name() == name
-                && summary.matches_content(content)
-        });
-        let summary = summary.with_context(|| {
-            format!("archive {name} is corrupt, or does not start at entry {first_index}")
-        })?;
+        let summary = Summary::read(&path)?
+            .filter(|summary| summary.get_name() == name && summary.matches_content(content))
+            .with_context(|| format!("archive {name} is corrupt"))?;
         Ok(Self { path, summary })
     }
 
-    pub fn get_last_index(&self) -> u64 {
-        self.summary.get_last_position().index
+    pub fn get_last_position(&self) -> Position {
+        self.summary.get_last_position()
+    }
+
+    /// Returns whether the archive holds the entry at `position`.
+    pub fn contains_position(&self, position: Position) -> bool {
+        let mut starts = self.summary.leader_starts.iter();
+        let start = starts.rfind(|start| start.index <= position.index);
+        position.index < self.summary.end.index
+            && start.is_some_and(|start| start.ballot == position.ballot)
     }
 
     /// Archives of different content have different names.
@@ -101,10 +114,20 @@ pub struct LogExport {
 }
 
 impl LogExport {
-    /// Returns the number of entries that are saved as committed, and that of the durable ones.
-    pub fn count_entries(directory: &Path) -> (u64, u64) {
-        let committed_count = read_committed(directory).map_or(0, |last| last.index + 1);
-        (committed_count, read_durable_count(directory).unwrap_or(0))
+    /// Returns the number of entries that are saved as committed.
+    pub fn count_committed_entries(directory: &Path) -> u64 {
+        read_committed(directory).map_or(0, |last| last.index + 1)
+    }
+
+    /// Returns the number of entries that the replica may have acknowledged. If the saved count is
+    /// missing or corrupt, it counts the valid entries, and fails if a further one may be corrupt.
+    pub fn count_durable_entries(directory: &Path) -> anyhow::Result<u64> {
+        if let Some(count @ 1..) = read_durable_count(directory) {
+            return Ok(count);
+        }
+        let scan = scan_directory(directory, CommandContent::Discard, |_| Ok(()))?;
+        scan.damage
+            .map_or(Ok(scan.entry_count), |damage| Err(anyhow::anyhow!(damage)))
     }
 
     /// `scratch_directory` receives the archive of one segment at a time.
@@ -113,15 +136,23 @@ impl LogExport {
         group_id: NetworkId,
         scratch_directory: &Path,
     ) -> anyhow::Result<Self> {
+        let vote_file = VoteFile::read(directory)?.ok();
         ensure!(
-            VoteFile::read(directory)?
-                .ok()
-                .is_none_or(|file| file.group_id == group_id),
+            vote_file.is_none_or(|file| file.group_id == group_id),
             "{} belongs to another network or epoch than {group_id}",
             directory.display()
         );
+        // Without a saved position only the genesis entry counts as committed. A replica that has
+        // not recovered may hold only a part of its epoch's base, which must not outrank other backups.
+        let has_recovered = vote_file.is_some_and(|file| file.disk_state == DiskState::Intact);
         let last = read_committed(directory)
-            .with_context(|| format!("{} holds no committed entry", directory.display()))?;
+            .or(has_recovered.then(Position::default))
+            .with_context(|| {
+                format!(
+                    "{} holds no committed entry, and its replica has not finished recovering",
+                    directory.display()
+                )
+            })?;
         Ok(Self {
             directory: directory.to_owned(),
             scratch_directory: scratch_directory.to_owned(),
@@ -133,13 +164,14 @@ impl LogExport {
     /// The result is valid until the next call.
     pub fn export_archive(&mut self) -> anyhow::Result<Option<ExportedArchive>> {
         let first_index = self.next_index;
-        if first_index > self.last.index {
-            return Ok(None);
-        }
         let mut path = get_archive_path(&self.directory, first_index);
         // The replica removes a segment only once its archive exists.
-        let segment = fs_err::File::open(path.with_extension(SEGMENT_EXTENSION));
-        if let Some(segment) = ignore_not_found(segment)? {
+        let segment = ignore_not_found(fs_err::File::open(path.with_extension(SEGMENT_EXTENSION)))?;
+        // An archive holds only committed entries, whatever position is saved.
+        if first_index > self.last.index && (segment.is_some() || !path.try_exists()?) {
+            return Ok(None);
+        }
+        if let Some(segment) = segment {
             path = get_archive_path(&self.scratch_directory, 0);
             self.archive_segment(segment, &path)?;
         }

@@ -6,6 +6,9 @@
 //!
 //! A *marker* object tells the store from an empty mount point or another bucket. Without it the store
 //! counts as down, so no stub and no local file is removed.
+//!
+//! An object whose last read failed is *unreadable*. It may be the last copy, so it keeps its stub and
+//! is read again every minute. Meanwhile it counts as no copy, and the blob is copied from a peer.
 
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
@@ -25,10 +28,10 @@ use hearth_transfer::{PlacementKey, run_blocking};
 use parking_lot::Mutex;
 
 use crate::Options;
-use crate::object_storage::ObjectStorage;
+use crate::object_storage::{ObjectStorage, check_location};
 
 const STUB_DIRECTORY: &str = "offloaded";
-const MARKER_KEY: &str = "blob-store";
+pub(crate) const MARKER_KEY: &str = "blob-store";
 const MARKER_CONTENT: &[u8] = b"1\n";
 const MIN_EVICTION_INTERVAL: Duration = Duration::from_secs(2);
 /// The reader that caused a download asks again within this time.
@@ -40,6 +43,10 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 const CONCURRENT_VERIFICATION_COUNT: usize = 8;
 const CONCURRENT_PROBE_COUNT: usize = 64;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Each blob of a request adds this to the time for all its probes. It is half of what a peer waits.
+const TIMEOUT_PER_PROBE: Duration = Duration::from_millis(1);
+/// A store whose marker does not answer within this time counts as down.
+const MARKER_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_DOWNLOAD_COUNT: usize = 16;
 /// A request waits this long for a download, and then gets 202.
 const FILL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -71,6 +78,25 @@ pub(crate) fn open_blob_store(
     ObjectStorage::open(location, network).map(Some)
 }
 
+/// Fails if `options.blob_store` is mistyped. A directory that does not answer, or that has received
+/// blobs before, is only down.
+pub(crate) async fn check_blob_store(
+    data_directory: &Path,
+    options: &Options,
+) -> anyhow::Result<()> {
+    let Some(location) = options.blob_store.clone() else {
+        return Ok(());
+    };
+    let data_directory = data_directory.to_owned();
+    let check = run_blocking(move || match check_location(&location) {
+        Err(error) if !has_stubs(&data_directory)? => Err(error),
+        _ => Ok(()),
+    });
+    tokio::time::timeout(PROBE_TIMEOUT, check)
+        .await
+        .unwrap_or(Ok(()))
+}
+
 /// Clones share their state.
 #[derive(Clone)]
 pub(crate) struct Offloader {
@@ -79,6 +105,7 @@ pub(crate) struct Offloader {
     stubs: BlobDirectory,
     max_local_bytes: u64,
     download_ids: Arc<Mutex<BTreeSet<BlobId>>>,
+    unreadable_ids: Arc<Mutex<BTreeSet<BlobId>>>,
     /// Keeps the removal of a stub from following an eviction that has replaced its object.
     eviction_lock: Arc<tokio::sync::Mutex<()>>,
     /// Keeps two reconciliations from reading the same objects.
@@ -106,6 +133,7 @@ impl Offloader {
             )?,
             max_local_bytes: options.max_local_blob_bytes,
             download_ids: Arc::default(),
+            unreadable_ids: Arc::default(),
             eviction_lock: Arc::default(),
             reconciliation_lock: Arc::default(),
             stop,
@@ -116,8 +144,44 @@ impl Offloader {
         &self.stubs
     }
 
+    /// Returns the blobs that have an unreadable object and no local file. It blocks.
+    pub(crate) fn list_unreadable_ids(&self) -> BTreeSet<BlobId> {
+        let mut ids = self.unreadable_ids.lock().clone();
+        ids.retain(|id| !self.blobs.contains(*id));
+        ids
+    }
+
+    /// As [`ObjectStorage::download_blob`], and records whether the object is readable.
+    async fn download_blob(
+        &self,
+        id: BlobId,
+        destination: Option<BlobDirectory>,
+    ) -> anyhow::Result<Option<Vec<u8>>> {
+        let result = self.storage.download_blob(id, destination).await;
+        match &result {
+            Ok(_) => self.unreadable_ids.lock().remove(&id),
+            Err(error) => {
+                error.is::<object_store::Error>() && self.unreadable_ids.lock().insert(id)
+            }
+        };
+        result
+    }
+
+    /// As [`Self::has_marker`], but fails after [`MARKER_TIMEOUT`].
+    pub(crate) async fn check_availability(&self) -> anyhow::Result<bool> {
+        let result = tokio::time::timeout(MARKER_TIMEOUT, self.has_marker()).await;
+        result.with_context(|| format!("no response within {MARKER_TIMEOUT:?}"))?
+    }
+
+    /// Returns once the store is down.
+    pub(crate) async fn wait_for_outage(&self) {
+        while self.check_availability().await.is_ok() {
+            tokio::time::sleep(MARKER_TIMEOUT).await;
+        }
+    }
+
     /// Returns whether the store has its marker. It fails if that is absent although there are stubs.
-    pub(crate) async fn has_marker(&self) -> anyhow::Result<bool> {
+    async fn has_marker(&self) -> anyhow::Result<bool> {
         if self.storage.has_object(MARKER_KEY).await? {
             return Ok(true);
         }
@@ -148,12 +212,14 @@ impl Offloader {
             file.write_all(&header)?;
             stubs.commit_file(id, file)
         };
-        Ok(run_blocking(write).await?)
+        run_blocking(write).await?;
+        self.unreadable_ids.lock().remove(&id);
+        Ok(())
     }
 
     /// Writes the stub if the object is intact, and returns whether it is.
     async fn adopt_object(&self, id: BlobId) -> anyhow::Result<bool> {
-        let Some(header) = self.storage.download_blob(id, None).await? else {
+        let Some(header) = self.download_blob(id, None).await? else {
             return Ok(false);
         };
         self.write_stub(id, header).await?;
@@ -178,16 +244,20 @@ impl Offloader {
         Ok(false)
     }
 
-    /// Returns those of `ids` whose objects exist now. It stops at the store's first failure.
-    pub(crate) async fn confirm_objects(&self, ids: Vec<BlobId>) -> BTreeSet<BlobId> {
+    /// Returns those of `ids` whose objects exist now and are not unreadable. It stops at the
+    /// store's first failure, and before a peer's request would time out.
+    pub(crate) async fn confirm_objects(&self, mut ids: Vec<BlobId>) -> BTreeSet<BlobId> {
+        let timeout = PROBE_TIMEOUT + TIMEOUT_PER_PROBE * ids.len() as u32;
+        ids.retain(|id| !self.unreadable_ids.lock().contains(id));
         let probe = |id| async move {
             let key = get_blob_path(id);
             let result = tokio::time::timeout(PROBE_TIMEOUT, self.storage.has_object(&key)).await;
             Some(result.ok()?.ok()?.then_some(id))
         };
-        let mut probes = futures::stream::iter(ids)
+        let probes = futures::stream::iter(ids)
             .map(probe)
             .buffer_unordered(CONCURRENT_PROBE_COUNT);
+        let mut probes = std::pin::pin!(probes.take_until(tokio::time::sleep(timeout)));
         let mut confirmed_ids = BTreeSet::new();
         while let Some(Some(id)) = probes.next().await {
             confirmed_ids.extend(id);
@@ -216,6 +286,10 @@ impl Offloader {
         let object_ids = self.storage.list_blob_ids().await?;
         let offloader = self.clone();
         let ids = run_blocking(move || offloader.list_unverified_ids(object_ids)).await?;
+        self.verify_objects(ids).await
+    }
+
+    async fn verify_objects(&self, ids: impl IntoIterator<Item = BlobId>) -> anyhow::Result<()> {
         let mut verifications = futures::stream::iter(ids)
             .map(|id| async move { (id, self.verify_object(id).await) })
             .buffer_unordered(CONCURRENT_VERIFICATION_COUNT);
@@ -230,15 +304,20 @@ impl Offloader {
     }
 
     pub(crate) async fn run_reconciliation(self) {
+        let mut next_time = Instant::now();
         loop {
-            let interval = match self.reconcile_stubs().await {
-                Ok(()) => RECONCILIATION_INTERVAL,
-                Err(error) => {
-                    tracing::warn!("cannot check the blob store: {error:#}");
-                    RECONCILIATION_RETRY_INTERVAL
-                }
+            let result = if Instant::now() >= next_time {
+                let result = self.reconcile_stubs().await;
+                result.map(|()| next_time = Instant::now() + RECONCILIATION_INTERVAL)
+            } else {
+                let offloader = self.clone();
+                let ids = run_blocking(move || offloader.list_unreadable_ids()).await;
+                self.verify_objects(ids).await
             };
-            tokio::time::sleep(interval).await;
+            if let Err(error) = result {
+                tracing::warn!("cannot check the blob store: {error:#}");
+            }
+            tokio::time::sleep(RECONCILIATION_RETRY_INTERVAL).await;
         }
     }
 
@@ -268,7 +347,8 @@ impl Offloader {
                 .write_object(MARKER_KEY, MARKER_CONTENT)
                 .await?;
         }
-        if !self.adopt_object(id).await? {
+        // An unreadable object is overwritten, like a corrupt one.
+        if !self.adopt_object(id).await.unwrap_or(false) {
             ensure!(
                 self.storage.upload_blob(&self.blobs, id).await?,
                 "its file is missing or corrupt"
@@ -303,7 +383,7 @@ impl Offloader {
     }
 
     async fn restore_blob(&self, id: BlobId) -> anyhow::Result<()> {
-        let download = self.storage.download_blob(id, Some(self.blobs.clone()));
+        let download = self.download_blob(id, Some(self.blobs.clone()));
         ensure!(
             download.await.context("the download failed")?.is_some()
                 || self.verify_object(id).await?,

@@ -4,38 +4,11 @@
 # Trigger: every replica has its own prefix in a SeaweedFS bucket as its `blob_store`, and keeps no blob on its disk. One object is then
 #   corrupted, one replica loses its disk, the server is paused, and a replica is backed up to the bucket and restored from it.
 # Expected: the replicas serve the same bytes throughout, the log works without the server, and a new mirror gets every source.
-import json
-import os
 import shutil
 import signal
-import subprocess
 
 import log_replicas as log
-
-S3_URL = "http://127.0.0.1:8333"
-
-
-def start_server(devnet):
-    directory = devnet.work_directory / "seaweedfs"
-    directory.mkdir()
-    identity = {"name": "replica", "credentials": [{"accessKey": "key", "secretKey": "secret"}], "actions": ["Admin", "Read", "Write", "List"]}
-    (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
-    options = ["-ip=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=256", "-volume.max=32", "-s3", "-s3.config=s3.json"]
-    with open(directory / "server.log", "wb") as output:
-        server = subprocess.Popen(["weed", "server", "-dir=.", *options], cwd=directory, stdout=output, stderr=output)
-    log.require(log.wait_until(lambda: send_s3_request("PUT", "").returncode == 0, 120, 0.5), "SeaweedFS created no bucket")
-    os.environ.update(AWS_ENDPOINT_URL=S3_URL, AWS_ACCESS_KEY_ID="key", AWS_SECRET_ACCESS_KEY="secret")
-    return server
-
-
-def send_s3_request(method, key, *options):
-    signing = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", "key:secret", "--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]
-    command = ["curl", "--silent", "--fail", "--max-time", "10", "--noproxy", "*", *signing, "--request", method, *options, f"{S3_URL}/hearth/{key}"]
-    return subprocess.run(command, capture_output=True)
-
-
-def list_blobs(replica, directory="blobs"):
-    return {path.name for path in replica.data_directory.glob(f"{directory}/*/[!.]*")}
+from s3_devnet import S3Devnet, list_blobs, send_s3_request
 
 
 def fetch_blob(replica, blob_id):
@@ -48,7 +21,8 @@ def fetch_blob(replica, blob_id):
     return log.wait_until(fetch_once, 90)
 
 
-def check_replicas(devnet, server):
+def check_promise(devnet):
+    devnet.start_server()
     replicas = log.start_log(devnet)
     first, second = replicas[:2]
     devnet.publish_package("small", source_bytes=1_000)
@@ -73,7 +47,7 @@ def check_replicas(devnet, server):
     damaged_path = devnet.work_directory / "damaged"
     damaged_path.write_bytes(expected[damaged_id])
     log.flip_bit(damaged_path, len(expected[damaged_id]) - 10)
-    result = send_s3_request("PUT", f"replica-1/{network_id}/blobs/{damaged_id[:2]}/{damaged_id}", "--upload-file", damaged_path)
+    result = send_s3_request("PUT", f"/replica-1/{network_id}/blobs/{damaged_id[:2]}/{damaged_id}", "--upload-file", damaged_path)
     log.require(result.returncode == 0, "cannot replace an object")
     if not serves_blobs(first):
         return False, f"a corrupt object was not copied from a peer: {first.read_log_tail(3)}"
@@ -86,12 +60,12 @@ def check_replicas(devnet, server):
     if not has_only_stubs():
         return False, "an empty replica copied the blobs that its blob store holds"
 
-    server.send_signal(signal.SIGSTOP)
+    devnet.server.send_signal(signal.SIGSTOP)
     second.stop_process()
     second.start_process()
     devnet.wait_for_health()
     devnet.publish_package("during-the-outage", source_bytes=1_000)
-    server.send_signal(signal.SIGCONT)
+    devnet.server.send_signal(signal.SIGCONT)
 
     devnet.run_hearth("replica", "backup", "s3://hearth/backup", "--config", first.config_path)
     second.stop_process()
@@ -111,13 +85,4 @@ def check_replicas(devnet, server):
     return has_sources and is_served, f"a mirror copied the sources from the bucket: {has_sources}; every replica serves them: {is_served}"
 
 
-def check_promise(devnet):
-    server = start_server(devnet)
-    try:
-        return check_replicas(devnet, server)
-    finally:
-        server.kill()
-        server.wait()
-
-
-log.run_case(check_promise)
+log.run_case(check_promise, S3Devnet())

@@ -285,6 +285,10 @@ impl Node {
                 // The stable sort merges sorted lists in linear time.
                 ids.sort();
                 ids.dedup();
+                if let Some(offloader) = &node.offloader {
+                    let unreadable_ids = offloader.list_unreadable_ids();
+                    ids.retain(|id| !unreadable_ids.contains(id));
+                }
                 let digest = hash_in_domain("blob-list", &ids);
                 Ok((ids, digest))
             }))

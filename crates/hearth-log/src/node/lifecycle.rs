@@ -30,7 +30,7 @@ use super::{
 };
 use crate::epoch::{CertifiedEpoch, EpochStore};
 use crate::layout::{self, Layout};
-use crate::offload::Offloader;
+use crate::offload::{Offloader, check_blob_store};
 use crate::storage::ExpectedRoot;
 use crate::{Config, DiskLogStore, LogMachine, LogStore, ReplicaKeys, StoreError};
 
@@ -60,6 +60,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<
     let data_directory = &config.data_directory.clone();
     let _lock = DirectoryLock::acquire(data_directory)?;
     layout::remove_scratch_index(data_directory);
+    check_blob_store(data_directory, &config.options).await?;
     let raft_directory = Layout::new(data_directory).raft_directory;
     let is_new_network = hearth_consensus::has_founding_marker(&raft_directory)?;
     founding::consume_marker(&config, &genesis).await?;
@@ -520,7 +521,10 @@ async fn recover(
     {
         node.consensus
             .set_waiting_for("the check of the blob store's objects".to_owned());
-        let _ = offloader.reconcile_stubs().await;
+        tokio::select! {
+            _ = offloader.reconcile_stubs() => {}
+            () = offloader.wait_for_outage() => {}
+        }
     }
     'recovery: loop {
         let expected_index = node

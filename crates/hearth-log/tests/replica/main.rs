@@ -5,6 +5,7 @@ mod attestations;
 mod blob_store;
 mod client;
 mod cluster;
+mod crash_backups;
 mod epochs;
 mod forked_seeds;
 mod limits;

@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context as _;
+use anyhow::{Context as _, anyhow};
 use hearth_api::read_trust_file;
 use hearth_core::Charter;
+use hearth_io::hint::add_hint;
 use hearth_io::load_toml;
 use hearth_log::{BackupReport, Config, MissingBlobs};
 
@@ -87,12 +88,17 @@ pub(super) fn create_backup(arguments: &Arguments, context: &Context) -> anyhow:
         )
     })?;
     context.print_report(&report, |report| {
-        let content = describe_content(report);
-        match report.omitted_entry_count {
-            0 => format!("Backed up {content}"),
-            count => format!("Backed up {content}\nOmitted the last {count}, which are corrupt or have been replaced"),
-        }
-    })
+        format!("Backed up {}", describe_content(report))
+    })?;
+    if report.omitted_entry_count > 0 {
+        let error = anyhow!(
+            "the backup lacks the last {} of the durable entries, which are corrupt or have been replaced",
+            report.omitted_entry_count
+        );
+        let hint = "repeat the command, and back up the other replicas to the same location";
+        return Err(add_hint(error, hint));
+    }
+    Ok(())
 }
 
 pub(super) fn restore_backup(arguments: &Arguments, context: &Context) -> anyhow::Result<()> {

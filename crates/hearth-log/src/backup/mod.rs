@@ -4,32 +4,35 @@
 //! |---|---|
 //! | `archives/NAME` | consecutive Raft entries |
 //! | `blobs/ab/ID` | a stored blob |
-//! | `manifests/EPOCH-INDEX[_TAIL].json` | one backup. It is written last, and the greatest name is the newest |
+//! | `manifests/NAME.json` | one backup, which is written last: see [`manifest`] |
 //!
-//! No object is deleted, and only a corrupt one is replaced. The archives alone say which blobs a backup
+//! No object is deleted, and only a damaged one is replaced. The archives alone say which blobs a backup
 //! needs, and every object is read and verified each time, so no name, count or listing is trusted.
 
+mod manifest;
+
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt};
-use hearth_blob::{BlobDirectory, BlobError, Durability};
+use hearth_blob::{BlobDirectory, Durability, ReadFailure};
 use hearth_consensus::{ExportedArchive, LogExport, LogImport};
 use hearth_core::{BlobId, Charter};
 use hearth_io::fs::{DirectoryLock, ignore_not_found, sync_directory, write_durable};
 use hearth_io::{CancellationToken, WithHint, remove_tree};
 use hearth_transfer::run_blocking;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tokio::task::block_in_place;
 
+use self::manifest::{Manifest, Tail, VERSION, read_archive, select_manifest};
 use crate::epoch::{CERTIFICATE_FILE_NAME, read_certificate};
 use crate::node::{decode_command, list_required_blobs};
-use crate::object_storage::ObjectStorage;
-use crate::offload::{Offloader, open_blob_store};
+use crate::object_storage::{ObjectStorage, check_location};
+use crate::offload::{MARKER_KEY, Offloader, open_blob_store, open_stubs};
 use crate::{Config, Layout, layout};
 
-const VERSION: u32 = 1;
 /// A running replica saves its committed position every 3 s.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -38,41 +41,6 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(90);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const CONCURRENT_BLOB_COUNT: usize = 8;
 const STAGING_DIRECTORY: &str = "raft.restore";
-
-#[derive(Serialize, Deserialize)]
-struct Manifest {
-    version: u32,
-    last_index: u64,
-    archive_names: Vec<String>,
-    /// The archive of the entries after `last_index`, which are not known to be committed.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    tail: Option<Tail>,
-    /// The file, which is empty for epoch 0.
-    #[serde(with = "hex")]
-    certificate: Vec<u8>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Tail {
-    archive_name: String,
-    last_index: u64,
-}
-
-impl Manifest {
-    /// A tail orders only backups with the same committed entries, because a leader may have replaced it.
-    fn get_key(&self, epoch: u64) -> String {
-        let tail = self.tail.as_ref();
-        let suffix = tail.map_or_else(String::new, |tail| format!("_{:020}", tail.last_index));
-        format!("manifests/{epoch:020}-{:020}{suffix}.json", self.last_index)
-    }
-
-    fn count_entries(&self) -> u64 {
-        self.tail
-            .as_ref()
-            .map_or(self.last_index, |tail| tail.last_index)
-            + 1
-    }
-}
 
 /// What to do if the log refers to a blob that has no intact copy.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -90,20 +58,29 @@ pub struct BackupReport {
     pub missing_blob_ids: Vec<BlobId>,
     /// The archives and blobs that the destination lacked.
     pub copied_count: usize,
-    /// Entries that were durable at the start, and that are corrupt or have been replaced since.
+    /// Entries that were durable at the start, and that are corrupt or have been replaced since. The
+    /// others are stored, but the backup has failed unless this is 0.
     pub omitted_entry_count: u64,
 }
 
-/// Waits until the entries that are durable now are saved as committed, and returns their number.
-async fn wait_for_commit(layout: &Layout) -> u64 {
-    let (_, durable_count) = LogExport::count_entries(&layout.raft_directory);
+fn is_replica_running(data_directory: &Path) -> bool {
+    DirectoryLock::try_acquire(data_directory)
+        .is_err_and(|error| error.kind() == std::io::ErrorKind::ResourceBusy)
+}
+
+/// Waits until a running replica has saved the entries that are durable now as committed, and
+/// returns their number.
+async fn wait_for_commit(data_directory: &Path) -> anyhow::Result<u64> {
+    let directory = &Layout::new(data_directory).raft_directory;
+    let durable_count = block_in_place(|| LogExport::count_durable_entries(directory))?;
     let deadline = Instant::now() + COMMIT_TIMEOUT;
-    while LogExport::count_entries(&layout.raft_directory).0 < durable_count
+    while LogExport::count_committed_entries(directory) < durable_count
         && Instant::now() < deadline
+        && is_replica_running(data_directory)
     {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    durable_count
+    Ok(durable_count)
 }
 
 /// The blobs that the commands of a log refer to, and the progress of their copy.
@@ -154,7 +131,7 @@ impl BlobCopy {
     fn check_completeness(&self, policy: MissingBlobs, holder: &str) -> anyhow::Result<()> {
         match self.missing_ids.first() {
             Some(id) if policy == MissingBlobs::Refuse => Err(anyhow::anyhow!(
-                "blob {id} is missing or corrupt in {holder}, which lacks {} of the log's blobs",
+                "blob {id} is missing, corrupt or unreadable in {holder}, which lacks {} of the log's blobs",
                 self.missing_ids.len()
             ))
             .with_hint("`--accept-missing-blobs` copies the log and the other blobs"),
@@ -179,7 +156,7 @@ impl BlobCopy {
 fn remove_corrupt_blobs(blobs: &BlobDirectory, ids: &BTreeSet<BlobId>) -> anyhow::Result<()> {
     for id in ids {
         if let Err(error) = blobs.verify(*id)
-            && !matches!(error, BlobError::Io(_))
+            && ReadFailure::from_error(&error) == ReadFailure::Corrupt
         {
             tracing::warn!(%id, %error, "removing a corrupt blob, which the replica copies from a peer");
             blobs.remove(*id)?;
@@ -199,8 +176,10 @@ async fn upload_blobs(
     let directory = &config.data_directory;
     let blob_store = open_blob_store(directory, &config.options, genesis.compute_network_id())?;
     let blobs = BlobDirectory::open_read_only(directory);
+    let is_running = || is_replica_running(directory);
     let upload = async |id| {
-        if storage.download_blob(id, None).await?.is_some() {
+        // An object that cannot be read is overwritten. During an outage that upload fails too.
+        if let Ok(Some(_)) = storage.download_blob(id, None).await {
             return Ok(CopyOutcome::Present);
         }
         // An eviction writes the object before it removes the file.
@@ -208,19 +187,23 @@ async fn upload_blobs(
             return Ok(CopyOutcome::Copied);
         }
         if let Some(blob_store) = &blob_store {
-            blob_store.download_blob(id, Some(scratch.clone())).await?;
+            let download = blob_store.download_readable_blob(id, Some(scratch), MARKER_KEY);
+            let failure = download.await?.err();
             if storage.upload_blob(scratch, id).await? {
                 scratch.remove(id)?;
                 return Ok(CopyOutcome::Copied);
+            }
+            // Without its stub, the running replica copies the blob from a peer.
+            if matches!(failure, Some(ReadFailure::Absent | ReadFailure::Corrupt))
+                && is_running()
+                && blob_store.has_object(MARKER_KEY).await?
+            {
+                ignore_not_found(fs_err::remove_file(open_stubs(directory).get_path(id)))?;
             }
         }
         Ok(CopyOutcome::Missing)
     };
     copy.copy_missing_blobs(&upload).await?;
-    let is_running = || {
-        DirectoryLock::try_acquire(directory)
-            .is_err_and(|error| error.kind() == std::io::ErrorKind::ResourceBusy)
-    };
     if !copy.missing_ids.is_empty() && is_running() {
         block_in_place(|| remove_corrupt_blobs(&blobs, &copy.missing_ids))?;
     }
@@ -240,6 +223,7 @@ pub async fn create_backup(
     destination: &str,
     policy: MissingBlobs,
 ) -> anyhow::Result<BackupReport> {
+    check_location(destination)?;
     let storage = ObjectStorage::open(destination, genesis.compute_network_id())?;
     let layout = Layout::new(&config.data_directory);
     fs_err::metadata(&layout.raft_directory).context("not the data directory of a log replica")?;
@@ -250,7 +234,7 @@ pub async fn create_backup(
     };
     let certificate = read_certificate_file()?;
     let (epoch, _) = read_certificate(&layout.raft_directory, genesis)?;
-    let durable_count = wait_for_commit(&layout).await;
+    let durable_count = wait_for_commit(&config.data_directory).await?;
     let scratch_directory = tempfile::tempdir()?;
     let mut export = LogExport::open(
         &layout.raft_directory,
@@ -266,7 +250,7 @@ pub async fn create_backup(
             let content = storage.read_object(&key).await?;
             anyhow::Ok(content.filter(|content| archive.matches_content(content)))
         };
-        let content = if let Some(content) = read_intact_object().await? {
+        let content = if let Ok(Some(content)) = read_intact_object().await {
             content
         } else {
             let content = block_in_place(|| archive.read_content())?;
@@ -282,10 +266,12 @@ pub async fn create_backup(
         archive_names.push(upload_archive(&archive).await?);
     }
     let mut tail = None;
+    let mut last = export.last;
     if let Some(archive) = block_in_place(|| export.export_tail(durable_count))? {
+        last = archive.get_last_position();
         tail = Some(Tail {
             archive_name: upload_archive(&archive).await?,
-            last_index: archive.get_last_index(),
+            last_index: last.index,
         });
     }
     ensure!(
@@ -302,9 +288,8 @@ pub async fn create_backup(
         tail,
         certificate,
     };
-    let key = manifest.get_key(epoch.get_number());
-    storage
-        .write_object(&key, serde_json::to_vec_pretty(&manifest)?.as_slice())
+    manifest
+        .write_objects(&storage, epoch.get_number(), last.ballot)
         .await?;
     Ok(BackupReport {
         omitted_entry_count: durable_count.saturating_sub(manifest.count_entries()),
@@ -312,37 +297,12 @@ pub async fn create_backup(
     })
 }
 
-/// Returns the manifest with its key.
-async fn read_newest_manifest(storage: &ObjectStorage) -> anyhow::Result<(String, Manifest)> {
-    #[derive(Deserialize)]
-    struct Header {
-        version: u32,
-    }
-
-    let mut names = storage.list_names("manifests").await?;
-    names.retain(|name| name.ends_with(".json"));
-    let name = names
-        .last()
-        .context("it holds no complete backup of this network")?;
-    let key = format!("manifests/{name}");
-    let bytes = storage.read_object(&key).await?.unwrap_or_default();
-    let parse = || {
-        let Header { version } = serde_json::from_slice(&bytes)?;
-        ensure!(
-            version == VERSION,
-            "it has version {version}, and this program reads version {VERSION}"
-        );
-        Ok(serde_json::from_slice(&bytes)?)
-    };
-    let manifest = parse().with_context(|| format!("cannot read {key}"))?;
-    Ok((key, manifest))
-}
-
 /// Downloads the blobs of which neither the replica's disk nor its blob store has an intact copy.
 async fn download_blobs(
     config: &Config,
     genesis: &Charter,
     storage: &ObjectStorage,
+    manifest_key: &str,
     copy: &mut BlobCopy,
 ) -> anyhow::Result<()> {
     let blobs = BlobDirectory::open(&config.data_directory, Durability::Synced)?;
@@ -350,16 +310,20 @@ async fn download_blobs(
     let mut offloader =
         Offloader::open(&blobs, &config.options, network, CancellationToken::new())?;
     if let Some(blob_store) = &offloader
-        && !blob_store
-            .has_marker()
-            .await
-            .context("cannot read `options.blob_store`")?
+        && let result @ (Ok(false) | Err(_)) = blob_store.check_availability().await
     {
+        if let Err(error) = result {
+            tracing::warn!(
+                "restoring every blob to the disk, because `options.blob_store` is down: {error:#}"
+            );
+        }
         offloader = None;
     }
     let download = async |id| {
         let is_present = match &offloader {
-            Some(offloader) if !blobs.contains(id) => offloader.verify_object(id).await?,
+            Some(offloader) if !blobs.contains(id) => {
+                offloader.verify_object(id).await.unwrap_or(false)
+            }
             _ => {
                 let blobs = blobs.clone();
                 run_blocking(move || blobs.verify(id).is_ok() && blobs.sync_blob(id).is_ok()).await
@@ -368,13 +332,15 @@ async fn download_blobs(
         if is_present {
             return Ok(CopyOutcome::Present);
         }
-        let header = storage.download_blob(id, Some(blobs.clone())).await?;
-        Ok(header.map_or(CopyOutcome::Missing, |_| CopyOutcome::Copied))
+        let download = storage.download_readable_blob(id, Some(&blobs), manifest_key);
+        Ok(download
+            .await?
+            .map_or(CopyOutcome::Missing, |()| CopyOutcome::Copied))
     };
     copy.copy_missing_blobs(download).await
 }
 
-/// Fills the data directory of `config`, which must hold no log, from the newest backup in `source`.
+/// Fills the data directory of `config`, which must hold no log, from the most advanced backup in `source`.
 /// An interrupted call leaves no log, and can be repeated.
 pub async fn restore_backup(
     config: &Config,
@@ -382,8 +348,9 @@ pub async fn restore_backup(
     source: &str,
     policy: MissingBlobs,
 ) -> anyhow::Result<BackupReport> {
+    check_location(source)?;
     let storage = ObjectStorage::open(source, genesis.compute_network_id())?;
-    let (manifest_key, manifest) = read_newest_manifest(&storage).await?;
+    let (manifest_key, manifest) = select_manifest(&storage).await?;
     let data_directory = &config.data_directory;
     let _lock = DirectoryLock::acquire(data_directory).with_hint("stop the replica first")?;
     let layout = Layout::new(data_directory);
@@ -395,12 +362,8 @@ pub async fn restore_backup(
     remove_tree(&staging_directory)?;
     let mut import = LogImport::new(&staging_directory);
     let mut blob_copy = BlobCopy::default();
-    let read_archive = async |name: &str| {
-        let content = storage.read_object(&format!("archives/{name}")).await?;
-        content.with_context(|| format!("archive {name} is missing"))
-    };
     for name in &manifest.archive_names {
-        let content = read_archive(name).await?;
+        let content = read_archive(&storage, name).await?;
         block_in_place(|| {
             blob_copy.add_archive(&import.import_archive(name, &content)?, &content)
         })?;
@@ -413,18 +376,18 @@ pub async fn restore_backup(
     }
     let (epoch, _) = read_certificate(&staging_directory, genesis)?;
     ensure!(
-        manifest.get_key(epoch.get_number()) == manifest_key,
+        manifest_key.starts_with(&manifest.get_key_stem(epoch.get_number())),
         "the content of {manifest_key} does not match its name"
     );
     import.finish(epoch.group_id, manifest.last_index)?;
     if let Some(Tail { archive_name, .. }) = &manifest.tail {
-        let content = read_archive(archive_name).await?;
+        let content = read_archive(&storage, archive_name).await?;
         block_in_place(|| {
             let archive = import.import_tail(epoch.group_id, archive_name, &content)?;
             blob_copy.add_archive(&archive, &content)
         })?;
     }
-    download_blobs(config, genesis, &storage, &mut blob_copy).await?;
+    download_blobs(config, genesis, &storage, &manifest_key, &mut blob_copy).await?;
     blob_copy.check_completeness(policy, "the backup")?;
     fs_err::rename(staging_directory, layout.raft_directory)?;
     sync_directory(data_directory)?;
