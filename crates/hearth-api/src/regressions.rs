@@ -10,8 +10,8 @@ use hearth_core::{
     PackageName, Platform, Release, find_package, list_packages,
 };
 use hearth_state::{
-    Derivation, LoggedRelease, PackageGraph, PackageStatus, ReleaseView, State, Store, StoreError,
-    YankFinder,
+    Derivation, DerivationEvaluator, LoggedRelease, PackageGraph, PackageStatus, ReleaseView,
+    State, Store, StoreError, YankFinder,
 };
 
 use crate::status::{MAX_LISTED_REGRESSION_COUNT, Regressions};
@@ -102,12 +102,15 @@ impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> StateReader<F> {
     fn list_unfinished(
         &self,
         logged: &LoggedRelease,
-    ) -> Result<PackageMap<Arc<Derivation>>, StoreError> {
+    ) -> Result<PackageMap<(DerivationId, Arc<Derivation>)>, StoreError> {
         let view = ReleaseView::read(&self.0, logged)?;
         let mut rows = PackageMap::new();
-        for (_, derivation) in view.unfinished {
+        for (id, derivation) in view.unfinished {
             let recipe = self.0().get_package(&derivation.package)?.recipe.clone();
-            rows.insert((recipe.name.clone(), recipe.platform.clone()), derivation);
+            rows.insert(
+                (recipe.name.clone(), recipe.platform.clone()),
+                (id, derivation),
+            );
         }
         Ok(rows)
     }
@@ -119,17 +122,27 @@ impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> StateReader<F> {
         baseline: Option<&LoggedRelease>,
     ) -> Result<PackageMap<PackageStatus>, StoreError> {
         let mut checks = self.list_unfinished(logged)?;
-        checks.retain(|(name, _), row| {
+        checks.retain(|(name, _), (_, row)| {
             name.as_str().ends_with(PROMOTION_CHECK_SUFFIX) && !row.status.is_accepted()
         });
         if let Some(baseline) = baseline.filter(|_| !checks.is_empty()) {
             let old_rows = self.list_unfinished(baseline)?;
             checks.retain(|key, row| old_rows.get(key) != Some(row));
         }
-        Ok(checks
-            .into_iter()
-            .map(|(key, row)| (key, row.status))
-            .collect())
+        let mut evaluator = DerivationEvaluator::default();
+        let mut statuses = PackageMap::new();
+        for (key, (id, row)) in checks {
+            let mut status = row.status;
+            // `Waiting` permits the promotion of a replacement, so it must hide no failure below the check.
+            if status == PackageStatus::Waiting
+                && let current = evaluator.evaluate_derivation(&self.0, &id)?
+                && !current.status.is_accepted()
+            {
+                status = current.status;
+            }
+            statuses.insert(key, status);
+        }
+        Ok(statuses)
     }
 
     /// Returns the packages of `logged` with an output that is accepted only in `baseline`.
@@ -140,7 +153,7 @@ impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> StateReader<F> {
     ) -> Result<PackageMap<PackageStatus>, StoreError> {
         let unfinished = self.list_unfinished(baseline)?;
         let mut statuses = PackageMap::new();
-        for (key, derivation) in self.list_unfinished(logged)? {
+        for (key, (_, derivation)) in self.list_unfinished(logged)? {
             if !self.0().has_package(&baseline.release, &key.0, &key.1)? {
                 continue;
             }
@@ -150,7 +163,7 @@ impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> StateReader<F> {
                 previous.recipe.list_output_names().any(|each| each == name)
                     && unfinished
                         .get(&key)
-                        .is_none_or(|row| row.is_output_accepted(name))
+                        .is_none_or(|(_, row)| row.is_output_accepted(name))
             };
             let package = self.0().get_package(&derivation.package)?;
             if package
@@ -182,7 +195,7 @@ impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> StateReader<F> {
         }
         if let Some(baseline) = baseline.filter(|_| !target_yanks.is_empty()) {
             accepted_ids = self.list_members(&baseline.release)?;
-            for (key, row) in self.list_unfinished(baseline)? {
+            for (key, (_, row)) in self.list_unfinished(baseline)? {
                 if !row.outputs.keys().any(|name| row.is_output_accepted(name)) {
                     accepted_ids.remove(&key);
                 }

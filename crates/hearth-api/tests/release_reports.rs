@@ -1,12 +1,15 @@
 //! Reports on releases of `library`, and of `application`, which needs `library:dev` at run time.
 
 use std::cell::{RefCell, RefMut};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hearth_api::status::{PackageStatus, ReleaseQuery, ReleaseStatus};
+use hearth_api::status::{MAX_LISTED_REGRESSION_COUNT, PackageStatus, ReleaseQuery, ReleaseStatus};
 use hearth_api::{list_regressions, report_lost, report_release};
 use hearth_core::*;
 use hearth_state::fixture::{UnsignedLog, wrap_unsigned};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 /// Each operator's variants of `out` and `dev`, or its failure.
 type Runs = [Option<[u8; 2]>];
@@ -15,6 +18,7 @@ const AGREEING: &Runs = &[Some([1, 2]); 3];
 const ESCALATING: &Runs = &[Some([1, 3]), Some([1, 4]), Some([1, 5]), Some([1, 6])];
 const INCONCLUSIVE: &Runs = &[Some([1, 3]), Some([1, 4]), Some([1, 5]), None, None];
 const FAILING: &Runs = &[None; 3];
+const LIBRARIES: [&str; 3] = ["first", "second", "unbuilt"];
 
 struct Network(UnsignedLog);
 
@@ -257,5 +261,76 @@ fn pending_release_is_not_settled_and_allows_no_promotion() {
     for (channel, baseline) in [(&source, &target), (&target, &source)] {
         let regressions = list_regressions(|| &network.0.state, (channel, 1), baseline).unwrap();
         assert!(regressions.is_pending && regressions.count > 0);
+    }
+}
+
+/// Returns a package with the outputs `out` and `dev`.
+fn create_dependent(name: &str, dependencies: &[String]) -> Arc<Package> {
+    let job = Job::Synthetic(SyntheticJob::default());
+    let dependencies = dependencies.iter().map(|input| input.parse().unwrap());
+    let recipe = Recipe {
+        outputs: [("dev".parse().unwrap(), ["include".to_owned()].into())].into(),
+        dependencies: dependencies
+            .map(|input| (input, DependencyKind::Build))
+            .collect(),
+        ..Recipe::new(name.parse().unwrap(), "1", job)
+    };
+    Arc::new(recipe.into())
+}
+
+/// The name of a promotion check, and the libraries below it.
+type Check = (String, Vec<String>);
+
+/// Returns `LIBRARIES`, and packages that need random ones, each below a promotion check.
+fn create_checked_packages(random: &mut StdRng) -> (Vec<Arc<Package>>, Vec<Check>) {
+    let mut packages = Vec::from_iter(LIBRARIES.map(|name| create_dependent(name, &[])));
+    let mut checks = Vec::new();
+    for index in 0..MAX_LISTED_REGRESSION_COUNT {
+        let mut inputs = Vec::from_iter(LIBRARIES.map(String::from));
+        inputs.retain(|name| name == "unbuilt" || random.random_bool(0.6));
+        let name = format!("package-{index}");
+        let check_name = format!("{name}{PROMOTION_CHECK_SUFFIX}");
+        packages.push(create_dependent(&name, &inputs));
+        packages.push(create_dependent(&check_name, &[name]));
+        checks.push((check_name, inputs));
+    }
+    (packages, checks)
+}
+
+#[test]
+fn deferred_updates_hide_no_failure_below_a_promotion_check() {
+    let channel = "staging".parse().unwrap();
+    for seed in 0..4 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut network = Network::new();
+        let rules = Entry::Rules(SLICED_RELEASE_RULES_VERSION);
+        network.0.append(rules).unwrap();
+        let (packages, checks) = create_checked_packages(&mut random);
+        network.0.append_release(&channel, &packages, true).unwrap();
+        network.0.appends_derivation_slices = false;
+        let mut failed_libraries = Vec::new();
+        let mut blocked_count = 0;
+        for library in &LIBRARIES[..2] {
+            network.build_package(&channel, library, FAILING);
+            failed_libraries.push(library.to_string());
+            assert!(network.0.state.has_deferred_updates() || failed_libraries.len() > 1);
+            loop {
+                let previous_count = blocked_count;
+                blocked_count = network.get_status(None).progress.blocked_count;
+                assert!(blocked_count >= previous_count.max(1), "seed {seed}");
+                let report = network.list_regressions();
+                let rows = BTreeSet::from_iter(report.split(", "));
+                for (name, inputs) in &checks {
+                    let is_blocked = inputs.iter().any(|input| failed_libraries.contains(input));
+                    let status = if is_blocked { "blocked" } else { "waiting" };
+                    let expected = format!("{name} {status}");
+                    assert!(rows.contains(&*expected), "seed {seed}: {expected}");
+                }
+                if !network.0.state.has_deferred_updates() || random.random_bool(0.3) {
+                    break;
+                }
+                network.0.append(Entry::DerivationSlice).unwrap();
+            }
+        }
     }
 }

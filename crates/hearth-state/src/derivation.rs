@@ -2,6 +2,7 @@
 //! share them, so each is resolved once.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Deref;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -123,6 +124,62 @@ impl Derivation {
     }
 }
 
+/// Gives a report the rows that derivations will have after the deferred updates.
+#[derive(Default)]
+pub struct DerivationEvaluator(Evaluations);
+
+impl DerivationEvaluator {
+    /// While updates are deferred, the time is linear in the unfinished derivations below `root` that no
+    /// earlier call has visited. The state is locked for one at a time.
+    pub fn evaluate_derivation<S: Store, G: Deref<Target = State<S>>>(
+        &mut self,
+        lock_state: impl Fn() -> G,
+        root: &DerivationId,
+    ) -> Result<Arc<Derivation>, StoreError> {
+        evaluate_stale_rows(lock_state, root, &mut self.0, |state| {
+            !state.has_deferred_updates()
+        })
+    }
+}
+
+/// [`State::evaluate_graph`]. A tracked row is stale too, unless `is_tracker_current`.
+fn evaluate_stale_rows<S: Store, G: Deref<Target = State<S>>>(
+    lock_state: impl Fn() -> G,
+    root: &DerivationId,
+    evaluations: &mut Evaluations,
+    is_tracker_current: impl Fn(&State<S>) -> bool,
+) -> Result<Arc<Derivation>, StoreError> {
+    let mut stack = vec![(*root, None)];
+    while let Some((id, stale)) = stack.pop() {
+        if evaluations.contains_key(&id) {
+            continue;
+        }
+        let state = lock_state();
+        if is_tracker_current(&state) && state.tracker.get_derivation(&id).is_some() {
+            continue;
+        }
+        if let Some(stale) = stale.as_deref() {
+            evaluations.insert(id, Arc::new(state.evaluate_derivation(stale, evaluations)?));
+            continue;
+        }
+        let row = state.read_derivation(&id)?;
+        if row.phase == Phase::Final {
+            evaluations.insert(id, row);
+        } else {
+            stack.push((id, Some(row.clone())));
+            stack.extend(
+                row.dependencies
+                    .iter()
+                    .map(|dependency| (*dependency, None)),
+            );
+        }
+    }
+    evaluations
+        .get(root)
+        .cloned()
+        .map_or_else(|| lock_state().read_derivation(root), Ok)
+}
+
 impl<S: Store> State<S> {
     /// Returns the current row of a derivation that some release has held.
     pub fn get_derivation(&self, id: &DerivationId) -> Result<Arc<Derivation>, StoreError> {
@@ -160,31 +217,7 @@ impl<S: Store> State<S> {
         root: &DerivationId,
         evaluations: &mut Evaluations,
     ) -> Result<Arc<Derivation>, StoreError> {
-        let mut stack = vec![(*root, None)];
-        while let Some((id, stale)) = stack.pop() {
-            if evaluations.contains_key(&id) || self.tracker.get_derivation(&id).is_some() {
-                continue;
-            }
-            if let Some(stale) = stale.as_deref() {
-                evaluations.insert(id, Arc::new(self.evaluate_derivation(stale, evaluations)?));
-                continue;
-            }
-            let row = self.read_derivation(&id)?;
-            if row.phase == Phase::Final {
-                evaluations.insert(id, row);
-            } else {
-                stack.push((id, Some(row.clone())));
-                stack.extend(
-                    row.dependencies
-                        .iter()
-                        .map(|dependency| (*dependency, None)),
-                );
-            }
-        }
-        evaluations
-            .get(root)
-            .cloned()
-            .map_or_else(|| self.read_derivation(root), Ok)
+        evaluate_stale_rows(|| self, root, evaluations, |_| true)
     }
 
     /// Recomputes a row from the rows of its dependencies and of its action.

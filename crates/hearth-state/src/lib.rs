@@ -38,7 +38,7 @@ mod yanks;
 
 pub use action::{Action, ActionOrigin, ActionStatus, Draw, RecordSummary};
 pub use build_counts::BuildCounts;
-pub use derivation::{Derivation, Phase, ResolvedOutput, Speculation};
+pub use derivation::{Derivation, DerivationEvaluator, Phase, ResolvedOutput, Speculation};
 pub use event::Event;
 pub use graph::{GraphError, GraphPackage, PackageGraph, PackageIndex};
 pub use hearth_store::{Key, MemoryStore, Store, StoreError};

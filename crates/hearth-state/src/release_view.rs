@@ -16,8 +16,8 @@ use crate::derivation::Evaluations;
 use crate::tables::{ChannelIndex, LocalBuildsKey, RemovedKey};
 use crate::tracker::is_open;
 use crate::{
-    ActionStatus, Conditions, Derivation, GraphError, LoggedRelease, PackageGraph, PackageStatus,
-    Phase, Progress, State,
+    ActionStatus, Conditions, Derivation, DerivationEvaluator, GraphError, LoggedRelease,
+    PackageGraph, PackageStatus, Phase, Progress, State,
 };
 
 /// The candidates that are counted exactly, for each one that a ranking returns.
@@ -77,7 +77,7 @@ impl ReleaseView {
             return Ok(view);
         }
         let current_uses = state.tracker.copy_current_uses(name);
-        let may_lag = state.has_deferred_updates();
+        let lag_evaluator = &mut state.create_lag_evaluator();
         let mut local_build_count = channel.local_build_count;
         let mut removed = Vec::new();
         for later in sequence + 1..=channel.release.body.sequence {
@@ -89,15 +89,22 @@ impl ReleaseView {
         drop(state);
         for (id, derivation) in current_uses.into_derivations(*sequence) {
             let is_built = is_open(&derivation);
-            view.add_derivation(id, view_row(&lock_state, derivation, is_built, may_lag)?);
+            view.add_derivation(
+                id,
+                view_row(&lock_state, (id, derivation), is_built, lag_evaluator)?,
+            );
         }
         removed.retain(|(_, first_sequence)| first_sequence <= sequence);
         let mut evaluations = Evaluations::new();
         for batch in removed.chunks(REMOVED_DERIVATIONS_PER_LOCK) {
             let state = lock_state();
             for (id, _) in batch {
-                local_build_count +=
-                    i64::from(view.add_current_row(&state, *id, &mut evaluations)?);
+                local_build_count += i64::from(view.add_current_row(
+                    &state,
+                    *id,
+                    &mut evaluations,
+                    lag_evaluator,
+                )?);
             }
         }
         view.add_final_counts(logged.package_count, local_build_count as u32);
@@ -118,11 +125,16 @@ impl ReleaseView {
             - Progress::count_statuses(statuses).needs_local_build_count;
         let mut view = Self::default();
         let mut evaluations = Evaluations::new();
+        let lag_evaluator = &mut None;
         for batch in self.unfinished.chunks(REMOVED_DERIVATIONS_PER_LOCK) {
             let state = lock_state();
             for (id, _) in batch {
-                local_build_count +=
-                    u32::from(view.add_current_row(&state, *id, &mut evaluations)?);
+                local_build_count += u32::from(view.add_current_row(
+                    &state,
+                    *id,
+                    &mut evaluations,
+                    lag_evaluator,
+                )?);
             }
         }
         view.add_final_counts(self.progress.package_count, local_build_count);
@@ -135,12 +147,16 @@ impl ReleaseView {
         state: &State<impl Store>,
         id: DerivationId,
         evaluations: &mut Evaluations,
+        lag_evaluator: &mut Option<DerivationEvaluator>,
     ) -> Result<bool, StoreError> {
         let derivation = state.evaluate_graph(&id, evaluations)?;
         let is_local_build = derivation.is_counted_as_local_build();
         if !is_local_build {
             let is_built = state.get_open_derivation(&id).is_some();
-            self.add_derivation(id, state.view_derivation(derivation, is_built)?);
+            self.add_derivation(
+                id,
+                state.view_derivation((id, derivation), is_built, lag_evaluator)?,
+            );
         }
         Ok(is_local_build)
     }
@@ -198,13 +214,13 @@ impl ReleaseView {
     }
 }
 
-/// Gives `derivation` the status of its unbound outputs, if it has any. Unless
-/// it `is_built`, those are abandoned. The row `may_lag` if it was read while updates were deferred.
+/// Gives `derivation` the status of its unbound outputs, if it has any. Unless it `is_built`, those
+/// are abandoned. `lag_evaluator` is present if the row was read while updates were deferred.
 fn view_row<S: Store, G: Deref<Target = State<S>>>(
     lock_state: impl Fn() -> G,
-    mut derivation: Arc<Derivation>,
+    (id, mut derivation): (DerivationId, Arc<Derivation>),
     is_built: bool,
-    may_lag: bool,
+    lag_evaluator: &mut Option<DerivationEvaluator>,
 ) -> Result<Arc<Derivation>, StoreError> {
     let status = match derivation.action {
         Some(action) if derivation.status.is_accepted() && derivation.phase != Phase::Final => {
@@ -216,13 +232,16 @@ fn view_row<S: Store, G: Deref<Target = State<S>>>(
         }
         _ => derivation.status,
     };
-    let status = match status {
-        // The row may lag behind a dependency that was bound after all.
-        PackageStatus::Blocked if may_lag => PackageStatus::Waiting,
-        _ => status.refine(Conditions {
+    // The row may lag behind a dependency that was bound after all.
+    let status = if let (PackageStatus::Blocked, Some(evaluator)) = (status, lag_evaluator)
+        && evaluator.evaluate_derivation(lock_state, &id)?.phase != Phase::Stalled
+    {
+        PackageStatus::Waiting
+    } else {
+        status.refine(Conditions {
             is_abandoned: !is_built,
             ..Conditions::default()
-        }),
+        })
     };
     if status != derivation.status {
         Arc::make_mut(&mut derivation).status = status;
@@ -288,6 +307,7 @@ impl<S: Store> State<S> {
             progress.count_open() + progress.abandoned_count + progress.inconclusive_count > 0
         };
         let mut evaluations = Evaluations::new();
+        let lag_evaluator = &mut None;
         let mut previous = None::<LoggedRelease>;
         for sequence in 1..=channel.release.body.sequence {
             let logged = self.get_release(name, Some(sequence))?;
@@ -302,7 +322,10 @@ impl<S: Store> State<S> {
                 for (id, _) in self.list_removed(channel.index, sequence)? {
                     let derivation = self.evaluate_graph(&id, &mut evaluations)?;
                     let is_built = self.get_open_derivation(&id).is_some();
-                    derivations.push((id, self.view_derivation(derivation, is_built)?));
+                    derivations.push((
+                        id,
+                        self.view_derivation((id, derivation), is_built, lag_evaluator)?,
+                    ));
                 }
                 if is_undecided(ReleaseView::new(derivations)) {
                     return Ok(true);
@@ -313,13 +336,21 @@ impl<S: Store> State<S> {
         previous.map_or(Ok(false), |last| self.view_release(&last).map(is_undecided))
     }
 
-    /// [`view_row`] for a current row.
+    fn create_lag_evaluator(&self) -> Option<DerivationEvaluator> {
+        self.has_deferred_updates().then(Default::default)
+    }
+
+    /// [`view_row`] for a current row. The rows of one report share `lag_evaluator`.
     fn view_derivation(
         &self,
-        derivation: Arc<Derivation>,
+        row: (DerivationId, Arc<Derivation>),
         is_built: bool,
+        lag_evaluator: &mut Option<DerivationEvaluator>,
     ) -> Result<Arc<Derivation>, StoreError> {
-        view_row(|| self, derivation, is_built, self.has_deferred_updates())
+        if lag_evaluator.is_none() {
+            *lag_evaluator = self.create_lag_evaluator();
+        }
+        view_row(|| self, row, is_built, lag_evaluator)
     }
 
     pub fn has_package(
@@ -423,10 +454,14 @@ impl<S: Store> State<S> {
         {
             return Ok(rows);
         }
+        let lag_evaluator = &mut None;
         rows.into_iter()
             .map(|(id, row)| {
                 let is_built = !logged.is_applied || self.get_open_derivation(&id).is_some();
-                Ok((id, self.view_derivation(row, is_built)?))
+                Ok((
+                    id,
+                    self.view_derivation((id, row), is_built, lag_evaluator)?,
+                ))
             })
             .collect()
     }

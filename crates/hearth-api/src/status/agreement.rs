@@ -16,6 +16,7 @@ fn has_same_verdict(left: &LoggedStatus, right: &LoggedStatus) -> bool {
         (
             (&status.channel, status.sequence, status.is_superseded),
             (&status.error, logged.has_ended(), regressions.count > 0),
+            regressions.find_blocking_check(),
             status
                 .package
                 .as_ref()

@@ -128,6 +128,17 @@ pub struct Regressions {
     pub packages: Vec<(PackageName, Platform, PackageStatus)>,
 }
 
+impl Regressions {
+    /// Returns the first promotion check that prevents the promotion of a replacement. Of the packages
+    /// of an unfinished release, it is the only one on which a majority of the replicas agrees.
+    pub fn find_blocking_check(&self) -> Option<(&PackageName, &Platform)> {
+        self.packages
+            .iter()
+            .find(|(name, _, status)| crate::is_blocking_check(name, *status))
+            .map(|(name, platform, _)| (name, platform))
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct ReleaseStatus {
     pub channel: ChannelName,

@@ -5,14 +5,14 @@ use hearth_api::log::{
     RECORDS_PATH, RELEASE_PROGRESS_PATH, RELEASE_STATUS_PATH, REVOKED_KEYS_PATH,
 };
 use hearth_api::status::{
-    ProgressResponse, ReleaseQuery, StatusClient, StatusRequest, StatusResponse,
+    PackageStatus, ProgressResponse, ReleaseQuery, StatusClient, StatusRequest, StatusResponse,
 };
-use hearth_api::{LogClient, UrlOverrides};
-use hearth_core::{KeyIndex, LoggedRecord, Signed};
+use hearth_api::{LogClient, LogError, UrlOverrides};
+use hearth_core::{KeyIndex, LoggedRecord, PackageName, Signed};
 use hearth_io::{Borsh, CancellationToken, Listener};
 
 use crate::support::cluster::Cluster;
-use crate::support::{create_key, get_action, get_channel};
+use crate::support::{create_key, get_action, get_channel, get_platform};
 
 /// A client prefers a random one of three replicas, so this many include the lying one.
 const CLIENT_COUNT: usize = 24;
@@ -60,11 +60,19 @@ fn serve_forged_status(
     network: hearth_core::NetworkId,
     forged: &Result<hearth_api::status::LoggedStatus, &str>,
 ) -> String {
-    let json = serde_json::to_string(forged).unwrap();
+    serve_status(network, 0, forged)
+}
+
+fn serve_status(
+    network: hearth_core::NetworkId,
+    replica_index: u32,
+    report: &Result<hearth_api::status::LoggedStatus, &str>,
+) -> String {
+    let json = serde_json::to_string(report).unwrap();
     let answer = async move |Borsh(request): Borsh<StatusRequest>| {
         Borsh(Signed::new(
             &network,
-            &create_key("replica", 0),
+            &create_key("replica", replica_index),
             StatusResponse { request, json },
         ))
     };
@@ -243,6 +251,40 @@ async fn one_replica_cannot_falsify_a_release_status() {
             assert_eq!(fetch_status(&charter).await, expected);
         }
     }
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_of_two_responders_decides_no_promotion_check() {
+    let mut cluster = Cluster::start(3, Default::default()).await;
+    cluster
+        .append_all(&cluster.network.create_setup_with_packages(4, 5))
+        .await;
+    let genesis = &cluster.network.genesis;
+    let network = cluster.network.id;
+    let query = ReleaseQuery::default();
+    let fetch_status = async |charter: &hearth_core::Charter| {
+        let client = StatusClient::new(cluster.http.clone(), genesis, charter);
+        client.fetch_logged_status(&get_channel(), &query).await
+    };
+    let mut report = fetch_status(genesis).await.unwrap().unwrap();
+    report.regressions.count = 1;
+    let name = "zlib_promotion_check".parse().unwrap();
+    let mut charter = genesis.clone();
+    charter.sequence += 1;
+    charter.replicas[2].url = serve_router(axum::Router::new());
+    for (index, status) in [PackageStatus::Failed, PackageStatus::Waiting]
+        .into_iter()
+        .enumerate()
+    {
+        report.regressions.packages = vec![(PackageName::clone(&name), get_platform(), status)];
+        charter.replicas[index].url = serve_status(network, index as u32, &Ok(report.clone()));
+    }
+    let result = fetch_status(&charter).await;
+    assert!(
+        matches!(result, Err(LogError::Unavailable { .. })),
+        "{result:?}"
+    );
     cluster.stop().await;
 }
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use anyhow::anyhow;
-use hearth_api::is_blocking_check;
 use hearth_api::status::{Regressions, ReleaseQuery, StatusClient};
 use hearth_client::{Client, ClientError};
 use hearth_collection::PublishOptions;
@@ -270,11 +269,8 @@ fn check_promotion_checks(regressions: &Regressions) -> Result<(), String> {
     if regressions.is_pending {
         return Err("the log is still applying a release".to_owned());
     }
-    let open_check = regressions
-        .packages
-        .iter()
-        .find(|(name, _, status)| is_blocking_check(name, *status));
-    open_check.map_or(Ok(()), |(name, platform, _)| {
+    let open_check = regressions.find_blocking_check();
+    open_check.map_or(Ok(()), |(name, platform)| {
         Err(format!("{name} for {platform} has not passed"))
     })
 }
