@@ -93,6 +93,37 @@ pub fn list_findings(graph: &VerifiedGraph, log_check: &LogCheck) -> Vec<Finding
         .collect()
 }
 
+/// Lists the outputs for which [`list_findings`] cannot tell which level's records count: `graph` shows
+/// no binding, as for a remembered acceptance, and the action has records above the base level.
+pub fn list_outputs_of_unknown_level(
+    graph: &VerifiedGraph,
+    log_check: &LogCheck,
+) -> BTreeSet<OutputRef> {
+    let is_escalated = |package: &&PackageReport| {
+        let records = package.action.and_then(|id| log_check.records.get(&id));
+        records.is_some_and(|records| records.iter().any(|record| record.level != Level::Base))
+    };
+    let has_unknown_level = |output: &&OutputReport| {
+        output.is_needed
+            && output.bound_level.is_none()
+            && output.content.is_some_and(|content| !content.is_local())
+    };
+    let mut names = BTreeSet::new();
+    for package in graph.packages.iter().filter(is_escalated) {
+        names.extend(
+            package
+                .outputs
+                .iter()
+                .filter(has_unknown_level)
+                .map(|output| OutputRef {
+                    package: package.recipe.name.clone(),
+                    output: output.name.clone(),
+                }),
+        );
+    }
+    names
+}
+
 fn audit_output(
     graph: &VerifiedGraph,
     package: &PackageReport,

@@ -13,7 +13,7 @@ pub use explain::{
     group_outputs_at,
 };
 pub use failure_causes::{FailureCauses, FailureGroup, extract_error_line, normalize_error_line};
-pub use finding::{Finding, LogCheck, list_findings};
+pub use finding::{Finding, LogCheck, list_findings, list_outputs_of_unknown_level};
 pub use provenance::{add_replacement, export_provenance};
 
 use hearth_core::{OperatorId, OperatorName};

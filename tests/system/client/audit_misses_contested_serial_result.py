@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it is slow
+# CI: required
 # Promise: A3 (`audit` exits 3 for a contested package), B2 (disagreements stay visible).
 # Trigger: on seven operators, the base runs of a package differ, and three serial runs then agree on the most frequent variant.
 #   A user installs it. The other four operators then vouch for other bytes at the serial level.

@@ -10,7 +10,7 @@ use anyhow::anyhow;
 use hearth_client::{AffectedPackage, Client, InstalledReplacement, Manifest};
 use hearth_core::{ActionId, ClosureId, OutputRef, PackageName};
 use hearth_evidence::confirm_yanks;
-use hearth_inspect::{Finding, LogCheck, list_findings};
+use hearth_inspect::{Finding, LogCheck, list_findings, list_outputs_of_unknown_level};
 use hearth_verify::{Detail, Freshness, Query, Status, VerifiedGraph};
 use serde::Serialize;
 
@@ -166,14 +166,18 @@ async fn collect_findings(
         .draw
         .unwrap_or(graph.charter.services.target_policy)
         .min_operators;
-    let needs_draw = |finding: &mut Finding| {
+    let needs_draw = |finding: &&Finding| {
         finding.dissenters.len() >= min_operators as usize || !finding.revoked_vouchers.is_empty()
     };
     let mut findings = list_findings(graph, log_check);
-    let roots: BTreeSet<_> = findings
-        .extract_if(.., needs_draw)
-        .map(|finding| finding.to_output_ref())
-        .collect();
+    let mut roots = list_outputs_of_unknown_level(graph, log_check);
+    roots.extend(
+        findings
+            .iter()
+            .filter(needs_draw)
+            .map(Finding::to_output_ref),
+    );
+    findings.retain(|finding| !roots.contains(&finding.to_output_ref()));
     if !roots.is_empty() {
         let query = Query {
             release_sequence: Some(graph.release.sequence),
