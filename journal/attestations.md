@@ -20,7 +20,7 @@ extends the stored one. An unattested chain supplies URLs alone.
 **Cost.** Each append, read of the heads and scheduler's page takes one more round trip, and one signature at each replica.
 Their clients must reach a majority. A failed client query looks for a newer charter for up to 3 s, in place of 1 s.
 
-**Not covered.** A leader can still refuse an entry. A forwarding follower [cannot](bugs/log/forwarder_forges_rejection.md). `/v1/size` comes from one replica.
+**Not covered.** A leader can still [keep an entry out](dishonest-replica.md). Rejections and the queries of `audit` [were covered later](signed-answers.md). `/v1/size` comes from one replica.
 Release status and the queries of `audit` [compare a majority's answers](bugs/governance/one_replica_falsifies_reports.md). A client that never saw an amendment believes
 a majority of the replicas that it replaced.
 

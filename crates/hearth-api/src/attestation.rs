@@ -11,7 +11,7 @@ use hearth_core::{
 };
 use hearth_tlog::{Hash, MemoryTree, hash_leaf};
 
-use crate::log::{LogState, Receipt};
+use crate::log::{LogState, Receipt, Rejection};
 
 /// `POST`: an [`AttestationRequest`] to this replica's `Signed<Attestation>`.
 pub const ATTEST_PATH: &str = "/v1/attest";
@@ -31,7 +31,7 @@ impl AttestationRequest {
     }
 }
 
-/// A replica answers the first three linearizably.
+/// A replica answers all but `Leaves`, `Receipts` and `Range` linearizably.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Claim {
     /// [`hash_amendments`] of the log's first `count` amendments.
@@ -48,9 +48,26 @@ pub enum Claim {
     Range { start: u64, root: Hash },
     /// The hash of the description of a snapshot that the replica holds.
     Snapshot(Hash),
+    /// The log refuses each submission now, with that kind of rejection.
+    Rejections(Vec<(Submission, Rejection)>),
 }
 
 impl Claim {
+    /// Returns a claim that a replica finds true if it signs its responses to queries and checks
+    /// [`Self::Rejections`]. Release 0.2.0 does neither, and signs that it holds no such snapshot.
+    pub fn create_protocol_probe() -> Self {
+        Self::Snapshot(hash_in_domain("protocol-probe", &()))
+    }
+
+    /// Covers the signer of each release in `state`, which [`Self::Heads`] omits.
+    pub(crate) fn from_signed_releases(state: &LogState) -> Self {
+        let receipts = state.releases.values().map(|(index, signed)| {
+            let hash = hash_submission(&Submission::Release(signed.clone()));
+            (*index, SubmissionRef::Hash(hash))
+        });
+        Self::Receipts(receipts.collect())
+    }
+
     pub(crate) fn from_state(state: &LogState) -> Self {
         let releases = state
             .releases

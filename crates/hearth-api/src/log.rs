@@ -69,6 +69,9 @@ pub const LEADER_HEADER: &str = "hearth-leader";
 /// On an append or an attestation, holds the id of a replica that the client cannot reach. If that is the leader, a
 /// follower forwards the request to it.
 pub const UNREACHABLE_HEADER: &str = "hearth-unreachable";
+/// On a query of records, revoked keys or build counts, holds 16 random bytes in hex. The response is
+/// then a `Signed<`[`crate::relay::RelayResponse`]`>`, as if the query had been relayed to that replica.
+pub const NONCE_HEADER: &str = "hearth-nonce";
 /// The maximum number of submissions in one request.
 pub const MAX_APPEND_LENGTH: usize = 4096;
 /// The maximum size of a request or response body.
@@ -117,6 +120,12 @@ impl Rejection {
         Self::Conflict(format!(
             "subscription sequence {sequence} does not exceed {last_sequence}"
         ))
+    }
+
+    /// Whether a client acts alike on both rejections. Their texts may differ between releases.
+    pub fn is_equivalent(&self, other: &Self) -> bool {
+        std::mem::discriminant(self) == std::mem::discriminant(other)
+            && self.get_last_subscription_sequence() == other.get_last_subscription_sequence()
     }
 
     /// Returns the `last_sequence` of [`Self::from_subscription_sequences`].

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use hearth_core::{NetworkId, Replica, Signable, Signed, hash_in_domain};
 use hearth_io::HttpClient;
-use hearth_io::wire::{encode, fetch_borsh};
+use hearth_io::wire::{encode, fetch_bytes};
 use hearth_tlog::Hash;
 
 use crate::log::{MAX_BODY_BYTES, NETWORK_HEADER};
@@ -30,6 +30,19 @@ pub struct RelayRequest {
 impl RelayRequest {
     pub fn compute_hash(&self) -> Hash {
         hash_in_domain("relay-request", self)
+    }
+
+    /// Returns the body in `response`, if `replica` has signed it for this request.
+    pub(crate) fn verify_response(
+        &self,
+        network: &NetworkId,
+        replica: &Replica,
+        response: &[u8],
+    ) -> Option<Bytes> {
+        let signed: Signed<RelayResponse> = borsh::from_slice(response).ok()?;
+        ((signed.signer, signed.body.request_hash) == (replica.key, self.compute_hash())
+            && signed.verify(network).is_ok())
+        .then(|| signed.body.body.into())
     }
 }
 
@@ -63,8 +76,6 @@ pub async fn fetch_relayed_response(
         .header(NETWORK_HEADER, network.to_string())
         .body(encode(&query))
         .timeout(RELAY_TIMEOUT);
-    let signed: Signed<RelayResponse> = fetch_borsh(request, MAX_BODY_BYTES).await.ok()?;
-    ((signed.signer, signed.body.request_hash) == (leader.key, query.compute_hash())
-        && signed.verify(network).is_ok())
-    .then(|| signed.body.body.into())
+    let response = fetch_bytes(request, MAX_BODY_BYTES).await.ok()?;
+    query.verify_response(network, leader, &response)
 }

@@ -196,7 +196,7 @@ impl Client {
                 .query_sources(query.clone(), &get_recency, on_preview.clone())
                 .await?;
             if query.revoked_keys.is_empty() {
-                query.revoked_keys = self.fetch_unseen_revocations(&graph, query.detail).await;
+                query.revoked_keys = self.fetch_unseen_revocations(&graph, query.detail).await?;
                 if !query.revoked_keys.is_empty() {
                     continue;
                 }
@@ -206,12 +206,13 @@ impl Client {
     }
 
     /// Returns the keys that the log reports as revoked and `graph` does not, among those that decide
-    /// a waiver or that `detail` shows. A confirmation lists no revocation.
+    /// a waiver or that `detail` shows. A confirmation lists no revocation. If the log has confirmed
+    /// `graph` and then gives no answer, no waiver holds.
     async fn fetch_unseen_revocations(
         &self,
         graph: &VerifiedGraph,
         detail: Detail,
-    ) -> BTreeSet<KeyIndex> {
+    ) -> Result<BTreeSet<KeyIndex>, ClientError> {
         let detailed_packages = graph.list_roots().filter(|_| detail != Detail::Minimal);
         let keys: BTreeSet<_> = graph
             .list_waived()
@@ -223,18 +224,21 @@ impl Client {
         let has_log_answered =
             matches!(graph.freshness, Freshness::Confirmed | Freshness::Outdated);
         if keys.is_empty() || !has_log_answered {
-            return BTreeSet::new();
+            return Ok(BTreeSet::new());
         }
         let log = self.create_log_client().with_timeout(REVOCATION_TIMEOUT);
         log.update_replicas(&graph.charter);
         match log.fetch_revoked_keys(&Vec::from_iter(keys)).await {
-            Ok(revoked_keys) => BTreeSet::from_iter(revoked_keys),
+            Ok(revoked_keys) => Ok(BTreeSet::from_iter(revoked_keys)),
+            Err(error) if graph.list_waived().next().is_some() => {
+                Err(ClientError::UnknownRevocations(error.into()))
+            }
             Err(error) => {
                 tracing::warn!(
                     "it is not known whether a key was revoked after {}: {error}",
                     graph.cosigned_at
                 );
-                BTreeSet::new()
+                Ok(BTreeSet::new())
             }
         }
     }

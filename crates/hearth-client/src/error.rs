@@ -41,6 +41,8 @@ pub enum ClientError {
         "the log reports a yanked version of {0}, and no source serves the advisory that names it"
     )]
     UnseenYank(PackageName),
+    #[error("it is not known whether the builder key of a waived variant is revoked")]
+    UnknownRevocations(#[source] Box<hearth_api::LogError>),
     #[error(
         "the log has release {latest_sequence}, but the newest that a source serves is {sequence}"
     )]

@@ -124,6 +124,10 @@ pub(crate) fn convert_install_error(error: ClientError, options: &InstallOptions
         | ClientError::UnconfirmedYank(_)
         | ClientError::UnseenYank(_)
         | ClientError::OutdatedRelease { .. } => (Unavailable, NOT_KNOWN_HINT),
+        ClientError::UnknownRevocations(_) => (
+            Unavailable,
+            "retry once a majority of the log's replicas answers",
+        ),
         // Without the log, a lagging source and a wrong argument give the same claim.
         ClientError::Evidence(FetchError::NotFound {
             claim: LookupError::UnknownRelease { .. } | LookupError::UnknownChannel(_),

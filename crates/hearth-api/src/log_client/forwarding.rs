@@ -1,4 +1,4 @@
-//! Confirms the rejections that a follower has relayed, since the leader does not sign them.
+//! Confirms the rejections that a follower has relayed, which replicas of release 0.2.0 cannot check.
 
 use bytes::Bytes;
 use futures::StreamExt;

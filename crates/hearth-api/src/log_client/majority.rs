@@ -22,9 +22,10 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{LogClient, LogError, decode_body, decode_list};
 use crate::log::{
     BUILD_COUNTS_PATH, MAX_BUILD_COUNT_QUERY_LENGTH, MAX_KEY_QUERY_LENGTH, MAX_PAGE_BYTES,
-    MAX_RECORD_QUERY_LENGTH, NETWORK_HEADER, RECORDS_PATH, REVOKED_KEYS_PATH,
+    MAX_RECORD_QUERY_LENGTH, NETWORK_HEADER, NONCE_HEADER, RECORDS_PATH, RELEASE_STATUS_PATH,
+    REVOKED_KEYS_PATH,
 };
-use crate::relay::{RELAY_DELAY, fetch_relayed_response};
+use crate::relay::{RELAY_DELAY, RelayRequest, fetch_relayed_response};
 use crate::replica_set::ReplicaSet;
 
 /// While there is no agreement, a replica is asked again after this delay plus half the call's age.
@@ -45,6 +46,9 @@ type ReplicaDecoder<'a, T> = dyn Fn(&Replica, Bytes) -> io::Result<T> + Sync + '
 impl LogClient {
     /// Posts `query` to every replica, repeatedly, until `decide` returns a result. It is called after
     /// each response once a majority has answered.
+    ///
+    /// A response counts only if its replica has signed it, or has signed that it is of release 0.2.0.
+    /// A release's status always has its own signature, which `decode` checks.
     pub(crate) async fn post_to_majority<T, R>(
         &self,
         path: &str,
@@ -54,11 +58,13 @@ impl LogClient {
     ) -> Result<R, LogError> {
         let body = Bytes::from(encode(query));
         let network = self.replicas.network.to_string();
+        let nonce: [u8; 16] = rand::random();
         let create_request = &|url: &str| {
             self.http
                 .post([url, path].concat())
                 .body(body.clone())
                 .header(NETWORK_HEADER, &network)
+                .header(NONCE_HEADER, hex::encode(nonce))
         };
         // The URL of each replica that has answered directly, by index.
         let responder_urls = &Mutex::new(BTreeMap::new());
@@ -68,7 +74,19 @@ impl LogClient {
             let set = ReplicaSet::default();
             let preferred_index = AtomicUsize::new(0);
             let options = self.create_read_options(Duration::ZERO);
-            let decode = |body| decode(&charter.replicas[index], body);
+            let replica = &charter.replicas[index];
+            let request = RelayRequest {
+                leader_id: replica.id,
+                nonce,
+                path: path.to_owned(),
+                body: body.to_vec(),
+            };
+            let decode = |response: Bytes| {
+                let signed_body =
+                    request.verify_response(&self.replicas.network, replica, &response);
+                let is_signed = signed_body.is_some() || path == RELEASE_STATUS_PATH;
+                Ok((decode(replica, signed_body.unwrap_or(response))?, is_signed))
+            };
             let call = set.send(
                 &self.http,
                 endpoints,
@@ -77,7 +95,15 @@ impl LogClient {
                 create_request,
                 decode,
             );
-            let (value, responder) = call.await?;
+            let ((value, is_signed), responder) = call.await?;
+            if !is_signed
+                && let Err(source) = self
+                    .verify_old_protocol(replica, replica, self.timeout)
+                    .await
+            {
+                let url = responder.url;
+                return Err(LogError::Unavailable { url, source });
+            }
             responder_urls.lock().insert(index, responder.url.clone());
             Ok::<_, LogError>((value, responder.url))
         };

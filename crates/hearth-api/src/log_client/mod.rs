@@ -392,7 +392,13 @@ impl LogClient {
         };
         self.fetch_current(
             || self.get_decoded(CHECKPOINT_PATH, Duration::ZERO, &decode),
-            |signed| (signed.checkpoint.size, Claim::Root(signed.checkpoint.root)),
+            |signed| {
+                (
+                    signed.checkpoint.size,
+                    Claim::Root(signed.checkpoint.root),
+                    None,
+                )
+            },
         )
         .await
     }
@@ -491,7 +497,10 @@ impl LogClient {
         let (chain, state) = self
             .fetch_current(
                 || self.get_decoded(STATE_PATH, Duration::ZERO, &decode),
-                |(_, state)| (state.log_size, Claim::from_state(state)),
+                |(_, state)| {
+                    let releases = Claim::from_signed_releases(state);
+                    (state.log_size, Claim::from_state(state), Some(releases))
+                },
             )
             .await?;
         let charter = Charter::clone(&chain.charter);

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bytes::Bytes;
+use borsh::BorshSerialize;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hearth_core::{Charter, Replica, Signed, Submission};
+use hearth_core::{Charter, MAX_ENTRY_BYTES, Replica, Signed, Submission};
 use hearth_io::RequestError;
 use hearth_io::wire::{encode, fetch_borsh};
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 use super::{LogClient, LogError};
 use crate::Backoff;
 use crate::attestation::{ATTEST_PATH, Attestation, AttestationRequest, Claim, SubmissionRef};
-use crate::log::{AppendResult, NETWORK_HEADER, UNREACHABLE_HEADER};
+use crate::log::{AppendResult, NETWORK_HEADER, Rejection, UNREACHABLE_HEADER};
 use crate::receipt_proof::ReceiptProof;
 use crate::relay::RELAY_DELAY;
 use crate::replica_set::Responder;
@@ -36,14 +36,16 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 impl LogClient {
-    /// With `leader_id`, `replica` returns that leader's attestation instead of its own.
+    /// Returns the attestation that `signer` has signed for `request`. `replica` is `signer`, or a
+    /// follower that relays the request to it.
     async fn request_attestation(
         &self,
         replica: &Replica,
-        leader_id: Option<u64>,
-        body: Bytes,
+        signer: &Replica,
+        request: &AttestationRequest,
         timeout: Duration,
-    ) -> Result<Signed<Attestation>, RequestError> {
+    ) -> Result<Attestation, RequestError> {
+        let request_hash = request.compute_hash();
         let create_permits = || Arc::new(Semaphore::new(MAX_REQUESTS_PER_REPLICA));
         let permits = self
             .replicas
@@ -57,19 +59,75 @@ impl LogClient {
         let mut request = self
             .http
             .post(url)
-            .body(body)
+            .body(encode(request))
             .timeout(timeout)
             .header(NETWORK_HEADER, self.replicas.network.to_string());
-        if let Some(id) = leader_id {
-            request = request.header(UNREACHABLE_HEADER, id);
+        if signer.id != replica.id {
+            request = request.header(UNREACHABLE_HEADER, signer.id);
         }
         // The request outlives a call that has its majority, since cancelling it closes the connection.
         let task =
             tokio::spawn(
                 async move { (fetch_borsh(request, MAX_ATTESTATION_BYTES).await, permit).0 },
             );
-        task.await
-            .map_err(|error| RequestError::Malformed(error.into()))?
+        let signed: Signed<Attestation> = task
+            .await
+            .map_err(|error| RequestError::Malformed(error.into()))??;
+        if (signed.signer, signed.body.request_hash) != (signer.key, request_hash)
+            || signed.verify(&self.replicas.network).is_err()
+        {
+            return Err(RequestError::Malformed(std::io::Error::other(format!(
+                "replica {} did not sign the attestation for this request",
+                signer.id
+            ))));
+        }
+        Ok(signed.body)
+    }
+
+    /// Fails unless `signer` signs that [`Claim::create_protocol_probe`] is false. So only a replica
+    /// itself can lower what its answers need.
+    pub(super) async fn verify_old_protocol(
+        &self,
+        replica: &Replica,
+        signer: &Replica,
+        timeout: Duration,
+    ) -> Result<Attestation, RequestError> {
+        let request = AttestationRequest {
+            nonce: rand::random(),
+            log_size: 0,
+            claim: Claim::create_protocol_probe(),
+        };
+        let attestation = self
+            .request_attestation(replica, signer, &request, timeout)
+            .await?;
+        if attestation.is_true {
+            return Err(RequestError::Malformed(std::io::Error::other(format!(
+                "the response lacks the signature of replica {}",
+                signer.id
+            ))));
+        }
+        Ok(attestation)
+    }
+
+    /// [`Self::request_attestation`]. A replica of release 0.2.0 cannot decode [`Claim::Rejections`],
+    /// and counts as agreeing with its leader.
+    async fn fetch_attestation(
+        &self,
+        replica: &Replica,
+        signer: &Replica,
+        request: &AttestationRequest,
+        timeout: Duration,
+    ) -> Result<Attestation, RequestError> {
+        let result = self.request_attestation(replica, signer, request, timeout);
+        match result.await {
+            Err(RequestError::Status(_)) if matches!(request.claim, Claim::Rejections(_)) => {
+                Ok(Attestation {
+                    is_true: true,
+                    ..self.verify_old_protocol(replica, signer, timeout).await?
+                })
+            }
+            result => result,
+        }
     }
 
     /// Returns the attestations of a majority of the replicas of `charter` that find `claim` true
@@ -82,13 +140,11 @@ impl LogClient {
         claim: &Claim,
         is_sufficient: impl Fn(u64, &Attestation) -> bool,
     ) -> Result<Option<Vec<Attestation>>, LogError> {
-        let request = AttestationRequest {
+        let request = &AttestationRequest {
             nonce: rand::random(),
             log_size,
             claim: claim.clone(),
         };
-        let body = &Bytes::from(encode(&request));
-        let request_hash = request.compute_hash();
         // The latest failure of each replica that has not answered, by index.
         let indexes = 0..charter.replicas.len();
         let errors = &Mutex::new(BTreeMap::from_iter(
@@ -96,10 +152,6 @@ impl LogClient {
                 .clone()
                 .map(|index| (index, RequestError::TimedOut(self.timeout))),
         ));
-        let is_signed_by = |signed: &Signed<Attestation>, replica: &Replica| {
-            (signed.signer, signed.body.request_hash) == (replica.key, request_hash)
-                && signed.verify(&self.replicas.network).is_ok()
-        };
         // The index of each replica that has answered and not relayed, with its leader.
         let relays = &Mutex::new(Vec::<(usize, Option<u64>)>::new());
         let ask_followers = |index: usize| async move {
@@ -110,18 +162,17 @@ impl LogClient {
                     .lock()
                     .extract_if(.., |(_, id)| *id == Some(leader.id))
                     .next();
-                if let Some((relay_index, leader_id)) = relay
-                    && let Ok(signed) = self
-                        .request_attestation(
+                if let Some((relay_index, _)) = relay
+                    && let Ok(attestation) = self
+                        .fetch_attestation(
                             &charter.replicas[relay_index],
-                            leader_id,
-                            body.clone(),
+                            leader,
+                            request,
                             FIRST_ATTEMPT_TIMEOUT,
                         )
                         .await
-                    && is_signed_by(&signed, leader)
                 {
-                    return signed.body;
+                    return attestation;
                 }
             }
         };
@@ -131,14 +182,10 @@ impl LogClient {
             let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
             loop {
                 let error = match self
-                    .request_attestation(replica, None, body.clone(), timeout)
+                    .fetch_attestation(replica, replica, request, timeout)
                     .await
                 {
-                    Ok(signed) if is_signed_by(&signed, replica) => return signed.body,
-                    Ok(_) => RequestError::Malformed(std::io::Error::other(format!(
-                        "replica {} did not sign the attestation for this request",
-                        replica.id
-                    ))),
+                    Ok(attestation) => return attestation,
                     Err(error) => error,
                 };
                 if matches!(&error, RequestError::Transport(cause) if cause.is_timeout()) {
@@ -244,9 +291,22 @@ impl LogClient {
             && proof.proves_results(&self.replicas.network, &charter, submissions, results)
     }
 
-    /// Whether a majority holds each submission that has a receipt. Some rules are the leader's
-    /// alone, so a rejection counts if a majority follows `responder`, or relays the rejection too.
+    /// Whether a majority holds each submission that has a receipt, and refuses each other one.
     pub(super) async fn check_results(
+        &self,
+        submissions: &[Submission],
+        results: &mut [AppendResult],
+        responder: &Responder,
+    ) -> Result<bool, LogError> {
+        Ok(self
+            .check_responder(submissions, results, responder)
+            .await?
+            && self.check_rejections(submissions, results).await?)
+    }
+
+    /// Checks the receipts. With a rejection, a majority must also follow `responder`, or relay the
+    /// rejection too: that is all that replicas of release 0.2.0 check of one.
+    async fn check_responder(
         &self,
         submissions: &[Submission],
         results: &mut [AppendResult],
@@ -286,23 +346,60 @@ impl LogClient {
         results: &[AppendResult],
         is_sufficient: &(dyn Fn(u64, &Attestation) -> bool + Sync),
     ) -> Result<bool, LogError> {
-        let mut remaining = submissions.iter().zip(results);
-        while remaining.len() > 0 {
-            let mut receipts = Vec::new();
-            let mut byte_count = 0;
-            let mut log_size = 0;
-            while byte_count < MAX_CLAIM_BYTES
-                && let Some((submission, result)) = remaining.next()
-            {
-                if let Ok(receipt) = result {
-                    let item = (receipt.index, SubmissionRef::new(submission, receipt));
-                    byte_count += encode(&item).len();
-                    log_size = receipt.index.saturating_add(1).max(log_size);
-                    receipts.push(item);
-                }
-            }
+        let receipts = submissions
+            .iter()
+            .zip(results)
+            .filter_map(|(submission, result)| {
+                let receipt = result.as_ref().ok()?;
+                Some((receipt.index, SubmissionRef::new(submission, receipt)))
+            });
+        let mut chunks = split_claim_items(receipts);
+        // `is_sufficient` applies even without a receipt.
+        if chunks.is_empty() && !results.is_empty() {
+            chunks.push(Vec::new());
+        }
+        for receipts in chunks {
+            let sizes = receipts.iter().map(|(index, _)| index.saturating_add(1));
+            let log_size = sizes.max().unwrap_or(0);
             if !self
                 .check_claim(log_size, &Claim::Receipts(receipts), is_sufficient)
+                .await?
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// A rate limit decides nothing, and no log admits a submission above [`MAX_ENTRY_BYTES`].
+    async fn check_rejections(
+        &self,
+        submissions: &[Submission],
+        results: &mut [AppendResult],
+    ) -> Result<bool, LogError> {
+        // Otherwise a throttled publisher would upload its later batches to every replica, at each retry.
+        let mut is_throttled = false;
+        for rejection in results
+            .iter_mut()
+            .filter_map(|result| result.as_mut().err())
+        {
+            is_throttled |= *rejection == Rejection::RateLimited;
+            if is_throttled && matches!(rejection, Rejection::MissingObject(_)) {
+                *rejection = Rejection::RateLimited;
+            }
+        }
+        let rejections = submissions
+            .iter()
+            .zip(results)
+            .filter_map(|(submission, result)| {
+                let rejection = result.as_ref().err()?;
+                (*rejection != Rejection::RateLimited
+                    && encode(submission).len() <= MAX_ENTRY_BYTES)
+                    .then(|| (submission.clone(), rejection.clone()))
+            });
+        for rejections in split_claim_items(rejections) {
+            if !self
+                .check_claim(0, &Claim::Rejections(rejections), &|_, _| true)
                 .await?
             {
                 return Ok(false);
@@ -339,11 +436,11 @@ impl LogClient {
     }
 
     /// Returns a result of `fetch` that a majority attests to be true, and no older than this call.
-    /// `describe` gives its log size and its claim.
+    /// `describe` gives its log size, its claim, and any further claim that no later leaf changes.
     pub(super) async fn fetch_current<T, F>(
         &self,
         fetch: impl Fn() -> F,
-        describe: fn(&T) -> (u64, Claim),
+        describe: fn(&T) -> (u64, Claim, Option<Claim>),
     ) -> Result<T, LogError>
     where
         F: Future<Output = Result<(T, Responder), LogError>>,
@@ -355,12 +452,22 @@ impl LogClient {
             let mut is_repetition = false;
             loop {
                 let (value, responder) = fetch().await?;
-                let (log_size, claim) = describe(&value);
+                let (log_size, claim, immutable_claim) = describe(&value);
                 let is_current = |id, attestation: &Attestation| {
                     *first_sizes.lock().entry(id).or_insert(attestation.log_size) <= log_size
                         || attestation.is_latest
                 };
-                let is_attested = self.check_claim(log_size, &claim, &is_current).await?;
+                let check_immutable_claim = async {
+                    match &immutable_claim {
+                        Some(claim) => self.check_claim(log_size, claim, &|_, _| true).await,
+                        None => Ok(true),
+                    }
+                };
+                let verdicts = futures::try_join!(
+                    self.check_claim(log_size, &claim, &is_current),
+                    check_immutable_claim
+                )?;
+                let is_attested = verdicts == (true, true);
                 if is_attested || std::mem::replace(&mut is_repetition, true) {
                     return Ok((is_attested.then_some(value), responder));
                 }
@@ -368,4 +475,20 @@ impl LogClient {
         })
         .await
     }
+}
+
+/// Returns `items` in nonempty chunks, each of which ends once it has [`MAX_CLAIM_BYTES`].
+fn split_claim_items<T: BorshSerialize>(items: impl Iterator<Item = T>) -> Vec<Vec<T>> {
+    let mut items = items.peekable();
+    let mut chunks = Vec::new();
+    while items.peek().is_some() {
+        let mut chunk = Vec::new();
+        let mut byte_count = 0;
+        while let Some(item) = items.next_if(|_| byte_count < MAX_CLAIM_BYTES) {
+            byte_count += encode(&item).len();
+            chunk.push(item);
+        }
+        chunks.push(chunk);
+    }
+    chunks
 }

@@ -14,6 +14,7 @@ use hearth_io::{Borsh, HttpError};
 use hearth_tlog::{Hash, SubtreeReader};
 
 use super::peer::PeerRequest;
+use super::rejections::check_rejections;
 use super::{Node, NodeError};
 use crate::StoreError;
 
@@ -54,6 +55,12 @@ pub(super) async fn sign_attestation(
     );
     if !is_immutable || node.wait_for_size(request.log_size).await.is_err() {
         node.wait_for_barrier().await?;
+    }
+    if let Claim::Rejections(rejections) = &request.claim {
+        let is_true = check_rejections(node, rejections.clone()).await?;
+        let log_size = *node.size.borrow();
+        let is_true = is_true && request.log_size <= log_size;
+        return Ok(node.sign_verdict(&request, log_size, (is_true, false)));
     }
     let queue = if is_immutable {
         &node.reads.attestations
@@ -119,7 +126,12 @@ impl Node {
                 let tree = self.read_range_tree(*start..size)?;
                 (tree.is_some_and(|tree| tree.range.root == *root), false)
             }
-            Claim::Snapshot(hash) => (self.snapshots.has_description(hash), false),
+            Claim::Snapshot(hash) => (
+                self.snapshots.has_description(hash) || *claim == Claim::create_protocol_probe(),
+                false,
+            ),
+            // `sign_attestation` decides it.
+            Claim::Rejections(_) => (false, false),
             Claim::Receipts(receipts) => {
                 for (index, submission) in receipts {
                     if !self.machine.read().check_receipt(*index, submission)? {

@@ -345,6 +345,7 @@ async fn open_node(
             .1
             .into(),
         rules_blockers: Mutex::default(),
+        refused_amendments: Default::default(),
         pending_work: watch::Sender::new(slices::PendingWork::new(machine.get_state())),
         pending_seeds: watch::Sender::new(machine.get_pending_seeds().clone()),
         applied_index: machine.get_store().read_applied_index()?.into(),

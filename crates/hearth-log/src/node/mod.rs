@@ -29,6 +29,7 @@ mod peer;
 mod quota;
 mod reads;
 mod receipt_proofs;
+mod rejections;
 mod relay;
 mod release_status;
 mod round;
@@ -107,6 +108,7 @@ struct Node {
     rules_version: AtomicU32,
     /// The nodes that lacked the next version of the rules when this replica last asked as the leader.
     rules_blockers: Mutex<Vec<String>>,
+    refused_amendments: rejections::RefusedAmendments,
     pending_seeds: watch::Sender<BTreeMap<u64, PendingSeed>>,
     pending_work: watch::Sender<slices::PendingWork>,
     /// The newest checkpoint that a majority has signed. It never exceeds `size`.

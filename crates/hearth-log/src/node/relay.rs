@@ -1,17 +1,20 @@
-//! Passes a client's query to the leader, and signs the leader's response.
+//! Signs the response to a client's query, and passes a query to the leader.
 
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::response::IntoResponse;
+use axum::http::{HeaderMap, Uri};
+use axum::response::{IntoResponse, Response};
 use borsh::BorshDeserialize;
+use bytes::Bytes;
 use hearth_api::log::{
-    BUILD_COUNTS_PATH, CONFIRM_PATH, MAX_BODY_BYTES, RECORDS_PATH, RELEASE_STATUS_PATH,
-    REVOKED_KEYS_PATH,
+    BUILD_COUNTS_PATH, CONFIRM_PATH, MAX_BODY_BYTES, NONCE_HEADER, RECORDS_PATH,
+    RELEASE_STATUS_PATH, REVOKED_KEYS_PATH,
 };
 use hearth_api::relay::{RelayRequest, RelayResponse};
 use hearth_core::Signed;
 use hearth_io::{Borsh, HttpError};
+use hex::FromHex;
 
 use super::confirmations::confirm_query;
 use super::peer::PeerRequest;
@@ -33,27 +36,52 @@ pub(super) async fn relay_query(
         .map(Borsh)
 }
 
-fn decode_query<T: BorshDeserialize>(request: &RelayRequest) -> Result<Borsh<T>, HttpError> {
-    borsh::from_slice(&request.body)
+/// Signs the response if the request has [`NONCE_HEADER`].
+pub(super) async fn answer_query(
+    State(node): State<Arc<Node>>,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<Response, NodeError> {
+    let Some(nonce) = headers.get(NONCE_HEADER) else {
+        return dispatch_query(&node, uri.path(), &body).await;
+    };
+    let request = RelayRequest {
+        leader_id: node.id,
+        nonce: FromHex::from_hex(nonce).map_err(|error| {
+            HttpError::bad_request(format!("{NONCE_HEADER} is not 16 bytes in hex: {error}"))
+        })?,
+        path: uri.path().to_owned(),
+        body: body.into(),
+    };
+    Ok(Borsh(sign_relayed_response(&node, request).await?).into_response())
+}
+
+fn decode_query<T: BorshDeserialize>(body: &[u8]) -> Result<Borsh<T>, HttpError> {
+    borsh::from_slice(body)
         .map(Borsh)
-        .map_err(HttpError::bad_request)
+        .map_err(|error| HttpError::bad_request(format!("malformed request body: {error}")))
+}
+
+async fn dispatch_query(node: &Arc<Node>, path: &str, body: &[u8]) -> Result<Response, NodeError> {
+    let state = State(node.clone());
+    match path {
+        CONFIRM_PATH => confirm_query(state, decode_query(body)?).await,
+        RECORDS_PATH => list_records(state, decode_query(body)?).await,
+        REVOKED_KEYS_PATH => list_revoked_keys(state, decode_query(body)?).await,
+        BUILD_COUNTS_PATH => list_build_counts(state, decode_query(body)?).await,
+        RELEASE_STATUS_PATH => Ok(sign_release_status(state, decode_query(body)?)
+            .await?
+            .into_response()),
+        _ => Err(HttpError::bad_request("path names no query that is relayed").into()),
+    }
 }
 
 pub(super) async fn sign_relayed_response(
     node: &Arc<Node>,
     request: RelayRequest,
 ) -> Result<Signed<RelayResponse>, NodeError> {
-    let state = State(node.clone());
-    let response = match request.path.as_str() {
-        CONFIRM_PATH => confirm_query(state, decode_query(&request)?).await?,
-        RECORDS_PATH => list_records(state, decode_query(&request)?).await?,
-        REVOKED_KEYS_PATH => list_revoked_keys(state, decode_query(&request)?).await?,
-        BUILD_COUNTS_PATH => list_build_counts(state, decode_query(&request)?).await?,
-        RELEASE_STATUS_PATH => sign_release_status(state, decode_query(&request)?)
-            .await?
-            .into_response(),
-        _ => return Err(HttpError::bad_request("path names no query that is relayed").into()),
-    };
+    let response = dispatch_query(node, &request.path, &request.body).await?;
     if !response.status().is_success() {
         return Err(HttpError::new(response.status(), "the leader refused the query").into());
     }
@@ -62,6 +90,7 @@ pub(super) async fn sign_relayed_response(
         request_hash: request.compute_hash(),
         body: body.map_err(NodeError::unavailable)?.into(),
     };
-    node.run_query(|node: &Node| Ok(node.keys.sign_response(&node.network, response)))
+    // The query was admitted, so its signature waits in no further queue.
+    node.run_blocking(|node: &Node| Ok(node.keys.sign_response(&node.network, response)))
         .await
 }

@@ -148,6 +148,7 @@ impl Round {
             let screened = machine.screen_operation(operation)?.or_else(|| {
                 let replicas = get_amended_replicas(operation)?;
                 check_voters(node, replicas, &BTreeSet::new())
+                    .inspect_err(|_| node.refused_amendments.insert(operation))
                     .err()
                     .map(Err)
             });
@@ -223,7 +224,7 @@ impl Round {
 }
 
 /// Returns the new replicas if `operation` amends them.
-fn get_amended_replicas(operation: &Operation) -> Option<&[Replica]> {
+pub(super) fn get_amended_replicas(operation: &Operation) -> Option<&[Replica]> {
     if let Operation::Submit(Submission::Amendment(amendment)) = operation
         && let CharterChange::Replicas(replicas) = &amendment.body.change
     {
@@ -378,7 +379,8 @@ pub(super) async fn commit_round(
             let result = node
                 .check_identities(replicas)
                 .await
-                .and_then(|unreachable_ids| check_voters(node, replicas, &unreachable_ids));
+                .and_then(|unreachable_ids| check_voters(node, replicas, &unreachable_ids))
+                .inspect_err(|_| node.refused_amendments.insert(operation));
             rejections.extend(result.err().map(|error| (index, error)));
         }
     }

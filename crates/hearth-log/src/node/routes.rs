@@ -26,6 +26,7 @@ use serde_json::json;
 use tower_http::compression::{CompressionLayer, CompressionLevel};
 
 use super::reads::{PageBody, limit_unsent_bytes};
+use super::relay::answer_query;
 use super::{Node, NodeError};
 use crate::StoreError;
 
@@ -61,8 +62,8 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
         )
         .route(STATE_PATH, limit_unsent_bytes(get(get_state)))
         .route(ROSTER_PATH, limit_unsent_bytes(get(get_roster_leaves)))
-        .route(REVOKED_KEYS_PATH, post(list_revoked_keys))
-        .route(RECORDS_PATH, limit_unsent_bytes(post(list_records)))
+        .route(REVOKED_KEYS_PATH, post(answer_query))
+        .route(RECORDS_PATH, limit_unsent_bytes(post(answer_query)))
         .route(
             hearth_api::relay::RELAY_PATH,
             limit_unsent_bytes(post(super::relay::relay_query)),
@@ -71,7 +72,7 @@ pub(super) fn create_router(node: Arc<Node>) -> Router {
         .merge(super::snapshots::create_router())
         .merge(super::release_status::create_router())
         .route(STATUS_PATH, get(get_status))
-        .route(BUILD_COUNTS_PATH, post(list_build_counts))
+        .route(BUILD_COUNTS_PATH, post(answer_query))
         .route(HAS_OBJECTS_PATH, post(check_objects))
         .route(SUBTREES_PATH, limit_unsent_bytes(post(list_subtrees)))
         .route(
@@ -236,7 +237,8 @@ pub(super) async fn list_revoked_keys(
 ) -> Result<Response, NodeError> {
     node.check_recovered()?;
     node.wait_for_barrier().await?;
-    node.run_query(move |node| {
+    // An install with a waiver fails without this response.
+    node.run_read(&node.reads.confirmations, move |node| {
         let machine = node.machine.read();
         let keys = machine.get_registry().get_keys();
         indexes.retain(|index| {

@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hearth_api::LogError;
-use hearth_api::log::Rejection;
+use hearth_api::log::{APPEND_PATH, AppendResult, Rejection};
 use hearth_api::status::StatusClient;
 use hearth_core::*;
+use hearth_io::wire::{encode, fetch_borsh};
 use hearth_log::{Options, Quota};
 use hearth_tlog::{MemoryTree, hash_leaf, list_new_tiles, split_bundle};
 use hearth_transfer::{Content, UploadAuthorization, Uploader};
@@ -144,7 +145,12 @@ async fn a_request_is_applied_in_order_and_repeats_append_nothing() {
         network.create_record(8, 0, create_success(0)),
         network.create_record(2, 0, create_success(0)),
     ];
-    let results = cluster.log.append_batch(&submissions).await.unwrap();
+    // `LogClient` would send the first record again, since no replica confirms its rejection afterwards.
+    let url = [&cluster.urls[cluster.find_leader().await], APPEND_PATH].concat();
+    let request = cluster.http.post(url).body(encode(&submissions.to_vec()));
+    let results: Vec<AppendResult> = fetch_borsh(request, 1 << 20).await.unwrap();
+    let repeated_results = cluster.log.append_batch(&submissions[4..]).await.unwrap();
+    assert_eq!(repeated_results[..2], results[4..6]);
     assert_eq!(results[0], Err(Rejection::NotScheduled));
     assert_eq!(results[4], Err(Rejection::InvalidSignature));
     assert!(matches!(results[5], Err(Rejection::Unauthorized(_))));

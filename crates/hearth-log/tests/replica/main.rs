@@ -10,6 +10,7 @@ mod epochs;
 mod forked_seeds;
 mod limits;
 mod majority;
+mod proxies;
 mod recovery;
 mod rosters;
 mod snapshots;
