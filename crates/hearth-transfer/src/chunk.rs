@@ -60,7 +60,7 @@ pub enum ChunkResponse {
     Incomplete {
         /// What this stream sends next. It is empty while other streams send the rest.
         assigned_range: std::ops::Range<u64>,
-        /// The stored bytes that the server has not verified yet.
+        /// The stored bytes that the server has not received yet.
         remaining_bytes: u64,
         uploader_count: u32,
     },

@@ -16,8 +16,9 @@ use tokio::time::{Instant, timeout};
 use crate::ranking::SourceState;
 use crate::stream::RequestContext;
 
-/// The header of RFC 9218, and its value for background tasks.
+/// The header of RFC 9218, and its values for a cache's fills and for other background tasks.
 pub(crate) const PRIORITY_HEADER: &str = "priority";
+pub(crate) const FILL_PRIORITY: &str = "u=5";
 pub(crate) const BACKGROUND_PRIORITY: &str = "u=7";
 pub(crate) const PACKET_BYTES: u64 = 1460;
 /// A request ends at this packet time even if no mirror is faster.
@@ -156,15 +157,24 @@ impl RequestContext {
     }
 }
 
-/// Requests the start of the blob of `context`, and returns the bytes received. Any status but 429 is an answer.
+/// [`fetch_prefix`] of a size that follows the rate of the transfer.
 async fn probe_source(context: &RequestContext, source: &SourceState) -> Option<u64> {
-    let blob = context.blob;
-    let url = source.get_location().get_url()?;
     let packet_count = PROBE_DURATION.div_duration_f64(context.get_packet_time()) as u64;
     let size = packet_count
         .saturating_mul(PACKET_BYTES)
         .min(context.read_byte_counts().transfer_bytes / MIN_TRANSFER_FACTOR)
         .clamp(1, MAX_PROBE_BYTES);
+    fetch_prefix(context, source, size).await
+}
+
+/// Requests `size` bytes of the blob of `context`, and returns the bytes received. Any status but 429 is an answer.
+pub(crate) async fn fetch_prefix(
+    context: &RequestContext,
+    source: &SourceState,
+    size: u64,
+) -> Option<u64> {
+    let blob = context.blob;
+    let url = source.get_location().get_url()?;
     let request = context
         .create_blob_request(blob, &url.join(&get_blob_path(blob.id)))
         .header(header::RANGE, format!("bytes=0-{}", size - 1));

@@ -35,6 +35,11 @@ impl Failure {
         !matches!(self, Self::Missing | Self::Corrupt(_))
     }
 
+    /// Returns whether the source has asked the client to come back later, and so has not failed.
+    pub(crate) fn is_deferral(&self) -> bool {
+        matches!(self, Self::Pending | Self::Busy)
+    }
+
     /// Describes a transport error by its root cause, which names the problem.
     pub(crate) fn from_error(error: impl Error + 'static) -> Self {
         let causes = std::iter::successors(Some(&error as &dyn Error), |&cause| cause.source());

@@ -25,6 +25,7 @@ use crate::segments::{MAX_BUFFERED_SEGMENT_COUNT, SegmentReader};
 use crate::sink::{DestinationSink, Sink, WriterSink};
 use crate::tasks::Workload;
 use crate::transfer::Transfer;
+use crate::trickle::TrickleProbe;
 use crate::volunteers::CacheRequestOptions;
 use crate::{DeltaBase, Destination, FetchError, Source, SourceReport};
 
@@ -45,6 +46,7 @@ pub struct FetchOptions {
     pub pending_window: Duration,
     /// Whether the mirror that receives a blob's upload is asked before faster ones of its tier.
     /// Mirrors and volunteers' caches set it, because they copy new blobs, which the others probably lack.
+    /// Builders wait for such copies, so a full mirror admits them before other background requests.
     pub prefers_upload_target: bool,
     /// A fetch fails once nothing has been verified for this long, if every source has stalled. By
     /// default only the timeouts above apply, which outlast a congestion. Set it where a user waits.
@@ -95,6 +97,7 @@ pub(crate) struct Engine {
     pub(crate) lost_blobs: Mutex<HashSet<BlobRef>>,
     /// The silent requests whose sources have answered a probe, which postpone a refusal.
     pub(crate) buffered_request_count: AtomicU64,
+    pub(crate) trickle_probe: Mutex<Option<TrickleProbe>>,
     verified_bytes: AtomicU64,
     sources: RwLock<Arc<SourceList>>,
     /// The speed over all sources.
@@ -116,6 +119,7 @@ impl Engine {
             latest_delivery: Mutex::default(),
             lost_blobs: Mutex::default(),
             buffered_request_count: AtomicU64::new(0),
+            trickle_probe: Mutex::default(),
             verified_bytes: AtomicU64::new(0),
             sources: RwLock::new(Arc::new(SourceList::new(sources, &empty_list))),
             typical_speed: Mutex::default(),

@@ -24,6 +24,7 @@ mod source;
 mod stream;
 mod tasks;
 mod transfer;
+mod trickle;
 mod upload;
 mod volunteers;
 mod watchdog;

@@ -71,6 +71,10 @@ impl Speed {
         self.bytes_per_second.unwrap_or(DEFAULT_BYTES_PER_SECOND)
     }
 
+    pub(crate) fn get_measured_rate(&self) -> Option<f64> {
+        self.bytes_per_second
+    }
+
     pub(crate) fn record_latency(&mut self, latency: Duration) {
         add_sample(&mut self.latency_seconds, latency.as_secs_f64());
     }

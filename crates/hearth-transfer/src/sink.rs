@@ -36,6 +36,11 @@ impl Destination {
     pub(crate) fn accepts_deltas(&self) -> bool {
         !matches!(self, Self::Directory(_))
     }
+
+    /// Returns whether a fetch has renamed its tree to the path, and so must not be repeated.
+    pub(crate) fn has_tree(&self) -> bool {
+        matches!(self, Self::Path(path) | Self::Resumable(path) if path.symlink_metadata().is_ok())
+    }
 }
 
 /// Consumes the frames of one blob in order. Its methods may block.

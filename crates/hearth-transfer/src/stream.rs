@@ -19,7 +19,7 @@ use tokio::time::Instant;
 
 use crate::buffering::wait_for_body;
 use crate::cache_order::PLACEMENT_HEADER;
-use crate::congestion::{BACKGROUND_PRIORITY, PRIORITY_HEADER, PacketTimer};
+use crate::congestion::{BACKGROUND_PRIORITY, FILL_PRIORITY, PRIORITY_HEADER, PacketTimer};
 use crate::delta::DeltaRequest;
 use crate::fetcher::Engine;
 use crate::progress::ByteCounts;
@@ -78,10 +78,13 @@ impl RequestContext {
     }
 
     pub(crate) fn add_priority(&self, request: RequestBuilder) -> RequestBuilder {
-        if self.engine.options.is_background {
-            request.header(PRIORITY_HEADER, BACKGROUND_PRIORITY)
-        } else {
+        let options = &self.engine.options;
+        if !options.is_background {
             request
+        } else if options.prefers_upload_target {
+            request.header(PRIORITY_HEADER, FILL_PRIORITY)
+        } else {
+            request.header(PRIORITY_HEADER, BACKGROUND_PRIORITY)
         }
     }
 

@@ -164,6 +164,10 @@ impl Transfer {
                 self.blob_context.disable_deltas();
             }
             let retry_delay = backoff.get_next_delay();
+            // A waiting user is not refused while the fetch verifies other bytes.
+            if options.refusal_timeout < Duration::MAX {
+                started_at = started_at.max(self.context.engine.latest_delivery.lock().time);
+            }
             let elapsed = started_at.elapsed() + retry_delay;
             if self
                 .failures
@@ -320,9 +324,7 @@ impl Transfer {
 
     /// Returns whether a source has asked the client to come back later.
     fn has_waiting_source(&self) -> bool {
-        self.failures
-            .values()
-            .any(|failure| matches!(failure, Failure::Pending | Failure::Busy))
+        self.failures.values().any(Failure::is_deferral)
     }
 
     /// Fails if `watchdog` refuses the frame.
@@ -338,7 +340,7 @@ impl Transfer {
         };
         let engine = &self.context.engine;
         let counts = self.context.read_byte_counts();
-        let verdict = watchdog.judge(
+        let mut verdict = watchdog.judge(
             engine,
             counts,
             &race.asked_indexes,
@@ -346,7 +348,20 @@ impl Transfer {
         );
         let is_tried =
             |index| race.asked_indexes.contains(&index) || self.failures.contains_key(&index);
-        if verdict == Verdict::Wait || self.has_waiting_source() {
+        if self.has_waiting_source() {
+            return Ok(());
+        }
+        if verdict != Verdict::Refuse && indexes.clone().all(is_tried) {
+            let states = &self.blob_context.sources.states;
+            let active_sources = race
+                .active_indexes
+                .iter()
+                .map(|&index| states[index].clone());
+            if self.context.are_sources_trickling(active_sources.collect()) {
+                verdict = Verdict::Refuse;
+            }
+        }
+        if verdict == Verdict::Wait {
             return Ok(());
         }
         if !indexes.all(is_tried) {

@@ -127,6 +127,10 @@ impl Output {
     fn new(frame_count: usize) -> Self {
         let mut contents = vec![0; frame_count * FRAME_BYTES - 1000];
         blake3::Hasher::new().finalize_xof().fill(&mut contents);
+        Self::from_contents(contents)
+    }
+
+    fn from_contents(contents: Vec<u8>) -> Self {
         let nar = Bytes::from(Tree::from_contents(contents).to_nar());
         let blob = BlobRef::from_nar(&nar);
         let stored = encode_nar(blob, &nar).unwrap().into();
@@ -358,4 +362,21 @@ async fn a_failed_write_ends_the_upload() {
         futures::FutureExt::now_or_never(result),
         Some(Ok(false))
     ));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hedged_upload_ends_when_the_first_server_responds() {
+    let mut contents = vec![0; 20_000];
+    blake3::Hasher::new().finalize_xof().fill(&mut contents);
+    let output = Output::from_contents(contents);
+    let server = Server::start(None);
+    server.delay_ms.store(3_000, Relaxed);
+    let hedged_server = Server::start(None);
+    hedged_server.delay_ms.store(3_000, Relaxed);
+    output
+        .upload_to(&[&server, &hedged_server], 1)
+        .await
+        .unwrap();
+    output.assert_stored(&server);
+    assert_eq!(hedged_server.received_bytes.load(Relaxed), 0);
 }

@@ -43,6 +43,8 @@ enum Fault {
     Trickles,
     Corrupts,
     Answers(StatusCode),
+    /// Longer than a builder waits for a fill at the first cache.
+    Delays,
 }
 
 #[derive(Default)]
@@ -57,6 +59,7 @@ async fn apply_fault(State(server): State<Arc<Server>>, request: Request, next: 
     let fault = *server.fault.lock();
     match fault {
         Fault::Stalls => std::future::pending().await,
+        Fault::Delays => tokio::time::sleep(Duration::from_secs(4)).await,
         Fault::Answers(status) => return status.into_response(),
         _ => {}
     }
@@ -228,6 +231,12 @@ impl Fleet {
         self.fetch_blobs(reader, &[(blob, PLACEMENT)], None)
             .await
             .unwrap();
+    }
+
+    fn set_cache_faults(&self, fault: Fault) {
+        for cache in &self.caches {
+            *cache.fault.lock() = fault;
+        }
     }
 
     fn list_request_counts(&self) -> Vec<u64> {
@@ -404,13 +413,79 @@ async fn the_seventh_attempt_goes_to_a_mirror_and_so_does_a_missing_blob() {
     assert!(mirror_count < 20, "{mirror_count}");
 
     for cache in &fleet.caches {
-        *cache.fault.lock() = Fault::Answers(StatusCode::TOO_MANY_REQUESTS);
+        *cache.fault.lock() = Fault::Answers(StatusCode::BAD_GATEWAY);
         cache.request_count.store(0, Relaxed);
     }
     fleet
         .fetch_blob(&fleet.create_reader(99), fleet.insert_blob(100))
         .await;
     assert_eq!(fleet.list_request_counts().iter().sum::<u64>(), 6);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn busy_caches_are_asked_again_instead_of_the_mirror() {
+    let fleet = Fleet::start(&[0, 1]);
+    let blob = fleet.insert_blob(1_000);
+    for (operator, cache) in (0..).zip(&fleet.caches) {
+        fleet.fetch_blob(&fleet.create_reader(operator), blob).await;
+        cache.request_count.store(0, Relaxed);
+    }
+    fleet.set_cache_faults(Fault::Answers(StatusCode::TOO_MANY_REQUESTS));
+    let mirror_count = fleet.mirror.request_count.load(Relaxed);
+    let reader = fleet.create_reader(9);
+    let end_overload = async {
+        while fleet.list_request_counts()[1] < 3
+            && fleet.mirror.request_count.load(Relaxed) == mirror_count
+        {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        fleet.set_cache_faults(Fault::None);
+    };
+    tokio::join!(fleet.fetch_blob(&reader, blob), end_overload);
+    assert_eq!(fleet.mirror.request_count.load(Relaxed), mirror_count);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_fills_are_duplicated_only_within_the_budget() {
+    let fleet = Fleet::start(&[0, 1]);
+    *fleet.mirror.fault.lock() = Fault::Delays;
+    let blobs = Vec::from_iter((0..12).map(|index| fleet.insert_blob(600_000 + index)));
+    let fetch_blob = async |blob: &BlobRef| fleet.fetch_blob(&fleet.create_reader(1), *blob).await;
+    join_all(blobs.iter().map(fetch_blob)).await;
+    // Without a budget the second cache would request each blob from the mirror too.
+    let request_count = fleet.mirror.request_count.load(Relaxed);
+    assert!(request_count < 20, "{request_count} requests for 12 blobs");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn caches_that_defer_every_request_are_left() {
+    let check_status = async |status| {
+        let fleet = Fleet::start(&[0, 1]);
+        fleet.set_cache_faults(Fault::Answers(status));
+        fleet
+            .fetch_blob(&fleet.create_reader(9), fleet.insert_blob(100))
+            .await;
+        assert_eq!(fleet.mirror.request_count.load(Relaxed), 1);
+    };
+    join_all([StatusCode::ACCEPTED, StatusCode::TOO_MANY_REQUESTS].map(check_status)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_returns_to_the_caches_when_the_mirror_refuses_it() {
+    let fleet = Fleet::start(&[0]);
+    let blob = fleet.insert_blob(1_000);
+    fleet.fetch_blob(&fleet.create_reader(9), blob).await;
+    fleet.set_cache_faults(Fault::Answers(StatusCode::BAD_GATEWAY));
+    *fleet.mirror.fault.lock() = Fault::Answers(StatusCode::TOO_MANY_REQUESTS);
+    let mirror_count = fleet.mirror.request_count.load(Relaxed);
+    let repair_cache = async {
+        while fleet.mirror.request_count.load(Relaxed) == mirror_count {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        fleet.set_cache_faults(Fault::None);
+    };
+    let reader = fleet.create_reader(9);
+    tokio::join!(fleet.fetch_blob(&reader, blob), repair_cache);
 }
 
 /// Returns the header of `operator` for the cache whose key has a seed of zeros.

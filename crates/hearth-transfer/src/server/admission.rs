@@ -15,7 +15,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::time::Instant;
 
 use super::response_limit::{ResponseLimit, Sample, TARGET_BYTES_PER_SECOND};
-use crate::congestion::{BACKGROUND_PRIORITY, PRIORITY_HEADER};
+use crate::congestion::{BACKGROUND_PRIORITY, FILL_PRIORITY, PRIORITY_HEADER};
 use crate::ranking::{BUSY_PAUSE, MAX_BUSY_PAUSE};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -23,11 +23,20 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const SCAN_INTERVAL: Duration = Duration::from_millis(50);
 /// A connection with this many requests in one sample gets quick responses, whatever its rate.
 const MIN_QUICK_REQUEST_COUNT: u32 = 3;
-/// Foreground responses may reach this multiple of the limit, and background ones keep this part of it.
+/// Foreground responses may reach this multiple of the limit, and each other class keeps this part of it.
 const FOREGROUND_FACTOR: usize = 4;
 /// Refused clients return one at a time, each after the link has carried this much. So refusals take
 /// about 2% of it.
 const BYTES_PER_RETRY: f64 = 12e3;
+
+/// A class is limited only by its own responses and those of the earlier classes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Priority {
+    Foreground,
+    /// A cache's download, for which many builders wait.
+    Fill,
+    Background,
+}
 
 /// The responses of one priority.
 #[derive(Debug)]
@@ -54,7 +63,7 @@ impl Class {
 #[derive(Debug)]
 struct Reader {
     queue: SendQueue,
-    is_background: bool,
+    priority: Priority,
     admitted_at: Instant,
     /// Its acknowledged bytes at the start of the current sample.
     sampled_bytes: u64,
@@ -91,8 +100,8 @@ impl Reader {
 struct Admission {
     /// By [`SendQueue::get_id`].
     readers: foldhash::HashMap<usize, Reader>,
-    foreground: Class,
-    background: Class,
+    /// By [`Priority`].
+    classes: [Class; 3],
     limit: ResponseLimit,
     scanned_at: Instant,
     sampled_at: Instant,
@@ -100,23 +109,32 @@ struct Admission {
 }
 
 impl Admission {
-    fn get_class(&mut self, is_background: bool) -> &mut Class {
-        if is_background {
-            &mut self.background
-        } else {
-            &mut self.foreground
+    fn new() -> Self {
+        Self {
+            readers: foldhash::HashMap::default(),
+            classes: [2, 5, 10].map(|seconds| Class::new(Duration::from_secs(seconds))),
+            limit: ResponseLimit::default(),
+            scanned_at: Instant::now(),
+            sampled_at: Instant::now(),
+            has_refusals: false,
         }
     }
 
-    fn has_capacity(&self, is_background: bool) -> bool {
-        let foreground_count = self.foreground.response_count;
-        let background_count = self.background.response_count;
+    fn count_responses_up_to(&self, priority: Priority) -> usize {
+        self.classes[..=priority as usize]
+            .iter()
+            .map(|class| class.response_count)
+            .sum()
+    }
+
+    fn has_capacity(&self, priority: Priority) -> bool {
+        let own_count = self.classes[priority as usize].response_count;
         self.limit.get_max_count().is_none_or(|max_count| {
-            if is_background {
-                foreground_count + background_count < max_count
-                    || background_count < max_count / FOREGROUND_FACTOR
+            if priority == Priority::Foreground {
+                own_count < max_count * FOREGROUND_FACTOR
             } else {
-                foreground_count < max_count * FOREGROUND_FACTOR
+                self.count_responses_up_to(priority) < max_count
+                    || own_count < max_count / FOREGROUND_FACTOR
             }
         })
     }
@@ -124,16 +142,13 @@ impl Admission {
     /// Counts the responses that their readers have not acknowledged in full.
     fn count_responses(&mut self, now: Instant) {
         self.scanned_at = now;
-        self.foreground.response_count = 0;
-        self.background.response_count = 0;
+        for class in &mut self.classes {
+            class.response_count = 0;
+        }
         for reader in self.readers.values() {
             let is_sending = now - reader.admitted_at < SCAN_INTERVAL
                 || reader.queue.read_counts().queued_bytes > 0;
-            if reader.is_background {
-                self.background.response_count += usize::from(is_sending);
-            } else {
-                self.foreground.response_count += usize::from(is_sending);
-            }
+            self.classes[reader.priority as usize].response_count += usize::from(is_sending);
         }
     }
 
@@ -145,7 +160,7 @@ impl Admission {
             fast_bytes: 0,
             slow_bytes: 0,
             slow_count: 0,
-            response_count: self.foreground.response_count + self.background.response_count,
+            response_count: self.count_responses_up_to(Priority::Background),
             has_refusals: std::mem::take(&mut self.has_refusals),
         };
         self.readers
@@ -154,16 +169,16 @@ impl Admission {
     }
 
     /// Returns the delay for `Retry-After` if the request is refused.
-    fn admit_request(&mut self, queue: &SendQueue, is_background: bool) -> Result<(), Duration> {
+    fn admit_request(&mut self, queue: &SendQueue, priority: Priority) -> Result<(), Duration> {
         let now = Instant::now();
         if now - self.sampled_at >= SAMPLE_INTERVAL {
             self.update_limit(now);
-        } else if !self.has_capacity(is_background) && now - self.scanned_at >= SCAN_INTERVAL {
+        } else if !self.has_capacity(priority) && now - self.scanned_at >= SCAN_INTERVAL {
             self.count_responses(now);
         }
-        let has_capacity = self.has_capacity(is_background);
+        let has_capacity = self.has_capacity(priority);
         let link_rate = self.limit.get_bytes_per_second().max(BYTES_PER_RETRY);
-        let class = self.get_class(is_background);
+        let class = &mut self.classes[priority as usize];
         if !has_capacity && now - class.admitted_at < class.max_admission_gap {
             let spacing = Duration::from_secs_f64(BYTES_PER_RETRY / link_rate);
             class.next_retry_at =
@@ -179,13 +194,13 @@ impl Admission {
             .entry(queue.get_id())
             .or_insert_with(|| Reader {
                 queue: queue.clone(),
-                is_background,
+                priority,
                 admitted_at: now,
                 sampled_bytes: queue.read_counts().acknowledged_bytes,
                 was_sending: false,
                 request_count: 0,
             });
-        reader.is_background = is_background;
+        reader.priority = priority;
         reader.admitted_at = now;
         reader.request_count += 1;
         Ok(())
@@ -201,15 +216,7 @@ struct Gate {
 /// Applies admission to the `GET` routes of `router`, which is that of a [`super::BlobServer`].
 pub fn limit_downloads(router: Router, registry: &mut Registry) -> Router {
     let gate = Gate {
-        admission: Mutex::new(Admission {
-            readers: foldhash::HashMap::default(),
-            foreground: Class::new(Duration::from_secs(2)),
-            background: Class::new(Duration::from_secs(10)),
-            limit: ResponseLimit::default(),
-            scanned_at: Instant::now(),
-            sampled_at: Instant::now(),
-            has_refusals: false,
-        }),
+        admission: Mutex::new(Admission::new()),
         refused_count: Counter::default(),
         link_rate: Gauge::default(),
     };
@@ -230,10 +237,13 @@ async fn admit_download(State(gate): State<Arc<Gate>>, request: Request, next: N
     if request.method() == Method::GET
         && let Some(queue) = request.extensions().get::<SendQueue>()
     {
-        let priority = request.headers().get(PRIORITY_HEADER);
-        let is_background = priority.is_some_and(|value| value == BACKGROUND_PRIORITY);
+        let priority = match request.headers().get(PRIORITY_HEADER) {
+            Some(value) if value == BACKGROUND_PRIORITY => Priority::Background,
+            Some(value) if value == FILL_PRIORITY => Priority::Fill,
+            _ => Priority::Foreground,
+        };
         let mut admission = gate.admission.lock();
-        let result = admission.admit_request(queue, is_background);
+        let result = admission.admit_request(queue, priority);
         gate.link_rate
             .set(admission.limit.get_bytes_per_second() as i64);
         if let Err(delay) = result {
@@ -284,5 +294,26 @@ mod tests {
             tokio::task::spawn_blocking(fetch_all).await.unwrap();
             tokio::time::advance(SCAN_INTERVAL / 2).await;
         }
+    }
+
+    #[test]
+    fn builders_that_fill_the_link_do_not_keep_out_the_fills() {
+        let mut admission = Admission::new();
+        for _ in 0..2 {
+            admission.limit.record_sample(Sample {
+                duration: SAMPLE_INTERVAL,
+                acknowledged_bytes: 1 << 20,
+                fast_bytes: 0,
+                slow_bytes: 1 << 20,
+                slow_count: 100,
+                response_count: 100,
+                has_refusals: false,
+            });
+        }
+        let max_count = admission.limit.get_max_count().unwrap();
+        admission.classes[Priority::Background as usize].response_count = max_count;
+        admission.classes[Priority::Fill as usize].response_count = max_count - 1;
+        assert!(admission.has_capacity(Priority::Fill));
+        assert!(!admission.has_capacity(Priority::Background));
     }
 }

@@ -15,9 +15,31 @@ use tokio::time::Instant;
 
 use crate::chunk::{ChunkResponse, MAX_CHUNK_BYTES};
 
-/// A stream that has found no unassigned part for this long also gets the parts of other uploaders.
-/// So it is the longest delay that a failed, slow or withholding uploader can cause.
+/// A stream that has found no unassigned part for this long may duplicate those of other uploaders,
+/// within its [`DuplicateBudget`]. A part gains at most one stream in this time.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(2);
+/// A part is duplicated whatever the budget if its streams have sent nothing for the first time, or if
+/// the latest of them has not finished it within the second.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_PART_DURATION: Duration = Duration::from_secs(30);
+/// This many verified bytes earn one duplicate byte, up to the maximum.
+const BYTES_PER_DUPLICATE_BYTE: i64 = 8;
+const MAX_DUPLICATE_BYTES: i64 = 1 << 20;
+
+/// The bytes that one uploader may send of parts that others are sending too. A duplicate that
+/// finishes first is refunded. On a congested link few do, so the duplicates end.
+#[derive(Debug, Default)]
+pub(super) struct DuplicateBudget {
+    /// A takeover needs a balance that is not negative, and may overdraw it.
+    balance_bytes: i64,
+}
+
+impl DuplicateBudget {
+    fn add_bytes(&mut self, byte_count: i64) {
+        self.balance_bytes =
+            (self.balance_bytes + byte_count).clamp(-(MAX_CHUNK_BYTES as i64), MAX_DUPLICATE_BYTES);
+    }
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct StreamId {
@@ -32,6 +54,11 @@ struct Stream {
     buffer: Vec<u8>,
     /// When the stream first found every missing part assigned.
     idle_since: Option<Instant>,
+    assigned_at: Option<Instant>,
+    /// When the stream last got its parts, or sent bytes of them.
+    active_at: Option<Instant>,
+    /// Whether its uploader's budget was charged for the assigned parts.
+    is_duplicate: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -92,6 +119,7 @@ impl PartTable {
         id: StreamId,
         bytes: &mut Bytes,
         end_offset: u64,
+        now: Instant,
     ) -> Option<(usize, Vec<u8>)> {
         let range = self.get_assigned_range(id);
         if range.is_empty() || range.start + bytes.len() as u64 != end_offset {
@@ -102,6 +130,9 @@ impl PartTable {
         let prefix = bytes.split_to(missing_size.min(bytes.len()));
         let stream = self.streams.get_mut(&id)?;
         stream.buffer.extend_from_slice(&prefix);
+        if !prefix.is_empty() {
+            stream.active_at = Some(now);
+        }
         (prefix.len() == missing_size).then(|| {
             stream.assigned_parts.start += 1;
             (part_index, std::mem::take(&mut stream.buffer))
@@ -118,6 +149,42 @@ impl PartTable {
                     .for_each(|stream| stream.idle_since = None);
             }
         }
+    }
+
+    /// Credits `budget` for a verified part that stream `id` was the first to send.
+    pub(super) fn credit_part(
+        &self,
+        id: StreamId,
+        part_index: usize,
+        budget: &mut DuplicateBudget,
+    ) {
+        let size = self.get_size(part_index..part_index + 1) as i64;
+        let is_duplicate = self
+            .streams
+            .get(&id)
+            .is_some_and(|stream| stream.is_duplicate);
+        budget.add_bytes(if is_duplicate {
+            size
+        } else {
+            size / BYTES_PER_DUPLICATE_BYTE
+        });
+    }
+
+    pub(super) fn is_stored(&self, part_index: usize) -> bool {
+        self.parts[part_index].is_stored
+    }
+
+    /// Returns the bytes that no stream has sent. Waiting uploaders see from it that the others progress.
+    fn count_unreceived_bytes(&self) -> u64 {
+        let mut buffer_sizes = HashMap::new();
+        for stream in self.streams.values() {
+            let part_index = stream.assigned_parts.start;
+            if !stream.buffer.is_empty() && !self.parts[part_index].is_stored {
+                let size = buffer_sizes.entry(part_index).or_default();
+                *size = (stream.buffer.len() as u64).max(*size);
+            }
+        }
+        self.remaining_bytes - buffer_sizes.values().sum::<u64>()
     }
 
     pub(super) fn release_part(&mut self, part_index: usize) {
@@ -138,29 +205,67 @@ impl PartTable {
         &mut self,
         id: StreamId,
         max_bytes: u64,
+        budget: &mut DuplicateBudget,
         now: Instant,
     ) -> ChunkResponse {
         let mut parts = self.streams.entry(id).or_default().assigned_parts.clone();
         if parts.next().is_none_or(|index| self.parts[index].is_stored) {
             self.release_stream(id);
             if max_bytes > 0
-                && let Some(parts) = self.select_parts(id, max_bytes.min(MAX_CHUNK_BYTES), now)
+                && let Some(parts) =
+                    self.select_parts(id, max_bytes.min(MAX_CHUNK_BYTES), budget, now)
             {
+                let is_duplicate = self.parts[parts.start].stream_count > 0;
+                if is_duplicate {
+                    budget.add_bytes(-(self.get_size(parts.clone()) as i64));
+                }
                 for part in &mut self.parts[parts.clone()] {
                     part.stream_count += 1;
                 }
-                self.streams.entry(id).or_default().assigned_parts = parts;
+                let stream = self.streams.entry(id).or_default();
+                stream.assigned_parts = parts;
+                stream.assigned_at = Some(now);
+                stream.active_at = Some(now);
+                stream.is_duplicate = is_duplicate;
             }
         }
         let uploader_ids: HashSet<_> = self.streams.keys().map(|id| id.uploader_id).collect();
         ChunkResponse::Incomplete {
             assigned_range: self.get_assigned_range(id),
-            remaining_bytes: self.remaining_bytes,
+            remaining_bytes: self.count_unreceived_bytes(),
             uploader_count: uploader_ids.len() as u32,
         }
     }
 
-    fn select_parts(&mut self, id: StreamId, max_bytes: u64, now: Instant) -> Option<Range<usize>> {
+    /// Returns whether one more stream may send the part at `part_index`.
+    fn allows_takeover(&self, part_index: usize, budget: &DuplicateBudget, now: Instant) -> bool {
+        let get_age = |time: Option<Instant>| {
+            time.map_or(Duration::MAX, |time| now.saturating_duration_since(time))
+        };
+        let senders = self
+            .streams
+            .values()
+            .filter(|stream| stream.assigned_parts.contains(&part_index));
+        let part_age = get_age(
+            senders
+                .clone()
+                .filter_map(|stream| stream.assigned_at)
+                .max(),
+        );
+        let silence = get_age(senders.filter_map(|stream| stream.active_at).max());
+        part_age >= TAKEOVER_DELAY
+            && (budget.balance_bytes >= 0
+                || silence >= SILENCE_TIMEOUT
+                || part_age >= MAX_PART_DURATION)
+    }
+
+    fn select_parts(
+        &mut self,
+        id: StreamId,
+        max_bytes: u64,
+        budget: &DuplicateBudget,
+        now: Instant,
+    ) -> Option<Range<usize>> {
         let part_count = match self.parts.len() {
             count if count == 2 || self.index.is_some() => count,
             _ => 1,
@@ -178,7 +283,8 @@ impl PartTable {
             .filter(is_eligible)
             .min_by_key(|&index| self.parts[index].stream_count)?;
         if self.parts[start].stream_count > 0
-            && now < *self.streams.get_mut(&id)?.idle_since.get_or_insert(now) + TAKEOVER_DELAY
+            && (now < *self.streams.get_mut(&id)?.idle_since.get_or_insert(now) + TAKEOVER_DELAY
+                || !self.allows_takeover(start, budget, now))
         {
             return None;
         }
@@ -191,5 +297,118 @@ impl PartTable {
             .take_while(|index| self.get_size(start..index + 1) <= max_bytes)
             .count();
         Some(start..start + 1 + extra_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::LazyLock;
+
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(250);
+
+    static INDEX: LazyLock<Arc<FrameIndex>> = LazyLock::new(|| {
+        let mut nar = vec![0; 200_000];
+        blake3::Hasher::new().finalize_xof().fill(&mut nar);
+        let blob = BlobRef::from_nar(&nar);
+        Arc::new(FrameIndex::parse(blob, &hearth_blob::encode_nar(blob, &nar).unwrap()).unwrap())
+    });
+
+    struct Upload {
+        table: PartTable,
+        uploader_ids: Vec<u64>,
+    }
+
+    impl Upload {
+        fn new(uploader_ids: Vec<u64>) -> Self {
+            let mut table = PartTable::new(INDEX.get_blob(), INDEX.get_stored_size());
+            table.index = Some(INDEX.clone());
+            table.mark_stored(0);
+            Self {
+                table,
+                uploader_ids,
+            }
+        }
+
+        /// Sends up to `max_bytes` of what `uploader_id` is assigned, and returns the bytes sent.
+        fn send_chunk(
+            &mut self,
+            uploader_id: u64,
+            max_bytes: u64,
+            budget: &mut DuplicateBudget,
+            now: Instant,
+        ) -> u64 {
+            let id = StreamId {
+                uploader_id,
+                stream_index: 0,
+            };
+            self.table.assign_range(id, u64::MAX, budget, now);
+            let range = self.table.get_assigned_range(id);
+            let size = max_bytes.min(range.end - range.start);
+            let mut bytes = Bytes::from(vec![0; size as usize]);
+            while let Some((index, _)) =
+                self.table
+                    .append_bytes(id, &mut bytes, range.start + size, now)
+            {
+                if !self.table.is_stored(index) {
+                    self.table.credit_part(id, index, budget);
+                }
+                self.table.mark_stored(index);
+                self.table.release_part(index);
+            }
+            size
+        }
+    }
+
+    #[test]
+    fn duplicates_on_a_congested_link_stay_within_the_budget() {
+        for seed in 0..8 {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let mut budgets = Vec::from_iter((0..20).map(|_| DuplicateBudget::default()));
+            let mut now = Instant::now();
+            let mut sent_bytes = 0;
+            for _ in 0..200 {
+                let vouchers = rand::seq::index::sample(&mut rng, budgets.len(), 6);
+                let mut upload = Upload::new(vouchers.iter().map(|index| index as u64).collect());
+                while upload.table.remaining_bytes > 0 {
+                    now += TICK;
+                    for id in upload.uploader_ids.clone() {
+                        let max_bytes = rng.random_range(0..8_000);
+                        sent_bytes +=
+                            upload.send_chunk(id, max_bytes, &mut budgets[id as usize], now);
+                    }
+                }
+            }
+            let ratio = sent_bytes as f64 / (200 * INDEX.get_stored_size()) as f64;
+            assert!(ratio < 1.25, "seed {seed}: {ratio}");
+        }
+    }
+
+    #[test]
+    fn a_silent_or_trickling_uploader_delays_another_for_a_bounded_time() {
+        for (balance_bytes, trickled_bytes, expected) in [
+            (0, 0, TAKEOVER_DELAY),
+            (0, 1, TAKEOVER_DELAY),
+            (-1, 0, SILENCE_TIMEOUT),
+            (-1, 1, MAX_PART_DURATION),
+        ] {
+            let mut upload = Upload::new(Vec::new());
+            let mut budget = DuplicateBudget { balance_bytes };
+            let start = Instant::now();
+            let mut times = (0..1_000).map(|index| start + TICK * index);
+            let end = times.find(|&now| {
+                upload.send_chunk(0, trickled_bytes, &mut DuplicateBudget::default(), now);
+                upload.send_chunk(1, u64::MAX, &mut budget, now) > 0
+            });
+            assert_eq!(end, Some(start + expected));
+            assert!(
+                budget.balance_bytes >= balance_bytes,
+                "the winner is refunded"
+            );
+        }
     }
 }

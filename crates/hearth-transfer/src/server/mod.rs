@@ -19,8 +19,8 @@ use axum::body::Body;
 use axum::http::StatusCode;
 use axum::routing::get;
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::future::{BoxFuture, join_all};
+use futures::{StreamExt, TryStreamExt};
 use hearth_blob::{BlobDirectory, BlobError, ReadFailure};
 use hearth_core::{BlobId, BlobRef};
 use hearth_io::{HttpError, Registry};
@@ -44,11 +44,13 @@ pub const BLOB_ROUTE: &str = "/blobs/{shard}/{id}";
 pub(crate) const SIZE_HEADER: &str = "hearth-size";
 /// Stored blobs up to this size are read and cached whole, and larger ones by the frame.
 const MAX_CACHED_BLOB_BYTES: u64 = 1 << 20;
-/// Further requests get 429. It allows 4,096 slow readers of large blobs.
+/// Further requests get 429. It allows 3,584 slow readers of large blobs.
 const MAX_RESPONSE_MEMORY_BYTES: u64 = 4 << 30;
 /// Responses take at most one part in this many of the machine's memory, and of the descriptors.
 const MEMORY_DIVISOR: u64 = 4;
 const DESCRIPTOR_DIVISOR: u64 = 8;
+/// Streamed responses leave one part in this many to the small ones, which end quickly.
+const SMALL_RESPONSE_DIVISOR: u64 = 8;
 /// The memory that one cache entry takes besides its bytes.
 const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 128;
 
@@ -213,7 +215,7 @@ impl BlobServer {
             ),
             (
                 "blob_served_bytes",
-                "Stored bytes served",
+                "Stored bytes passed to connections",
                 &self.served_bytes,
             ),
             (
@@ -271,11 +273,20 @@ impl BlobServer {
         result
     }
 
-    fn reserve_memory(&self, size: u64) -> Result<OwnedSemaphorePermit, HttpError> {
+    fn reserve_memory(
+        &self,
+        size: u64,
+        is_streamed: bool,
+    ) -> Result<OwnedSemaphorePermit, HttpError> {
+        let small_bytes = self.max_response_bytes / SMALL_RESPONSE_DIVISOR;
         self.response_memory
             .clone()
             .try_acquire_many_owned(size as u32)
-            .map_err(|_| {
+            .ok()
+            .filter(|_| {
+                !is_streamed || self.response_memory.available_permits() as u64 >= small_bytes
+            })
+            .ok_or_else(|| {
                 let message = format!("unsent responses hold {} bytes", self.max_response_bytes);
                 HttpError::new(StatusCode::TOO_MANY_REQUESTS, message)
             })
@@ -433,7 +444,11 @@ impl BlobServer {
     /// A damaged frame ends the body early, and the client resumes elsewhere.
     fn stream_range(self: Arc<Self>, id: BlobId, copy: Arc<LocalCopy>, range: Range<u64>) -> Body {
         let parts = futures::stream::iter(copy.list_parts(range));
-        Body::from_stream(parts.then(move |part| self.clone().read_part(id, copy.clone(), part)))
+        let served_bytes = self.served_bytes.clone();
+        let chunks = parts.then(move |part| self.clone().read_part(id, copy.clone(), part));
+        Body::from_stream(
+            chunks.inspect_ok(move |chunk| _ = served_bytes.inc_by(chunk.len() as u64)),
+        )
     }
 
     async fn read_part(
@@ -462,5 +477,22 @@ impl BlobServer {
             self.cache.insert(key, enclosing.clone());
         }
         Ok(enclosing.slice(range))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn streamed_responses_leave_memory_for_small_ones() {
+        let root = tempfile::tempdir().unwrap();
+        let directory =
+            BlobDirectory::open(root.path(), hearth_blob::Durability::Unsynced).unwrap();
+        let server = BlobServer::new(directory, 0, Arc::new(()));
+        let reserve_stream = || server.reserve_memory(MAX_CACHED_BLOB_BYTES, true).ok();
+        let permits = Vec::from_iter(std::iter::from_fn(reserve_stream));
+        assert!(!permits.is_empty());
+        assert!(server.reserve_memory(MAX_CACHED_BLOB_BYTES, false).is_ok());
     }
 }

@@ -18,7 +18,7 @@ use tempfile::{NamedTempFile, TempPath};
 use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, timeout};
 
-use super::assignment::{PartTable, StreamId};
+use super::assignment::{DuplicateBudget, PartTable, StreamId};
 use super::saved_uploads::SavedUploads;
 use super::single_request::{check_stored_size, convert_upload_error};
 use crate::chunk::{ChunkRequest, ChunkResponse, Encoding, MAX_CHUNK_BYTES};
@@ -182,6 +182,8 @@ pub struct BlobReceiver {
     directory: BlobDirectory,
     uploads: Arc<Mutex<HashMap<BlobId, BlobUploads>>>,
     saved_uploads: Option<Arc<SavedUploads>>,
+    /// By uploader id. Only authorized uploaders have one, which bounds the length. Lock it last.
+    duplicate_budgets: Arc<Mutex<HashMap<u64, DuplicateBudget>>>,
 }
 
 impl BlobReceiver {
@@ -190,6 +192,7 @@ impl BlobReceiver {
             directory,
             uploads: Arc::default(),
             saved_uploads: None,
+            duplicate_budgets: Arc::default(),
         }
     }
 
@@ -328,10 +331,10 @@ impl BlobReceiver {
         } else {
             request.next_chunk_bytes
         };
-        Ok(partial
-            .table
-            .lock()
-            .assign_range(id, max_bytes, Instant::now()))
+        let mut table = partial.table.lock();
+        let mut budgets = self.duplicate_budgets.lock();
+        let budget = budgets.entry(uploader_id).or_default();
+        Ok(table.assign_range(id, max_bytes, budget, Instant::now()))
     }
 
     async fn store_body(
@@ -354,9 +357,10 @@ impl BlobReceiver {
                 partial
                     .table
                     .lock()
-                    .append_bytes(id, &mut bytes, end_offset)
+                    .append_bytes(id, &mut bytes, end_offset, Instant::now())
             };
             while let Some((part_index, part)) = take_part() {
+                let is_first = !partial.table.lock().is_stored(part_index);
                 let guard = PartGuard(partial.clone(), part_index);
                 let directory = self.directory.clone();
                 let store_part = move || guard.0.store_part(&directory, part_index, &part);
@@ -366,6 +370,11 @@ impl BlobReceiver {
                     partial.cancellation.cancel();
                 }
                 result.map_err(convert_upload_error)?;
+                if is_first {
+                    let table = partial.table.lock();
+                    let mut budgets = self.duplicate_budgets.lock();
+                    table.credit_part(id, part_index, budgets.entry(id.uploader_id).or_default());
+                }
             }
         }
         Ok(())

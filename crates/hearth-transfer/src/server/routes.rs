@@ -61,11 +61,14 @@ pub(super) async fn get_blob(
         return Ok((StatusCode::RANGE_NOT_SATISFIABLE, content_range).into_response());
     }
     // A longer response holds one frame at a time, and the connection may buffer part of another.
-    let memory_permit = server.reserve_memory(size.min(MAX_CACHED_BLOB_BYTES))?;
+    let memory_permit = server.reserve_memory(
+        size.min(MAX_CACHED_BLOB_BYTES),
+        size > MAX_CACHED_BLOB_BYTES,
+    )?;
     server.served_count.inc();
     if let Some(base_id) = get_text(BASE_HEADER).and_then(|text| text.parse().ok())
         && let Some(encoder) = server.deltas.clone()
-        && let Ok(file_permit) = server.reserve_memory(2 * MAX_CACHED_BLOB_BYTES)
+        && let Ok(file_permit) = server.reserve_memory(2 * MAX_CACHED_BLOB_BYTES, true)
         && let Some(pair) = server.open_pair(id, base_id).await
         && let delta_range = get_text(DELTA_RANGE_HEADER).and_then(|text| parse_range(text, size))
         && let parts = pair.target.list_parts(delta_range.unwrap_or(range.clone()))
@@ -77,15 +80,17 @@ pub(super) async fn get_blob(
         let body = attach_permit(body, file_permit);
         return Ok((StatusCode::IM_USED, headers, body).into_response());
     }
-    server.served_bytes.inc_by(range.end - range.start);
     let repeats = format_repeats(&server, &blob);
     let mut response = create_response(
         range.end - range.start,
         match blob {
-            OpenBlob::Memory(stored) => Body::from(Bytes::from_owner(ReservedBody {
-                body: stored.slice(range.start as usize..range.end as usize),
-                _memory_permit: memory_permit,
-            })),
+            OpenBlob::Memory(stored) => {
+                server.served_bytes.inc_by(range.end - range.start);
+                Body::from(Bytes::from_owner(ReservedBody {
+                    body: stored.slice(range.start as usize..range.end as usize),
+                    _memory_permit: memory_permit,
+                }))
+            }
             OpenBlob::Disk(copy) => {
                 attach_permit(server.stream_range(id, copy, range), memory_permit)
             }
@@ -149,7 +154,7 @@ pub(super) async fn get_batch(
         .iter()
         .map(|blob| 4 + get_max_stored_size(blob.size))
         .sum();
-    let _memory_permit = server.reserve_memory(max_size)?;
+    let _memory_permit = server.reserve_memory(max_size, false)?;
     let entries = server
         .find_small_blobs(&blobs, get_placements(&headers))
         .await;

@@ -96,6 +96,8 @@ pub(super) struct Server {
     /// This uploader's expected share of the unfinished uploads.
     pub(super) queued_bytes: AtomicU64,
     pub(super) single_request_permits: Semaphore,
+    /// When a chunk last adapted `window`.
+    measured_at: Mutex<Option<Instant>>,
     congested_until: Mutex<Option<Instant>>,
     request_timeout: Mutex<Duration>,
     /// Lowered when the server, or a proxy before it, refuses a body.
@@ -104,9 +106,10 @@ pub(super) struct Server {
 }
 
 impl Server {
-    /// Returns whether uploads have shown the server to be faster than the initial window assumes.
-    pub(super) fn is_measured(&self) -> bool {
-        self.window.lock().size > INITIAL_WINDOW_BYTES
+    /// Returns whether uploads after `start` have shown the server to be faster than the initial window
+    /// assumes. An older rate says nothing, because all servers may have become congested together.
+    pub(super) fn is_measured_since(&self, start: Instant) -> bool {
+        *self.measured_at.lock() > Some(start) && self.window.lock().size > INITIAL_WINDOW_BYTES
     }
 
     pub(super) fn estimate_duration(&self, byte_count: u64) -> Duration {
@@ -202,6 +205,7 @@ impl Link {
             demoted_until: Mutex::default(),
             queued_bytes: AtomicU64::new(0),
             single_request_permits: Semaphore::new(MAX_SINGLE_REQUEST_COUNT),
+            measured_at: Mutex::default(),
             congested_until: Mutex::default(),
             request_timeout: Mutex::new(REQUEST_TIMEOUT),
             max_chunk_bytes: AtomicU64::new(MAX_CHUNK_BYTES),
@@ -266,15 +270,19 @@ impl Link {
             .window
             .lock()
             .record_request(in_flight_bytes, started_at.elapsed());
+        if chunk_size > 0 {
+            *server.measured_at.lock() = Some(Instant::now());
+        }
         Ok(response)
     }
 
-    /// Returns the rate below which one stream to `server` would do far better at another server.
-    pub(super) fn get_min_stream_rate(&self, server: &Server) -> f64 {
+    /// Returns the rate below which one stream to `server` would do far better at another server,
+    /// by the measurements after `start`.
+    pub(super) fn get_min_stream_rate(&self, server: &Server, start: Instant) -> f64 {
         let best_rate = self
             .servers
             .iter()
-            .filter(|other| !std::ptr::eq(*other, server) && other.is_measured())
+            .filter(|other| !std::ptr::eq(*other, server) && other.is_measured_since(start))
             .map(|other| other.window.lock().get_bytes_per_second())
             .fold(0.0, f64::max);
         best_rate / SLOW_SERVER_FACTOR / self.count_streams() as f64

@@ -29,6 +29,8 @@ use sender::{SendError, Sender, Upload};
 /// needs at the rate: vouchers that choose different mirrors each send the whole blob.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const HEDGE_BYTES_PER_SECOND: f64 = 1e6;
+/// How soon a hedged upload ends after an earlier mirror has responded.
+const HEDGE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// For how long a mirror that failed or was overtaken is asked last.
 const DEMOTION_DURATION: Duration = Duration::from_secs(30);
 /// For how long a second mirror's rate is measured, and the shortest upload that justifies it.
@@ -110,7 +112,7 @@ impl Uploader {
         })
     }
 
-    /// Makes one mirror hold the blob that `authorization` names. Each mirror is asked at most once.
+    /// Makes one mirror hold the blob that `authorization` names. Each mirror may fail once.
     ///
     /// Every voucher asks them in the blob's rendezvous order, so that they share one upload. The
     /// mirror whose charter URL is `first_url` precedes that order.
@@ -135,15 +137,14 @@ impl Uploader {
         let mut attempts = FuturesUnordered::new();
         let mut failures = Vec::new();
         // One for each mirror that was asked. That of a failed attempt has been dropped.
-        let mut senders: Vec<Weak<Sender>> = Vec::new();
+        let mut senders: Vec<Option<Weak<Sender>>> = vec![None; servers.len()];
+        let has_response = |senders: &[Option<Weak<Sender>>]| {
+            list_senders(senders).any(|sender| sender.has_response())
+        };
         loop {
-            let position = senders.len();
-            let has_response = senders
-                .iter()
-                .filter_map(Weak::upgrade)
-                .any(|sender| sender.has_response());
+            let position = senders.iter().take_while(|sender| sender.is_some()).count();
             let is_asked = |server: &&&Server| {
-                !has_response && (attempts.is_empty() || !server.is_congested())
+                !has_response(&senders) && (attempts.is_empty() || !server.is_congested())
             };
             if let Some(server) = servers.get(position).filter(is_asked) {
                 let alternative = servers.get(position + 1).copied();
@@ -153,30 +154,36 @@ impl Uploader {
                     server,
                     alternative.is_some(),
                 ));
-                senders.push(Arc::downgrade(&sender));
+                senders[position] = Some(Arc::downgrade(&sender));
+                let earlier_senders = senders[..position].to_vec();
+                // The other vouchers meet at the earliest mirror that responds.
+                let wait_for_earlier_response = async move {
+                    while !has_response(&earlier_senders) {
+                        tokio::time::sleep(HEDGE_CHECK_INTERVAL).await;
+                    }
+                };
                 attempts.push(async move {
                     tokio::select! {
-                        result = sender.send_blob() => (position, result),
+                        result = sender.send_blob() => (position, Some(result)),
+                        () = wait_for_earlier_response, if position > 0 => (position, None),
                         never = self.measure_alternative(upload, &sender, alternative) => match never {},
                     }
                 });
             }
             match tokio::time::timeout(hedge_delay, attempts.next()).await {
-                Ok(Some((position, Ok(())))) => {
+                Ok(Some((position, None))) => senders[position] = None,
+                Ok(Some((position, Some(Ok(()))))) => {
                     for server in &servers[..position] {
                         *server.demoted_until.lock() = Some(Instant::now() + DEMOTION_DURATION);
                     }
                     self.mirrors.record_success();
                     return Ok(());
                 }
-                Ok(Some((position, Err(error)))) => {
+                Ok(Some((position, Some(Err(error))))) => {
                     failures.push(describe_failure(servers[position], error))
                 }
                 Ok(None) => return Err(UploadError::Unavailable { blob, failures }),
-                Err(_) => senders
-                    .iter()
-                    .filter_map(Weak::upgrade)
-                    .for_each(|sender| sender.record_delay()),
+                Err(_) => list_senders(&senders).for_each(|sender| sender.record_delay()),
             }
         }
     }
@@ -191,7 +198,8 @@ impl Uploader {
     ) -> Infallible {
         if let Some(server) = alternative {
             tokio::time::sleep(REQUEST_TIMEOUT).await;
-            while server.is_measured() || sender.estimate_duration() < MIN_MEASURED_UPLOAD_DURATION
+            while server.is_measured_since(sender.started_at)
+                || sender.estimate_duration() < MIN_MEASURED_UPLOAD_DURATION
             {
                 tokio::time::sleep(REQUEST_TIMEOUT).await;
             }
@@ -306,6 +314,10 @@ impl Uploader {
                 .map_err(|error| describe_failure(server, error))?;
         }
     }
+}
+
+fn list_senders<'a>(senders: &[Option<Weak<Sender<'a>>>]) -> impl Iterator<Item = Arc<Sender<'a>>> {
+    senders.iter().flatten().filter_map(Weak::upgrade)
 }
 
 fn describe_failure(server: &Server, error: SendError) -> SourceFailure {

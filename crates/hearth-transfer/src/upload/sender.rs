@@ -130,6 +130,7 @@ pub(super) struct Sender<'a> {
     server: &'a Server,
     /// Whether a server that is far slower than the link fails the attempt.
     has_alternative: bool,
+    pub(super) started_at: Instant,
     has_sent_request: AtomicBool,
     progress: Mutex<Progress>,
 }
@@ -154,6 +155,7 @@ impl<'a> Sender<'a> {
             link,
             server,
             has_alternative,
+            started_at: Instant::now(),
             has_sent_request: AtomicBool::new(false),
             progress: Mutex::default(),
         }
@@ -332,7 +334,7 @@ impl<'a> Sender<'a> {
     fn check_progress(&self, timer: &mut StallTimer) -> Result<(), SendError> {
         let min_rate = if self.has_alternative {
             self.link
-                .get_min_stream_rate(self.server)
+                .get_min_stream_rate(self.server, self.started_at)
                 .max(MIN_BYTES_PER_SECOND)
         } else {
             MIN_BYTES_PER_SECOND

@@ -7,8 +7,8 @@ use std::time::Duration;
 use hearth_io::HttpClient;
 use tokio::time::Instant;
 
-use super::health::VolunteerState;
-use super::{CACHE_HOLD_DURATION, Download, ReaderRole};
+use super::health::{ProbeTarget, VolunteerState};
+use super::{CACHE_HOLD_DURATION, Download, ReaderRole, compute_fill_timeout};
 use crate::batch::fetch_batch;
 use crate::fetcher::Engine;
 use crate::frame_reader::BlobContext;
@@ -58,9 +58,11 @@ pub(super) struct CacheClient {
     pub(super) unreported_bytes: Arc<AtomicU64>,
 }
 
-/// Returns the cache's failure, or an error that no other source would avoid.
-async fn repeat_while_pending<T, F: Future<Output = Result<T, FetchError>>>(
+/// Repeats a request until `deadline`, while `is_repeated` accepts its failure. Returns the cache's
+/// failure, or an error that no other source would avoid.
+async fn repeat_request<T, F: Future<Output = Result<T, FetchError>>>(
     deadline: Instant,
+    is_repeated: fn(&Failure) -> bool,
     send_request: impl Fn() -> F,
 ) -> Result<Result<(), Failure>, FetchError> {
     loop {
@@ -72,7 +74,7 @@ async fn repeat_while_pending<T, F: Future<Output = Result<T, FetchError>>>(
             }
             Err(error) => return Err(error),
         };
-        if failure != Failure::Pending || Instant::now() >= deadline {
+        if !is_repeated(&failure) || Instant::now() >= deadline {
             return Ok(Err(failure));
         }
         tokio::time::sleep_until(next_request_at).await;
@@ -128,9 +130,13 @@ impl CacheClient {
         cache: &VolunteerState,
         role: ReaderRole,
         downloads: &[Download],
+        wait_deadline: Instant,
     ) -> Result<Vec<Option<Result<(), Failure>>>, FetchError> {
         match downloads {
-            [download] => Ok(vec![Some(self.fetch_blob(cache, role, download).await?)]),
+            [download] => Ok(vec![Some(
+                self.fetch_blob(cache, role, download, wait_deadline)
+                    .await?,
+            )]),
             _ => self.fetch_batch(cache, downloads).await,
         }
     }
@@ -140,13 +146,15 @@ impl CacheClient {
         cache: &VolunteerState,
         role: ReaderRole,
         download: &Download,
+        wait_deadline: Instant,
     ) -> Result<Result<(), Failure>, FetchError> {
         // A builder outwaits a cache that waits for another. The timeout doubles each time, because
         // every cache is slow while the mirrors are congested.
         let doubling_count = download.count_failures(Failure::Pending)
             + usize::from(matches!(role, ReaderRole::Builder));
-        let deadline = Instant::now() + download.compute_fill_timeout() * (1 << doubling_count);
         let job = &download.job;
+        let timeout = compute_fill_timeout(job.blob) * (1 << doubling_count);
+        let deadline = wait_deadline.min(Instant::now() + timeout);
         let base = job
             .base
             .clone()
@@ -159,7 +167,12 @@ impl CacheClient {
             let sink = DestinationSink::Unopened(job.blob, job.destination.clone());
             engine.fetch_to_sink(context, sink)
         };
-        repeat_while_pending(deadline, send_request).await
+        repeat_request(
+            deadline,
+            |failure| *failure == Failure::Pending,
+            send_request,
+        )
+        .await
     }
 
     async fn fetch_batch(
@@ -191,20 +204,20 @@ impl CacheClient {
         Ok(results)
     }
 
-    /// Requests the first frame of `download` in the background, and records the result.
-    pub(super) fn start_probe(&self, cache: Arc<VolunteerState>, download: &Download) {
+    /// Requests the first frame of `target` in the background, and records the result.
+    pub(super) fn start_probe(&self, cache: Arc<VolunteerState>, target: ProbeTarget) {
         let client = self.clone();
-        let blob = download.job.blob;
-        let placement = download.job.placement;
-        let deadline = Instant::now() + 2 * download.compute_fill_timeout();
+        let target = cache.take_pending_target().unwrap_or(target);
+        let ProbeTarget { blob, placement } = target;
+        let deadline = Instant::now() + 2 * compute_fill_timeout(blob);
         tokio::spawn(async move {
             let send_request = || {
                 let engine = client.create_engine(&cache, [placement], STALL_TIMEOUT);
                 let context = BlobContext::new(blob, engine.get_sources(), Vec::new(), None);
                 async move { Transfer::new(engine, context, 0..1).fetch_frame().await }
             };
-            let result = repeat_while_pending(deadline, send_request).await;
-            cache.record_probe(result.unwrap_or(Ok(())));
+            let result = repeat_request(deadline, Failure::is_deferral, send_request).await;
+            cache.record_probe(target, result.unwrap_or(Ok(())));
         });
     }
 }

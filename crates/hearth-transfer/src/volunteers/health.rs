@@ -4,11 +4,11 @@
 use std::time::Duration;
 
 use hearth_api::caches::CacheEntry;
-use hearth_core::OperatorId;
+use hearth_core::{BlobRef, OperatorId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::Failure;
+use crate::{Failure, PlacementKey};
 
 /// The delay of a probe doubles with each recent failure, up to 512 s.
 const FIRST_PROBE_DELAY: Duration = Duration::from_secs(2);
@@ -24,6 +24,13 @@ pub(super) enum Availability {
     NeedsProbe,
 }
 
+/// The blob that a probe requests.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct ProbeTarget {
+    pub(super) blob: BlobRef,
+    pub(super) placement: PlacementKey,
+}
+
 #[derive(Debug, Clone, Copy)]
 enum Status {
     UsableSince(Instant),
@@ -35,9 +42,23 @@ enum Status {
 struct Health {
     status: Status,
     failure_count: u32,
+    /// Whether the cache is usable while a probe checks a suspicion.
+    is_being_checked: bool,
+    /// The blob that the cache was still fetching at the end of the previous probe. The next one asks
+    /// for it again, because a slow cache would fail a probe for each new blob.
+    pending_target: Option<ProbeTarget>,
 }
 
 impl Health {
+    /// Concurrent requests fail together, and count as one failure.
+    fn demote(&mut self, is_corrupt: bool) {
+        if let Status::UsableSince(start) = self.status {
+            let expired_count = start.elapsed().div_duration_f32(FAILURE_LIFETIME) as u32;
+            self.failure_count = self.failure_count.saturating_sub(expired_count);
+            self.schedule_probe(is_corrupt);
+        }
+    }
+
     fn schedule_probe(&mut self, is_corrupt: bool) {
         let doubling_count = if is_corrupt {
             MAX_DOUBLING_COUNT
@@ -63,6 +84,8 @@ impl VolunteerState {
         let health = Mutex::new(Health {
             status: Status::UsableSince(Instant::now()),
             failure_count: 0,
+            is_being_checked: false,
+            pending_target: None,
         });
         Self {
             entry,
@@ -76,11 +99,11 @@ impl VolunteerState {
     }
 
     pub(super) fn check_availability(&self) -> Availability {
-        let status = &mut self.health.lock().status;
-        match *status {
+        let mut health = self.health.lock();
+        match health.status {
             Status::UsableSince(_) => Availability::Usable,
-            Status::DemotedUntil(end) if end <= Instant::now() => {
-                *status = Status::Probing;
+            Status::DemotedUntil(end) if end <= Instant::now() && !health.is_being_checked => {
+                health.status = Status::Probing;
                 Availability::NeedsProbe
             }
             _ => Availability::Demoted,
@@ -89,26 +112,34 @@ impl VolunteerState {
 
     pub(super) fn record_failure(&self, failure: &Failure) {
         tracing::debug!(cache = %self.entry.get_address(), %failure, "cache failed");
-        if !matches!(failure, Failure::Busy | Failure::Missing | Failure::Pending) {
-            self.demote(matches!(failure, Failure::Corrupt(_)));
+        if !failure.is_deferral() && *failure != Failure::Missing {
+            self.health
+                .lock()
+                .demote(matches!(failure, Failure::Corrupt(_)));
         }
     }
 
-    /// Concurrent requests fail together, and count as one failure.
-    pub(super) fn demote(&self, is_corrupt: bool) {
+    /// Returns whether the caller must probe this usable cache, and call [`Self::record_probe`].
+    pub(super) fn try_start_check(&self) -> bool {
         let mut health = self.health.lock();
-        if let Status::UsableSince(start) = health.status {
-            let expired_count = start.elapsed().div_duration_f32(FAILURE_LIFETIME) as u32;
-            health.failure_count = health.failure_count.saturating_sub(expired_count);
-            health.schedule_probe(is_corrupt);
-        }
+        matches!(health.status, Status::UsableSince(_))
+            && !std::mem::replace(&mut health.is_being_checked, true)
     }
 
-    pub(super) fn record_probe(&self, result: Result<(), Failure>) {
+    pub(super) fn take_pending_target(&self) -> Option<ProbeTarget> {
+        self.health.lock().pending_target.take()
+    }
+
+    pub(super) fn record_probe(&self, target: ProbeTarget, result: Result<(), Failure>) {
         let mut health = self.health.lock();
+        let is_check = std::mem::take(&mut health.is_being_checked);
+        health.pending_target = (result == Err(Failure::Pending)).then_some(target);
+        let is_corrupt = matches!(result, Err(Failure::Corrupt(_)));
         match result {
-            Ok(()) | Err(Failure::Busy) => health.status = Status::UsableSince(Instant::now()),
-            Err(failure) => health.schedule_probe(matches!(failure, Failure::Corrupt(_))),
+            Ok(()) if is_check => {}
+            Ok(()) => health.status = Status::UsableSince(Instant::now()),
+            Err(_) if is_check => health.demote(is_corrupt),
+            Err(_) => health.schedule_probe(is_corrupt),
         }
     }
 }
@@ -145,18 +176,22 @@ pub(super) mod tests {
     #[tokio::test(start_paused = true)]
     async fn passing_probes_does_not_erase_recent_failures() {
         let state = create_state();
+        let target = ProbeTarget {
+            blob: BlobRef::from_nar(b""),
+            placement: PlacementKey(0),
+        };
         state.record_failure(&Failure::Busy);
         assert!(!state.is_demoted());
         for expected in [2, 4, 8, 16, 32, 64, 128, 256, 512, 512] {
             state.record_failure(&Failure::Slow);
             state.record_failure(&Failure::Slow);
             assert_eq!(wait_for_probe(&state).await, expected);
-            state.record_probe(Ok(()));
+            state.record_probe(target, Ok(()));
         }
         tokio::time::advance(10 * FAILURE_LIFETIME).await;
         state.record_failure(&Failure::Slow);
         assert_eq!(wait_for_probe(&state).await, 2);
-        state.record_probe(Err(Failure::Corrupt(String::new())));
+        state.record_probe(target, Err(Failure::Corrupt(String::new())));
         assert_eq!(wait_for_probe(&state).await, 512);
     }
 }

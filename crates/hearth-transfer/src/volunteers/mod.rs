@@ -1,12 +1,16 @@
 //! Downloads through volunteers' caches, and from the mirrors what those do not deliver.
+//!
+//! A cache that answers 202 or 429 has not failed. The caches are asked in rounds until one delivers
+//! or the wait reaches its bound, because the mirrors cannot carry what the caches are too busy for.
 
 mod attempt;
 mod health;
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -14,9 +18,10 @@ use futures::stream::FuturesUnordered;
 use hearth_api::caches::CacheEntry;
 use hearth_blob::MAX_BLOB_BYTES;
 use hearth_core::{BlobRef, OperatorId, PublicKey};
-use hearth_io::HttpClient;
+use hearth_io::{Backoff, CancellationToken, HttpClient};
 use parking_lot::RwLock;
 use rand::seq::IndexedRandom;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::batch::{MAX_BATCH_BYTES, MAX_BATCH_LENGTH};
@@ -26,7 +31,7 @@ use crate::{
 };
 use attempt::CacheClient;
 pub(crate) use attempt::CacheRequestOptions;
-use health::{Availability, VolunteerState};
+use health::{Availability, ProbeTarget, VolunteerState};
 
 /// How long a volunteer's cache holds a request for a blob that it is fetching. It then answers 202.
 pub const CACHE_HOLD_DURATION: Duration = Duration::from_millis(250);
@@ -37,6 +42,23 @@ const MAX_MISSING_COUNT: usize = 2;
 /// A cache gets this long to fetch a blob, and one second more for each [`MIN_FILL_BYTES_PER_SECOND`].
 const MIN_FILL_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_FILL_BYTES_PER_SECOND: f64 = 4e6;
+/// Caches that answer 202 or 429 are asked until no blob of the call has arrived for this long, plus
+/// this multiple of the blob's fill timeout.
+const MIN_WAIT_TIMEOUT: Duration = Duration::from_secs(20);
+const WAIT_TIMEOUT_FACTOR: u32 = 4;
+const FIRST_ROUND_DELAY: Duration = Duration::from_millis(250);
+const MAX_ROUND_DELAY: Duration = Duration::from_secs(2);
+/// A machine's cache has at most this many fills from mirrors for which another cache is responsible.
+/// They reveal a cache that only pretends to fill.
+const MAX_DUPLICATE_FILL_COUNT: usize = 1;
+/// Downloads return to the caches when the mirrors have sent only 429 for this long, up to this often.
+const MIRROR_REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_RETURN_COUNT: usize = 8;
+
+/// Returns the time that a cache gets to fetch `blob` before the next cache is asked.
+fn compute_fill_timeout(blob: BlobRef) -> Duration {
+    MIN_FILL_TIMEOUT + Duration::from_secs_f64(blob.size as f64 / MIN_FILL_BYTES_PER_SECOND)
+}
 
 #[derive(Debug, Clone)]
 pub struct PlacedJob {
@@ -69,6 +91,7 @@ pub struct VolunteerList {
     caches: Arc<RwLock<Option<Arc<CacheSet>>>>,
     http: HttpClient,
     request_count: Arc<AtomicU32>,
+    duplicate_permits: Arc<Semaphore>,
 }
 
 impl VolunteerList {
@@ -78,6 +101,7 @@ impl VolunteerList {
             caches: Arc::default(),
             http,
             request_count: Arc::default(),
+            duplicate_permits: Arc::new(Semaphore::new(MAX_DUPLICATE_FILL_COUNT)),
         }
     }
 
@@ -138,35 +162,70 @@ impl VolunteerFetcher {
         jobs: Vec<PlacedJob>,
         mut on_complete: impl FnMut(usize),
     ) -> Result<(), FetchError> {
-        let caches = self.list.caches.read().clone();
-        let Some(caches) = caches else {
-            return self.fetch_from_fallback(jobs, on_complete).await;
-        };
-        let mut session = Session {
-            client: CacheClient {
-                http: self.list.http.clone(),
-                request_count: self.list.request_count.clone(),
-                unreported_bytes: self.fallback.engine.unreported_bytes.clone(),
-            },
-            role: self.role,
-            caches: &caches,
-            requests: VecDeque::new(),
-            fallback_downloads: Vec::new(),
-        };
-        session.fetch_from_caches(jobs, &mut on_complete).await?;
-        let downloads = &session.fallback_downloads;
-        let started_at = Instant::now();
-        let jobs = downloads.iter().map(|download| download.job.clone());
-        self.fetch_from_fallback(jobs.collect(), |index| {
-            session.demote_suspects(&downloads[index], started_at);
-            on_complete(downloads[index].index);
-        })
-        .await
+        let mut jobs = Vec::from_iter(jobs.into_iter().enumerate());
+        for return_count in 0..=MAX_RETURN_COUNT {
+            let caches = self.list.caches.read().clone();
+            let Some(caches) = caches else {
+                let (indexes, jobs): (Vec<_>, _) = jobs.into_iter().unzip();
+                let on_complete = |index| on_complete(indexes[index]);
+                return self.fetch_from_fallback(jobs, false, on_complete).await;
+            };
+            let mut session = Session {
+                client: CacheClient {
+                    http: self.list.http.clone(),
+                    request_count: self.list.request_count.clone(),
+                    unreported_bytes: self.fallback.engine.unreported_bytes.clone(),
+                },
+                role: self.role,
+                caches: &caches,
+                duplicate_permits: &self.list.duplicate_permits,
+                delivered_at: Instant::now(),
+                requests: VecDeque::new(),
+                fallback_downloads: Vec::new(),
+            };
+            session.fetch_from_caches(jobs, &mut on_complete).await?;
+            let downloads = std::mem::take(&mut session.fallback_downloads);
+            // A fill that no cache precedes has nothing to return to.
+            let may_return = return_count < MAX_RETURN_COUNT
+                && (matches!(self.role, ReaderRole::Builder)
+                    || downloads
+                        .iter()
+                        .any(|download| !download.failures.is_empty()));
+            let fallback_jobs = downloads
+                .iter()
+                .map(|download| download.job.clone())
+                .collect();
+            let mut downloads = Vec::from_iter(downloads.into_iter().map(Some));
+            let started_at = Instant::now();
+            let finish_download = |index: usize| {
+                if let Some(download) = downloads[index].take() {
+                    session.probe_suspects(&download, started_at, true);
+                    on_complete(download.index);
+                }
+            };
+            self.fetch_from_fallback(fallback_jobs, may_return, finish_download)
+                .await?;
+            jobs = Vec::new();
+            for download in downloads.into_iter().flatten() {
+                // The cancellation may have come between the last step and its report.
+                if download.job.destination.has_tree() {
+                    on_complete(download.index);
+                } else {
+                    jobs.push((download.index, download.job));
+                }
+            }
+            if jobs.is_empty() {
+                break;
+            }
+        }
+        Ok(())
     }
 
+    /// With `may_return`, it leaves `jobs` unfinished if the mirrors refuse them.
     async fn fetch_from_fallback(
         &self,
         jobs: Vec<PlacedJob>,
+        may_return: bool,
         on_complete: impl FnMut(usize),
     ) -> Result<(), FetchError> {
         let mut bases = HashMap::new();
@@ -175,9 +234,36 @@ impl VolunteerFetcher {
             (job.blob, job.destination)
         };
         let jobs = jobs.into_iter().map(split_job).collect();
-        self.fallback
-            .fetch_many_with_bases(jobs, bases, on_complete)
-            .await
+        let cancellation = CancellationToken::new();
+        let mut fetch =
+            pin!(
+                self.fallback
+                    .fetch_until_cancelled(&cancellation, jobs, bases, on_complete)
+            );
+        tokio::select! {
+            biased;
+            result = &mut fetch => return result,
+            () = self.wait_for_refusal(), if may_return => cancellation.cancel(),
+        }
+        match fetch.await {
+            Err(FetchError::Unavailable { .. }) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Returns once a mirror answers 429 and none sends a byte, so that leaving them wastes nothing.
+    async fn wait_for_refusal(&self) {
+        let engine = &self.fallback.engine;
+        loop {
+            let byte_count = engine.received_bytes.load(Relaxed);
+            tokio::time::sleep(MIRROR_REFUSAL_TIMEOUT).await;
+            let sources = engine.get_sources();
+            if engine.received_bytes.load(Relaxed) == byte_count
+                && sources.states.iter().any(|state| state.is_paused())
+            {
+                return;
+            }
+        }
     }
 }
 
@@ -186,14 +272,26 @@ struct Download {
     index: usize,
     job: PlacedJob,
     order: CacheOrder,
-    /// The index of each cache that has failed for this blob.
+    /// The index of each cache that has failed for this blob, or has deferred it in this round.
     failures: Vec<(usize, Failure)>,
+    round_backoff: Backoff,
+    round_starts_at: Instant,
+    /// One of [`MAX_DUPLICATE_FILL_COUNT`].
+    duplicate_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Download {
-    fn compute_fill_timeout(&self) -> Duration {
-        MIN_FILL_TIMEOUT
-            + Duration::from_secs_f64(self.job.blob.size as f64 / MIN_FILL_BYTES_PER_SECOND)
+    fn get_probe_target(&self) -> ProbeTarget {
+        ProbeTarget {
+            blob: self.job.blob,
+            placement: self.job.placement,
+        }
+    }
+
+    fn has_deferral(&self) -> bool {
+        self.failures
+            .iter()
+            .any(|(_, failure)| failure.is_deferral())
     }
 
     fn count_failures(&self, kind: Failure) -> usize {
@@ -212,6 +310,9 @@ struct Session<'a> {
     client: CacheClient,
     role: ReaderRole,
     caches: &'a CacheSet,
+    duplicate_permits: &'a Arc<Semaphore>,
+    /// When a cache last delivered a verified blob, or the session started.
+    delivered_at: Instant,
     requests: VecDeque<Request>,
     fallback_downloads: Vec<Download>,
 }
@@ -219,7 +320,7 @@ struct Session<'a> {
 impl Session<'_> {
     async fn fetch_from_caches(
         &mut self,
-        jobs: Vec<PlacedJob>,
+        jobs: Vec<(usize, PlacedJob)>,
         mut on_complete: impl FnMut(usize),
     ) -> Result<(), FetchError> {
         let create_download = |(index, job): (usize, PlacedJob)| Download {
@@ -227,8 +328,11 @@ impl Session<'_> {
             order: CacheOrder::new(&self.caches.identities, job.placement),
             job,
             failures: Vec::new(),
+            round_backoff: Backoff::new(FIRST_ROUND_DELAY, MAX_ROUND_DELAY),
+            round_starts_at: Instant::now(),
+            duplicate_permit: None,
         };
-        let mut downloads = Vec::from_iter(jobs.into_iter().enumerate().map(create_download));
+        let mut downloads = Vec::from_iter(jobs.into_iter().map(create_download));
         downloads.sort_by_key(|download| Reverse(download.job.blob.size));
         self.requests = self.plan_requests(downloads).into();
         let mut attempts = FuturesUnordered::new();
@@ -243,9 +347,16 @@ impl Session<'_> {
                 }
                 let client = self.client.clone();
                 let role = self.role;
+                let deadline = self.get_wait_deadline(&request.downloads[0]);
                 attempts.push(async move {
+                    let starts_at = request.downloads[0].round_starts_at;
+                    if starts_at > Instant::now() {
+                        tokio::time::sleep_until(starts_at).await;
+                    }
                     let started_at = Instant::now();
-                    let results = client.fetch_blobs(state, role, &request.downloads).await;
+                    let results = client
+                        .fetch_blobs(state, role, &request.downloads, deadline)
+                        .await;
                     (request, started_at, results)
                 });
             }
@@ -261,7 +372,8 @@ impl Session<'_> {
             for (mut download, result) in downloads.into_iter().zip(results?) {
                 match result {
                     Some(Ok(())) => {
-                        self.demote_suspects(&download, started_at);
+                        self.delivered_at = Instant::now();
+                        self.probe_suspects(&download, started_at, false);
                         on_complete(download.index);
                     }
                     Some(Err(failure)) => {
@@ -295,11 +407,14 @@ impl Session<'_> {
         let mut requests: Vec<Request> = Vec::new();
         // By cache index: the index in `requests` of its latest batch, and that batch's size.
         let mut batches: HashMap<usize, (usize, u64)> = HashMap::new();
-        for download in downloads {
+        for mut download in downloads {
             let PlacedJob { blob, base, .. } = &download.job;
             let size = blob.size;
             let is_small = is_batchable(*blob, base.is_some());
-            let candidates = self.list_candidates(&download);
+            let mut candidates = self.list_candidates(&download);
+            if candidates.is_empty() && self.start_round(&mut download) {
+                candidates = self.list_candidates(&download);
+            }
             let has_space = |index: &&usize| {
                 batches.get(index).is_some_and(|&(request_index, bytes)| {
                     requests[request_index].downloads.len() < MAX_BATCH_LENGTH
@@ -325,8 +440,34 @@ impl Session<'_> {
         requests
     }
 
+    fn get_wait_deadline(&self, download: &Download) -> Instant {
+        let fill_timeout = compute_fill_timeout(download.job.blob);
+        self.delivered_at + MIN_WAIT_TIMEOUT + fill_timeout * WAIT_TIMEOUT_FACTOR
+    }
+
+    /// Makes the caches that have deferred `download` eligible again, after a delay. Returns false if a
+    /// mirror is to be asked instead.
+    fn start_round(&self, download: &mut Download) -> bool {
+        if !download.has_deferral() || Instant::now() >= self.get_wait_deadline(download) {
+            return false;
+        }
+        if matches!(self.role, ReaderRole::Cache)
+            && self.delivered_at.elapsed() >= compute_fill_timeout(download.job.blob)
+            && let Ok(permit) = self.duplicate_permits.clone().try_acquire_owned()
+        {
+            download.duplicate_permit = Some(permit);
+            return false;
+        }
+        download
+            .failures
+            .retain(|(_, failure)| !failure.is_deferral());
+        download.round_starts_at = Instant::now() + download.round_backoff.get_next_delay();
+        true
+    }
+
     fn list_candidates(&self, download: &Download) -> Vec<usize> {
         if download.count_failures(Failure::Missing) >= MAX_MISSING_COUNT
+            || (download.has_deferral() && Instant::now() >= self.get_wait_deadline(download))
             || !(1..=MAX_BLOB_BYTES).contains(&download.job.blob.size)
         {
             return Vec::new();
@@ -338,7 +479,8 @@ impl Session<'_> {
                     Availability::Usable => true,
                     Availability::Demoted => false,
                     Availability::NeedsProbe => {
-                        self.client.start_probe(state.clone(), download);
+                        self.client
+                            .start_probe(state.clone(), download.get_probe_target());
                         false
                     }
                 }
@@ -357,15 +499,20 @@ impl Session<'_> {
         }
     }
 
-    /// Demotes the caches that could not get `download`, if the source that was asked at `started_at`
-    /// delivered it quickly. Otherwise they may have waited for a congested mirror, which skipping
-    /// them would load further.
-    fn demote_suspects(&self, download: &Download, started_at: Instant) {
+    /// Asks the caches that did not deliver `download` for it again, if the source that was asked at
+    /// `started_at` delivered it quickly. Otherwise they may have waited for a congested mirror. A
+    /// busy cache is no suspect while other caches deliver.
+    fn probe_suspects(&self, download: &Download, started_at: Instant, is_from_mirror: bool) {
+        if started_at.elapsed() >= compute_fill_timeout(download.job.blob) / 2 {
+            return;
+        }
         for (index, failure) in &download.failures {
-            if matches!(failure, Failure::Missing | Failure::Pending)
-                && started_at.elapsed() < download.compute_fill_timeout() / 2
-            {
-                self.caches.states[*index].demote(false);
+            let state = &self.caches.states[*index];
+            let is_suspect = matches!(failure, Failure::Missing | Failure::Pending)
+                || (is_from_mirror && *failure == Failure::Busy);
+            if is_suspect && state.try_start_check() {
+                self.client
+                    .start_probe(state.clone(), download.get_probe_target());
             }
         }
     }

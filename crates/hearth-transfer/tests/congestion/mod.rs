@@ -12,7 +12,7 @@ use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use hearth_blob::{FRAME_BYTES, Tree};
+use hearth_blob::{FRAME_BYTES, Tree, get_blob_path};
 use hearth_core::BlobRef;
 use hearth_io::{CancellationToken, Listener};
 use hearth_transfer::server::BlobServer;
@@ -245,4 +245,83 @@ async fn corrupt_start_of_a_frame_is_not_blamed_on_the_source_that_continues_it(
     assert_eq!(fetcher.get_source_reports()[1].failure, None);
     // The header, the rest of the frame, and the whole frame.
     assert_eq!(servers[1].get_request_count(), 3);
+}
+
+#[tokio::test]
+async fn install_that_verifies_other_blobs_outlasts_the_window_of_a_refused_one() {
+    let fixture = Fixture::new();
+    let blobs = Vec::from_iter((0..5).map(|index| fixture.insert_blob(1_000 + index)));
+    let refused_path = get_blob_path(blobs[4].id);
+    let served_count = Arc::new(AtomicUsize::new(0));
+    // The others arrive one at a time, and together take longer than the window.
+    let queue = Arc::new(tokio::sync::Mutex::new(()));
+    let admit_request = move |request: Request, next: Next| {
+        let is_last = request.uri().path().ends_with(&refused_path);
+        let served_count = served_count.clone();
+        let queue = queue.clone();
+        async move {
+            if !is_last {
+                let _turn = queue.lock().await;
+                tokio::time::sleep(Duration::from_secs(2)).await;
+                served_count.fetch_add(1, Relaxed);
+            } else if served_count.load(Relaxed) < 4 {
+                return StatusCode::ACCEPTED.into_response();
+            }
+            next.run(request).await
+        }
+    };
+    let url = start_server(create_router(&fixture).layer(from_fn(admit_request)));
+    let options = FetchOptions {
+        uses_batches: false,
+        retry_window: Duration::from_secs(5),
+        refusal_timeout: Duration::from_secs(60),
+        stall_timeout: Duration::from_secs(60),
+        ..FetchOptions::default()
+    };
+    let fetcher = Fetcher::with_options(create_http_client(), vec![Source::parse(&url)], options);
+    discard_blobs(&fetcher, &blobs).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn install_leaves_a_source_that_trickles_one_frame_but_not_a_link_that_became_slow() {
+    let fixture = Fixture::new();
+    let fast_blob = fixture.insert_blob(FRAME_BYTES - 1_000);
+    let slow_blob = fixture.insert_blob(2 * FRAME_BYTES - 1_000);
+    let fetch_blobs = async |is_link_slow: bool| {
+        let slow_path = get_blob_path(slow_blob.id);
+        // The second frame takes 16 s. Only a probe has a range.
+        let delay_frame = move |request: Request, next: Next| {
+            let is_probe = request.headers().contains_key("range");
+            let is_slow = request.uri().path().ends_with(&slow_path) && (is_link_slow || !is_probe);
+            let fast_count = if is_probe { 0 } else { 130 };
+            async move {
+                let (parts, body) = next.run(request).await.into_parts();
+                let bytes = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+                let chunks = Vec::from_iter(bytes.chunks(4096).map(<[u8]>::to_vec));
+                let chunks =
+                    stream::iter(chunks)
+                        .enumerate()
+                        .then(move |(index, chunk)| async move {
+                            if is_slow && index >= fast_count {
+                                tokio::time::sleep(Duration::from_millis(125)).await;
+                            }
+                            std::io::Result::Ok(chunk)
+                        });
+                Response::from_parts(parts, Body::from_stream(chunks))
+            }
+        };
+        let url = start_server(create_router(&fixture).layer(from_fn(delay_frame)));
+        let options = FetchOptions {
+            refusal_timeout: Duration::from_secs(6),
+            ..FetchOptions::default()
+        };
+        let fetcher =
+            Fetcher::with_options(create_http_client(), vec![Source::parse(&url)], options);
+        discard_blobs(&fetcher, &[fast_blob]).await.unwrap();
+        discard_blobs(&fetcher, &[slow_blob]).await.is_ok()
+    };
+    assert_eq!(
+        tokio::join!(fetch_blobs(false), fetch_blobs(true)),
+        (false, true)
+    );
 }
