@@ -251,8 +251,9 @@ impl<'a> GraphFetcher<'a> {
             request.detail = Detail::Graph;
         }
         let mut race = Race::new(self.http, remaining.clone(), request);
-        if responses.best.is_some() {
-            race.ask_all_sources();
+        if let Some((_, best)) = &responses.best {
+            let is_outdated = matches!(self.get_freshness(best), Freshness::Outdated);
+            race.ask_all_sources(is_outdated);
         }
         while let Some((source, result)) = race.receive_response().await {
             remaining.retain(|other| *other != source);

@@ -1,5 +1,9 @@
 //! Sends one request to untrusted sources, bypassing any that fails or stalls.
+//!
+//! A slow source is raced, but only the response that will finish first is read to its end. Otherwise a
+//! crowd would multiply the load of the mirrors by their number as soon as they are slow.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +24,14 @@ const HEDGE_INTERVAL: Duration = Duration::from_millis(250);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
 /// The bytes in one hedge interval that count as progress: 256 KiB/s.
 const MIN_PROGRESS_BYTES: u64 = 64 << 10;
-/// Replaces [`BASE_TIMEOUT`] once another source has given valid evidence.
+/// A response that trails another is cancelled at this size, doubled for each earlier cancellation of
+/// its source. So a source that leads every race with invalid bytes is overtaken in the end.
+const MAX_DUPLICATE_BYTES: u64 = 32 << 10;
+/// A cancellation suspends hedges for this long, doubled likewise, unless all sources fall silent.
+const FIRST_HEDGE_PAUSE: Duration = Duration::from_secs(4);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_DOUBLING_COUNT: u32 = 12;
+/// Replaces [`BASE_TIMEOUT`] once another source has given valid evidence that may suffice.
 const SHORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// For a transient failure, while no source has refused. With [`BASE_TIMEOUT`], a refusal still comes
 /// within 30 s. The user's network timeout replaces this one.
@@ -46,7 +57,41 @@ struct Attempt {
     received_bytes: ByteCounter,
     /// `received_bytes` at the start of the hedge interval.
     interval_start_byte_count: u64,
+    /// `received_bytes` at the latest sample, and when the latest response of the race began.
+    sampled_byte_count: u64,
+    comparison_start_byte_count: u64,
+    is_cancelled: bool,
     abort: futures::future::AbortHandle,
+}
+
+/// How far one response has come.
+#[derive(Debug, Clone, Copy)]
+struct ResponseProgress {
+    byte_count: u64,
+    /// The part of `byte_count` that arrived in an interval that is equal for all responses.
+    recent_byte_count: u64,
+    declared_byte_count: u64,
+}
+
+impl ResponseProgress {
+    /// Returns whether `other` has more bytes and will finish sooner. A response of unknown length is
+    /// taken to be as long as the other.
+    fn trails(self, other: Self) -> bool {
+        let max_size = self
+            .declared_byte_count
+            .max(other.declared_byte_count)
+            .max(other.byte_count + 1);
+        let estimate_time = |progress: Self| {
+            let is_declared = progress.declared_byte_count > progress.byte_count;
+            let size = if is_declared {
+                progress.declared_byte_count
+            } else {
+                max_size
+            };
+            (size - progress.byte_count) as f64 / progress.recent_byte_count as f64
+        };
+        other.byte_count > self.byte_count && estimate_time(other) < estimate_time(self)
+    }
 }
 
 type AttemptResult<R> = (usize, Result<<R as Request>::Response, ReadError>);
@@ -56,7 +101,14 @@ pub(crate) struct Race<'a, R: Request> {
     http: &'a HttpClient,
     sources: Vec<&'a SourceLocation>,
     request: Arc<R>,
-    started_count: usize,
+    /// The sources that have not been asked, or whose responses were cancelled.
+    waiting_indexes: VecDeque<usize>,
+    cancellation_counts: Vec<u32>,
+    hedges_resume_at: Instant,
+    /// Whether the caller compares the responses, so that none is a duplicate.
+    needs_all_responses: bool,
+    /// When any source last sent a byte.
+    received_at: Instant,
     /// The state of each source, and its failure count. Empty once any has given a negative answer.
     retries: Vec<(Retry, usize)>,
     /// The number of sources to ask at once.
@@ -80,9 +132,13 @@ impl<'a, R: Request> Race<'a, R> {
         Self {
             http,
             retries: sources.iter().map(|_| (policy.start(), 0)).collect(),
+            waiting_indexes: (0..sources.len()).collect(),
+            cancellation_counts: vec![0; sources.len()],
+            hedges_resume_at: Instant::now(),
+            needs_all_responses: false,
+            received_at: Instant::now(),
             sources,
             request: Arc::new(request),
-            started_count: 0,
             concurrency: 1,
             hedge_time: Instant::now(),
             base_timeout: BASE_TIMEOUT,
@@ -103,10 +159,10 @@ impl<'a, R: Request> Race<'a, R> {
             attempt.rate.exclude_time(self.returned_at.elapsed());
         }
         loop {
-            while self.attempts.len() < self.concurrency && self.started_count < self.sources.len()
+            while self.attempts.len() < self.concurrency
+                && let Some(source_index) = self.waiting_indexes.pop_front()
             {
-                self.start_attempt(self.started_count, Duration::ZERO);
-                self.started_count += 1;
+                self.start_attempt(source_index, Duration::ZERO);
             }
             let (source_index, result) = tokio::select! {
                 biased;
@@ -116,7 +172,14 @@ impl<'a, R: Request> Race<'a, R> {
                     continue;
                 }
             };
-            self.finish_attempt(source_index, result.is_ok());
+            if self
+                .finish_attempt(source_index, result.is_ok())
+                .is_some_and(|attempt| attempt.is_cancelled)
+            {
+                self.waiting_indexes.push_back(source_index);
+                continue;
+            }
+            self.hedges_resume_at = Instant::now();
             self.returned_at = Instant::now();
             let source = self.sources[source_index];
             match &result {
@@ -177,19 +240,23 @@ impl<'a, R: Request> Race<'a, R> {
             rate: RateMonitor::new(started_at),
             received_bytes,
             interval_start_byte_count: 0,
+            sampled_byte_count: 0,
+            comparison_start_byte_count: 0,
+            is_cancelled: false,
             abort,
         });
     }
 
-    fn finish_attempt(&mut self, source_index: usize, has_response: bool) {
+    fn finish_attempt(&mut self, source_index: usize, has_response: bool) -> Option<Attempt> {
         let is_finished = |attempt: &mut Attempt| attempt.source_index == source_index;
-        let finished = self.attempts.extract_if(.., is_finished).next();
-        if let Some(finished) = finished.filter(|_| has_response) {
+        let finished = self.attempts.extract_if(.., is_finished).next()?;
+        if has_response {
             let max_age = (finished.started_at.elapsed() * SLOW_SOURCE_FACTOR).max(HEDGE_INTERVAL);
             for attempt in &mut self.attempts {
                 attempt.is_slow |= attempt.started_at.elapsed() >= max_age;
             }
         }
+        Some(finished)
     }
 
     pub(crate) fn list_slow_sources(&self) -> Vec<SourceLocation> {
@@ -217,12 +284,60 @@ impl<'a, R: Request> Race<'a, R> {
                 attempt.abort.abort();
             }
         }
-        if has_progress {
+        if !self.needs_all_responses {
+            self.cancel_trailing_attempts();
+        }
+        let is_paused =
+            Instant::now() < self.hedges_resume_at && self.received_at.elapsed() < SILENCE_TIMEOUT;
+        if has_progress || is_paused {
             self.start_hedge_interval();
         } else if self.hedge_time <= Instant::now() {
             self.http.report_stall();
             self.concurrency = (2 * self.concurrency).min(MAX_ACTIVE_SOURCE_COUNT);
             self.start_hedge_interval();
+        }
+    }
+
+    fn cancel_trailing_attempts(&mut self) {
+        let samples = Vec::from_iter(
+            self.attempts
+                .iter()
+                .map(|attempt| attempt.received_bytes.get_sample()),
+        );
+        let has_new_response = self
+            .attempts
+            .iter()
+            .zip(&samples)
+            .any(|(attempt, sample)| attempt.sampled_byte_count == 0 && sample.byte_count > 0);
+        let mut responses = Vec::new();
+        for (attempt, sample) in self.attempts.iter_mut().zip(samples) {
+            if has_new_response {
+                attempt.comparison_start_byte_count = attempt.sampled_byte_count;
+            }
+            if std::mem::replace(&mut attempt.sampled_byte_count, sample.byte_count)
+                < sample.byte_count
+            {
+                self.received_at = Instant::now();
+            }
+            responses.push(ResponseProgress {
+                byte_count: sample.byte_count,
+                recent_byte_count: sample.byte_count - attempt.comparison_start_byte_count,
+                declared_byte_count: sample.declared_byte_count,
+            });
+        }
+        let mut remaining_count = self.attempts.len();
+        for (attempt, response) in self.attempts.iter_mut().zip(&responses) {
+            let doubling_count = &mut self.cancellation_counts[attempt.source_index];
+            if response.byte_count >= MAX_DUPLICATE_BYTES << *doubling_count
+                && responses.iter().any(|other| response.trails(*other))
+            {
+                attempt.is_cancelled = true;
+                attempt.abort.abort();
+                remaining_count -= 1;
+                self.concurrency = remaining_count;
+                self.hedges_resume_at = Instant::now() + FIRST_HEDGE_PAUSE * (1 << *doubling_count);
+                *doubling_count = (*doubling_count + 1).min(MAX_DOUBLING_COUNT);
+            }
         }
     }
 
@@ -233,11 +348,15 @@ impl<'a, R: Request> Race<'a, R> {
         }
     }
 
-    /// For a client that already holds an answer, and looks for a better one.
-    pub(crate) fn ask_all_sources(&mut self) {
-        self.retries.clear();
+    /// For a client that already holds an answer, and looks for a better one. With `is_required` it
+    /// cannot use its answer, and so waits for a busy source as long as for the first one.
+    pub(crate) fn ask_all_sources(&mut self, is_required: bool) {
         self.concurrency = MAX_ACTIVE_SOURCE_COUNT;
-        self.base_timeout = SHORT_TIMEOUT;
+        if !is_required {
+            self.retries.clear();
+            self.base_timeout = SHORT_TIMEOUT;
+            self.needs_all_responses = true;
+        }
     }
 }
 

@@ -16,11 +16,11 @@ use bytes::Bytes;
 use hearth_api::log::{CheckpointQuery, MAX_WAIT_MS};
 use hearth_core::{ChannelName, Charter, decode, encode};
 use hearth_io::load::RequestQueue;
-use hearth_io::{HttpClient, HttpError};
+use hearth_io::{HttpClient, HttpError, RequestError};
 use hearth_tlog::SignedCheckpoint;
 use hearth_verify::{BundleRequest, MAX_BUNDLE_BYTES};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, timeout};
 use tower_http::services::ServeDir;
 
@@ -47,6 +47,10 @@ pub(crate) const MAX_REQUEST_BYTES: usize = 4 << 20;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a request waits for a core before the mirror answers 503.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The answers that are cached or wait for their readers. Small ones are not counted, so slow readers
+/// of large ones block none of them.
+const MAX_UNSENT_BYTES: usize = 512 << 20;
+const MAX_UNCHARGED_BYTES: usize = 64 << 10;
 
 /// A mirror's evidence files with their follower and their routes. Clones share everything.
 #[derive(Clone)]
@@ -72,6 +76,34 @@ pub(crate) struct ServiceState {
     pub(crate) head: watch::Sender<Option<Arc<Head>>>,
     /// One request for each core bounds the CPU and the memory that requests take.
     queue: RequestQueue,
+    /// One permit for each of [`MAX_UNSENT_BYTES`].
+    answer_memory: Arc<Semaphore>,
+}
+
+struct ChargedAnswer {
+    body: Bytes,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for ChargedAnswer {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
+}
+
+/// Charges `body` to `memory` until its last clone is dropped.
+fn charge_answer(memory: &Arc<Semaphore>, body: Bytes) -> Result<Bytes, ReadError> {
+    if body.len() <= MAX_UNCHARGED_BYTES {
+        return Ok(body);
+    }
+    let _permit = memory
+        .clone()
+        .try_acquire_many_owned(body.len() as u32)
+        .map_err(|_| {
+            let message = format!("unsent answers hold {MAX_UNSENT_BYTES} bytes");
+            RequestError::Status(HttpError::unavailable(message))
+        })?;
+    Ok(Bytes::from_owner(ChargedAnswer { body, _permit }))
 }
 
 impl EvidenceService {
@@ -97,6 +129,7 @@ impl EvidenceService {
             latest_checkpoint: Mutex::new((Instant::now(), None)),
             cache: Arc::default(),
             responses: Mutex::default(),
+            answer_memory: Arc::new(Semaphore::new(MAX_UNSENT_BYTES)),
             has_caught_up: AtomicBool::new(false),
             needs_check: AtomicBool::new(false),
             queue: RequestQueue::with_max_delay(
@@ -203,6 +236,7 @@ impl EvidenceService {
         match task.await.map_err(HttpError::internal)? {
             Ok(body) => Ok(body),
             Err(ReadError::Lookup(error)) => Ok(encode(&Err::<(), _>(error)).into()),
+            Err(ReadError::Request(RequestError::Status(error))) => Err(error),
             Err(error @ ReadError::Behind { .. }) => Err(HttpError::unavailable(error)),
             Err(error) => {
                 tracing::error!(%error, "cannot read the evidence files");
@@ -255,7 +289,7 @@ async fn serve_bundle(
             return Ok(body);
         }
         let (bundle, is_final) = snapshot.assemble_with_finality(&request)?;
-        let body = encode_answer(&bundle)?;
+        let body = charge_answer(&state.answer_memory, encode_answer(&bundle)?)?;
         state
             .responses
             .lock()
@@ -271,8 +305,14 @@ async fn serve_search(
 ) -> Result<Bytes, HttpError> {
     let request: SearchRequest = decode(&body).map_err(HttpError::bad_request)?;
     service.wait_for_size(1, CATCH_UP_TIMEOUT).await;
+    let memory = service.0.answer_memory.clone();
     service
-        .read_snapshot(move |snapshot| Ok(encode_answer(&snapshot.search_packages(&request)?)?))
+        .read_snapshot(move |snapshot| {
+            charge_answer(
+                &memory,
+                encode_answer(&snapshot.search_packages(&request)?)?,
+            )
+        })
         .await
 }
 
@@ -281,8 +321,11 @@ async fn serve_packages(
     body: Bytes,
 ) -> Result<Bytes, HttpError> {
     let request = decode(&body).map_err(HttpError::bad_request)?;
+    let memory = service.0.answer_memory.clone();
     service
-        .read_snapshot(move |snapshot| Ok(encode_answer(&snapshot.read_packages(&request)?)?))
+        .read_snapshot(move |snapshot| {
+            charge_answer(&memory, encode_answer(&snapshot.read_packages(&request)?)?)
+        })
         .await
 }
 
@@ -314,4 +357,26 @@ pub async fn fetch_served_size(
     String::from_utf8_lossy(&body)
         .parse()
         .map_err(ReadError::corrupt)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_answers_are_refused_until_the_readers_of_earlier_ones_finish() {
+        let memory = Arc::new(Semaphore::new(1 << 20));
+        let charge_size = |size| charge_answer(&memory, vec![0; size].into());
+        let first = charge_size(1 << 20).unwrap();
+        let shared = first.clone();
+        drop(first);
+        assert!(
+            charge_size(MAX_UNCHARGED_BYTES + 1)
+                .unwrap_err()
+                .is_unavailable()
+        );
+        assert!(charge_size(MAX_UNCHARGED_BYTES).is_ok());
+        drop(shared);
+        assert!(charge_size(1 << 20).is_ok());
+    }
 }

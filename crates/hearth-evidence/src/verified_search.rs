@@ -119,7 +119,7 @@ impl<'a> Search<'a> {
                     let names = summaries.into_iter().map(|summary| summary.name);
                     listings.entry(names.collect()).or_default().push(source);
                     deadline.get_or_insert(Instant::now() + LISTING_TIMEOUT);
-                    race.ask_all_sources();
+                    race.ask_all_sources(false);
                 }
                 Err(error) => self.failures.push(describe_failure(source, &error)),
             }

@@ -674,3 +674,29 @@ async fn stale_source_hides_no_revocation_from_a_detailed_query() {
             .any(|record| record.is_revoked)
     );
 }
+
+#[tokio::test]
+async fn a_release_that_the_log_requires_is_awaited_from_a_busy_source() {
+    let (mut log, recipes) = build_pair(4);
+    log.cosigned_at = Some(get_unix_seconds());
+    let old_bundle = assemble_bundle(&log, &create_default_verifier(&log, "app"));
+    let old_body = Arc::new(Mutex::new(Some(encode(&Ok::<_, LookupError>(old_bundle)))));
+    log.publish_release(&recipes);
+    let directory = write_mirror(&log);
+    let service =
+        hearth_evidence::EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
+    let delay_response = axum::middleware::from_fn(move |request, next: axum::middleware::Next| {
+        let old_body = old_body.lock().take();
+        async move {
+            old_body.map_or(Ok(()), Err)?;
+            tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+            Ok::<_, Vec<u8>>(next.run(request).await)
+        }
+    });
+    let sources = [serve_router(service.create_router().layer(delay_response)).await];
+    let network = Network::start(&log).await;
+    let graph = network
+        .fetch_graph(&sources, create_query("app"), Recency::RequireConfirmed)
+        .await;
+    assert_eq!(graph.unwrap().release.sequence, 2);
+}

@@ -1,6 +1,7 @@
 //! The follower, the routes and the client over loopback HTTP.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
@@ -523,4 +524,57 @@ async fn load_balancer_with_a_lagging_or_busy_server_is_asked_again() {
         let graph = fetch_package(&log, &[source], "app").await;
         assert!(graph.unwrap().to_closure().is_ok(), "{status}");
     }
+}
+
+/// Serves `body` at 100 kB/s, and counts the bytes in `sent_bytes`.
+async fn serve_slowly(body: bytes::Bytes, sent_bytes: Arc<AtomicUsize>) -> SourceLocation {
+    use futures::{StreamExt, stream};
+    let send_body = async move || {
+        let length = [(reqwest::header::CONTENT_LENGTH, body.len())];
+        let chunks = Vec::from_iter(body.chunks(5_000).map(|chunk| body.slice_ref(chunk)));
+        let chunks = stream::iter(chunks).then(async |chunk| {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            chunk
+        });
+        let chunks = chunks.inspect(move |chunk| _ = sent_bytes.fetch_add(chunk.len(), Relaxed));
+        (
+            length,
+            axum::body::Body::from_stream(chunks.map(std::io::Result::Ok)),
+        )
+    };
+    serve_router(Router::new().route(SEARCH_PATH, post(send_body))).await
+}
+
+#[tokio::test]
+async fn slow_sources_send_a_large_answer_about_once_and_a_leading_liar_is_overtaken() {
+    let summaries = vec![PackageSummary {
+        name: "lib".parse().unwrap(),
+        version: "1".into(),
+        description: "x".repeat(500_000),
+    }];
+    let body = bytes::Bytes::from(hearth_core::encode(&Ok::<_, LookupError>(&summaries)));
+    let search = async |first_body: bytes::Bytes| {
+        let sent_bytes = Arc::new(AtomicUsize::new(0));
+        let mut sources = Vec::new();
+        for body in [first_body, body.clone(), body.clone()] {
+            sources.push(serve_slowly(body, sent_bytes.clone()).await);
+        }
+        let request = SearchRequest {
+            channel: get_channel(),
+            release_sequence: Some(1),
+            platform: hearth_core::Platform::get_host(),
+            text: "lib".into(),
+        };
+        assert_eq!(
+            search_packages(&create_client(), &sources, request)
+                .await
+                .unwrap(),
+            summaries
+        );
+        sent_bytes.load(Relaxed)
+    };
+    let (honest_bytes, liar_bytes) =
+        tokio::join!(search(body.clone()), search(vec![0; 8 << 20].into()));
+    assert!(honest_bytes < 2 * body.len(), "{honest_bytes}");
+    assert!(liar_bytes < 8 * body.len(), "{liar_bytes}");
 }
