@@ -7,11 +7,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::http::{StatusCode, header};
 use axum::middleware::{Next, from_fn};
 use axum::response::Html;
 use axum::routing::get;
 use futures::future::BoxFuture;
+use futures::{StreamExt, stream};
 use hearth_blob::{BlobDirectory, Durability, Tree, get_blob_path};
 use hearth_core::BlobId;
 use hearth_evidence::fixture::TestLog;
@@ -211,4 +213,98 @@ async fn serves_no_evidence_of_a_lagging_upstream_although_the_current_one_is_sl
     ] {
         assert!(request.send().await.unwrap().bytes().await.unwrap() == heads[1]);
     }
+}
+
+/// Returns the body of a `POST` through the cache at `url`, or `None` if it fails.
+async fn fetch_bundle(url: &str) -> Option<String> {
+    let http = build_client(&Default::default()).unwrap();
+    let request = http
+        .post(format!("{url}/v1/bundle"))
+        .timeout(Duration::from_secs(60));
+    request
+        .send()
+        .await
+        .ok()?
+        .error_for_status()
+        .ok()?
+        .text()
+        .await
+        .ok()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bundle_requests_reach_every_upstream() {
+    let names = ["first", "second", "third"];
+    let urls = names.map(|name| start_server(Router::new().fallback(async move || name)));
+    let (url, _root) = start_cache(urls.into());
+    let mut bodies = std::collections::BTreeSet::new();
+    for _ in 0..12 {
+        bodies.extend(fetch_bundle(&url).await);
+    }
+    assert_eq!(Vec::from_iter(bodies), names);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upstream_whose_body_stalls_is_left() {
+    let stall_body = async || {
+        Body::from_stream(stream::iter([std::io::Result::Ok("start")]).chain(stream::pending()))
+    };
+    let (url, _root) = start_cache(vec![
+        start_server(Router::new().route("/v1/bundle", axum::routing::post(stall_body))),
+        start_server(Router::new().fallback(async || "bundle")),
+    ]);
+    fetch_bundle(&url).await;
+    for _ in 0..2 {
+        assert_eq!(fetch_bundle(&url).await.as_deref(), Some("bundle"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bundle_request_outlasts_the_queue_of_a_busy_upstream() {
+    let delay_bundle = async || {
+        tokio::time::sleep(Duration::from_secs(7)).await;
+        "bundle"
+    };
+    let (url, _root) = start_cache(vec![start_server(Router::new().fallback(delay_bundle))]);
+    assert_eq!(fetch_bundle(&url).await.as_deref(), Some("bundle"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_small_fill_does_not_wait_behind_large_ones() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = BlobDirectory::open(root.path(), Durability::Unsynced).unwrap();
+    let blob = directory
+        .insert_nar(&Tree::from_contents("small").to_nar())
+        .unwrap();
+    // It never delivers a large blob, and never fails.
+    let defer_large_blobs = from_fn(
+        move |request: axum::extract::Request, next: Next| async move {
+            if request
+                .headers()
+                .get("hearth-size")
+                .is_some_and(|size| size == "200000")
+            {
+                return Err(StatusCode::ACCEPTED);
+            }
+            Ok(next.run(request).await)
+        },
+    );
+    let router = BlobServer::new(directory, 0, Arc::new(())).create_router();
+    let (url, _root) = start_cache(vec![start_server(router.layer(defer_large_blobs))]);
+    let http = build_client(&Default::default()).unwrap();
+    let request_blob = async |id, size: u64| {
+        let request = http.get(format!("{url}/{}", get_blob_path(id)));
+        request
+            .header("hearth-size", size)
+            .send()
+            .await
+            .unwrap()
+            .status()
+    };
+    futures::future::join_all((0..8).map(|index| request_blob(BlobId([index; 32]), 200_000))).await;
+    let mut statuses = Vec::new();
+    while statuses.len() < 10 && statuses.last() != Some(&StatusCode::OK) {
+        statuses.push(request_blob(blob.id, blob.size).await);
+    }
+    assert_eq!(statuses.last(), Some(&StatusCode::OK));
 }

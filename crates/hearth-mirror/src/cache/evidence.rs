@@ -22,12 +22,16 @@ use hearth_transfer::Source;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::balancer::{Balancer, UpstreamLease};
 use super::cycles::get_upstream_headers;
 use super::freshness::{Freshness, PROBE_INTERVAL, probe_servers};
 use crate::node::MAX_CHECKPOINT_AGE;
 
-/// How long one upstream server may take to begin its response.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long one upstream server may take to begin its response. That is as long as a client waits, and
+/// exceeds a mirror's queue.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A body that is silent for this long ends, so that the client can still ask again.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The next server is asked too after this long without a response. A client waits for only 8 s.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 
@@ -38,9 +42,9 @@ pub(super) struct Upstream {
     urls: Arc<parking_lot::RwLock<Arc<[HttpUrl]>>>,
     /// Follows the mirrors of the trust file, if there is one.
     log: Option<LogClient>,
-    /// The server that last answered a `GET`, and a `POST`. A client reads the files of one snapshot
-    /// from one server.
-    preferred_indexes: Arc<[AtomicUsize; 2]>,
+    /// The server that last answered a `GET`. A client reads the files of one snapshot from one server.
+    file_server_index: Arc<AtomicUsize>,
+    balancer: Balancer,
     /// `None` until the first probes have ended.
     freshness: watch::Sender<Option<Freshness>>,
 }
@@ -51,7 +55,8 @@ impl Upstream {
             http,
             urls: Arc::default(),
             log,
-            preferred_indexes: Arc::default(),
+            file_server_index: Arc::default(),
+            balancer: Balancer::default(),
             freshness: watch::Sender::new(None),
         }
     }
@@ -154,11 +159,14 @@ async fn forward_request(
     if path.contains("..") || path.contains(['%', '\\']) {
         return Err(HttpError::not_found("not an evidence file"));
     }
-    let preferred_index = &upstream.preferred_indexes[usize::from(method == Method::POST)];
+    let is_file = method != Method::POST;
     let mut refusal_status = None;
     let urls = upstream.get_urls();
-    let first_index = preferred_index.load(Relaxed).min(urls.len());
-    let indexes = upstream.list_current_indexes(&urls, first_index).await;
+    let first_index = upstream.file_server_index.load(Relaxed).min(urls.len());
+    let mut indexes = upstream.list_current_indexes(&urls, first_index).await;
+    upstream
+        .balancer
+        .sort_indexes(&mut indexes, &urls, !is_file);
     let url_count = indexes.len();
     let send_request = |index: usize| {
         let url = urls[index].join(path);
@@ -171,14 +179,22 @@ async fn forward_request(
         if let Some(range) = headers.get(header::RANGE) {
             request = request.header(header::RANGE, range);
         }
-        async move { (index, timeout(RESPONSE_TIMEOUT, request.send()).await) }
+        let lease = upstream.balancer.start_request(&urls[index]);
+        async move {
+            (
+                index,
+                lease,
+                timeout(RESPONSE_TIMEOUT, request.send()).await,
+            )
+        }
     };
-    let mut indexes = indexes.into_iter();
+    let mut remaining_indexes = indexes.iter().copied();
+    let mut answered_indexes = Vec::new();
     let mut requests = FuturesUnordered::new();
     loop {
-        requests.extend(indexes.next().map(send_request));
-        let (index, response) = match timeout(HEDGE_DELAY, requests.next()).await {
-            Ok(Some((index, Ok(Ok(response))))) => (index, response),
+        requests.extend(remaining_indexes.next().map(send_request));
+        let (index, lease, response) = match timeout(HEDGE_DELAY, requests.next()).await {
+            Ok(Some((index, lease, Ok(Ok(response))))) => (index, lease, response),
             Ok(None) => break,
             Ok(Some(_)) => continue,
             Err(_) => {
@@ -191,9 +207,19 @@ async fn forward_request(
             .get(header::CONTENT_TYPE)
             .is_some_and(|value| value.as_bytes().starts_with(b"text/html"));
         if response.status().is_success() && !is_page {
-            preferred_index.store(index, Relaxed);
-            return convert_response(response);
+            for earlier_index in indexes.iter().take_while(|other| **other != index) {
+                if !answered_indexes.contains(earlier_index) {
+                    upstream.balancer.demote_server(&urls[*earlier_index]);
+                }
+            }
+            if is_file {
+                upstream.file_server_index.store(index, Relaxed);
+            } else {
+                upstream.balancer.record_turn(&urls[index]);
+            }
+            return convert_response(response, lease);
         }
+        answered_indexes.push(index);
         // A server that lacks the file says more about it than one that refuses the request.
         if response.status().is_client_error() && refusal_status != Some(StatusCode::NOT_FOUND) {
             refusal_status = Some(response.status());
@@ -206,7 +232,10 @@ async fn forward_request(
     ))
 }
 
-fn convert_response(upstream_response: reqwest::Response) -> Result<Response, HttpError> {
+fn convert_response(
+    upstream_response: reqwest::Response,
+    lease: UpstreamLease,
+) -> Result<Response, HttpError> {
     let mut response = Response::builder()
         .status(upstream_response.status())
         .header(header::CONTENT_TYPE, "application/octet-stream");
@@ -219,8 +248,16 @@ fn convert_response(upstream_response: reqwest::Response) -> Result<Response, Ht
             response = response.header(name, value);
         }
     }
+    let read_chunk = async |(mut response, lease): (reqwest::Response, UpstreamLease)| {
+        let read = async { anyhow::Ok(timeout(STALL_TIMEOUT, response.chunk()).await??) };
+        let chunk = read.await.inspect_err(|_| lease.demote_server())?;
+        anyhow::Ok(chunk.map(|chunk| (chunk, (response, lease))))
+    };
     response
-        .body(Body::from_stream(upstream_response.bytes_stream()))
+        .body(Body::from_stream(futures::stream::try_unfold(
+            (upstream_response, lease),
+            read_chunk,
+        )))
         .map_err(HttpError::internal)
 }
 

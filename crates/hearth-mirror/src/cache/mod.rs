@@ -2,6 +2,7 @@
 //! most recently used ones within a size limit. Of the log, it follows only the charter.
 
 mod accounts;
+mod balancer;
 mod cycles;
 mod evidence;
 mod freshness;
@@ -54,7 +55,7 @@ pub struct Config {
     pub trust_file: Option<PathBuf>,
     #[serde(default, skip_serializing_if = "UrlOverrides::is_empty")]
     pub url_overrides: UrlOverrides,
-    /// The disk space for blobs. A quarter is kept for downloads in progress, which is also the
+    /// The disk space for blobs. A quarter is kept for large downloads in progress, which is also the
     /// limit for one blob.
     #[serde(
         default = "get_default_max_bytes",

@@ -29,12 +29,35 @@ const BLOCK_BYTES: u64 = 4096;
 /// One part in this many of the space is for downloads. Reserving it apart means that a request
 /// for a blob that does not exist evicts nothing.
 const DOWNLOAD_SPACE_DIVISOR: u64 = 4;
+/// Small downloads have one part in this many besides, so that none waits behind a large one. At least
+/// the second number of them fit.
+const SMALL_DOWNLOAD_SPACE_DIVISOR: u64 = 64;
+const MIN_SMALL_DOWNLOAD_COUNT: u32 = 4;
+/// For each [`DownloadQueue`].
 const MAX_ACTIVE_DOWNLOAD_COUNT: usize = 128;
 const MAX_QUEUED_DOWNLOAD_COUNT: usize = 20_000;
 /// For how long after a failed write the cache reports itself unhealthy.
 const WRITE_ERROR_LIFETIME: Duration = Duration::from_secs(30);
 
 type Download = Shared<BoxFuture<'static, Fill>>;
+
+/// Admits downloads in the order of their arrival.
+struct DownloadQueue {
+    slots: Semaphore,
+    blocks: Semaphore,
+    max_block_count: u32,
+}
+
+impl DownloadQueue {
+    fn new(max_bytes: u64) -> Self {
+        let max_block_count = u32::try_from(max_bytes / BLOCK_BYTES).unwrap_or(u32::MAX);
+        Self {
+            slots: Semaphore::new(MAX_ACTIVE_DOWNLOAD_COUNT),
+            blocks: Semaphore::new(max_block_count as usize),
+            max_block_count,
+        }
+    }
+}
 
 pub(super) struct CacheStore {
     directory: BlobDirectory,
@@ -49,9 +72,8 @@ pub(super) struct CacheStore {
     usage: Mutex<SizedLru<BlobId, ()>>,
     /// Keyed by size too, so that a client with a wrong size fails only its own request.
     downloads: Mutex<HashMap<BlobRef, Download>>,
-    download_slots: Semaphore,
-    download_blocks: Semaphore,
-    max_download_block_count: u32,
+    small_queue: DownloadQueue,
+    large_queue: DownloadQueue,
     download_count: Counter,
     refused_count: Counter,
     stored_bytes: Gauge,
@@ -69,20 +91,18 @@ impl CacheStore {
         hold_duration: Duration,
     ) -> std::io::Result<Arc<Self>> {
         let download_bytes = max_bytes / DOWNLOAD_SPACE_DIVISOR;
-        let max_download_block_count =
-            u32::try_from(download_bytes / BLOCK_BYTES).unwrap_or(u32::MAX);
+        let small_download_bytes = max_bytes / SMALL_DOWNLOAD_SPACE_DIVISOR;
         let store = Self {
             directory,
             fetcher,
             upstream,
             accounts,
             hold_duration,
-            max_stored_bytes: max_bytes - download_bytes,
+            max_stored_bytes: max_bytes - download_bytes - small_download_bytes,
             usage: Mutex::default(),
             downloads: Mutex::default(),
-            download_slots: Semaphore::new(MAX_ACTIVE_DOWNLOAD_COUNT),
-            download_blocks: Semaphore::new(max_download_block_count as usize),
-            max_download_block_count,
+            small_queue: DownloadQueue::new(small_download_bytes),
+            large_queue: DownloadQueue::new(download_bytes),
             download_count: Counter::default(),
             refused_count: Counter::default(),
             stored_bytes: Gauge::default(),
@@ -187,7 +207,7 @@ impl CacheStore {
         let max_bytes = get_max_stored_size(blob.size);
         let block_count = u32::try_from(max_bytes.div_ceil(BLOCK_BYTES))
             .ok()
-            .filter(|count| *count <= self.max_download_block_count)
+            .filter(|count| *count <= self.large_queue.max_block_count)
             .ok_or(Fill::Missing)?;
         let reservation = self
             .accounts
@@ -236,8 +256,13 @@ impl CacheStore {
         if self.directory.contains(blob.id) {
             return Ok(0);
         }
-        let _slot = self.download_slots.acquire().await;
-        let _blocks = self.download_blocks.acquire_many(block_count).await;
+        let queue = if block_count <= self.small_queue.max_block_count / MIN_SMALL_DOWNLOAD_COUNT {
+            &self.small_queue
+        } else {
+            &self.large_queue
+        };
+        let _slot = queue.slots.acquire().await;
+        let _blocks = queue.blocks.acquire_many(block_count).await;
         let job = PlacedJob {
             blob,
             placement,
