@@ -59,7 +59,7 @@ thresholds in release 0.2.0.
 |---|---|
 | The link is full | if the rate has stopped rising, and slow connections carry over three quarters of it and outnumber the limit that it would give. A connection is slow below 256 KiB/s, if it had unacknowledged bytes at either end of the second and sent fewer than three requests in it. The limit then falls by 15% a second |
 | The limit rises | by a quarter when connections at 256 KiB/s carry a quarter of the rate, or slow ones under 40% ([why](false-congestion.md)). It also does so when the rate falls 8% below its peak, and stays if the rate follows. So slow readers do not leave the link idle |
-| Builders | send `Priority: u=7`. They get what other readers leave of the limit, and at least a quarter of it |
+| Builders | send `Priority: u=7`, and come after [the caches' fills](slow-sources.md). They get what other readers leave of the limit, and at least a quarter of it |
 | Installs and mirrors' copies | may reach four times the limit, whatever builders hold |
 | `Retry-After` | 1 to 60 s, spaced so that refusals take about 2% of the link |
 | Whatever the limit | one install's request is admitted every 2 s, and one builder's every 10 s |

@@ -74,7 +74,7 @@ Each install succeeded at its first attempt. Sharing beats the bound, because th
 
 ## The exact rules
 
-[Uploads](../docs/transfer.md) outlines the life of an output. These are the timeouts and limits of release 0.2.0.
+[Uploads](../docs/transfer.md) outlines the life of an output. These are the timeouts and limits of release 0.2.0. [Slow sources](slow-sources.md) later gave takeovers a budget.
 
 ### Failures
 

@@ -1,4 +1,4 @@
-# Three bad sources hold an install for over 150 s (not fixed)
+# Three bad sources hold an install for over 150 s (partly fixed)
 
 **Found** by an independent model-run test. Each source sends 10 MB of a blob, and then invalid bytes at 3 kB/s.
 
@@ -19,4 +19,10 @@ It left the bug and refused good installs, so it was not kept.
 present the old one. Even with them, a source that has the blob can send valid bytes at 3 kB/s and corrupt only the last. Probing the first bytes of a later frame at
 every source could refuse the zeros of the script, but no source that sends a valid frame header.
 
-**Test.** tests/system/mirror/bad_sources_delay_refusal.py still fails.
+**Fix.** A second attempt at the rate rule passed the script in 16.4 s, and was dropped for the same reason. Now an install that has verified nothing for 8 s, and had been fast,
+asks its active sources for the first 256 KiB of the blob. If all send that within 2 s, the link is not the cause, and the install is refused unless a frame arrives within 5.3 s more.
+Over a link that has become slow the probe fails, so that install continues. The cost is at most one probe of 2 s for each verified frame, until the typical rate has fallen.
+
+**Still open.** Sources that are slow from the start, or answer the probe slowly too, send exactly what honest ones behind a slow link would, until the frame ends.
+
+**Test.** tests/system/mirror/bad_sources_delay_refusal.py, and in CI `install_leaves_a_source_that_trickles_one_frame_but_not_a_link_that_became_slow`.

@@ -1,0 +1,49 @@
+# Slow sources
+
+**Problem.** Every path took "slow" or "busy" for "failed", and answered with more traffic. So a pause of a few seconds, or a burst, started a collapse that outlasted it.
+The scripts below showed it for builders' downloads, fills, uploads and bundles.
+
+**Rule.** A source that is slow, or answers 202 or 429, has not failed. It is raced only within a budget for duplicates, and every wait for it has a bound that only verified bytes restart.
+Work that others wait for goes first, and small requests have their own space.
+
+| Path | Budget for duplicates | Bound |
+|---|---|---|
+| A builder's inputs | none to the mirrors while a cache defers | 24 s plus 1 s for each MB since its last verified blob |
+| A cache's fills | one fill at a time from a mirror, of those that another cache should make | the same |
+| Uploads | an eighth of an operator's verified bytes, up to 1 MiB. It may be overdrawn once, and a race that it wins is refunded | 3 s of silence, or 30 s for one part |
+| Evidence | 32 KiB for each trailing response, doubled with each cancellation | the minimum rate, as before |
+| An install's blobs | the hedges of [Fetching](fetch.md), as before | its windows, from the last verified frame of any blob |
+
+The budgets share no code, because each is held by another party: the cache, the mirror and the client. Mirrors' copies are unchanged.
+
+## Results
+
+On 32 shared cores, at a load average of 70 to 190. The earlier figures are those of the checks that found the bugs.
+
+| Script in tests/system/mirror | Before | After |
+|---|---|---|
+| slow_fills_send_builders_to_mirrors | unfinished after 90 s | 47 s, and the mirrors sent 1.6 copies. With warm caches it had taken 40 s and 1.4 |
+| busy_caches_send_builders_to_mirrors | 46 to 79 copies | 2.4 copies |
+| paused_mirrors_collapse_uploads | 7.5 bytes received for each stored | 1.3, as without the pause |
+| hedged_bundles_collapse_links | no recovery in 100 s | all 71 installs of the last 30 s succeeded, with 110 MB sent for 103 MB used |
+| crowd_on_full_links_is_refused | many refused | none of 50 |
+| cache_sends_all_bundles_to_one_mirror | one full link | 66.8, 66.2 and 65.3 MB from the three mirrors |
+| release_at_peak_refuses_installs | exit 4 | none of 340 failed |
+
+The changes of one path were measured only together.
+
+## Options that were not taken
+
+- **Progress in the 202.** A cache could claim any progress, so the bound would still be needed. One duplicate fill tells a liar from a congested mirror without a change of the protocol.
+- **Demoting a cache when the next one delivers quickly.** That was the earlier rule. The next cache fills from the first, so it is quickest just when the first has finished. A suspect is now asked for the same blob again.
+- **One budget of takeovers for each mirror.** Two operators could exhaust it with their own uploads, and then withhold others' frames.
+- **Keeping the fastest response of a race.** The rate over 32 KiB is noisy, and one lost packet would discard a megabyte. A response is cancelled only for one that also has more bytes.
+  A search reads all responses, because it compares them.
+- **Refusing an install whose rate has fallen.** See [its bug](bugs/mirror/bad_sources_delay_refusal.md).
+
+## Not done
+
+- Mirrors do not refuse bundles or uploads on a full link. The duplicates are gone, so a backlog drains, but a lasting overload still divides the link until requests time out.
+- A volunteer's cache gives other caches' fills no priority over builders.
+- The simulator still sends a builder to the mirrors after six answers of 429.
+- `blob_served_bytes` counted the whole range of a request. It now counts each frame that is passed to the connection, and still all of a blob of up to 1 MiB. No page of the journal names it.
