@@ -289,11 +289,12 @@ async fn install_leaves_a_source_that_trickles_one_frame_but_not_a_link_that_bec
     let slow_blob = fixture.insert_blob(2 * FRAME_BYTES - 1_000);
     let fetch_blobs = async |is_link_slow: bool| {
         let slow_path = get_blob_path(slow_blob.id);
-        // The second frame takes 16 s. Only a probe has a range.
+        // The second frame takes 16 s over the slow link, and 64 s otherwise. Only a probe has a range.
         let delay_frame = move |request: Request, next: Next| {
             let is_probe = request.headers().contains_key("range");
             let is_slow = request.uri().path().ends_with(&slow_path) && (is_link_slow || !is_probe);
             let fast_count = if is_probe { 0 } else { 130 };
+            let chunk_delay = Duration::from_millis(if is_link_slow { 125 } else { 500 });
             async move {
                 let (parts, body) = next.run(request).await.into_parts();
                 let bytes = axum::body::to_bytes(body, usize::MAX).await.unwrap();
@@ -303,7 +304,7 @@ async fn install_leaves_a_source_that_trickles_one_frame_but_not_a_link_that_bec
                         .enumerate()
                         .then(move |(index, chunk)| async move {
                             if is_slow && index >= fast_count {
-                                tokio::time::sleep(Duration::from_millis(125)).await;
+                                tokio::time::sleep(chunk_delay).await;
                             }
                             std::io::Result::Ok(chunk)
                         });
