@@ -38,3 +38,15 @@ that decide, with the function that already evaluates those of superseded releas
 
 A wrong guess: a row might stay `waiting` because one dependency is open and another has bound `out` but lost a named output. The property test could not produce that
 state under version 4 of the rules, where such an output escalates. The code for it was removed.
+
+## Cost
+
+Median of 30 alternating runs of each client, against three upgraded replicas on loopback, on a busy machine. The slowest run is in parentheses.
+
+| Command | Client of 0.2.0 | Now |
+|---|---|---|
+| `network show`, which reads the heads | 34 ms (56) | 35 ms (168) |
+| `audit` of 1 action | 63 ms (114) | 70 ms (98) |
+| `audit` of 501 actions | 91 ms (146) | 105 ms (163) |
+
+An append without a rejection sends what it did before. Reports during deferred updates were not timed.
