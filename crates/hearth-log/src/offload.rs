@@ -428,3 +428,46 @@ impl ServerHooks for Offloader {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_store_confirms_some_objects_before_the_timeout_of_a_peer() {
+        let directory = tempfile::tempdir().unwrap();
+        let blobs = BlobDirectory::open(directory.path(), Durability::Unsynced).unwrap();
+        let options = Options {
+            blob_store: Some("unused".to_owned()),
+            ..Options::default()
+        };
+        let offloader = Offloader::open(
+            &blobs,
+            &options,
+            NetworkId([0; 32]),
+            CancellationToken::new(),
+        );
+        let mut offloader = offloader.unwrap().unwrap();
+        let latency = ThrottleConfig {
+            wait_get_per_call: Duration::from_millis(1500),
+            ..ThrottleConfig::default()
+        };
+        offloader.storage =
+            ObjectStorage::from_store(ThrottledStore::new(InMemory::new(), latency));
+        let ids = Vec::from_iter((0..=255).map(|byte| BlobId([byte; 32])));
+        for id in &ids {
+            let key = get_blob_path(*id);
+            offloader
+                .storage
+                .write_object(&key, MARKER_CONTENT)
+                .await
+                .unwrap();
+        }
+        let confirmation =
+            tokio::time::timeout(Duration::from_secs(3), offloader.confirm_objects(ids));
+        assert_eq!(confirmation.await.unwrap().len(), CONCURRENT_PROBE_COUNT);
+    }
+}

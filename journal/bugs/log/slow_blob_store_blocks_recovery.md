@@ -8,4 +8,4 @@ Found by an independent model-run check of the log. A recovery repeated forever 
 
 **Cost:** none.
 
-**Test:** `tests/system/log/slow_blob_store_blocks_recovery.py`.
+**Test:** `tests/system/log/slow_blob_store_blocks_recovery.py`, and `a_slow_store_confirms_some_objects_before_the_timeout_of_a_peer`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it is slow
+# CI: required
 # Promise: O18 and O20 (an accepted loss copies the sources from the mirrors, and reports those that no source has), O23.
 # Trigger: the replicas have offloaded a source. All but one lose their disks, and every `blob_store` is lost.
 #   The mirrors run and have the source. The loss is accepted. The survivor's `offloaded/` is then deleted, as for any lost store.

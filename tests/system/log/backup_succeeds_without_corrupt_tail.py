@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it is slow
+# CI: required
 # Promise: O21 (a backup of a crashed replica holds every entry that was durable at its start), L1.
 # Trigger: the replicas crash less than 3 s after an acknowledged yank, and one bit of that entry flips in the leader's segment.
 #   The other replicas have intact copies. The leader is backed up, every disk is lost, and the log is restored from that backup.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it is slow
+# CI: required
 # Promise: O22 and docs/history.md (a backup fails only if a blob has no intact copy), O23 (a corrupt object is copied from a peer).
 # Trigger: one bit is flipped in an object of a running replica's `blob_store`. Its four peers have intact copies. The replica is backed up.
 # Expected: the replica copies the blob from a peer and the backup succeeds, as with a corrupt file on the replica's disk.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it is slow
+# CI: required
 # Promise: L1, B2, O18 (docs/recovery.md names the trigger, and `--min-epoch` as its remedy; no command asks for that option).
 # Trigger: replicas 1 and 2 accept two losses without replica 3, which gives epoch 2. The curator restores the key file without
 #   `curator.key.last-epoch`. Replicas 2 and 3, with empty disks, accept a loss without replica 1 and acknowledge 20 yanks. Replica 1 returns.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it is slow
+# CI: required
 # Promise: L1, B2, O3 (every key rotates), O18.
 # Trigger: a log of five has accepted two losses, which kept every entry from the mirrors. The curator then rotates the key, as
 #   docs/networks.md describes, and keeps every file. Replicas 1 to 3 lose their disks while 4 and 5 are down, and the new key accepts

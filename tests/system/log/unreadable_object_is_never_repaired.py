@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it is slow
+# CI: required
 # Promise: docs/history.md, "Sources in an object store": a missing or corrupt object is copied from a peer.
 # Trigger: one replica has moved a source to its `blob_store`. One bit of that object flips on the disk of the SeaweedFS server, which
 #   verifies its own checksums, and so ends each response for the object before the body. The replica is restarted with the object due for

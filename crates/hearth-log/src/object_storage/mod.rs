@@ -201,7 +201,7 @@ impl ObjectStorage {
         open().with_context(|| format!("cannot use {}", hearth_io::redact_credentials(location)))
     }
 
-    fn from_store(store: impl ObjectStore) -> Self {
+    pub(crate) fn from_store(store: impl ObjectStore) -> Self {
         Self(Arc::new(Backend::Bucket(Arc::new(store))))
     }
 
