@@ -1,15 +1,18 @@
 # shellcheck shell=sh
 # Fails unless each new package under /pkg offers all that its old outputs offer at run time.
+# It runs under `sh -eu`. No program runs in a pipeline or a condition, where its failure would pass.
 report=${out:?}/report
 : >"$report"
 
 # Prints the soname and the exported symbols of the file $1. If $2 is 1, a default version is also
-# listed without its version, because it satisfies a reference that has none.
+# listed without its version, because it satisfies a reference that has none. A program's copy of a
+# library's variable is no export.
 list_symbols() {
-  readelf --wide --dynamic --dyn-syms "$1" >elf
+  readelf --wide --dynamic --relocs --dyn-syms "$1" >elf
   awk -v is_new="$2" '
     /\(SONAME\)/ { print "soname", $NF }
-    $1 ~ /^[0-9]+:$/ && $5 != "LOCAL" {
+    $3 ~ /^R_.*_COPY$/ { is_copy[$1] = 1 }
+    $1 ~ /^[0-9]+:$/ && $5 != "LOCAL" && !($2 in is_copy) {
       field = 7
       if ($field ~ /^\[/) { while (field < NF && $field !~ /\]$/) field++; field++ }
       name = $(field + 1)
@@ -22,21 +25,52 @@ list_symbols() {
   sort -u symbols
 }
 
-is_elf() { [ -f "$1" ] && [ "$(od -An -N4 -tx1 "$1")" = ' 7f 45 4c 46' ]; }
+# Whether `cmp` with these arguments finds no difference. Ends the check if it cannot compare.
+is_equal() {
+  cmp -s "$@" && return
+  [ $? = 1 ] || { echo "cmp $* failed" >&2; exit 2; }
+  return 1
+}
 
-# Compares the shared library $path of $package.
-compare_library() {
-  old_file=$old/$path
-  if [ -L "$old_file" ]; then
+is_elf() { [ -f "$1" ] && is_equal -n 4 elf-magic "$1"; }
+
+report_path() { printf '%s: %s/%s%s\n' "$1" "$package" "$path" "${2:-}" >>"$report"; }
+
+# Sets $old_file to what the path $1 led to while the old output was mounted at $new.
+resolve_old_path() {
+  old_file=$1
+  link_count=0
+  while [ -L "$old_file" ] && [ $((link_count += 1)) -le 40 ]; do
     target=$(readlink "$old_file")
-    case $target in "$new"/*) old_file=$old${target#"$new"} ;; esac
-  fi
+    case $target in
+      "$new" | "$new"/*) old_file=$old${target#"$new"} ;;
+      /*) old_file=$target ;;
+      *) old_file=${old_file%/*}/$target ;;
+    esac
+  done
+}
+
+# Compares the regular files $old_file and $new_file.
+compare_file() {
+  if is_equal "$old_file" "$new_file"; then return; fi
+  case /$path in */include/* | *.a | *.o) report_path embeddable ;; esac
   is_elf "$old_file" || return 0
   list_symbols "$old_file" 0 >old-symbols
   : >new-symbols
-  if is_elf "$new/$path"; then list_symbols "$new/$path" 1 >new-symbols; fi
+  if is_elf "$new_file"; then list_symbols "$new_file" 1 >new-symbols; fi
   comm -23 old-symbols new-symbols >missing-symbols
-  while IFS= read -r line; do printf 'missing: %s/%s: %s\n' "$package" "$path" "$line"; done <missing-symbols >>"$report"
+  while IFS= read -r line; do report_path missing ": $line"; done <missing-symbols
+}
+
+# Queues the directories $old_file and $new_file behind a symlink, unless another path covers them.
+queue_directories() {
+  old_target=$(cd -P "$old_file" && pwd)
+  new_target=$(cd -P "$new_file" && pwd)
+  case $old_target in "$old" | "$old"/* | /pkg/*) ;; *) return ;; esac
+  case $queued_pairs in *"|$old_target|$new_target|"*) return ;; esac
+  if [ "${old_target#"$old"}" = "${new_target#"$new"}" ]; then return; fi
+  queued_pairs="$queued_pairs|$old_target|$new_target|"
+  printf '%s\n' "$old_target" "$new_target" "$path/" >>directories
 }
 
 # Runs `find` in the directory $1 with the further arguments, without documentation and debug data.
@@ -47,30 +81,44 @@ find_files() (
     -o -path ./lib/debug \) -prune -o "$@"
 )
 
+# Compares the old directory $1 with the new one $2. Their paths in the package start with $3.
+compare_directory() {
+  find_files "$1" -type f -exec sha256sum {} + >old-hashes
+  find_files "$2" -type f -exec sha256sum {} + >new-hashes
+  sort -o old-hashes old-hashes
+  sort -o new-hashes new-hashes
+  comm -23 old-hashes new-hashes >changed-hashes
+  cut -c 67- changed-hashes >paths
+  find_files "$1" \( -type l -o -perm -100 -type f \) -print >>paths
+  sort -u -o paths paths
+  while IFS= read -r entry; do
+    entry=${entry#./}
+    path=$3$entry
+    new_file=$2/$entry
+    resolve_old_path "$1/$entry"
+    if [ -L "$1/$entry" ] && [ -L "$new_file" ] && [ ! -e "$old_file" ] && [ ! -e "$1/$entry" ]; then
+      :
+    elif [ ! -e "$new_file" ] || { [ -x "$old_file" ] && [ ! -x "$new_file" ]; }; then
+      report_path missing
+    elif [ -d "$old_file" ]; then
+      if [ -d "$new_file" ]; then queue_directories; else report_path missing; fi
+    elif [ -f "$old_file" ]; then
+      if [ -f "$new_file" ]; then compare_file; else report_path missing; fi
+    fi
+  done <paths
+}
+
+printf '\177ELF' >elf-magic
+cmp -n 4 elf-magic elf-magic
 printf '%s\n' "${HEARTH_OLD_OUTPUTS:?}" >old-outputs
 while read -r source package _; do
   old=/src/$source
   new=/pkg/$package
-  find_files "$old" -type f -exec sha256sum {} + >old-hashes
-  find_files "$new" -type f -exec sha256sum {} + >new-hashes
-  sort -o old-hashes old-hashes
-  sort -o new-hashes new-hashes
-  comm -23 old-hashes new-hashes | cut -c 67- >paths
-  find_files "$old" \( -type l -o -perm -100 -type f \) -print >>paths
-  sort -u -o paths paths
-  while IFS= read -r path; do
-    path=${path#./}
-    if [ -L "$old/$path" ] && [ -L "$new/$path" ] && [ ! -e "$old/$path" ]; then
-      :
-    elif [ ! -e "$new/$path" ] || { [ -x "$old/$path" ] && [ ! -x "$new/$path" ]; }; then
-      printf 'missing: %s/%s\n' "$package" "$path" >>"$report"
-      continue
-    fi
-    case /$path in
-      *.so | *.so.*) if [ -L "$old/$path" ] || ! cmp -s "$old/$path" "$new/$path"; then compare_library; fi ;;
-      */include/* | *.a | *.o) cmp -s "$old/$path" "$new/$path" || printf 'embeddable: %s/%s\n' "$package" "$path" >>"$report" ;;
-    esac
-  done <paths
+  queued_pairs=
+  printf '%s\n' "$old" "$new" '' >directories
+  while IFS= read -r old_directory && IFS= read -r new_directory && IFS= read -r prefix; do
+    compare_directory "$old_directory" "$new_directory" "$prefix"
+  done <directories
 done <old-outputs
 sort -u -o "$report" "$report"
 awk '/^missing: / { is_missing = 1 } { print } END { exit is_missing }' "$report"
