@@ -131,7 +131,7 @@ fn list_outputs(graph: &VerifiedGraph) -> anyhow::Result<Vec<ClosurePackage>> {
         if graph.unseen_yanks.contains(&output.name) {
             bail!(ClientError::UnseenYank(output.name.clone()));
         }
-        if output.is_built_locally {
+        if output.is_built_locally || output.waived_by.is_some() {
             bail!(ExportRefusal(format!(
                 "{} does not reproduce, so no verified image can hold it",
                 output.name
@@ -146,10 +146,10 @@ fn list_outputs(graph: &VerifiedGraph) -> anyhow::Result<Vec<ClosurePackage>> {
     Ok(closure)
 }
 
-/// The closure is accepted, but an output is yanked or local.
+/// The closure is accepted, but an output is yanked, replaced or does not reproduce.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct ExportRefusal(String);
+pub struct ExportRefusal(pub String);
 
 fn format_search_path(roots: &[OutputRef], closure: &[ClosurePackage]) -> String {
     let mut names: Vec<&PackageName> = roots.iter().map(|root| &root.package).collect();

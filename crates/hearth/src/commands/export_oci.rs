@@ -3,14 +3,16 @@
 use std::path::PathBuf;
 
 use anyhow::anyhow;
+use hearth_client::{BaseConstraint, Client};
 use hearth_core::OutputRef;
 use hearth_evidence::Recency;
 use hearth_import::{ExportRefusal, ImageOptions, export_image};
-use hearth_verify::{Detail, Query};
+use hearth_verify::{Detail, Query, VerifiedGraph};
 
 use crate::context::Context;
 use crate::exit::ExitStatus;
 use crate::freshness::print_graph_freshness;
+use crate::replacement::{format_embedders, format_replacement};
 use crate::selection::{ReleaseArguments, convert_fetch_error};
 
 /// Write the verified closure of packages as an OCI image layout, and print the image's digest.
@@ -46,6 +48,36 @@ fn parse_tag(text: &str) -> Result<String, &'static str> {
         .ok_or("expected up to 128 letters and digits, with single `.`, `_` or `-` between them")
 }
 
+/// Fails unless an install takes each root of `graph`, the result of `query`, from that graph.
+async fn check_replacements(
+    client: &Client,
+    query: &Query,
+    graph: &VerifiedGraph,
+    context: &Context,
+) -> anyhow::Result<()> {
+    let mut plan = client
+        .plan_replacements(query, graph, |_| BaseConstraint::ANY)
+        .await;
+    if let Some((_, error)) = plan.failures.pop() {
+        return Err(error.into());
+    }
+    if let Some(group) = plan.groups.first()
+        && let Some(root) = group.roots.first()
+    {
+        anyhow::bail!(ExportRefusal(format!(
+            "no image can hold {root} until it is rebuilt, because it is {}",
+            format_replacement(&group.describe_replacement(root))
+        )));
+    }
+    for warning in format_embedders(&plan.embedders)
+        .into_iter()
+        .chain(plan.warnings)
+    {
+        context.print_warning(format_args!("{warning}"));
+    }
+    Ok(())
+}
+
 pub(super) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let directory = &arguments.output_directory;
     if directory.symlink_metadata().is_ok() {
@@ -68,9 +100,10 @@ pub(super) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     };
     let result = context.block_on(async {
         let graph = client
-            .fetch_graph_with_recency(query, Recency::RequireConfirmed)
+            .fetch_graph_with_recency(query.clone(), Recency::RequireConfirmed)
             .await?;
         print_graph_freshness(&graph, context);
+        check_replacements(&client, &query, &graph, context).await?;
         export_image(&client, &graph, &options, directory).await
     });
     let report = result.map_err(|error| match error.downcast::<ExportRefusal>() {

@@ -166,14 +166,7 @@ impl ReplacementReport {
                 format_replacement(replacement)
             )
         });
-        let convert_embedder = |embedder: &Embedder| AffectedPackage {
-            library: embedder.library.name.clone(),
-            version: embedder.library.old_version.clone(),
-            is_probable: embedder.library_use == hearth_verify::LibraryUse::BuildOnly,
-            package: embedder.package.clone(),
-        };
-        let affected_packages =
-            format_affected_packages(&self.embedders.iter().map(convert_embedder).collect());
+        let affected_packages = format_embedders(&self.embedders);
         let warnings = self
             .replacement_warnings
             .iter()
@@ -213,6 +206,17 @@ pub(crate) fn format_replacement(replacement: &InstalledReplacement) -> String {
         replacement.check_sequence,
         replacement.check_version
     )
+}
+
+/// [`format_affected_packages`] for builds whose files are not inspected.
+pub(crate) fn format_embedders(embedders: &BTreeSet<Embedder>) -> Vec<String> {
+    let convert_embedder = |embedder: &Embedder| AffectedPackage {
+        library: embedder.library.name.clone(),
+        version: embedder.library.old_version.clone(),
+        is_probable: embedder.library_use == hearth_verify::LibraryUse::BuildOnly,
+        package: embedder.package.clone(),
+    };
+    format_affected_packages(&embedders.iter().map(convert_embedder).collect())
 }
 
 /// Returns one line for each library and likelihood.
