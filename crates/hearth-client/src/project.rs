@@ -96,6 +96,7 @@ impl LockFile {
                 sequence,
                 check_index,
                 installed_check: None,
+                allows_yanked: false,
             },
             None if is_update || self.has_replacement() => BaseConstraint::ANY,
             _ => BaseConstraint::Plain,

@@ -288,6 +288,7 @@ impl<'a> Transaction<'a> {
                 sequence,
                 check_index,
                 installed_check: replacement.map(|replacement| replacement.check_action),
+                allows_yanked: self.allows_yanked,
             },
             (Some(constraint), _) => *constraint,
             (None, Some(root)) if root.is_pinned && self.keeps_pins => {

@@ -24,5 +24,5 @@ pub use difference::Difference;
 pub use load::{CollectionDraft, DownloadProgress, load_collection};
 pub use publish::{DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher};
 pub use removals::{RemovalPolicy, RemovedPackage, SAMPLE_RELEASE_MESSAGE};
-pub use replacement::{PlannedRelease, ReplacementPlanner, list_replaced_versions};
+pub use replacement::{PlannedRelease, ReplacementPlanner, is_rebuilt, list_replaced_versions};
 pub use source::Source;

@@ -96,7 +96,8 @@ pub fn format_library_suffix(digests: impl Iterator<Item = String>) -> String {
     format!("{LIBRARY_MARKER}{}", digits.join("."))
 }
 
-fn parse_library_suffix(version: &str) -> Option<BTreeSet<&str>> {
+/// Returns the digests that [`format_library_suffix`] has added to `version`.
+pub fn parse_library_suffix(version: &str) -> Option<BTreeSet<&str>> {
     let digests = version.rsplit_once(LIBRARY_MARKER)?.1.split('.');
     digests
         .map(|digits| is_hex(digits, LIBRARY_DIGIT_COUNT).then_some(digits))

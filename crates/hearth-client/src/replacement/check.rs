@@ -1,10 +1,11 @@
 //! Selects and verifies one of the checks that a release lists.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hearth_core::Release;
+use hearth_core::{PackageName, Release};
 use hearth_verify::{
-    CheckRelease, Query, Replacement, ReplacementError, VerifiedGraph, get_check_name,
+    CheckRelease, CheckScope, Query, Replacement, ReplacementError, VerifiedGraph, get_check_name,
 };
 
 use crate::{Client, ClientError, Yank};
@@ -43,39 +44,75 @@ impl AcceptedCheck {
     }
 }
 
+/// A listed check, whether or not the policy accepts it.
+struct CheckEvidence {
+    graph: VerifiedGraph,
+    channel_head: Option<VerifiedGraph>,
+    yank: Option<Yank>,
+}
+
+impl CheckEvidence {
+    /// Fails with [`ClientError::UnusableReplacement`] if the policy is known to refuse the check.
+    fn accept(self, release: &Release, index: usize) -> Result<AcceptedCheck, ClientError> {
+        match Replacement::new(release.clone(), self.graph) {
+            Ok(replacement) => Ok(AcceptedCheck {
+                replacement: Arc::new(replacement),
+                channel_head: self.channel_head,
+                yank: self.yank,
+                index,
+                skipped_yank: None,
+            }),
+            Err(ReplacementError::Refused(refusal)) if !refusal.status.is_known() => {
+                Err(refusal.into())
+            }
+            Err(error) => Err(ClientError::UnusableReplacement(error.to_string())),
+        }
+    }
+}
+
 impl Client {
-    /// Returns the first check of `release` that is not yanked, or else the one that its trailer names.
+    /// Returns the newest check of `release` that is not yanked, or else the newest.
     /// Fails as [`Self::fetch_check`] if the policy refuses that one, or every fallback without a yank.
     pub async fn select_check(
         &self,
         query: &Query,
         release: &Release,
     ) -> Result<Option<AcceptedCheck>, ClientError> {
-        let Some(newest) = self.fetch_listed_check(query, release, 0).await? else {
-            return Ok(None);
-        };
-        let Some(yank) = newest.yank.clone() else {
-            return Ok(Some(newest));
-        };
+        let mut newest: Option<(usize, CheckEvidence)> = None;
         let mut refusal = None;
-        for index in 1..CheckRelease::list_from_release(release).len() {
-            match self.fetch_listed_check(query, release, index).await {
-                Ok(Some(check)) if check.yank.is_none() => {
-                    return Ok(Some(AcceptedCheck {
-                        skipped_yank: Some(yank),
-                        ..check
-                    }));
+        for (index, check_release) in CheckRelease::list_by_preference(release) {
+            let Some(evidence) = self
+                .fetch_check_evidence(query, release, &check_release)
+                .await?
+            else {
+                if index == 0 && newest.is_none() {
+                    return Ok(None);
                 }
-                Ok(_) => {}
-                Err(ClientError::UnusableReplacement(reason)) => {
+                continue;
+            };
+            if evidence.yank.is_some() {
+                newest.get_or_insert((index, evidence));
+                continue;
+            }
+            let skipped_yank = newest.as_ref().and_then(|(_, newest)| newest.yank.clone());
+            match (evidence.accept(release, index), skipped_yank) {
+                (Err(ClientError::UnusableReplacement(reason)), Some(yank)) => {
                     refusal.get_or_insert(format!("{yank}; its fallback is unusable: {reason}"));
                 }
-                Err(error) => return Err(error),
+                (result, skipped_yank) => {
+                    return Ok(Some(AcceptedCheck {
+                        skipped_yank,
+                        ..result?
+                    }));
+                }
             }
         }
-        refusal.map_or(Ok(Some(newest)), |reason| {
-            Err(ClientError::UnusableReplacement(reason))
-        })
+        match refusal {
+            Some(reason) => Err(ClientError::UnusableReplacement(reason)),
+            None => newest
+                .map(|(index, evidence)| evidence.accept(release, index))
+                .transpose(),
+        }
     }
 
     /// [`Self::fetch_check`] for the check at `index` among those that `release` lists.
@@ -101,21 +138,53 @@ impl Client {
         release: &Release,
         check_release: &CheckRelease,
     ) -> Result<Option<AcceptedCheck>, ClientError> {
+        let evidence = self
+            .fetch_check_evidence(query, release, check_release)
+            .await?;
+        evidence
+            .map(|evidence| evidence.accept(release, 0))
+            .transpose()
+    }
+
+    /// Returns the libraries of all checks that `release` lists, whatever their yanks and results.
+    pub(super) async fn list_libraries(
+        &self,
+        query: &Query,
+        release: &Release,
+    ) -> Result<BTreeSet<PackageName>, ClientError> {
+        let mut libraries = BTreeSet::new();
+        for check_release in CheckRelease::list_from_release(release) {
+            let graph = self.fetch_check_graph(query, &check_release).await?;
+            let checks = graph.iter().flat_map(VerifiedGraph::list_roots);
+            let scopes = checks.filter_map(|check| CheckScope::from_recipe(&check.recipe));
+            libraries.extend(scopes.flat_map(|scope| scope.libraries));
+        }
+        Ok(libraries)
+    }
+
+    /// Returns the build graph of the check of `check_release`, if the platform of `query` has one.
+    pub async fn fetch_check_graph(
+        &self,
+        query: &Query,
+        check_release: &CheckRelease,
+    ) -> Result<Option<VerifiedGraph>, ClientError> {
         let check_query = Query {
             channel: check_release.channel.clone(),
             release_sequence: Some(check_release.sequence),
             roots: [get_check_name().clone().into()].into(),
             ..query.clone()
         };
-        let Some(graph) = self.fetch_present_roots(check_query).await? else {
+        self.fetch_present_roots(check_query).await
+    }
+
+    async fn fetch_check_evidence(
+        &self,
+        query: &Query,
+        release: &Release,
+        check_release: &CheckRelease,
+    ) -> Result<Option<CheckEvidence>, ClientError> {
+        let Some(graph) = self.fetch_check_graph(query, check_release).await? else {
             return Ok(None);
-        };
-        let replacement = match Replacement::new(release.clone(), graph) {
-            Ok(replacement) => Arc::new(replacement),
-            Err(ReplacementError::Refused(refusal)) if !refusal.status.is_known() => {
-                return Err(refusal.into());
-            }
-            Err(error) => return Err(ClientError::UnusableReplacement(error.to_string())),
         };
         let mut channel_head = None;
         if check_release.channel != release.channel {
@@ -126,8 +195,9 @@ impl Client {
             channel_head = Some(self.fetch_graph(head_query).await?);
         }
         let mut yank = None;
-        let recipe = &replacement.get_check().recipe;
-        for graph in channel_head.iter().chain([&replacement.graph]) {
+        let check = graph.get_package(get_check_name());
+        let recipe = &check.expect("the check is the root of `graph`").recipe;
+        for graph in channel_head.iter().chain([&graph]) {
             match graph
                 .find_yank(&recipe.name, &recipe.version)
                 .map(Yank::from)
@@ -140,12 +210,10 @@ impl Client {
                 None => {}
             }
         }
-        Ok(Some(AcceptedCheck {
-            replacement,
+        Ok(Some(CheckEvidence {
+            graph,
             channel_head,
             yank,
-            index: 0,
-            skipped_yank: None,
         }))
     }
 }

@@ -31,6 +31,8 @@ pub enum BaseConstraint {
         check_index: usize,
         /// The check of the installed closure, which its yank does not take away.
         installed_check: Option<ActionId>,
+        /// Whether the yank of another check takes nothing away either.
+        allows_yanked: bool,
     },
 }
 
@@ -67,6 +69,7 @@ impl From<&InstalledReplacement> for BaseConstraint {
             sequence: replacement.base_sequence,
             check_index: replacement.check_index,
             installed_check: Some(replacement.check_action),
+            allows_yanked: false,
         }
     }
 }
@@ -86,6 +89,17 @@ impl Candidate {
             BaseConstraint::Exact { check_index, .. } => Some(check_index),
             _ => None,
         }
+    }
+
+    /// Whether no replacement of `libraries` applies, because its closure in `graph` has none of them.
+    fn is_unaffected(&self, graph: &VerifiedGraph, libraries: &BTreeSet<PackageName>) -> bool {
+        let closure = graph.to_closure_of(&self.roots);
+        !self.is_exact()
+            && closure.is_ok_and(|closure| {
+                !closure
+                    .iter()
+                    .any(|output| libraries.contains(&output.name))
+            })
     }
 
     fn is_exact(&self) -> bool {
@@ -172,8 +186,13 @@ impl ReplacementPlan {
                     .iter()
                     .any(|package| libraries.contains(&package.name))
         };
-        match graph.compose_closure(&candidate.roots) {
-            Ok(closure)
+        let result = if candidate.is_unaffected(&graph.base, libraries) {
+            Ok(None)
+        } else {
+            graph.compose_closure(&candidate.roots).map(Some)
+        };
+        match result {
+            Ok(Some(closure))
                 if !closure.replaced_packages.is_empty() || is_rebuilt_for_fallback(&closure) =>
             {
                 if let Some(refusal) = candidate
@@ -355,11 +374,20 @@ impl Client {
                 }
                 return Ok(());
             }
+            Err(error @ (ClientError::UnconfirmedYank(_) | ClientError::UnseenYank(_))) => {
+                let libraries = self.list_libraries(query, &graph.release).await?;
+                candidates.retain(|candidate| !candidate.is_unaffected(graph, &libraries));
+                return if candidates.is_empty() {
+                    Ok(())
+                } else {
+                    Err(error)
+                };
+            }
             Err(error) => return Err(error),
         };
         if let Some(yank) = &check.yank {
             let action = check.replacement.get_check().action;
-            let is_withdrawn = |candidate: &mut Candidate| !matches!(candidate.constraint, BaseConstraint::Exact { installed_check, .. } if installed_check == action);
+            let is_withdrawn = |candidate: &mut Candidate| !matches!(candidate.constraint, BaseConstraint::Exact { installed_check, allows_yanked, .. } if allows_yanked || installed_check == action);
             for candidate in candidates.extract_if(.., is_withdrawn) {
                 plan.decline_candidate(candidate, yank.to_string());
             }

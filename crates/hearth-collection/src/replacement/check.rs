@@ -10,7 +10,7 @@ use hearth_core::{
 use hearth_state::PackageGraph;
 use hearth_verify::{CheckScope, PackageReport, Status, VerifiedGraph, get_check_name};
 
-use super::{DECLARATIONS_VARIABLE, Declaration};
+use super::{DECLARATIONS_VARIABLE, Declaration, get_declarations, parse_declarations};
 
 const COMPARISON_SCRIPT: &str = include_str!("compare.sh");
 /// The outputs that are compared only if a package needs them at run time.
@@ -50,6 +50,29 @@ impl BaseGraph {
             derivation_ids,
         }
     }
+
+    /// Whether a template entered the version of `check`, of which this is the build graph.
+    pub(super) fn has_template(&self, check: &Recipe) -> bool {
+        let libraries = parse_declarations(check).unwrap_or_default().into_keys();
+        let derivation_ids = libraries.map(|name| self.derivation_ids.get(&name));
+        get_declarations(check).is_some_and(|declarations| {
+            let digest = compute_digest(derivation_ids.collect(), declarations, None);
+            !check.version.starts_with(&digest)
+        })
+    }
+}
+
+/// Returns the start of the version of a check whose libraries have `derivation_ids`.
+fn compute_digest(
+    derivation_ids: Vec<Option<&DerivationId>>,
+    declarations: &str,
+    template: Option<&Recipe>,
+) -> String {
+    let hash = hash_in_domain(
+        "replacement-check",
+        &(derivation_ids, declarations, template),
+    );
+    hex::encode(&hash[..VERSION_DIGIT_COUNT / 2])
 }
 
 impl<'a> CheckGenerator<'a> {
@@ -79,15 +102,37 @@ impl<'a> CheckGenerator<'a> {
                 .keys()
                 .map(|name| self.find_derivation_id(name)),
         );
-        let hash = hash_in_domain(
-            "replacement-check",
-            &(derivation_ids, self.format_declarations(), self.template),
-        );
+        let digest = compute_digest(derivation_ids, &self.format_declarations(), self.template);
         let library_digests = self.libraries.keys().map(|&name| {
             let version = self.find_recipe(name).map(|recipe| &recipe.version);
             hex::encode(hash_in_domain("replacement-library", &(name, version)))
         });
-        hex::encode(&hash[..VERSION_DIGIT_COUNT / 2]) + &format_library_suffix(library_digests)
+        digest + &format_library_suffix(library_digests)
+    }
+
+    /// Whether the published `check`, with the build graph `graph`, still compares and tests what clients get.
+    pub(super) fn is_current(&self, check: &Recipe, graph: &BaseGraph) -> bool {
+        // A test runs on the base's build of each dependency, so the check may mount only unchanged ones.
+        let has_tests = self
+            .libraries
+            .values()
+            .any(|declaration| !declaration.tests.is_empty());
+        get_declarations(check) == Some(&self.format_declarations())
+            && check.dependencies.keys().all(|OutputRef { package, .. }| {
+                if has_tests || self.libraries.contains_key(package) {
+                    self.is_unchanged(package, graph)
+                } else {
+                    self.find_recipe(package).is_some()
+                }
+            })
+    }
+
+    /// Returns an error at the table `replaces` of the first library.
+    pub(super) fn create_error(&self, message: String, hint: &str) -> anyhow::Error {
+        let declaration = self.libraries.values().next();
+        declaration
+            .expect("a check has a library")
+            .create_error(message, hint)
     }
 
     /// Returns the outputs that `name` needs at run time, directly or not.
@@ -253,11 +298,6 @@ impl<'a> CheckGenerator<'a> {
 
     /// Returns the command of the template, or else an empty one with the root of a library.
     fn create_job(&self) -> anyhow::Result<(CommandJob, BTreeMap<OutputRef, DependencyKind>)> {
-        let declaration = self
-            .libraries
-            .values()
-            .next()
-            .expect("a check has a library");
         if let Some(Recipe {
             job: Job::Command(job),
             dependencies,
@@ -270,7 +310,7 @@ impl<'a> CheckGenerator<'a> {
                     *kind = DependencyKind::Build;
                 }
                 self.check_template_input(input).map_err(|message| {
-                    declaration.create_error(
+                    self.create_error(
                         message,
                         "give it an imported root, which waits for no rebuild",
                     )
@@ -298,7 +338,7 @@ impl<'a> CheckGenerator<'a> {
             Some((job, dependencies))
         };
         self.libraries.keys().find_map(copy_root).ok_or_else(|| {
-            declaration.create_error(
+            self.create_error(
                 "the replacing package is no command, so its check has no root".to_owned(),
                 "add a table [template.replacement] with a `root` and a `script`, which may be empty",
             )

@@ -2,6 +2,7 @@
 
 mod check;
 mod plan;
+mod rebuild;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,6 +12,7 @@ use hearth_verify::CHECK_NAME;
 use serde::{Deserialize, Serialize};
 
 pub use self::plan::{PlannedRelease, ReplacementPlanner};
+pub use self::rebuild::is_rebuilt;
 use crate::trie_difference::PackageKey;
 
 /// The variable of a check that has the [`Declaration`] of each library, as a JSON object.
@@ -37,6 +39,8 @@ pub(crate) struct Declarations {
     pub(crate) libraries: BTreeMap<PackageKey, Declaration>,
     /// A command with the template [`TEMPLATE_NAME`] applied, if the collection has that.
     pub(crate) template: Option<Recipe>,
+    /// Whether the release keeps the channel's other packages, so that a missing `template` removes none.
+    keeps_published: bool,
 }
 
 pub(crate) fn is_check(package: &Package) -> bool {
@@ -61,6 +65,7 @@ impl Declaration {
 impl Declarations {
     /// Adds what the checks among `kept_packages` declare for the libraries among them.
     pub(crate) fn add_published(&mut self, kept_packages: &[std::sync::Arc<Package>]) {
+        self.keeps_published = true;
         for check in kept_packages.iter().filter(|package| is_check(package)) {
             let platform = &check.recipe.platform;
             let is_kept = |name: &PackageName| {
@@ -86,8 +91,12 @@ pub fn list_replaced_versions(check: &Recipe) -> BTreeMap<PackageName, BTreeSet<
 }
 
 fn parse_declarations(check: &Recipe) -> Option<BTreeMap<PackageName, Declaration>> {
+    serde_json::from_str(get_declarations(check)?).ok()
+}
+
+fn get_declarations(check: &Recipe) -> Option<&String> {
     let Job::Command(job) = &check.job else {
         return None;
     };
-    serde_json::from_str(job.environment.get(DECLARATIONS_VARIABLE)?).ok()
+    job.environment.get(DECLARATIONS_VARIABLE)
 }

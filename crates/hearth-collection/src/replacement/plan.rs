@@ -6,15 +6,18 @@ use std::sync::Arc;
 use anyhow::Context as _;
 use futures::{StreamExt, TryStreamExt};
 use hearth_api::LogClient;
-use hearth_api::status::{ReleaseQuery, StatusClient};
-use hearth_core::{BlobRef, ChannelName, Package, Platform, Release, TrieLink};
+use hearth_api::status::StatusClient;
+use hearth_core::{
+    Advisory, BlobRef, ChannelName, Package, Platform, Recipe, Release, TrieLink,
+    parse_library_suffix,
+};
 use hearth_transfer::Fetcher;
 use hearth_verify::{
     CheckRelease, MAX_BASE_COUNT, Query, ReplacementTrailer, VerifiedGraph, get_check_name,
 };
 
 use super::check::{BaseGraph, CheckGenerator};
-use super::{is_check, list_replaced_versions};
+use super::{is_check, is_rebuilt, list_replaced_versions};
 use crate::trie_difference::{PackageKey, get_package_key};
 use crate::{Collection, Difference, Source};
 
@@ -127,11 +130,12 @@ impl<F: AsyncFn(Query) -> anyhow::Result<VerifiedGraph>> ReplacementPlanner<'_, 
         let is_unchanged = difference.added.is_empty()
             && difference.replaced.is_empty()
             && difference.removed.iter().all(|package| is_check(package));
-        if !is_unchanged
-            && (self.is_rebuilt(sequences[0] + 1).await?
-                || self.is_rebuilt(self.previous.sequence).await?)
-        {
-            return Ok(bases);
+        let channel = &self.previous.channel;
+        let oldest_base = (channel, sequences[sequences.len() - 1]);
+        for sequence in BTreeSet::from([sequences[0] + 1, self.previous.sequence]) {
+            if !is_unchanged && is_rebuilt(self.status, (channel, sequence), oldest_base).await? {
+                return Ok(bases);
+            }
         }
         for sequence in sequences {
             let root = self
@@ -142,20 +146,6 @@ impl<F: AsyncFn(Query) -> anyhow::Result<VerifiedGraph>> ReplacementPlanner<'_, 
         }
         bases.truncate(MAX_BASE_COUNT);
         Ok(bases)
-    }
-
-    /// Whether every package of release `sequence` has its result.
-    async fn is_rebuilt(&self, sequence: u64) -> anyhow::Result<bool> {
-        let query = ReleaseQuery {
-            sequence: Some(sequence),
-            ..ReleaseQuery::default()
-        };
-        let logged = self
-            .status
-            .fetch_logged_status(&self.previous.channel, &query)
-            .await?;
-        let progress = logged.map_err(anyhow::Error::msg)?.status.progress;
-        Ok(progress.is_settled() && progress.abandoned_count == 0)
     }
 
     async fn fetch_trie_root(
@@ -197,21 +187,20 @@ impl<F: AsyncFn(Query) -> anyhow::Result<VerifiedGraph>> ReplacementPlanner<'_, 
                 template: collection.declarations.template.as_ref(),
             };
             let version = generator.compute_version();
-            let is_current = |package: &&Arc<Package>| {
-                is_check(package)
-                    && (&package.recipe.platform, &package.recipe.version) == (platform, &version)
-                    && package.recipe.dependencies.keys().all(|input| {
-                        generator
-                            .graph
-                            .find_package(&input.package, platform)
-                            .is_some()
-                    })
-            };
-            if let Some(check) = difference.removed.iter().find(is_current) {
+            let is_published =
+                |package: &&Arc<Package>| is_check(package) && package.recipe.platform == *platform;
+            let published = difference.removed.iter().find(is_published);
+            if let Some(check) = published
+                && self
+                    .keeps_check(collection, &generator, &check.recipe)
+                    .await?
+            {
                 checks.push(check.clone());
                 continue;
             }
-            self.check_yanks(&generator, &version).await?;
+            if published.is_none_or(|check| check.recipe.version != version) {
+                self.check_yanks(collection, &generator, &version).await?;
+            }
             let mut graphs = Vec::new();
             for base in bases {
                 graphs.push(self.fetch_base_graph(&generator, base).await?);
@@ -221,28 +210,100 @@ impl<F: AsyncFn(Query) -> anyhow::Result<VerifiedGraph>> ReplacementPlanner<'_, 
         Ok(checks)
     }
 
-    /// Fails if a yank of an earlier check covers `version`, so that no client would use the new one.
+    /// Whether the next release keeps the published `check`. Fails if a new one would lack its template
+    /// only because the directory of a named publication has none.
+    async fn keeps_check(
+        &self,
+        collection: &Collection,
+        generator: &CheckGenerator<'_>,
+        check: &Recipe,
+    ) -> anyhow::Result<bool> {
+        let inherits_template =
+            collection.declarations.keeps_published && generator.template.is_none();
+        if !inherits_template && check.version != generator.compute_version() {
+            return Ok(false);
+        }
+        let query = Query {
+            release_sequence: Some(self.previous.sequence),
+            platform: generator.platform.clone(),
+            ..Query::new(self.previous.channel.clone(), [get_check_name().clone()])
+        };
+        let graph = BaseGraph::new((self.fetch_graph)(query).await?);
+        if generator.is_current(check, &graph) {
+            return Ok(true);
+        }
+        if inherits_template && graph.has_template(check) {
+            return Err(generator.create_error(
+                format!(
+                    "the release needs a new {} for {}, and the directory lacks the [template.replacement] of the published one",
+                    check.name, check.platform
+                ),
+                "add that table to the directory, or publish the whole collection",
+            ));
+        }
+        Ok(false)
+    }
+
+    /// Fails if a check with `version` would bring back what the yank of an earlier one has withdrawn:
+    /// each of its libraries that no listed check without a yank has.
     async fn check_yanks(
         &self,
+        collection: &Collection,
         generator: &CheckGenerator<'_>,
         version: &str,
     ) -> anyhow::Result<()> {
         let head = (self.fetch_graph)(Query::new(self.previous.channel.clone(), [])).await?;
-        let Some(yank) = head.find_yank(get_check_name(), version) else {
+        let advisories = head.advisories.values();
+        let yanks = Vec::from_iter(
+            advisories.filter(|yank| yank.is_yanked && yank.package == *get_check_name()),
+        );
+        if yanks.is_empty() {
+            return Ok(());
+        }
+        let mut versions = Vec::new();
+        for CheckRelease { channel, sequence } in CheckRelease::list_from_release(self.previous) {
+            let checks = self.fetch_checks(collection, &channel, sequence).await?;
+            versions.extend(checks.iter().map(|check| check.recipe.version.clone()));
+        }
+        versions.retain(|version| head.find_yank(get_check_name(), version).is_none());
+        let parse_libraries = |version| parse_library_suffix(version).unwrap_or_default();
+        let kept_libraries =
+            BTreeSet::from_iter(versions.iter().flat_map(|version| parse_libraries(version)));
+        let is_revived = |yank: &&Advisory| {
+            let withdrawn_libraries =
+                &parse_library_suffix(&yank.version).unwrap_or_default() - &kept_libraries;
+            !withdrawn_libraries.is_empty()
+                && withdrawn_libraries.is_subset(&parse_libraries(version))
+        };
+        let covering_yank = head.find_yank(get_check_name(), version);
+        let Some(yank) = covering_yank.or(yanks.into_iter().find(is_revived)) else {
             return Ok(());
         };
         let names = Vec::from_iter(generator.libraries.keys().map(|name| name.as_str()));
-        let mut declarations = generator.libraries.values();
-        Err(declarations.next().expect("a check has a library").create_error(
+        Err(generator.create_error(
             format!(
-                "the check of {} would have every library of {} {}, which is yanked: {:?}",
+                "the check of {} would have every {}library of {} {}, which is yanked: {:?}",
                 names.join(", "),
+                if covering_yank.is_some() { "" } else { "withdrawn " },
                 yank.package,
                 yank.version,
                 yank.message
             ),
             "remove `replaces` from the withdrawn library, give it a new version, or run `hearth yank --undo`",
         ))
+    }
+
+    /// Returns the checks of release `sequence` of `channel`. `collection` has none, so the difference lists all.
+    async fn fetch_checks(
+        &self,
+        collection: &Collection,
+        channel: &ChannelName,
+        sequence: u64,
+    ) -> anyhow::Result<Vec<Arc<Package>>> {
+        let root = self.fetch_trie_root(channel, sequence).await?;
+        let mut packages = Difference::fetch(self.log, collection, root).await?.removed;
+        packages.retain(|package| is_check(package));
+        Ok(packages)
     }
 
     async fn fetch_base_graph(
@@ -285,10 +346,8 @@ impl<F: AsyncFn(Query) -> anyhow::Result<VerifiedGraph>> ReplacementPlanner<'_, 
         let Some(ReplacementTrailer::Check { channel, sequence }) = &trailer else {
             return Ok(None);
         };
-        let root = self.fetch_trie_root(channel, *sequence).await?;
-        let packages = Difference::fetch(self.log, collection, root).await?.removed;
         let mut libraries = BTreeSet::new();
-        for check in packages.iter().filter(|package| is_check(package)) {
+        for check in self.fetch_checks(collection, channel, *sequence).await? {
             let names = list_replaced_versions(&check.recipe).into_keys();
             libraries.extend(names.map(|name| (name, check.recipe.platform.clone())));
         }

@@ -142,6 +142,10 @@ impl Replacement {
         &self.scope
     }
 
+    pub fn get_replaced_set(&self) -> &BTreeSet<PackageName> {
+        &self.replaced_set
+    }
+
     /// Returns the new build of `name`, if a composed closure takes it from the check's release.
     pub fn get_new_package(&self, name: &PackageName) -> Option<&PackageReport> {
         self.graph

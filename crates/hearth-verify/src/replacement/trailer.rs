@@ -42,6 +42,21 @@ impl CheckRelease {
         checks
     }
 
+    /// Returns [`Self::list_from_release`] with each index, in the order in which a client tries them. A
+    /// channel's newer check precedes its older one, which a trailer names while the newer one is yanked.
+    pub fn list_by_preference(release: &Release) -> Vec<(usize, Self)> {
+        let mut checks = Vec::from_iter(Self::list_from_release(release).into_iter().enumerate());
+        for first in 0..checks.len() {
+            for second in first + 1..checks.len() {
+                let (earlier, later) = (&checks[first].1, &checks[second].1);
+                if earlier.channel == later.channel && earlier.sequence < later.sequence {
+                    checks.swap(first, second);
+                }
+            }
+        }
+        checks
+    }
+
     fn parse_fallbacks(message: &str) -> Option<Vec<Self>> {
         let line = message.lines().nth_back(1)?;
         let text = line.strip_prefix(PREFIX)?.strip_prefix(FALLBACKS_KEY)?;

@@ -242,30 +242,27 @@ async fn check_version(
     let mut query = Query::new(channel.clone(), [arguments.package.clone()]);
     query.release_sequence = arguments.release;
     query.platform = arguments.platform.clone().unwrap_or(query.platform);
-    if arguments.package == *get_check_name() {
-        let head_query = Query {
-            roots: BTreeSet::new(),
-            ..query.clone()
-        };
-        let release = client
-            .fetch_graph(head_query)
-            .await
-            .map_err(convert_client_error)?
-            .release;
-        // A promoted replacement and each fallback have their check in another release. The last
-        // query is for the check that the trailer names.
-        for CheckRelease { channel, sequence } in
-            CheckRelease::list_from_release(&release).into_iter().rev()
-        {
-            query.channel = channel;
-            query.release_sequence = Some(sequence);
-            let graph = client.fetch_present_roots(query.clone()).await;
-            let graph = graph.map_err(convert_client_error)?;
-            let mut checks = graph.iter().flat_map(|graph| graph.list_roots());
-            if checks.any(|check| check.recipe.version == arguments.package_version) {
-                return Ok(());
-            }
+    let head_query = Query {
+        roots: BTreeSet::new(),
+        ..query.clone()
+    };
+    let head = client.fetch_graph(head_query).await;
+    let mut checks = CheckRelease::list_from_release(&head.map_err(convert_client_error)?.release);
+    // A promoted replacement and each fallback have their check and their libraries in another release.
+    for check in &checks {
+        let graph = client.fetch_check_graph(&query, check).await;
+        let graph = graph.map_err(convert_client_error)?;
+        let package = graph
+            .as_ref()
+            .and_then(|graph| graph.get_package(&arguments.package));
+        if package.is_some_and(|package| package.recipe.version == arguments.package_version) {
+            return Ok(());
         }
+    }
+    if arguments.package == *get_check_name() && !checks.is_empty() {
+        let CheckRelease { channel, sequence } = checks.remove(0);
+        query.channel = channel;
+        query.release_sequence = Some(sequence);
     }
     let graph = client
         .fetch_graph(query)

@@ -157,7 +157,7 @@ impl<'a> ChannelFixes<'a> {
             release,
             checks: Vec::new(),
         };
-        let check_releases = CheckRelease::list_from_release(release);
+        let check_releases = CheckRelease::list_by_preference(release);
         if check_releases.is_empty() {
             return Ok(result);
         }
@@ -165,7 +165,7 @@ impl<'a> ChannelFixes<'a> {
             .fetch_graph(Query::new(release.channel.clone(), []))
             .await;
         let head = head.map_err(convert_client_error)?;
-        for release in check_releases {
+        for (_, release) in check_releases {
             let mut check = ListedCheck {
                 release,
                 fixes: Vec::new(),
@@ -190,8 +190,10 @@ impl<'a> ChannelFixes<'a> {
         unyanked.or(self.checks.first())
     }
 
+    /// Returns the fixes that are in force.
     fn list_fixes(&self) -> impl Iterator<Item = &Fix> {
-        self.checks.iter().flat_map(|check| &check.fixes)
+        let fixes = self.checks.iter().flat_map(|check| &check.fixes);
+        fixes.filter(|fix| !fix.has_failed && !fix.is_yanked)
     }
 
     /// Returns the fallbacks of the next release of the channel, which has `packages` and `trailer`:
@@ -215,6 +217,9 @@ impl<'a> ChannelFixes<'a> {
         let mut seen_versions = BTreeSet::new();
         let mut fallbacks = Vec::new();
         for check in checks.into_iter().filter(|check| !check.has_failed()) {
+            if !self.lists_check(&check.release) && !self.keeps_fixes(check, &bases).await? {
+                continue;
+            }
             let mut has_new_version = false;
             for fix in &check.fixes {
                 let newest = self
@@ -232,6 +237,37 @@ impl<'a> ChannelFixes<'a> {
             fallbacks.drain(MAX_FALLBACK_COUNT - 1..fallbacks.len() - 1);
         }
         Ok(fallbacks)
+    }
+
+    pub(crate) fn lists_check(&self, release: &CheckRelease) -> bool {
+        self.checks.iter().any(|check| check.release == *release)
+    }
+
+    /// Whether `check` gives the packages of `bases` no version that a fix in force replaces.
+    async fn keeps_fixes(
+        &self,
+        check: &ListedCheck,
+        bases: &[PackageSet<'_>],
+    ) -> anyhow::Result<bool> {
+        let check_packages = [PackageSet::Release(
+            &check.release.channel,
+            check.release.sequence,
+        )];
+        for fix in self.list_fixes() {
+            let mut own_fixes = check.fixes.iter();
+            let is_replaced =
+                own_fixes.any(|own| (&own.library, &own.platform) == (&fix.library, &fix.platform));
+            for &supplier in if is_replaced {
+                &check_packages[..]
+            } else {
+                bases
+            } {
+                if self.find_reverted_fix(supplier, fix).await?.is_some() {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// Whether one of `bases` has a version that `check` replaces.
@@ -258,10 +294,7 @@ impl<'a> ChannelFixes<'a> {
         trailer: &mut Option<ReplacementTrailer>,
         context: &Context,
     ) -> anyhow::Result<Result<(), RevertedFix>> {
-        for fix in self
-            .list_fixes()
-            .filter(|fix| !fix.has_failed && !fix.is_yanked)
-        {
+        for fix in self.list_fixes() {
             let check_packages = packages.select_check_packages(trailer.as_ref());
             let check = self
                 .find_recipe(check_packages, get_check_name(), &fix.platform)

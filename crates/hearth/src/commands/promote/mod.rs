@@ -101,6 +101,7 @@ async fn promote_channel(arguments: &Arguments, context: &Context) -> anyhow::Re
             target: OptionFuture::from(target.map(fetch_fixes))
                 .await
                 .transpose()?,
+            target_channel: to,
             allows_regressions: arguments.allow_regressions,
             context,
         });

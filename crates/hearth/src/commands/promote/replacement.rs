@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use anyhow::anyhow;
-use hearth_api::status::{Regressions, ReleaseQuery, StatusClient};
+use hearth_api::LogError;
+use hearth_api::status::{Regressions, StatusClient};
 use hearth_client::{Client, ClientError};
-use hearth_collection::PublishOptions;
-use hearth_core::{Platform, Release};
+use hearth_collection::{PublishOptions, is_rebuilt};
+use hearth_core::{ChannelName, Platform, Release};
 use hearth_verify::{
     CheckRelease, ComposedGraph, MAX_BASE_COUNT, Query, ReplacedPackage, ReplacementTrailer,
 };
@@ -24,6 +25,7 @@ pub(super) struct ReplacementPromotion<'a> {
     pub(super) platforms: &'a BTreeSet<Platform>,
     pub(super) source: ChannelFixes<'a>,
     pub(super) target: Option<ChannelFixes<'a>>,
+    pub(super) target_channel: &'a ChannelName,
     pub(super) allows_regressions: bool,
     pub(super) context: &'a Context,
 }
@@ -36,14 +38,13 @@ impl ReplacementPromotion<'_> {
         let packages = PackageSet::Release(&source.channel, source.sequence);
         options.trailer = self.convert_trailer().await?;
         if let Some(target) = &self.target {
-            let converted_trailer = options.trailer.clone();
             let result = target.restrict_trailer(packages, &mut options.trailer, self.context);
             if let Err(reverted) = result.await? {
                 options.trailer = Some(self.keep_target_check(target, reverted).await?);
             }
-            let keeps_bases = options.trailer.is_some() && options.trailer == converted_trailer;
             if !self.allows_regressions {
-                self.check_replaced_packages(target, keeps_bases).await?;
+                self.check_replaced_packages(target, options.trailer.as_ref())
+                    .await?;
             }
         }
         self.set_fallbacks(packages, options).await
@@ -63,17 +64,19 @@ impl ReplacementPromotion<'_> {
         if options.trailer == ReplacementTrailer::from_release(target.release) {
             return Ok(BTreeSet::new());
         }
-        let result = if self.is_rebuilding(target.release).await? {
+        let result = if self.needs_bases(target.release, target.release).await? {
             Err(ClientError::UnusableReplacement(format!(
                 "{} has an unfinished replacement of its own",
                 target.release.channel
             )))
         } else {
-            self.list_replaced_packages(target.release, &check.release)
+            self.list_replaced_packages(target.release, target.release.sequence, &check.release)
                 .await
         };
+        let verdict = check_promotion_checks(regressions)
+            .and(self.check_earlier_release(&check.release).await?);
         let result = result.map_err(|error| error.to_string());
-        match result.and_then(|packages| check_promotion_checks(regressions).map(|()| packages)) {
+        match result.and_then(|packages| verdict.map(|()| packages)) {
             Ok(replaced_packages) => {
                 let packages =
                     PackageSet::Release(&target.release.channel, target.release.sequence);
@@ -142,7 +145,10 @@ impl ReplacementPromotion<'_> {
             && let Some(check) = target.select_check()
         {
             let source = self.source.release;
-            match self.list_replaced_packages(source, &check.release).await {
+            match self
+                .list_replaced_packages(source, source.sequence, &check.release)
+                .await
+            {
                 Ok(_) => return Ok(check.release.clone().into()),
                 Err(ClientError::UnusableReplacement(_)) => {}
                 Err(error) => return Err(convert_client_error(error)),
@@ -151,30 +157,46 @@ impl ReplacementPromotion<'_> {
         Err(reverted.into_refusal())
     }
 
-    /// Fails if packages that `target` supplies from its bases would become pending. The log's
-    /// comparison omits them, because it counts them as pending in both releases.
+    /// Fails if packages that `target` supplies from its bases would become uninstallable under `trailer`.
+    /// The log's comparison omits them, because neither release has accepted them.
     async fn check_replaced_packages(
         &self,
         target: &ChannelFixes<'_>,
-        keeps_bases: bool,
+        trailer: Option<&ReplacementTrailer>,
     ) -> anyhow::Result<()> {
-        let cause = match self.source.checks.first() {
-            Some(ListedCheck {
-                yank: Some(yank), ..
-            }) => yank.to_string(),
-            Some(ListedCheck {
-                refusal: Some(refusal),
-                ..
-            }) => refusal.to_string(),
-            Some(_) if keeps_bases => return Ok(()),
-            _ => "the promoted release does not replace their libraries".to_owned(),
-        };
         if !target.select_check().is_some_and(ListedCheck::is_usable)
-            || !self.is_rebuilding(target.release).await?
-            || self.is_settled(self.source.release).await?
+            || !self.needs_bases(target.release, target.release).await?
+            || !self
+                .needs_bases(self.source.release, target.release)
+                .await?
         {
             return Ok(());
         }
+        let cause = match (self.source.checks.first(), trailer) {
+            (
+                Some(ListedCheck {
+                    yank: Some(yank), ..
+                }),
+                _,
+            ) => yank.to_string(),
+            (
+                Some(ListedCheck {
+                    refusal: Some(refusal),
+                    ..
+                }),
+                _,
+            ) => refusal.to_string(),
+            (Some(check), Some(ReplacementTrailer::Bases(sequences))) => {
+                match self
+                    .check_bases(target.release, sequences, &check.release)
+                    .await
+                {
+                    Err(ClientError::UnusableReplacement(reason)) => reason,
+                    result => return result.map_err(convert_client_error),
+                }
+            }
+            _ => "the promoted release does not replace their libraries".to_owned(),
+        };
         Err(ExitStatus::Refused.wrap_with_hint(
             anyhow!(
                 "the replaced packages of {} would no longer be installable, because {cause}",
@@ -184,15 +206,68 @@ impl ReplacementPromotion<'_> {
         ))
     }
 
-    /// A check that the source has replaced by a newer one is a fallback even if it was never promoted.
+    /// Fails unless each base of `target` is among `sequences`, and clients can apply `check` to it.
+    async fn check_bases(
+        &self,
+        target: &Release,
+        sequences: &[u64],
+        check: &CheckRelease,
+    ) -> Result<(), ClientError> {
+        for base in list_earlier_bases(target) {
+            if !sequences.contains(&base) {
+                return Err(ClientError::UnusableReplacement(format!(
+                    "the promoted release does not replace the libraries of release {base}"
+                )));
+            }
+            self.list_replaced_packages(target, base, check).await?;
+        }
+        Ok(())
+    }
+
+    /// Applies [`check_promotion_checks`] to the release of `check`, unless the target already lists it
+    /// or it is the latest of the source, which every promotion compares.
+    async fn check_earlier_release(
+        &self,
+        check: &CheckRelease,
+    ) -> anyhow::Result<Result<(), String>> {
+        let source = self.source.release;
+        if (&check.channel, check.sequence) == (&source.channel, source.sequence)
+            || self.target.iter().any(|target| target.lists_check(check))
+        {
+            return Ok(Ok(()));
+        }
+        let query = Query {
+            release_sequence: Some(check.sequence),
+            ..Query::new(check.channel.clone(), [])
+        };
+        let graph = self.client.fetch_graph(query).await;
+        let release = graph.map_err(convert_client_error)?.release;
+        let logged = self
+            .status
+            .compare_release(&release, self.target_channel)
+            .await;
+        let result = check_promotion_checks(&logged.map_err(convert_log_error)?.regressions);
+        Ok(result
+            .map_err(|cause| format!("{cause} in {} release {}", check.channel, check.sequence)))
+    }
+
+    /// A check that the source has replaced by a newer one is a fallback even if it was never promoted,
+    /// provided that it could have been.
     async fn set_fallbacks(
         &self,
         packages: PackageSet<'_>,
         options: &mut PublishOptions,
     ) -> anyhow::Result<()> {
-        let source_checks = self.source.checks.iter().filter(|check| check.is_usable());
-        let target_checks = self.target.iter().flat_map(|target| &target.checks);
-        let checks = source_checks.chain(target_checks);
+        let mut checks = Vec::new();
+        for check in &self.source.checks {
+            if options.trailer.is_some()
+                && check.is_usable()
+                && self.check_earlier_release(&check.release).await?.is_ok()
+            {
+                checks.push(check);
+            }
+        }
+        checks.extend(self.target.iter().flat_map(|target| &target.checks));
         let fixes = self.target.as_ref().unwrap_or(&self.source);
         options.fallbacks = fixes
             .select_fallbacks(checks, packages, options.trailer.as_ref())
@@ -200,36 +275,32 @@ impl ReplacementPromotion<'_> {
         Ok(())
     }
 
-    /// Whether `release` has bases, and packages without a result.
-    async fn is_rebuilding(&self, release: &Release) -> anyhow::Result<bool> {
-        let trailer = ReplacementTrailer::from_release(release);
-        Ok(matches!(trailer, Some(ReplacementTrailer::Bases(_)))
-            && !self.is_settled(release).await?)
-    }
-
-    async fn is_settled(&self, release: &Release) -> anyhow::Result<bool> {
-        let query = ReleaseQuery {
-            sequence: Some(release.sequence),
-            ..ReleaseQuery::default()
+    /// Whether the bases of `target` may supply a package that `release` lacks.
+    async fn needs_bases(&self, release: &Release, target: &Release) -> anyhow::Result<bool> {
+        let Some(base) = list_earlier_bases(target).pop() else {
+            return Ok(false);
         };
-        let logged = self
-            .status
-            .fetch_logged_status(&release.channel, &query)
-            .await
-            .map_err(convert_log_error)?;
-        Ok(logged.is_ok_and(|logged| logged.status.progress.is_settled()))
+        let release = (&release.channel, release.sequence);
+        let result = is_rebuilt(&self.status, release, (&target.channel, base)).await;
+        Ok(!result.map_err(|error| {
+            error
+                .downcast::<LogError>()
+                .map_or_else(|error| error, convert_log_error)
+        })?)
     }
 
-    /// Returns what clients of `release` would replace with the check of `check_release`, on all platforms.
+    /// Returns what clients of `release` would replace in its base `base_sequence` with the check of
+    /// `check_release`, on all platforms.
     async fn list_replaced_packages(
         &self,
         release: &Release,
+        base_sequence: u64,
         check_release: &CheckRelease,
     ) -> Result<BTreeSet<ReplacedPackage>, ClientError> {
         let mut replaced_packages = BTreeSet::new();
         for platform in self.platforms {
             let query = Query {
-                release_sequence: Some(release.sequence),
+                release_sequence: Some(base_sequence),
                 platform: platform.clone(),
                 ..Query::new(release.channel.clone(), [])
             };
@@ -246,15 +317,22 @@ impl ReplacementPromotion<'_> {
     }
 }
 
+/// Returns the earlier releases that the trailer of `release` names as bases, the newest first.
+fn list_earlier_bases(release: &Release) -> Vec<u64> {
+    match ReplacementTrailer::from_release(release) {
+        Some(ReplacementTrailer::Bases(sequences)) => sequences,
+        _ => Vec::new(),
+    }
+}
+
 /// Returns those of `target` and its bases that have a version which `check` replaces.
 async fn list_bases(target: &ChannelFixes<'_>, check: &ListedCheck) -> anyhow::Result<Vec<u64>> {
     let release = target.release;
-    let mut candidates = vec![release.sequence];
-    if let Some(ReplacementTrailer::Bases(sequences)) = ReplacementTrailer::from_release(release) {
-        candidates.extend(sequences);
-    }
     let mut sequences = Vec::new();
-    for sequence in candidates {
+    for sequence in [release.sequence]
+        .into_iter()
+        .chain(list_earlier_bases(release))
+    {
         let base = PackageSet::Release(&release.channel, sequence);
         if target.has_replaced_version(&[base], check).await? {
             sequences.push(sequence);
@@ -275,7 +353,8 @@ fn check_promotion_checks(regressions: &Regressions) -> Result<(), String> {
     })
 }
 
-/// Applies the check of `check_release` to the builds of its own libraries in `target`, as a client does.
+/// Applies the check of `check_release` to the builds of its replaced set in the release of `query`, as a
+/// client of `target` does.
 async fn compose_libraries(
     client: &Client,
     query: &Query,
@@ -288,15 +367,20 @@ async fn compose_libraries(
     if let Some(yank) = check.find_any_yank() {
         return Err(ClientError::UnusableReplacement(yank.to_string()));
     }
-    let libraries = check.replacement.get_scope().libraries.iter();
+    let replaced_set = check.replacement.get_replaced_set().iter();
     let query = Query {
-        roots: libraries.map(|name| name.clone().into()).collect(),
+        roots: replaced_set.map(|name| name.clone().into()).collect(),
         ..query.clone()
     };
     let Some(base) = client.fetch_present_roots(query).await? else {
         return Ok(BTreeSet::new());
     };
-    let roots = base.roots.clone();
+    let mut roots = base.roots.clone();
+    // No closure has a build that the base refuses.
+    roots.retain(|root| {
+        base.find_root_refusal(root)
+            .is_none_or(|refusal| !refusal.status.is_proved_refusal())
+    });
     ComposedGraph::new(base, check.replacement)
         .and_then(|graph| graph.compose_closure(&roots))
         .map(|closure| closure.replaced_packages)
