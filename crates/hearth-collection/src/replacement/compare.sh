@@ -6,8 +6,11 @@ report=${out:?}/report
 
 # Prints the soname and the exported symbols of the file $1. If $2 is 1, a default version is also
 # listed without its version, because it satisfies a reference that has none. A program's copy of a
-# library's variable is no export.
+# library's variable is no export. Prints nothing unless $1 is an ELF file.
 list_symbols() {
+  cut -b 1-4 "$1" >line-starts
+  IFS= read -r magic <line-starts || :
+  [ "$magic" = "$elf_magic" ] || return 0
   readelf --wide --dynamic --relocs --dyn-syms "$1" >elf
   awk -v is_new="$2" '
     /\(SONAME\)/ { print "soname", $NF }
@@ -24,15 +27,6 @@ list_symbols() {
     }' elf >symbols
   sort -u symbols
 }
-
-# Whether `cmp` with these arguments finds no difference. Ends the check if it cannot compare.
-is_equal() {
-  cmp -s "$@" && return
-  [ $? = 1 ] || { echo "cmp $* failed" >&2; exit 2; }
-  return 1
-}
-
-is_elf() { [ -f "$1" ] && is_equal -n 4 elf-magic "$1"; }
 
 report_path() { printf '%s: %s/%s%s\n' "$1" "$package" "$path" "${2:-}" >>"$report"; }
 
@@ -52,12 +46,13 @@ resolve_old_path() {
 
 # Compares the regular files $old_file and $new_file.
 compare_file() {
-  if is_equal "$old_file" "$new_file"; then return; fi
+  old_hash=$(sha256sum <"$old_file")
+  new_hash=$(sha256sum <"$new_file")
+  [ "$old_hash" != "$new_hash" ] || return 0
   case /$path in */include/* | *.a | *.o) report_path embeddable ;; esac
-  is_elf "$old_file" || return 0
   list_symbols "$old_file" 0 >old-symbols
-  : >new-symbols
-  if is_elf "$new_file"; then list_symbols "$new_file" 1 >new-symbols; fi
+  [ -s old-symbols ] || return 0
+  list_symbols "$new_file" 1 >new-symbols
   comm -23 old-symbols new-symbols >missing-symbols
   while IFS= read -r line; do report_path missing ": $line"; done <missing-symbols
 }
@@ -108,8 +103,7 @@ compare_directory() {
   done <paths
 }
 
-printf '\177ELF' >elf-magic
-cmp -n 4 elf-magic elf-magic
+elf_magic=$(printf '\177ELF')
 printf '%s\n' "${HEARTH_OLD_OUTPUTS:?}" >old-outputs
 while read -r source package _; do
   old=/src/$source

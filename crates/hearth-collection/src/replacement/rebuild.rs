@@ -1,6 +1,6 @@
 //! Decides when a release no longer needs its bases.
 
-use hearth_api::status::{ReleaseQuery, ReleaseStatus, StatusClient};
+use hearth_api::status::{MAX_LISTED_BLOCKER_COUNT, ReleaseQuery, ReleaseStatus, StatusClient};
 use hearth_core::ChannelName;
 use hearth_verify::get_check_name;
 
@@ -19,10 +19,12 @@ pub async fn is_rebuilt(
         return Ok(true);
     }
     let base_status = fetch_status(client, base).await?;
-    let has_new_failure = status.blockers.iter().any(|blocker| {
-        let mut base_blockers = base_status.blockers.iter();
-        blocker.name != *get_check_name() && !base_blockers.any(|old| old.name == blocker.name)
-    });
+    // A report lists a limited number of blockers. Above it, only the counts are compared.
+    let has_new_failure = base_status.blockers.len() < MAX_LISTED_BLOCKER_COUNT
+        && status.blockers.iter().any(|blocker| {
+            let mut base_blockers = base_status.blockers.iter();
+            blocker.name != *get_check_name() && !base_blockers.any(|old| old.name == blocker.name)
+        });
     Ok(!has_new_failure && count_failures(&status) <= count_failures(&base_status))
 }
 

@@ -48,7 +48,8 @@ impl CheckRelease {
         let mut checks = Vec::from_iter(Self::list_from_release(release).into_iter().enumerate());
         for first in 0..checks.len() {
             for second in first + 1..checks.len() {
-                let (earlier, later) = (&checks[first].1, &checks[second].1);
+                let earlier = &checks[first].1;
+                let later = &checks[second].1;
                 if earlier.channel == later.channel && earlier.sequence < later.sequence {
                     checks.swap(first, second);
                 }
