@@ -155,7 +155,7 @@ impl HostExecutor {
         if let Some(quota) = &self.0.input_quota {
             let reserve = quota.reserve_inputs(&self.0.inputs, plan.list_blobs());
             _quota_pins = run
-                .run_wait_phase(RunPhase::WaitingForResources, reserve)
+                .run_wait_phase(RunPhase::WaitingForResources, run.run_without_slot(reserve))
                 .await?;
         }
         let _pins = self.free_space(&plan).await?;

@@ -197,9 +197,25 @@ impl Run {
             result = &mut download => return result,
             permit = wait_until_long => permit,
         };
+        self.run_without_slot(async {
+            let _permit = permit;
+            download.await
+        })
+        .await
+    }
+
+    /// Frees the run's slot unless `wait` is ready at once, and waits for one again afterwards. A run
+    /// holds its input quota while it waits for a slot, so it must hold no slot while it waits for quota.
+    pub(crate) async fn run_without_slot<T>(
+        &self,
+        wait: impl Future<Output = Result<T, RunError>>,
+    ) -> Result<T, RunError> {
+        let mut wait = pin!(wait);
+        if let std::task::Poll::Ready(result) = futures::poll!(&mut wait) {
+            return result;
+        }
         let slots = self.slot.lock().take().map(|slot| slot.semaphore().clone());
-        let result = download.await?;
-        drop(permit);
+        let result = wait.await?;
         if let Some(slots) = slots {
             self.acquire_slot(slots).await;
         }
@@ -354,6 +370,39 @@ mod tests {
             );
             assert_eq!((&end_times[..], slot_count), (&expected.0[..], expected.1));
             assert_eq!(builder.count_offered_slots(), 1);
+        }
+    }
+
+    /// Takes the whole input quota, and then downloads for that many seconds.
+    struct QuotaExecutor(&'static Semaphore, u64);
+
+    impl Executor for QuotaExecutor {
+        async fn execute(&self, run: &Run) -> Result<BuildResult, RunError> {
+            let fetch = async {
+                let _quota = run.run_without_slot(self.0.acquire().map(Ok)).await?;
+                let download = tokio::time::sleep(Duration::from_secs(self.1)).map(Ok);
+                run.run_download(download, || LONG_DOWNLOAD_BYTES).await
+            };
+            run.run_fetch_phase(fetch).await?;
+            Err(RunError::LimitExceeded(String::new()))
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn runs_that_share_slots_and_input_quota_all_finish() {
+        static QUOTA: Semaphore = Semaphore::const_new(1);
+        for slot_count in 1..4 {
+            let builder = create_builder("", None);
+            let slots = Arc::new(Semaphore::new(slot_count));
+            let complete_run = async |seconds| {
+                let run = Run::new(builder.clone(), create_assignment(0));
+                run.complete(&QuotaExecutor(&QUOTA, seconds), slots.clone())
+                    .await
+            };
+            let runs = futures::future::join_all([14, 3, 40, 0, 25].map(complete_run));
+            tokio::time::timeout(Duration::from_secs(83), runs)
+                .await
+                .unwrap();
         }
     }
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it is slow
+# CI: required
 # Promises: B4, S4 ("Every action advances in any fleet"), S22, S23.
 # Trigger: the builders have one slot, `max_disk_bytes` and `max_download_rate`. Two instant packages each need another input of 70 MB,
 #   which takes 14 s to download. Either input fits in the inputs' share of 100 MB, and both together do not.
