@@ -72,6 +72,8 @@ pub fn normalize_tree_with_times(
         let seconds = get_seconds(status);
         let status = &match FileType::from_raw_mode(status.st_mode) {
             FileType::RegularFile => ensure_plain_file(parent, name, status)?,
+            // The copy of a child has changed the directory's time since `status` was read.
+            FileType::Directory => fs::statat(parent, name, AtFlags::SYMLINK_NOFOLLOW)?,
             _ => *status,
         };
         // A set-group-ID directory of the host passes on its group.
@@ -182,4 +184,25 @@ fn ensure_plain_file(parent: BorrowedFd<'_>, name: &CStr, status: &Stat) -> io::
     io::copy(&mut &source as &mut dyn io::Read, &mut copy)?;
     fs::fchmod(&copy, mode)?;
     Ok(fs::fstat(&copy)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    #[test]
+    fn directory_keeps_the_time_of_an_input_when_a_hard_link_in_it_is_copied() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        fs_err::write(path.join("first"), "bytes").unwrap();
+        fs_err::hard_link(path.join("first"), path.join("second")).unwrap();
+        set_input_times(path).unwrap();
+        normalize_tree(path).unwrap();
+        assert_eq!(
+            path.metadata().unwrap().mtime(),
+            hearth_core::STORED_FILE_TIME
+        );
+    }
 }
