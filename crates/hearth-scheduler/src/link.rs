@@ -9,12 +9,13 @@ use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_api::closures::ClosureDecoder;
 use hearth_core::{Signable, Signed};
-use hearth_io::wire::{encode, fetch_borsh, fetch_bytes};
-use hearth_io::{HttpError, RequestError};
+use hearth_io::wire::{check_status, encode, fetch_bytes, read_body_with_progress};
+use hearth_io::{HttpClient, HttpError, RequestError};
 use hearth_planner::Millis;
 use hearth_planner::protocol::{NodeIndex, Order, Report};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::timeout;
 
 use crate::driver::Driver;
 use crate::node::Node;
@@ -31,8 +32,13 @@ const ORDER_WAIT_MS: Millis = 400;
 /// The planner gives a session up after this much silence.
 const SESSION_TIMEOUT_MS: Millis = 2_000;
 /// A new session costs the planner a snapshot, so a dispatcher waits for one that is only busy. The
-/// election, and not this timeout, notices a planner that is lost.
+/// election, and not this timeout, notices a planner that is lost. Each chunk of a response restarts it.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
+/// A dispatcher without reports sends an empty batch this often, so that its session outlasts the
+/// transfer of a large batch of orders.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
+/// A request has the time to send its body at this rate, in addition to [`REQUEST_TIMEOUT`].
+const MIN_BYTES_PER_SECOND: u64 = 32_000;
 /// A batch of reports ends once it has this many bytes.
 const MAX_REPORT_BATCH_BYTES: usize = 2 << 20;
 
@@ -285,6 +291,33 @@ pub(crate) async fn run_own_session(node: &Node) {
     }
 }
 
+/// Sends `body` to the planner. A slow link only delays the answer, and a silent one fails it.
+async fn exchange_message(
+    http: &HttpClient,
+    url: &str,
+    body: Vec<u8>,
+) -> anyhow::Result<OrderBatch> {
+    let mut silence_timeout =
+        REQUEST_TIMEOUT + Duration::from_secs(body.len() as u64 / MIN_BYTES_PER_SECOND);
+    let progress = Notify::new();
+    let exchange = async {
+        let response = check_status(http.post(url).body(body).send().await?).await?;
+        read_body_with_progress(response, MAX_LINK_BODY_BYTES, |_| progress.notify_one()).await
+    };
+    let wait_for_silence = async {
+        while timeout(silence_timeout, progress.notified()).await.is_ok() {
+            silence_timeout = REQUEST_TIMEOUT;
+        }
+    };
+    tokio::select! {
+        bytes = exchange => Ok(borsh::from_slice(&bytes?)?),
+        () = wait_for_silence => {
+            http.report_stall();
+            anyhow::bail!("the planner sent nothing for {silence_timeout:?}")
+        }
+    }
+}
+
 /// Attaches this node's dispatcher to the planner at `url`, and returns why the session ended.
 pub(crate) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
     let session = SystemTime::UNIX_EPOCH
@@ -297,10 +330,9 @@ pub(crate) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
             &node.key,
             LinkRequest { session, message },
         ));
-        let request = node.http.post([url, LINK_PATH].concat()).body(body);
-        fetch_borsh::<OrderBatch>(request.timeout(REQUEST_TIMEOUT), MAX_LINK_BODY_BYTES)
-            .await
-            .inspect(|_| node.election.record_session_contact())
+        let batch = exchange_message(&node.http, &[url, LINK_PATH].concat(), body).await?;
+        node.election.record_session_contact();
+        anyhow::Ok(batch)
     };
     send_message(Message::Attach).await?;
     let _guard = SessionGuard(node);
@@ -312,8 +344,9 @@ pub(crate) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
     let send_reports = async {
         let mut backlog = VecDeque::new();
         for batch_index in 0.. {
-            if backlog.is_empty() {
-                let reports = receiver.recv().await;
+            if backlog.is_empty()
+                && let Ok(reports) = timeout(KEEPALIVE_INTERVAL, receiver.recv()).await
+            {
                 backlog.extend(reports.context("the set of schedulers changed")?);
             }
             while let Ok(reports) = receiver.try_recv() {

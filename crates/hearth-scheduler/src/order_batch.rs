@@ -13,8 +13,8 @@ use hearth_planner::protocol::Order;
 /// A batch ends once it has this size, by the estimates below.
 const MAX_BATCH_BYTES: usize = 10_000_000;
 const NODE_BYTES: usize = 200;
-/// For an [`Order::Enqueue`] without its closure.
-const TASK_BYTES: usize = 800;
+/// For an [`Order::Enqueue`] without its builds and its closure.
+const TASK_BYTES: usize = 400;
 /// For any other order.
 const ORDER_BYTES: usize = 200;
 
@@ -69,6 +69,7 @@ impl OrderEncoder {
             if let Order::Enqueue { task, .. } = order {
                 node_ids.extend(task.closure.iter().map(|node| node.get_id()));
                 byte_count += TASK_BYTES + task.closure.len() * size_of::<u32>();
+                byte_count += borsh::object_length(&(&task.build, &task.local_builds)).unwrap_or(0);
             } else {
                 byte_count += ORDER_BYTES;
             }
@@ -158,6 +159,18 @@ mod tests {
         let closure = create_nodes(0..2_000);
         let orders = (0..500).map(|index| create_order(index, closure.clone()));
         assert_eq!(send_orders(orders.collect()), 1);
+    }
+
+    #[test]
+    fn tasks_with_large_recipes_are_split_at_the_size_limit() {
+        let create_order = |index| {
+            let mut order = create_order(index, Vec::new());
+            for task in list_tasks(std::slice::from_mut(&mut order)) {
+                Arc::make_mut(&mut Arc::make_mut(task).build.recipe).version = "1".repeat(2_000);
+            }
+            order
+        };
+        assert_eq!(send_orders((0..10_000).map(create_order).collect()), 3);
     }
 
     #[test]

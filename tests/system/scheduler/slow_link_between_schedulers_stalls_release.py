@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it depends on timing
+# CI: required
 # Promises: S6 ("Lost or reordered messages cost only time"), B4, B6 ("scheduling must not stall").
 # Trigger: the link between two schedulers carries RATE_BITS per second (2 Mbit/s). Every other link is fast. A release has 60 instant
 #   packages with scripts of 40 kB, so all its orders cross that link in 10 s.
