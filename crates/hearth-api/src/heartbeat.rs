@@ -21,6 +21,7 @@ pub struct Heartbeat {
     /// The upper four bits count the further mirrors that must answer for every blob to have a reachable holder.
     pub stalled_duties: u8,
     /// The machines that the node's planner knows to be online, and at least 1 if a builder has recently reached the node.
+    /// A node that does not plan reports 2 if it refuses that builder because it cannot reach the planner.
     pub machine_count: u64,
 }
 

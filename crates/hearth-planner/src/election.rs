@@ -16,6 +16,7 @@ use hearth_api::heartbeat::Heartbeat;
 
 use crate::Millis;
 use crate::protocol::NodeIndex;
+use crate::quorum_trial::QuorumTrial;
 
 pub const HEARTBEAT_INTERVAL_MS: Millis = 200;
 /// A node is lost after this long without a new heartbeat or an answer in a session.
@@ -29,6 +30,8 @@ const HANDOVER_DELAY_MS: Millis = 2_000;
 const SESSION_SILENCE_TIMEOUT_MS: Millis = 3_000;
 /// A builder that no node serves spends at most this long on each before it tries the next.
 const POLL_ATTEMPT_MS: Millis = 6_000;
+/// The [`Heartbeat::machine_count`] of a dispatcher that refuses polls because it cannot reach the planner.
+const REFUSING_MACHINE_COUNT: u64 = 2;
 
 /// The lowest bit of [`Heartbeat::stalled_duties`]: peers are alive, and none reaches the node. It ranks
 /// below each [`Duty`], because the fault may be that of peers that reach nothing.
@@ -88,6 +91,8 @@ pub struct Election {
     /// When a peer last reached this node, or no peer was alive.
     inbound_contact_at: Millis,
     last_poll_at: Option<Millis>,
+    lacks_quorum: bool,
+    quorum_trial: QuorumTrial,
     /// Since when another node has had fewer stalled duties.
     outranked_since: Option<Millis>,
     /// When the role changed, or the planner last answered in the session.
@@ -111,6 +116,8 @@ impl Election {
             mirror_deficit: 0,
             inbound_contact_at: now,
             last_poll_at: None,
+            lacks_quorum: false,
+            quorum_trial: QuorumTrial::new(POLL_ATTEMPT_MS * node_count as Millis, node_count),
             outranked_since: None,
             session_contact_at: now,
             tick_at: now,
@@ -140,6 +147,16 @@ impl Election {
     pub fn is_cut_from_mirrors(&self, now: Millis) -> bool {
         self.list_live_peers(now)
             .any(|(_, peer)| compute_rank(peer.stalled_duties) < self.mirror_deficit)
+    }
+
+    /// Sets whether this node's planner has an action whose quorum its online operators cannot complete.
+    pub fn set_lacks_quorum(&mut self, lacks_quorum: bool) {
+        self.lacks_quorum = lacks_quorum;
+    }
+
+    /// Whether this planner lacks a quorum, while builders poll a node that cannot reach it.
+    pub fn is_cut_from_builders(&self) -> bool {
+        self.quorum_trial.is_running()
     }
 
     /// Notes that a peer sent its heartbeat to this node directly, and receives the responses.
@@ -195,16 +212,30 @@ impl Election {
         if peers.is_empty() {
             self.inbound_contact_at = now;
         }
-        let stalled_duties = self.get_stalled_bits(now);
+        let has_refusing_peer = peers
+            .iter()
+            .any(|(_, peer)| !peer.is_planner && peer.machine_count == REFUSING_MACHINE_COUNT);
+        let is_cut = self.role == Role::Planner && self.lacks_quorum && has_refusing_peer;
+        self.quorum_trial.handle_tick(now, is_cut);
+        let is_yielding = self.quorum_trial.is_yielding(now);
+        // A yielding node must not outrank one that only builders reach.
+        let stalled_duties = self.get_stalled_bits(now) | (UNREACHABLE_BIT * u8::from(is_yielding));
         let has_polls = self
             .last_poll_at
             .is_some_and(|time| now < time + POLL_ATTEMPT_MS * self.node_count as Millis);
-        let machine_count = machine_count.max(has_polls.into());
+        let machine_count = if has_polls && self.is_cut_from_planner(now) {
+            REFUSING_MACHINE_COUNT
+        } else {
+            machine_count.max(has_polls.into())
+        };
         // Of the nodes that no peer reaches, only those that builders reach can serve any.
         let is_unused = stalled_duties & UNREACHABLE_BIT != 0 && machine_count == 0;
         let is_outranked = peers.iter().any(|(_, peer)| {
             (compute_rank(peer.stalled_duties), peer.machine_count == 0)
-                < (compute_rank(stalled_duties), is_unused)
+                < (
+                    compute_rank(stalled_duties),
+                    is_unused || is_yielding && peer.is_eligible,
+                )
         });
         self.outranked_since = is_outranked.then(|| self.outranked_since.unwrap_or(now));
         self.sequence = self.sequence.saturating_add(1);
@@ -443,6 +474,51 @@ mod tests {
             group.elections[2].record_poll(group.now);
             assert_eq!((group.run_for(10_000), group.takeover_count), (vec![2], 2));
         }
+    }
+
+    /// Returns for how many of 3,600 seconds each node plans, if the builders that a quorum needs reach only
+    /// `quorum_node`, and no dispatcher reaches a planner.
+    fn count_planning_seconds(
+        unreachable_nodes: &[usize],
+        quorum_node: Option<usize>,
+    ) -> ([u32; 3], usize) {
+        let mut group = Group::start();
+        group.unreachable_nodes = unreachable_nodes.to_vec();
+        group.machine_counts = [1; 3];
+        let mut durations = [0; 3];
+        for _ in 0..3_600 {
+            for (node, election) in group.elections.iter_mut().enumerate() {
+                election.record_poll(group.now);
+                election.set_lacks_quorum(Some(node) != quorum_node);
+            }
+            for node in group.run_for(1_000) {
+                durations[node] += 1;
+            }
+        }
+        (durations, group.takeover_count)
+    }
+
+    #[test]
+    fn a_planner_without_a_quorum_hands_over_to_the_node_that_builders_reach() {
+        for unreachable_nodes in [&[][..], &[0, 1, 2]] {
+            for node in 0..3 {
+                let (durations, _) = count_planning_seconds(unreachable_nodes, Some(node));
+                assert!(durations[node] > 3_540, "{durations:?}");
+            }
+        }
+        let (durations, _) = count_planning_seconds(&[2], Some(2));
+        assert!(durations[2] > 1_800, "{durations:?}");
+    }
+
+    #[test]
+    fn nodes_that_all_lack_a_quorum_take_ever_longer_turns() {
+        let (durations, takeover_count) = count_planning_seconds(&[0, 1, 2], None);
+        assert!(durations.iter().sum::<u32>() > 3_580, "{durations:?}");
+        assert!(
+            durations.iter().all(|seconds| *seconds > 300),
+            "{durations:?}"
+        );
+        assert!(takeover_count < 20, "{takeover_count}");
     }
 
     #[test]

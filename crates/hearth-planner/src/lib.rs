@@ -10,6 +10,7 @@ mod planner;
 
 pub mod election;
 pub mod protocol;
+mod quorum_trial;
 
 pub use dispatcher::Dispatcher;
 pub use planner::{

@@ -60,6 +60,13 @@ pub struct Offer {
 }
 
 impl Offer {
+    pub(crate) fn has_profiles_of(&self, other: &Self) -> bool {
+        other
+            .profiles
+            .iter()
+            .all(|profile| self.profiles.contains(profile))
+    }
+
     /// Whether the machine meets `requirements`, apart from the platform.
     pub(crate) fn meets(&self, requirements: &Requirements) -> bool {
         let has_profile = |profile| self.profiles.iter().any(|own| own.supports(profile));

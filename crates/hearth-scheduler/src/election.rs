@@ -3,6 +3,7 @@
 //! Heartbeats do not pass through the driver thread, so a backlog there deposes no planner.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
@@ -107,6 +108,15 @@ impl SharedElection {
         }
     }
 
+    pub(crate) fn check_builder_links(&self) -> Result<(), &'static str> {
+        match self.with_candidate(|candidate, _| candidate.election.is_cut_from_builders()) {
+            Some(true) => Err(
+                "this node lacks operators for a quorum, and builders poll a scheduler that cannot reach it",
+            ),
+            _ => Ok(()),
+        }
+    }
+
     pub(crate) fn check_mirror_links(&self) -> Result<(), &'static str> {
         match self.with_candidate(|candidate, now| candidate.election.is_cut_from_mirrors(now)) {
             Some(true) => Err(
@@ -120,6 +130,7 @@ impl SharedElection {
         self.check_duties()
             .and(self.check_reachability())
             .and(self.check_mirror_links())
+            .and(self.check_builder_links())
             .err()
             .unwrap_or("it is stopping, or another node took over while it seemed lost")
     }
@@ -230,8 +241,12 @@ async fn tick_forever(
                 .send_command(|server| server.dispatcher.set_unreachable_nodes(peers));
         }
         let machine_count = node.metrics.get_machine_count();
-        let tick =
-            |candidate: &mut Candidate, now| candidate.election.handle_tick(now, machine_count);
+        let tick = |candidate: &mut Candidate, now| {
+            candidate
+                .election
+                .set_lacks_quorum(node.metrics.lacks_quorum.load(Relaxed));
+            candidate.election.handle_tick(now, machine_count)
+        };
         if let Some((chosen_role, heartbeat)) = node.election.with_candidate(tick) {
             if *role.borrow() == Role::Planner && chosen_role != Role::Planner {
                 let cause = node.election.describe_handover_cause();

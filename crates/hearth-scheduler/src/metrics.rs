@@ -11,6 +11,8 @@ use prometheus_client::metrics::gauge::Gauge;
 pub(crate) struct Metrics {
     /// Whether the node has replayed the log and is a scheduler of the charter.
     pub is_ready: AtomicBool,
+    /// Whether this node plans, and its online operators cannot complete some quorum.
+    pub lacks_quorum: AtomicBool,
     pub busy_seconds: Counter<f64, AtomicU64>,
     pub polls: Counter,
     pub started_runs: Counter,

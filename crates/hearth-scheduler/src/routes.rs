@@ -51,6 +51,7 @@ pub(crate) fn create_router(node: Arc<Node>) -> Router {
         health_node.election.check_duties()?;
         health_node.election.check_mirror_links()?;
         health_node.election.check_reachability()?;
+        health_node.election.check_builder_links()?;
         Ok(health_node.election.check_planner_link()?)
     });
     let poll_memory = Extension(Arc::new(Semaphore::new(MAX_QUEUED_POLL_BYTES)));

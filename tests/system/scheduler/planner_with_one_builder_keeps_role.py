@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it is slow
+# CI: required
 # Promises: S14 (a planner that no other node reaches hands over), S6, B4, B6. Seed 2026 of hearth-simulation.
 # Trigger: one of three schedulers is down (SCHEDULER_COUNT=2 has two, and stops none). The planner is then cut from the other
 #   scheduler and from four of five builders. It still reaches the log, the mirrors and one builder, as those of its own site.

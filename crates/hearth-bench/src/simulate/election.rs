@@ -44,11 +44,13 @@ impl World<'_> {
             {
                 node.log_sizes.push((self.now, state.get_size()));
             }
-            let machine_count = node
-                .planner
-                .as_ref()
-                .map_or(0, |active| active.planner.count_work(state).machine_count);
-            let (role, heartbeat) = node.election.handle_tick(self.now, machine_count);
+            let planner = node.planner.as_ref();
+            let counts = planner
+                .map(|active| active.planner.count_work(state))
+                .unwrap_or_default();
+            node.election
+                .set_lacks_quorum(counts.quorumless_action_count > 0);
+            let (role, heartbeat) = node.election.handle_tick(self.now, counts.machine_count);
             node.dispatcher
                 .set_unreachable_nodes(node.election.list_unreachable_peers(self.now));
             if std::mem::replace(&mut node.role, role) != role {

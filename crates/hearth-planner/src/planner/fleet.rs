@@ -74,7 +74,8 @@ pub(super) struct Fleet {
     pub platforms: Vec<PlatformFleet>,
     platform_indexes: BTreeMap<Platform, PlatformIndex>,
     operator_machines: BTreeMap<OperatorId, BTreeSet<KeyIndex>>,
-    /// The last offer of each machine that is offline, and when it left.
+    /// The last offer of each machine that has since gone offline or lost a profile, and when it did.
+    /// A builder offers no profile whose probe has failed, even if only because of a full disk.
     offline_offers: BTreeMap<(OperatorId, KeyIndex), (Offer, Millis)>,
     queue_entries: BTreeMap<OperatorId, BTreeMap<JobId, QueueEntry>>,
     pub last_ticket_id: u64,
@@ -154,7 +155,15 @@ impl Fleet {
 
     pub(super) fn insert_machine(&mut self, now: Millis, key: KeyIndex, machine: Machine) {
         self.last_arrival_at = now;
-        self.offline_offers.remove(&(machine.operator, key));
+        self.withdraw_offer(now, key);
+        let id = (machine.operator, key);
+        if self
+            .offline_offers
+            .get(&id)
+            .is_some_and(|(offer, _)| machine.offer.has_profiles_of(offer))
+        {
+            self.offline_offers.remove(&id);
+        }
         self.operator_machines
             .entry(machine.operator)
             .or_default()
@@ -165,7 +174,20 @@ impl Fleet {
         self.machines[key.0 as usize] = Some(machine);
     }
 
-    /// Returns the offers of the operator's machines that left within [`MACHINE_RETURN_TIMEOUT_MS`].
+    /// Remembers the offer of the machine `key`, unless it lacks a profile of a recent one.
+    fn withdraw_offer(&mut self, now: Millis, key: KeyIndex) {
+        let Some(Some(machine)) = self.machines.get(key.0 as usize) else {
+            return;
+        };
+        let id = (machine.operator, key);
+        if self.offline_offers.get(&id).is_none_or(|(offer, left_at)| {
+            now >= left_at + MACHINE_RETURN_TIMEOUT_MS || machine.offer.has_profiles_of(offer)
+        }) {
+            self.offline_offers.insert(id, (machine.offer.clone(), now));
+        }
+    }
+
+    /// Returns the offers that the operator's machines withdrew within [`MACHINE_RETURN_TIMEOUT_MS`].
     pub(super) fn list_offline_offers(
         &self,
         now: Millis,
@@ -177,7 +199,7 @@ impl Fleet {
             .map(|(_, (offer, _))| offer)
     }
 
-    /// Returns the operators of those `keys` that are not revoked and that this planner has not seen.
+    /// Returns the operators of those `keys` that are not revoked and from which this planner has seen no profile.
     /// Such a machine counts as having left at the takeover, with an unknown offer.
     pub(super) fn list_operators_with_unseen_machines(
         &self,
@@ -187,16 +209,20 @@ impl Fleet {
         let may_return = |key: &&BuilderKey| {
             now < self.created_at + MACHINE_RETURN_TIMEOUT_MS
                 && !key.is_revoked()
-                && self.get_machine(key.index).is_none()
-                && !self.offline_offers.contains_key(&(key.operator, key.index))
+                && self
+                    .get_machine(key.index)
+                    .is_none_or(|machine| machine.offer.profiles.is_empty())
+                && self
+                    .offline_offers
+                    .get(&(key.operator, key.index))
+                    .is_none_or(|(offer, _)| offer.profiles.is_empty())
         };
         BTreeSet::from_iter(keys.iter().filter(may_return).map(|key| key.operator))
     }
 
     pub(super) fn remove_machine(&mut self, now: Millis, key: KeyIndex) -> Option<Machine> {
+        self.withdraw_offer(now, key);
         let machine = self.machines.get_mut(key.0 as usize)?.take()?;
-        self.offline_offers
-            .insert((machine.operator, key), (machine.offer.clone(), now));
         self.operator_machines
             .entry(machine.operator)
             .or_default()

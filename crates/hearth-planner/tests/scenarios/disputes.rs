@@ -189,9 +189,7 @@ fn the_reference_operator_builds_both_levels_of_a_dispute() {
     }
 }
 
-#[test]
-fn the_serial_level_is_abandoned_if_no_machine_has_its_profile() {
-    let mut network = create_network(5, &[Level::Base]);
+fn create_command_package() -> Package {
     let mut package = create_package("library", &["shell"]);
     Arc::make_mut(&mut package.recipe).job = Job::Command(CommandJob {
         script: String::new(),
@@ -201,6 +199,13 @@ fn the_serial_level_is_abandoned_if_no_machine_has_its_profile() {
         root_scripts: Vec::new(),
         profile: Default::default(),
     });
+    package
+}
+
+#[test]
+fn the_serial_level_is_abandoned_if_no_machine_has_its_profile() {
+    let mut network = create_network(5, &[Level::Base]);
+    let package = create_command_package();
     network.publish("stable", [create_package("shell", &[]), package]);
     network.wait_for_status("stable", "library", NeedsLocalBuild, 40_000);
 }
@@ -379,6 +384,46 @@ fn the_serial_level_waits_for_a_capable_builder_that_is_offline() {
         network.advance(300_000);
         network.builders[4].is_online = true;
         network.wait_for_status("stable", "library", Installable, 60_000);
+    }
+}
+
+#[test]
+fn the_serial_level_waits_for_a_builder_whose_probes_fail_for_a_while() {
+    let base_profile = SandboxProfile::default();
+    let all_profiles = vec![base_profile.clone(), base_profile.to_serial()];
+    for (remaining_count, has_failover) in [(0, false), (1, false), (0, true)] {
+        let mut network =
+            Network::with_builders(&[0, 1, 2], |index, task| match task.build.level {
+                Level::Base if task.build.recipe.name.as_str() == "library" => {
+                    Script::with_ending(Ending::Output(index as u64 + 1))
+                }
+                Level::Base => Script::QUICK,
+                Level::Serial => Script::QUICK,
+            });
+        for builder in &mut network.builders {
+            builder.poll.profiles.clone_from(&all_profiles);
+        }
+        network.publish(
+            "stable",
+            [create_package("shell", &[]), create_command_package()],
+        );
+        while network.count_started("library") < 3 {
+            network.advance(100);
+        }
+        // Its base run ends, but it gets no serial one.
+        network.builders[2].reaches_dispatcher = false;
+        network.advance(10_000);
+        network.builders[2].reaches_dispatcher = true;
+        network.builders[2].is_online = false;
+        network.advance(5_000);
+        network.builders[2].poll.profiles.truncate(remaining_count);
+        network.builders[2].is_online = true;
+        if has_failover {
+            network.restart_scheduler();
+        }
+        network.advance(300_000);
+        network.builders[2].poll.profiles.clone_from(&all_profiles);
+        network.wait_for_status("stable", "library", Installable, 90_000);
     }
 }
 
