@@ -14,8 +14,10 @@ publish_version() {
   publish_collection stable
 }
 publish_version 1
-run_setup_command install demo:data --profile other
-yanked_version=1+with.$(hearth --json list --profile other | jq -r '.[0].output.id[:16]')
+# The old client cannot read a home that the current one has used.
+HEARTH_HOME=$WORK/other-home init_client --channel stable
+HEARTH_HOME=$WORK/other-home run_setup_command install demo:data
+yanked_version=1+with.$(hearth --home "$WORK/other-home" --json list | jq -r '.[0].output.id[:16]')
 executable=$HEARTH_4AE497B
 ! is_control || executable=hearth
 "$executable" -q install demo >/dev/null || fail_setup "install with $executable"

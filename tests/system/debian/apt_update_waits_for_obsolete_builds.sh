@@ -25,7 +25,7 @@ kill $node_pids
 for pid in $node_pids; do timeout 20 tail --pid="$pid" -s 0.1 -f /dev/null; done
 for directory in "$PWD"/devnet/nodes/{mirror,builder}-*; do
   role=$(basename "${directory%-*}")
-  if [ "$role" = builder ]; then rm -rf "$directory/data"; elif ! is_control; then printf 'max_bound_bytes = 1\nmemory_cache_bytes = 1\n' >>"$directory/config.toml"; fi
+  if [ "$role" = builder ]; then rm -rf "$directory/data"; elif ! is_control; then printf 'max_bound_bytes = 1\nmemory_cache_bytes = "1 B"\n' >>"$directory/config.toml"; fi
   hearth node "$role" --config "$directory/config.toml" >>"$directory/node.log" 2>&1 &
   child_pids+=($!)
 done

@@ -5,6 +5,8 @@
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib/sandbox_go.sh"
 write_root_package date mkdir
+# Go's standard library contains test keys.
+sed -i 's|path = "sources/root"|&, allow.private_keys = ["opt/go/src/"]|' "$COLLECTION/root.toml"
 go_root=$(go env GOROOT)
 mkdir -p "$ROOT/opt/go/pkg"
 tar -C "$go_root" --dereference --hard-dereference --exclude=testdata --exclude=src/cmd -c bin src VERSION pkg/tool pkg/include |

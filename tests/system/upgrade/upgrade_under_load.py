@@ -25,7 +25,6 @@ import power_devnet as power
 OLD_BINARY, NEW_BINARY = os.environ["HEARTH_4AE497B"], "hearth"
 SEED = int(os.environ.get("SEED") or random.randrange(1 << 30))
 STEP_SECONDS = float(os.environ.get("STEP_SECONDS", "8"))
-RULES_LEAF = struct.pack("<BI", 16, 2)
 UNIQUE = ', nondeterminism_probability = 1.0, nondeterminism_kind = "unique"'
 TWO_VALUED = ', nondeterminism_probability = 0.5, nondeterminism_kind = "two_valued"'
 INSTALLABLE, LOCAL = {"installable"}, {"needs_local_build"}
@@ -241,8 +240,10 @@ def check_case(network):
         leaves = upgrade.fetch_leaves(name)
         if leaves[:len(old_leaves)] != old_leaves:
             upgrade.record_failure(f"{name} changed one of the first {len(old_leaves)} leaves")
-        if (leaf_count := sum(len(leaf) < 32 and leaf.endswith(RULES_LEAF) for leaf in leaves)) != 1:
-            upgrade.record_failure(f"{name} has {leaf_count} Rules leaves of version 2, expected 1")
+        rules_version = json.loads(base.send_request(network.urls[name] + "/v1/version")[1])["max_rules_version"]
+        rules_leaf = struct.pack("<BI", 16, rules_version)
+        if (leaf_count := sum(len(leaf) < 32 and leaf.endswith(rules_leaf) for leaf in leaves)) != 1:
+            upgrade.record_failure(f"{name} has {leaf_count} Rules leaves of version {rules_version}, expected 1")
     upgrade.check_command(homes[0], "audit", "--log", "--explain-actions")
     for home in homes:
         upgrade.check_command(home, "fsck")
