@@ -6,7 +6,7 @@
 #   pauses for 0.5 s. Then one package is yanked, the uplink fails, a second one is yanked, and the sharing laptop restarts.
 # Expected: over 90% comes from the peer, and another home gets no useless hint. Offline installs succeed and warn of their evidence's age.
 #   They refuse the first yanked package, and evidence that is older than the client's. A log that answers refuses the second.
-import json, re, signal, subprocess, sys, time
+import json, os, re, signal, subprocess, sys, time
 from concurrent.futures import ThreadPoolExecutor
 
 from home_network import SERVER_ADDRESS, HomeNetwork, create_home, get_prefix, read_byte_counts, run_shell
@@ -14,6 +14,7 @@ from operator_network import create_package, exit_with, wait_until
 
 NAMES = [f"package-{index}" for index in range(20)]
 PEER_HOST = "192.168.1.2"
+KEEPS_RATE_LIMIT = bool(os.environ.get("KEEP_RATE_LIMIT"))
 
 
 def install(home, *arguments, host="client"):
@@ -41,11 +42,11 @@ def check_peer_share(home, method):
 
 
 def pause_peer(sent_byte_count):
-    """Stops the peer for 0.5 s once its interface has sent `sent_byte_count` bytes in total, and removes its rate limit."""
+    """Stops the peer for 0.5 s once its interface has sent `sent_byte_count` bytes in total. Removes its rate limit unless KEEP_RATE_LIMIT is set."""
     if not wait_until(lambda: read_byte_counts("peer")[1] >= sent_byte_count, 60, interval=0.01):
         raise RuntimeError(f"the peer did not send {sent_byte_count} bytes")
     network.processes["share"].send_signal(signal.SIGSTOP)
-    with subprocess.Popen([*get_prefix("peer"), "tc", "qdisc", "delete", "dev", "eth0", "root"]):
+    with subprocess.Popen([*get_prefix("peer"), "tc", "qdisc", "show" if KEEPS_RATE_LIMIT else "delete", "dev", "eth0", "root"]):
         time.sleep(0.5)
         network.processes["share"].send_signal(signal.SIGCONT)
 
@@ -92,6 +93,8 @@ with ThreadPoolExecutor() as executor:
     pause = executor.submit(pause_peer, read_byte_counts("peer")[1] + 100_000)
     shares["mDNS with a pause"] = check_peer_share("paused", "mdns")
     pause.result()
+if KEEPS_RATE_LIMIT:
+    run_shell("tc qdisc delete dev eth0 root", "peer")
 
 yank_package(NAMES[1])
 wait_until(lambda: "yanked" in install("probe", NAMES[1]).stdout)

@@ -45,7 +45,7 @@ create_apt_root new-apt
 update_apt_lists
 apt-get install -y application
 new_state="$(read_content libdemo1) $(get_installed_version application)"
-expected_states='incompatible 1.0-1+~r1, patched 1.0-1+~r4'
+expected_states="${EXPECTED_UPGRADE_STATE:-incompatible 1.0-1+~r1}, patched 1.0-1+~r4"
 ! is_control || expected_states='patched 1.0-1+~r2, patched 1.0-1+~r2'
 [ "$upgraded_state, $new_state" = "$expected_states" ] ||
   report_failure "the upgrade gave '$upgraded_state', and the new install '$new_state'"

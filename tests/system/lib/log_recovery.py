@@ -1,5 +1,6 @@
 """Helpers for amendments, backups, partitions and abandoned logs."""
 
+import os
 import re
 import shutil
 import signal
@@ -7,6 +8,8 @@ import subprocess
 
 import log_replicas as log
 
+# Whether a script may act as the operator who empties the directory of a replica that has stopped as a fork.
+ALLOWS_RESET = not os.environ.get("WITHOUT_RESET")
 FIRST_GROUP_ID = 20000
 
 

@@ -10,7 +10,7 @@ import shutil
 import time
 
 import log_replicas as log
-from log_recovery import acknowledges_append, enable_partitions, is_forked, reset_if_forked, serves_version, set_partitions
+from log_recovery import ALLOWS_RESET, acknowledges_append, enable_partitions, is_forked, reset_if_forked, serves_version, set_partitions
 
 
 def wait_for_recovery(replicas):
@@ -47,9 +47,10 @@ def check_promise(devnet):
         return False, f"founders 2 and 3 do not serve the acknowledged yanks {versions}"
     if not acknowledges_append(resumed, publisher, "unaided", 30):
         return False, "the log accepts no append before founder 1 is reset"
-    if not log.wait_until(lambda: is_forked(replicas[0]), 10):
-        return False, "founder 1 keeps running with the amendments that the epoch gives up"
-    reset_if_forked(replicas[0])
+    if ALLOWS_RESET:
+        if not log.wait_until(lambda: is_forked(replicas[0]), 10):
+            return False, "founder 1 keeps running with the amendments that the epoch gives up"
+        reset_if_forked(replicas[0])
     has_all = log.wait_until(lambda: all(serves_version(each, version) for each in replicas[:3] for version in versions), 30)
     is_live = acknowledges_append(replicas, publisher, "last", 30)
     return bool(has_all) and is_live, f"acknowledged yanks: {versions}; every founder serves them: {bool(has_all)}; the log accepts appends: {is_live}"

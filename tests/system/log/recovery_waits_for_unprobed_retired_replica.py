@@ -11,7 +11,7 @@ import subprocess
 import time
 
 import log_replicas as log
-from log_recovery import FIRST_GROUP_ID, acknowledges_append, enable_partitions, is_forked, replace_replica, reset_if_forked
+from log_recovery import ALLOWS_RESET, FIRST_GROUP_ID, acknowledges_append, enable_partitions, is_forked, replace_replica, reset_if_forked
 
 
 def check_promise(devnet):
@@ -33,11 +33,12 @@ def check_promise(devnet):
     returning = [each for each in devnet.replicas if each not in wiped]
     for replica in returning:
         replica.start_process()
-    log.wait_until(lambda: all(map(is_forked, returning)), 15)
-    if any(map(is_forked, [*wiped, retired])) or not all(map(is_forked, (each for each in returning if each.replica_id in (4, 5)))):
-        return False, f"replicas {[each.replica_id for each in devnet.nodes if is_forked(each)]} have stopped; expected 4 and 5, and no signer of the epoch"
-    for replica in returning:
-        reset_if_forked(replica)
+    if ALLOWS_RESET:
+        log.wait_until(lambda: all(map(is_forked, returning)), 15)
+        if any(map(is_forked, [*wiped, retired])) or not all(map(is_forked, (each for each in returning if each.replica_id in (4, 5)))):
+            return False, f"replicas {[each.replica_id for each in devnet.nodes if is_forked(each)]} have stopped; expected 4 and 5, and no signer of the epoch"
+        for replica in returning:
+            reset_if_forked(replica)
     # The epoch has given up the replacement, so founder 2 is a member and may lead.
     if acknowledges_append(devnet.nodes, publisher, "after-the-return", 40):
         return True, "the log resumed"

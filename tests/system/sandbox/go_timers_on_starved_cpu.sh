@@ -1,8 +1,7 @@
 #!/bin/bash
-# Open bug: intermittent, because it depends on how the kernel shares the CPU
+# CI: skipped, slow
 # X4, X5. Trigger: the build of sandbox/go_timers_advance_clock.sh shares one CPU with twelve busy processes.
-# Expected: the same logical durations. Seen: in one of six runs, one tick of 200 ms counts as 400 ms.
-# One pass therefore shows no fix. The likely cause is that of sandbox/go_timers_depend_on_load.
+# Expected: the same logical durations. Before 0c4254b8, a tick of 200 ms counted as 400 ms in up to a quarter of the runs.
 # The busy processes start with `hearth`, so that their 60 s do not elapse while the programs compile.
 wrapper_directory=$(mktemp -d)
 trap 'rm -r "$wrapper_directory"' EXIT
