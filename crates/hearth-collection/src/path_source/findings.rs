@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::path::PathBuf;
 
-use super::secrets::{MAX_DECODED_BYTES, MAX_DEPTH};
+use super::search::{MAX_DECODED_BYTES, MAX_DEPTH};
 
 const MAX_LISTED_COUNT: usize = 20;
 

@@ -3,11 +3,14 @@
 //! What the log has stored cannot be deleted. A source's content is its files without those that
 //! match `exclude`. Every other rule only refuses, so equal files and recipes give equal blobs.
 
+mod base64_runs;
 mod binary_keys;
 mod containers;
 mod findings;
 mod gitignore;
+mod input;
 mod patterns;
+mod search;
 mod secrets;
 
 use std::ffi::OsStr;
@@ -23,8 +26,8 @@ pub(crate) use self::findings::Findings;
 use self::gitignore::{IgnoreScope, IgnoreScopeCache};
 pub(crate) use self::patterns::Pattern;
 use self::patterns::PatternSet;
+pub(crate) use self::search::scan_file;
 use self::secrets::is_version_control_path;
-pub(crate) use self::secrets::scan_file;
 use crate::Source;
 use crate::source::{Sha256Digest, SourceError};
 

@@ -1,18 +1,14 @@
 //! Recognizes private keys, netrc passwords and the data of version control systems.
 
+use std::collections::HashSet;
 use std::ffi::OsStr;
-use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
-use base64::Engine;
-use base64::engine::general_purpose::{GeneralPurpose, NO_PAD};
-use hearth_io::key_file::contains_private_key;
 use regex::bytes::Regex;
 
 use super::binary_keys::is_binary_key;
-use super::containers::Container;
 
 const VERSION_CONTROL_NAMES: &[&str] = &[
     ".bzr",
@@ -30,40 +26,26 @@ const VERSION_CONTROL_NAMES: &[&str] = &[
     "_MTN",
 ];
 /// The entries by which a bare Git repository and the `CVS` directory of a checkout are known.
-const VERSION_CONTROL_LAYOUTS: [[&str; 3]; 2] = [
+const VERSION_CONTROL_LAYOUTS: [[&str; 3]; 3] = [
     ["HEAD", "objects", "refs"],
+    ["HEAD", "objects", "packed-refs"],
     ["Entries", "Repository", "Root"],
 ];
-const CHUNK_BYTES: u64 = 1 << 16;
+/// The first bytes of a bundle of Git or Mercurial.
+const VERSION_CONTROL_SIGNATURES: [&[u8]; 6] = [
+    b"# v2 git bundle\n",
+    b"# v3 git bundle\n",
+    b"HG10BZ",
+    b"HG10GZ",
+    b"HG10UN",
+    b"HG20\0",
+];
 /// The text after a key's header in which its body must start. It has room for PEM and OpenPGP headers.
-const KEY_WINDOW_BYTES: usize = 512;
-/// Consecutive chunks share this much, so that a header and its window are complete in one of them.
-const OVERLAP_BYTES: usize = 2 * KEY_WINDOW_BYTES;
+pub(super) const KEY_WINDOW_BYTES: usize = 512;
 const MIN_KEY_LINE_BYTES: usize = 40;
 /// Runs of this many lowercase letters make up 15% of random base64, and most of an identifier or a path.
 const MIN_WORD_BYTES: usize = 3;
 const MAX_KEY_WORD_PERCENT: usize = 40;
-/// The number of containers and encodings around a searched file. A `.tar.gz` has two.
-pub(super) const MAX_DEPTH: u32 = 12;
-/// The total size of what one file holds.
-pub(super) const MAX_DECODED_BYTES: u64 = 16 << 30;
-
-const BASE64: GeneralPurpose = GeneralPurpose::new(
-    &base64::alphabet::STANDARD,
-    NO_PAD.with_decode_allow_trailing_bits(true),
-);
-/// A line break with its indentation, which may be escaped as in JSON.
-const LINE_BREAK: &str = r"(?:\r?\n|\\r|\\n)+[ \t]*";
-static BASE64_SEPARATOR: LazyLock<Regex> =
-    LazyLock::new(|| Regex::new(LINE_BREAK).expect("the pattern is valid"));
-/// Each line but the last has at least 60 digits. The shortest key has 64.
-static BASE64_RUN: LazyLock<Regex> = LazyLock::new(|| {
-    let line = "[A-Za-z0-9+/]{60,}";
-    Regex::new(&format!(
-        "{line}(?:{LINE_BREAK}{line})*(?:{LINE_BREAK}[A-Za-z0-9+/]+)?"
-    ))
-    .expect("the pattern is valid")
-});
 
 /// PEM (RFC 7468), OpenSSH, OpenPGP, RFC 4716's variant for private keys, and PuTTY.
 static KEY_HEADER: LazyLock<Regex> = LazyLock::new(|| {
@@ -98,7 +80,7 @@ pub(crate) struct FileSecrets {
     pub(crate) has_password: bool,
     /// Whether it is a patch or an archive that writes below `.git` or the like.
     pub(crate) has_version_control_data: bool,
-    /// Whether the search ended at [`MAX_DEPTH`] or [`MAX_DECODED_BYTES`].
+    /// Whether the search ended at its limit of levels or of bytes.
     pub(crate) exceeds_limits: bool,
     /// Why a member of an archive was not searched.
     pub(crate) archive_error: Option<String>,
@@ -116,119 +98,58 @@ fn is_version_control_name(name: &OsStr) -> bool {
         .any(|candidate| name.eq_ignore_ascii_case(candidate))
 }
 
-/// Searches `contents`, which are those of the file `path`, and whatever they hold in base64,
-/// compressed or as an archive.
-pub(crate) fn scan_file(path: &Path, mut contents: impl Read) -> io::Result<FileSecrets> {
-    let mut search = Search::default();
-    search.scan_stream(path, &mut contents, 0)?;
-    Ok(search.secrets)
-}
-
-/// The search of one file.
+/// The members of one archive that belong to one of the [`VERSION_CONTROL_LAYOUTS`].
 #[derive(Default)]
-struct Search {
-    secrets: FileSecrets,
-    decoded_bytes: u64,
+pub(super) struct MemberNames(HashSet<PathBuf>);
+
+impl MemberNames {
+    /// Returns whether the member `name` is version control data, or completes the layout of such data.
+    pub(super) fn insert_name(&mut self, name: &[u8]) -> bool {
+        let mut path = PathBuf::new();
+        // Some zip programs for Windows write backslashes.
+        for component in name.split(|byte| matches!(byte, b'/' | b'\\')) {
+            let component = OsStr::from_bytes(component);
+            if is_version_control_name(component) {
+                return true;
+            }
+            for layout in VERSION_CONTROL_LAYOUTS {
+                if layout.iter().any(|name| component == *name) {
+                    self.0.insert(path.join(component));
+                    if layout.iter().all(|name| self.0.contains(&path.join(name))) {
+                        return true;
+                    }
+                }
+            }
+            if component != "." {
+                path.push(component);
+            }
+        }
+        false
+    }
 }
 
-impl Search {
-    /// `depth` is the number of containers and encodings around `input`.
-    fn scan_stream(&mut self, path: &Path, input: &mut dyn Read, depth: u32) -> io::Result<()> {
-        let mut buffer = Vec::new();
-        // What precedes an error of a decoder is searched too.
-        let result = input.take(CHUNK_BYTES).read_to_end(&mut buffer);
-        let Some(container) = Container::detect_format(&buffer) else {
-            self.scan_plain_stream(path, buffer, input, depth)?;
-            return result.map(drop);
-        };
-        let mut remaining = buffer.chain(&mut *input).take(MAX_DECODED_BYTES);
-        let result = container.visit_members(path, &mut remaining, &mut |member_path, member| {
-            self.secrets.has_version_control_data |=
-                member_path.iter().any(is_version_control_name);
-            self.scan_nested_stream(member_path, member, depth);
-        });
-        if let Err(error) = result {
-            self.secrets.archive_error = Some(error.to_string());
-        }
-        self.secrets.exceeds_limits |= remaining.limit() == 0;
-        self.scan_plain_stream(path, buffer, input, depth)
+impl FileSecrets {
+    /// Looks for the formats that are recognized only at the start of a file.
+    pub(super) fn scan_first_bytes(&mut self, bytes: &[u8]) {
+        self.has_other_key |= is_binary_key(bytes) || bytes.starts_with(b"openssh-key-v1\0");
+        self.has_version_control_data |= VERSION_CONTROL_SIGNATURES
+            .iter()
+            .any(|signature| bytes.starts_with(signature));
     }
 
-    fn scan_nested_stream(&mut self, path: &Path, input: &mut dyn Read, parent_depth: u32) {
-        self.secrets.exceeds_limits |= parent_depth == MAX_DEPTH;
-        if !self.secrets.exceeds_limits {
-            // Nobody can read what does not decode.
-            let _ = self.scan_stream(path, input, parent_depth + 1);
-        }
-    }
-
-    /// `buffer` is the start of the stream. In an ELF file only Hearth's keys count, because
-    /// libraries such as GnuTLS embed the keys of their self-tests.
-    fn scan_plain_stream(
-        &mut self,
-        path: &Path,
-        mut buffer: Vec<u8>,
-        input: &mut dyn Read,
-        depth: u32,
-    ) -> io::Result<()> {
+    /// `text` is a part of the file `path`.
+    pub(super) fn scan_text(&mut self, path: &Path, text: &[u8]) {
         let is_patch = path
             .extension()
             .is_some_and(|extension| extension == "patch" || extension == "diff");
         let is_netrc = path
             .file_name()
             .is_some_and(|name| name == ".netrc" || name == "_netrc");
-        let is_elf = buffer.starts_with(b"\x7fELF");
-        let is_utf16 = matches!(buffer[..], [0xff, 0xfe, ..] | [0xfe, 0xff, ..]);
-        self.secrets.has_other_key |= is_binary_key(&buffer);
-        let mut result = Ok(buffer.len());
-        while !matches!(result, Ok(0)) {
-            if is_utf16 {
-                // Every pattern is ASCII.
-                buffer.retain(|byte| *byte != 0);
-            }
-            let secrets = &mut self.secrets;
-            secrets.has_hearth_key |= contains_private_key(&buffer[..])?;
-            secrets.has_password |= is_netrc && NETRC_PASSWORD.is_match(&buffer);
-            secrets.has_version_control_data |= is_patch && patches_version_control_data(&buffer);
-            if !is_elf {
-                secrets.has_other_key |= contains_encoded_key(&buffer)
-                    || contains_age_key(&buffer)
-                    || AGENT_KEY.is_match(&buffer)
-                    || buffer.starts_with(b"openssh-key-v1\0");
-                for bytes in decode_base64_runs(&buffer) {
-                    self.scan_nested_stream(Path::new(""), &mut &bytes[..], depth);
-                }
-            }
-            let byte_count = result?;
-            if depth > 0 {
-                self.decoded_bytes += byte_count as u64;
-            }
-            if self.decoded_bytes > MAX_DECODED_BYTES {
-                self.secrets.exceeds_limits = true;
-                break;
-            }
-            buffer.drain(..buffer.len().saturating_sub(OVERLAP_BYTES));
-            result = input.take(CHUNK_BYTES).read_to_end(&mut buffer);
-        }
-        Ok(())
+        self.has_password |= is_netrc && NETRC_PASSWORD.is_match(text);
+        self.has_version_control_data |= is_patch && patches_version_control_data(text);
+        self.has_other_key |=
+            contains_encoded_key(text) || contains_age_key(text) || AGENT_KEY.is_match(text);
     }
-}
-
-fn decode_base64_runs(text: &[u8]) -> impl Iterator<Item = Vec<u8>> {
-    BASE64_RUN.find_iter(text).flat_map(|run| {
-        let digits = BASE64_SEPARATOR
-            .replace_all(run.as_bytes(), b"")
-            .into_owned();
-        // A chunk may start inside a run. A run may start with the `n` of `\n`.
-        let is_aligned = text[..run.start()]
-            .last()
-            .is_some_and(|byte| *byte != b'\\');
-        (0..if is_aligned { 1 } else { 4 }).filter_map(move |offset| {
-            let digits = &digits[offset..];
-            let length = digits.len() - usize::from(digits.len() % 4 == 1);
-            BASE64.decode(&digits[..length]).ok()
-        })
-    })
 }
 
 /// A manual's placeholder has no digit.

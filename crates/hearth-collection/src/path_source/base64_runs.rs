@@ -1,0 +1,210 @@
+//! Collects the runs of base64 in a text, whatever their length and the width of their lines.
+
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
+
+use base64::engine::general_purpose::{GeneralPurpose, NO_PAD};
+use tempfile::SpooledTempFile;
+
+use super::input::CHUNK_BYTES;
+use super::search::MAX_SPOOL_MEMORY_BYTES;
+
+/// The shortest key has this many digits.
+const MIN_RUN_LENGTH: u64 = 64;
+/// After this many digits a space is a line break, as in `echo $(base64 FILE)`.
+const MIN_FOLDED_LINE_LENGTH: u64 = 40;
+const BASE64: GeneralPurpose = GeneralPurpose::new(
+    &base64::alphabet::STANDARD,
+    NO_PAD.with_decode_allow_trailing_bits(true),
+);
+/// The digits of both alphabets of RFC 4648.
+const IS_DIGIT: [bool; 256] = {
+    let mut table = [false; 256];
+    let mut byte = 0u8;
+    while byte < 128 {
+        table[byte as usize] =
+            byte.is_ascii_alphanumeric() || matches!(byte, b'+' | b'/' | b'-' | b'_');
+        byte += 1;
+    }
+    table
+};
+
+/// Receives decoded bytes, and whether an encoded file may start with them.
+pub(super) type RunVisitor<'a> = dyn FnMut(&mut dyn Read, bool) -> io::Result<()> + 'a;
+
+/// What follows the last digit.
+#[derive(Default, Clone, Copy, PartialEq)]
+enum Separator {
+    #[default]
+    None,
+    /// Spaces, quotes or comment markers.
+    Decoration,
+    LineBreak,
+}
+
+/// A run is a sequence of lines of digits, so it also has the adjacent words of other text. A block
+/// is a part of it that one encoder may have written: lines of one width, and a shorter one.
+#[derive(Default)]
+pub(super) struct RunCollector {
+    /// The digits before `digits`.
+    spool: Option<SpooledTempFile>,
+    digits: Vec<u8>,
+    length: u64,
+    line_start: u64,
+    block_start: u64,
+    /// It is 0 after a block's last line.
+    block_width: u64,
+    blocks: Vec<Range<u64>>,
+    separator: Separator,
+    is_escaped: bool,
+}
+
+impl RunCollector {
+    pub(super) fn push_text(&mut self, mut text: &[u8], visit: &mut RunVisitor) -> io::Result<()> {
+        while let Some(&byte) = text.first() {
+            let is_escaped = std::mem::replace(&mut self.is_escaped, byte == b'\\');
+            let mut byte_count = 1;
+            match byte {
+                b'\\' => {}
+                b'\n' | b'\r' => self.separator = Separator::LineBreak,
+                b'n' | b'r' if is_escaped => self.separator = Separator::LineBreak,
+                b't' if is_escaped => self.push_decoration(),
+                // It concatenates string literals.
+                b'+' if self.separator == Separator::Decoration => {}
+                b' ' => self.push_space(),
+                b'\t' | b'"' | b'\'' | b'#' | b'*' | b'>' => self.push_decoration(),
+                _ if IS_DIGIT[usize::from(byte)] => {
+                    byte_count = count_prefix(text, |byte| IS_DIGIT[usize::from(byte)]);
+                    match std::mem::take(&mut self.separator) {
+                        Separator::None => {}
+                        Separator::Decoration => self.finish_run(visit)?,
+                        Separator::LineBreak => self.finish_line(),
+                    }
+                    self.digits.extend_from_slice(&text[..byte_count]);
+                    self.length += byte_count as u64;
+                }
+                _ => {
+                    byte_count =
+                        count_prefix(text, |byte| !IS_DIGIT[usize::from(byte)] && byte != b'\\');
+                    self.finish_run(visit)?;
+                }
+            }
+            text = &text[byte_count..];
+        }
+        if self.digits.len() >= CHUNK_BYTES {
+            self.spool_digits()?;
+        }
+        Ok(())
+    }
+
+    fn push_decoration(&mut self) {
+        if self.separator == Separator::None {
+            self.separator = Separator::Decoration;
+        }
+    }
+
+    fn push_space(&mut self) {
+        if self.separator != Separator::None {
+            return;
+        }
+        let line_length = self.length - self.line_start;
+        let line = &self.digits[self.digits.len().saturating_sub(line_length as usize)..];
+        self.separator = if matches!(line, b"//" | b"///" | b"+" | b"--") {
+            // The line starts with a comment marker or an operator.
+            self.length -= line.len() as u64;
+            self.digits.truncate(self.digits.len() - line.len());
+            Separator::LineBreak
+        } else if line_length >= MIN_FOLDED_LINE_LENGTH {
+            Separator::LineBreak
+        } else {
+            Separator::Decoration
+        };
+    }
+
+    fn finish_line(&mut self) {
+        let width = self.length - self.line_start;
+        if width > self.block_width {
+            self.finish_block(self.line_start);
+            self.block_width = width;
+        } else if (1..self.block_width).contains(&width) {
+            self.block_width = 0;
+        }
+        self.line_start = self.length;
+    }
+
+    fn finish_block(&mut self, end: u64) {
+        if end - self.block_start >= MIN_RUN_LENGTH {
+            self.blocks.push(self.block_start..end);
+        }
+        self.block_start = end;
+    }
+
+    fn spool_digits(&mut self) -> io::Result<()> {
+        // A label such as `sha512-` or `KEY_` may precede digits of the standard alphabet.
+        if self.spool.is_none() {
+            let mut first_digits = self.digits.iter().take(MIN_RUN_LENGTH as usize);
+            if let Some(index) = first_digits.rposition(|digit| matches!(digit, b'-' | b'_')) {
+                self.blocks.push(index as u64 + 1..u64::MAX);
+            }
+        }
+        for digit in &mut self.digits {
+            *digit = match *digit {
+                b'-' => b'+',
+                b'_' => b'/',
+                digit => digit,
+            };
+        }
+        self.spool
+            .get_or_insert_with(|| SpooledTempFile::new(MAX_SPOOL_MEMORY_BYTES))
+            .write_all(&self.digits)?;
+        self.digits.clear();
+        Ok(())
+    }
+
+    /// Passes each block to `visit`, and the whole run in each alignment.
+    pub(super) fn finish_run(&mut self, visit: &mut RunVisitor) -> io::Result<()> {
+        // Hexadecimal numbers, rules and most identifiers have letters of one case.
+        let has_both_cases = |digits: &[u8]| {
+            digits.iter().any(u8::is_ascii_uppercase) && digits.iter().any(u8::is_ascii_lowercase)
+        };
+        if self.length >= MIN_RUN_LENGTH && (self.spool.is_some() || has_both_cases(&self.digits)) {
+            self.visit_run(visit)?;
+        }
+        self.digits.clear();
+        self.blocks.clear();
+        self.length = 0;
+        self.line_start = 0;
+        self.block_start = 0;
+        self.block_width = 0;
+        self.separator = Separator::None;
+        Ok(())
+    }
+
+    fn visit_run(&mut self, visit: &mut RunVisitor) -> io::Result<()> {
+        self.finish_line();
+        self.finish_block(self.length);
+        self.spool_digits()?;
+        let mut spool = self.spool.take().expect("the digits are spooled");
+        let blocks = self
+            .blocks
+            .iter()
+            .filter(|block| **block != (0..self.length))
+            .map(|block| (block.start..block.end.min(self.length), true));
+        let alignments = (0..4).map(|start| (start..self.length, start == 0));
+        for (range, is_aligned) in blocks.chain(alignments) {
+            let length = range.end - range.start;
+            spool.seek(SeekFrom::Start(range.start))?;
+            // A single digit holds no byte.
+            let digits = Read::by_ref(&mut spool).take(length - u64::from(length % 4 == 1));
+            visit(
+                &mut base64::read::DecoderReader::new(digits, &BASE64),
+                is_aligned,
+            )?;
+        }
+        Ok(())
+    }
+}
+
+fn count_prefix(text: &[u8], predicate: impl Fn(u8) -> bool) -> usize {
+    text.iter().take_while(|byte| predicate(**byte)).count()
+}
