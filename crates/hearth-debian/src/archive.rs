@@ -10,8 +10,8 @@ use hearth_client::get_unix_seconds;
 use hearth_io::{ClientOptions, Download, HttpClient, HttpUrl, WithHint, build_client};
 use sha2::{Digest, Sha256};
 
-use crate::ARCHITECTURE;
 use crate::index::{ArchiveFile, Stanza, SuiteIndex, SuitePriority};
+use crate::{ARCHITECTURE, SuiteDates};
 
 const MAX_RELEASE_BYTES: usize = 16 << 20;
 /// The limit of a download, and of an index after decompression.
@@ -29,9 +29,11 @@ pub struct Archive {
 
 #[derive(Debug)]
 pub(crate) struct Suite {
-    name: String,
+    pub name: String,
+    /// Its fields `Suite` and `Codename`.
+    pub signed_names: Vec<String>,
     pub priority: SuitePriority,
-    mirror_url: String,
+    pub mirror_url: String,
     pub unix_seconds: u64,
     files: Vec<ArchiveFile>,
     has_files_by_hash: bool,
@@ -63,6 +65,7 @@ impl Suite {
         }
         Ok(Self {
             name: suite.to_owned(),
+            signed_names: names.into_iter().map(str::to_owned).collect(),
             priority: SuitePriority::from_release(&stanza),
             mirror_url: mirror_url.to_owned(),
             unix_seconds: parse_date(stanza.get_field("Date")?)?,
@@ -85,11 +88,13 @@ pub(crate) fn parse_date(text: &str) -> anyhow::Result<u64> {
 
 impl Archive {
     /// Fetches each suite's `InRelease`, which a key of `keyring` must have signed, from the first
-    /// mirror that has it. Debian serves `SUITE-security` from `MIRROR-security`, which comes last.
+    /// mirror that has one that is no older than in `dates`. Debian serves `SUITE-security` from
+    /// `MIRROR-security`, which comes last.
     pub async fn open(
         mirror_urls: &[HttpUrl],
         suite_names: &[String],
         keyring: &Path,
+        dates: &SuiteDates,
     ) -> anyhow::Result<Self> {
         let http = build_client(&ClientOptions::default())?;
         if let Some(url) = mirror_urls.iter().find(|url| url.has_query()) {
@@ -104,10 +109,21 @@ impl Archive {
                 .filter(|url| name.ends_with("-security") && url.get_path().ends_with("/debian"))
                 .map(|url| url.with_path(&format!("{}-security", url.get_path())));
             let urls = mirror_urls.clone().chain(security_urls);
-            let (mirror_url, message) = download_release(&http, urls, name).await?;
-            let text = verify_message(&message, keyring)?;
-            let public_url = format_public_url(&mirror_url);
-            suites.push(Suite::parse(&text, &public_url, name, get_unix_seconds())?);
+            let parse_release = |mirror_url: &HttpUrl, message: &[u8]| {
+                let text = verify_message(message, keyring)?;
+                Suite::parse(
+                    &text,
+                    &format_public_url(mirror_url),
+                    name,
+                    get_unix_seconds(),
+                )
+            };
+            // Any other error is reported below.
+            let check_date = |mirror_url: &HttpUrl, message: &[u8]| {
+                parse_release(mirror_url, message).map_or(Ok(()), |suite| dates.check_suite(&suite))
+            };
+            let (mirror_url, message) = download_release(&http, urls, name, &check_date).await?;
+            suites.push(parse_release(&mirror_url, &message)?);
             suite_urls.push(mirror_url);
         }
         Ok(Self {
@@ -249,12 +265,13 @@ async fn find_first_success<C, T>(
     bail!(messages.join("\n"))
 }
 
-/// Returns the first mirror that has the `InRelease` of `suite`, and that file. A mirror that does not
-/// answer is retried only after all have failed.
+/// Returns the first mirror that has an `InRelease` of `suite` that passes `check_release`, and that
+/// file. A mirror that does not answer is retried only after all have failed.
 async fn download_release(
     http: &HttpClient,
     mirror_urls: impl Iterator<Item = HttpUrl> + Clone,
     suite: &str,
+    check_release: &impl Fn(&HttpUrl, &[u8]) -> anyhow::Result<()>,
 ) -> anyhow::Result<(HttpUrl, Vec<u8>)> {
     let try_mirrors = |has_fallback| {
         find_first_success(mirror_urls.clone(), async move |mirror_url: HttpUrl| {
@@ -262,6 +279,7 @@ async fn download_release(
             let download = Download::new(http, &url).with_fallback(has_fallback);
             let result = download.read_to_end(MAX_RELEASE_BYTES).await;
             let message = result.with_context(|| format!("cannot download {url}"))?;
+            check_release(&mirror_url, &message)?;
             Ok((mirror_url, message))
         })
     };
@@ -337,6 +355,21 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn stale_mirror_is_skipped() {
+        let http = build_client(&ClientOptions::default()).unwrap();
+        let urls = [
+            start_mirror(&["HTTP/1.0 200 OK\r\n\r\nstale"]),
+            start_mirror(&["HTTP/1.0 200 OK\r\n\r\ncurrent"]),
+        ];
+        let check_release = |_: &HttpUrl, message: &[u8]| {
+            ensure!(message == b"current");
+            Ok(())
+        };
+        let result = download_release(&http, urls.iter().cloned(), "trixie", &check_release).await;
+        assert_eq!(result.unwrap().0, urls[1]);
+    }
+
+    #[tokio::test]
     async fn unanswering_mirror_is_retried_only_after_the_others() {
         const RELEASE: &str = "HTTP/1.0 200 OK\r\n\r\nrelease";
         let http = build_client(&ClientOptions::default()).unwrap();
@@ -347,7 +380,8 @@ mod tests {
                 start_mirror(&["", "", RELEASE]),
                 start_mirror(second_responses),
             ];
-            let result = download_release(&http, urls.iter().cloned(), "trixie").await;
+            let result =
+                download_release(&http, urls.iter().cloned(), "trixie", &|_, _| Ok(())).await;
             assert_eq!(result.unwrap().0, urls[expected_index]);
         }
     }

@@ -17,7 +17,7 @@ use crate::plan::Plan;
 use crate::recipe::{Formatter, find_value};
 use crate::recipe_directory::{HEADER, OVERRIDES_KEY, RecipeDirectory, TEMPLATE_FILE};
 use crate::resolve::Resolver;
-use crate::{Archive, Selection};
+use crate::{Archive, Selection, SuiteDates};
 
 #[derive(Debug, Serialize)]
 pub struct ImportReport {
@@ -50,6 +50,7 @@ pub async fn import_sources(
         async |resolver| create_bootstrap(archive, resolver, &sources_directory).await,
     )
     .await?;
+    SuiteDates::record_archive(output_directory, archive)?;
     sync_file_system(&directory.path)?;
     Ok(report)
 }

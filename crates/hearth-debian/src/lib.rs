@@ -37,6 +37,7 @@ mod release;
 mod resolve;
 mod shared_layer;
 mod siblings;
+mod suite_dates;
 mod template;
 mod test_suite;
 #[cfg(test)]
@@ -60,6 +61,7 @@ pub use method::{
 pub use plan::Selection;
 pub use rebuild::RebuildPolicy;
 pub use recipe::is_generated_input;
+pub use suite_dates::SuiteDates;
 pub use test_suite::{
     check_replaced_test_suites, is_test_suite, list_needed_test_suites, list_tested_packages,
 };

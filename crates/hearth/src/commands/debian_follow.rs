@@ -6,7 +6,7 @@ use std::time::Duration;
 use hearth_api::status::{ReleaseQuery, ReleaseStatus, StatusClient};
 use hearth_collection::{Collection, Difference};
 use hearth_core::ChannelName;
-use hearth_debian::{Archive, BuildResults, Fallbacks, RebuildPolicy, Selection};
+use hearth_debian::{Archive, BuildResults, Fallbacks, RebuildPolicy, Selection, SuiteDates};
 use hearth_io::Diagnostic;
 
 use super::import::{DebianArguments, format_report};
@@ -46,7 +46,7 @@ pub(super) async fn follow_archive(arguments: Arguments, context: &Context) -> a
         selection,
         imported_digest: None,
     };
-    let archive = arguments.import.archive.open_archive().await?;
+    let archive = arguments.import.open_current_archive().await?;
     follower.publish_update(&archive).await?;
     follower.selection.is_repeated = true;
     // The directory now has these.
@@ -76,7 +76,7 @@ struct Follower<'a> {
 impl Follower<'_> {
     /// Publishes an update of the archive, and then the fallbacks that the channel's builds require.
     async fn poll_archive(&mut self) -> anyhow::Result<()> {
-        let archive = self.arguments.import.archive.open_archive().await?;
+        let archive = self.arguments.import.open_current_archive().await?;
         let sequence = self.publish_update(&archive).await?;
         let fallbacks = Fallbacks::read(&self.arguments.import.output_directory)?;
         let results = self.fetch_build_results(sequence, &fallbacks).await?;
@@ -113,6 +113,8 @@ impl Follower<'_> {
     /// Imports unless `archive` is unchanged. It publishes in either case, because that also renews a
     /// release before it expires. Returns the sequence number of the release that has the directory.
     async fn publish_update(&mut self, archive: &Archive) -> anyhow::Result<u64> {
+        // A suite may have been signed again, and the import may be interrupted.
+        SuiteDates::record_archive(&self.arguments.import.output_directory, archive)?;
         let digest = Some(archive.compute_digest());
         if digest != self.imported_digest {
             self.import_selection(archive, &self.selection).await?;

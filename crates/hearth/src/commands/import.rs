@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use hearth_debian::{Archive, ImportReport, RebuildPolicy, Selection, import_sources};
+use hearth_debian::{Archive, ImportReport, RebuildPolicy, Selection, SuiteDates, import_sources};
 use hearth_io::HttpUrl;
 
 use crate::context::Context;
@@ -77,11 +77,24 @@ pub(super) struct ArchiveArguments {
 
 impl ArchiveArguments {
     pub(super) async fn open_archive(&self) -> anyhow::Result<Archive> {
-        Archive::open(&self.mirror, &self.suite, &self.keyring).await
+        Archive::open(
+            &self.mirror,
+            &self.suite,
+            &self.keyring,
+            &SuiteDates::default(),
+        )
+        .await
     }
 }
 
 impl DebianArguments {
+    /// Takes no suite in an older state than the output directory has seen.
+    pub(super) async fn open_current_archive(&self) -> anyhow::Result<Archive> {
+        let archive = &self.archive;
+        let dates = SuiteDates::read(&self.output_directory)?;
+        Archive::open(&archive.mirror, &archive.suite, &archive.keyring, &dates).await
+    }
+
     pub(super) fn to_selection(&self) -> Selection {
         Selection {
             sources: self.sources.clone(),
@@ -115,7 +128,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         Command::Language(command) => return super::import_language::run(command, context),
     };
     let report = context.block_on(async {
-        let archive = arguments.archive.open_archive().await?;
+        let archive = arguments.open_current_archive().await?;
         arguments
             .import_selection(&archive, &arguments.to_selection(), context)
             .await
