@@ -22,6 +22,7 @@ pub use collection::{Collection, CollectionError};
 pub use definitions::{Selection, list_recipe_files};
 pub use difference::Difference;
 pub use load::{CollectionDraft, DownloadProgress, load_collection};
+pub use path_source::list_unignored_paths;
 pub use publish::{DEFAULT_LIFETIME, Publication, PublishError, PublishOptions, Publisher};
 pub use removals::{RemovalPolicy, RemovedPackage, SAMPLE_RELEASE_MESSAGE};
 pub use replacement::{PlannedRelease, ReplacementPlanner, is_rebuilt, list_replaced_versions};

@@ -93,6 +93,10 @@ const ENCODINGS: &[Encoding] = &[
         r"base64 input | sed 's|/|\\/|g; s/$/\\n/' | tr -d '\n'",
         r"sed 's/\\n//g; s/\\//g' input | base64 -d",
     ),
+    create_encoding(
+        "base64 input | diff -u --label a --label b /dev/null -",
+        "sed '1,3d; s/^+//' input | base64 -d",
+    ),
     create_encoding("basenc --base64url input", "basenc --base64url -d input"),
     create_encoding(
         "base64 input | iconv -t UTF-16BE",

@@ -556,6 +556,11 @@ async fn version_control_data_is_found_in_archives() {
         let fixture = create_binary_fixture(&bytes);
         let expected = "\"data\" has version control data";
         fixture.assert_refused("", expected).await;
+        let names = ["./a.git/HEAD", "a.git/objects/1", "a.git/refs/2"];
+        let bytes = names.map(|name| create_archive(name, b"")).concat();
+        create_binary_fixture(&bytes)
+            .assert_refused("", expected)
+            .await;
         let fixture = create_binary_fixture(&create_archive("tool/.gitignore", b"*.o"));
         fixture.assert_published_whole("").await;
     }
@@ -578,5 +583,59 @@ async fn braces_in_an_ignore_file_are_literal() {
     for path in ["a.{c,h}", "{a}"] {
         let fixture = Fixture::new(&[ignore_file, (path, "")]);
         fixture.assert_refused("", "is ignored by").await;
+    }
+}
+
+#[tokio::test]
+async fn braces_in_exclude_are_literal_or_hold_alternatives() {
+    let fixture = Fixture::new(&[("{{name}}/.env", "token"), ("a.o", ""), ("a.so", "")]);
+    let expected = fixture
+        .load_source("exclude = ['.env', 'a.*']")
+        .await
+        .unwrap();
+    let fields = "exclude = ['/{{name}}/.env', '*.{o,so}']";
+    assert_eq!(fixture.load_source(fields).await, Ok(expected));
+}
+
+#[tokio::test]
+async fn every_pattern_that_git_applies_refuses_its_file() {
+    use std::os::unix::ffi::OsStrExt;
+    let cases: [(&[u8], &[u8]); 8] = [
+        (b"cl\xe9\xe8.txt", b"cl\xe9\xe8.txt"),
+        (b"***/x", b"d/e/x"),
+        (br"a[\]]c", b"a]c"),
+        (b"a[z-a]c", b"azc"),
+        (b"a[a-c-e]c", b"a-c"),
+        (b"key[[:digit:]]", b"key1"),
+        (b"*.py[cod]", b"a.pyc"),
+        (br"a\[b]", b"a[b]"),
+    ];
+    for (pattern, name) in cases {
+        let fixture = Fixture::new(&[]);
+        let directory = fixture.get_path("collection/sources/tool");
+        std::fs::write(directory.join(".gitignore"), pattern).unwrap();
+        let path = directory.join(std::ffi::OsStr::from_bytes(name));
+        hearth_io::fs::write_atomic(&path, b"token").unwrap();
+        fixture.assert_refused("", "is ignored by").await;
+    }
+    Fixture::new(&[(".gitignore", "*.[oa]\n*.[d-f]\nmain.[!c]\nmain.[_-]")])
+        .assert_published_whole("")
+        .await;
+}
+
+#[tokio::test]
+async fn elf_file_is_searched_only_for_hearth_keys() {
+    let hearth_key = format!("hearth-secret-key-v1:{}", "a".repeat(64));
+    let encoders = [compress_gzip, |bytes: &[u8]| encode_base64(bytes, 76, "\n")];
+    for encode in encoders {
+        let create_library = |key: &str| {
+            create_binary_fixture(&[b"\x7fELF\0", &encode(key.as_bytes())[..]].concat())
+        };
+        create_library(&hearth_key)
+            .assert_refused("", "holds the private key")
+            .await;
+        create_library(&format_key("PRIVATE KEY", "\n"))
+            .assert_published_whole("")
+            .await;
     }
 }

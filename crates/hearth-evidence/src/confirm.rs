@@ -1,12 +1,13 @@
 //! Asks every log replica at once for its signed confirmation.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use hearth_api::log::{CONFIRM_PATH, MAX_BODY_BYTES};
 use hearth_api::relay::{RELAY_DELAY, fetch_relayed_response};
-use hearth_core::{Charter, NetworkId, Platform, Signed};
+use hearth_core::{Charter, NetworkId, PackageName, Platform, Signed};
 use hearth_io::wire::{encode, fetch_bytes};
 use hearth_io::{HttpClient, RetryPolicy};
 use hearth_verify::{Confirmation, ConfirmationRequest, Confirmations, VerifiedGraph};
@@ -22,14 +23,9 @@ const RETRY_POLICY: RetryPolicy = RetryPolicy {
     timeout: Duration::MAX,
 };
 
-/// Whether the log confirms within `timeout` that `graph` lacks no yank, roster or charter.
-pub async fn confirm_yanks(
-    http: &HttpClient,
-    network: NetworkId,
-    graph: &VerifiedGraph,
-    timeout: Duration,
-) -> bool {
-    let request = ConfirmationRequest {
+/// Returns a request that names only the release of `graph`.
+fn create_release_request(graph: &VerifiedGraph) -> ConfirmationRequest {
+    ConfirmationRequest {
         nonce: rand::random(),
         checkpoint: None,
         channel: graph.release.channel.clone(),
@@ -38,7 +34,55 @@ pub async fn confirm_yanks(
         packages: Default::default(),
         actions: Default::default(),
         is_as_of_checkpoint: false,
+    }
+}
+
+/// Returns those of `names` that the release of `graph` lacks by a majority's answer, or `None` if no
+/// majority answers within `timeout`. There may be up to [`hearth_verify::MAX_CONFIRMED_PACKAGE_COUNT`].
+pub async fn confirm_missing_packages(
+    http: &HttpClient,
+    network: NetworkId,
+    graph: &VerifiedGraph,
+    platform: Platform,
+    names: &[PackageName],
+    timeout: Duration,
+) -> Option<BTreeSet<PackageName>> {
+    let request = ConfirmationRequest {
+        platform,
+        packages: names.iter().cloned().collect(),
+        ..create_release_request(graph)
     };
+    let is_missing = |confirmations: &Confirmations, name: &PackageName| {
+        confirmations.has_majority(|response| response.missing_packages.contains(name))
+    };
+    let are_all_missing =
+        |confirmations: &Confirmations| names.iter().all(|name| is_missing(confirmations, name));
+    let confirmations = fetch_confirmations(
+        http,
+        network,
+        &graph.charter,
+        request,
+        timeout,
+        are_all_missing,
+    )
+    .await?;
+    Some(
+        names
+            .iter()
+            .filter(|name| is_missing(&confirmations, name))
+            .cloned()
+            .collect(),
+    )
+}
+
+/// Whether the log confirms within `timeout` that `graph` lacks no yank, roster or charter.
+pub async fn confirm_yanks(
+    http: &HttpClient,
+    network: NetworkId,
+    graph: &VerifiedGraph,
+    timeout: Duration,
+) -> bool {
+    let request = create_release_request(graph);
     let is_confirmed = |confirmations: &Confirmations| confirmations.confirms_release(graph);
     fetch_confirmations(
         http,

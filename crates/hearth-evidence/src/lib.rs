@@ -32,7 +32,7 @@ mod verified_search;
 mod writer;
 
 pub use check::check_directory;
-pub use confirm::confirm_yanks;
+pub use confirm::{confirm_missing_packages, confirm_yanks};
 pub use error::{FetchError, LookupError, ReadError, WriteError};
 pub use fetch::{GraphFetcher, Preview, Recency, fetch_graph};
 pub use layout::EVIDENCE_DIRECTORY;

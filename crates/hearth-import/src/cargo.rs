@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use hearth_collection::list_unignored_paths;
 use hearth_io::fs::{ignore_not_found, read_limited};
 use hearth_io::{Diagnostic, WithHint, load_toml};
 use serde::Deserialize;
@@ -199,7 +200,7 @@ impl Workspace {
         Ok(programs)
     }
 
-    /// Copies the project without ignored files, build results and the collection `excluded_directory`.
+    /// Copies the project without hidden and ignored files, build results and the collection `excluded_directory`.
     fn copy_project(&self, destination: &Path, excluded_directory: &Path) -> anyhow::Result<()> {
         let root = &self.metadata.workspace_root;
         for package in self
@@ -220,19 +221,22 @@ impl Workspace {
             root.join("target"),
             fs_err::canonicalize(excluded_directory)?,
         ];
-        let walker = ignore::WalkBuilder::new(root)
-            .require_git(false)
-            .filter_entry(move |entry| !excluded_paths.iter().any(|path| path == entry.path()))
-            .build();
-        for entry in walker {
-            let entry = entry?;
-            let path = destination.join(entry.path().strip_prefix(root)?);
-            match entry.file_type() {
-                Some(kind) if kind.is_dir() => fs_err::create_dir_all(path)?,
-                Some(kind) if kind.is_symlink() => {
-                    fs_err::os::unix::fs::symlink(fs_err::read_link(entry.path())?, path)?
+        // Cargo marks each of its target directories with these two files.
+        let is_excluded = |path: &Path| {
+            path.file_name()
+                .is_some_and(|name| name.as_encoded_bytes().starts_with(b"."))
+                || excluded_paths.iter().any(|excluded| excluded == path)
+                || path.join("CACHEDIR.TAG").is_file() && path.join(".rustc_info.json").is_file()
+        };
+        fs_err::create_dir_all(destination)?;
+        for source in list_unignored_paths(root, &root.join("Cargo.toml"), is_excluded)? {
+            let path = destination.join(source.strip_prefix(root)?);
+            match fs_err::symlink_metadata(&source)?.file_type() {
+                kind if kind.is_dir() => fs_err::create_dir(path)?,
+                kind if kind.is_symlink() => {
+                    fs_err::os::unix::fs::symlink(fs_err::read_link(&source)?, path)?
                 }
-                Some(kind) if kind.is_file() => drop(fs_err::copy(entry.path(), path)?),
+                kind if kind.is_file() => drop(fs_err::copy(&source, path)?),
                 _ => {}
             }
         }

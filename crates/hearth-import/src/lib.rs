@@ -42,9 +42,10 @@ fn check_entry_count(entry_count: usize) -> anyhow::Result<()> {
 
 const OUTSIDE_PROJECT_REASON: &str = "it is no registry package and no directory of the project";
 
-/// Whether the `path` of a lock file stays in that file's directory, on Unix and on Windows.
+/// Whether the `path` of a lock file stays in that file's directory, on Unix and on Windows, even if
+/// the installer decodes it as a URL or expands variables.
 fn is_inside_project(path: &str) -> bool {
     !path.starts_with(['/', '~'])
-        && !path.contains([':', '\\'])
+        && !path.contains([':', '\\', '%', '$'])
         && !path.split('/').any(|component| component == "..")
 }

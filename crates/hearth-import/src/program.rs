@@ -1,6 +1,6 @@
 //! Runs the package managers and the embedded scripts.
 
-use std::process::Stdio;
+use std::process::{ExitStatus, Stdio};
 
 use anyhow::{Context, bail};
 use hearth_io::{WithHint, redact_credentials};
@@ -8,6 +8,14 @@ use tokio::process::Command;
 
 /// The number of final lines of stderr that an error shows.
 const MAX_ERROR_LINE_COUNT: usize = 12;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{program} failed with {status}: {message}")]
+pub(crate) struct ProgramFailure {
+    program: String,
+    pub status: ExitStatus,
+    message: String,
+}
 
 /// Returns the stdout of `command`, or an error with the end of its stderr.
 pub(crate) async fn run_program(command: &mut Command) -> anyhow::Result<String> {
@@ -23,11 +31,11 @@ pub(crate) async fn run_program(command: &mut Command) -> anyhow::Result<String>
         let stderr = String::from_utf8_lossy(&output.stderr);
         let lines = Vec::from_iter(stderr.trim().lines());
         let message = lines[lines.len().saturating_sub(MAX_ERROR_LINE_COUNT)..].join("\n");
-        bail!(
-            "{program} failed with {}: {}",
-            output.status,
-            redact_credentials(&message)
-        );
+        bail!(ProgramFailure {
+            program,
+            status: output.status,
+            message: redact_credentials(&message).to_string()
+        });
     }
     String::from_utf8(output.stdout).with_context(|| format!("{program} printed invalid UTF-8"))
 }

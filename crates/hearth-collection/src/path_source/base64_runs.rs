@@ -11,23 +11,31 @@ use super::search::MAX_SPOOL_MEMORY_BYTES;
 
 /// The shortest key has this many digits.
 const MIN_RUN_LENGTH: u64 = 64;
-/// After this many digits a space is a line break, as in `echo $(base64 FILE)`.
+/// After this many digits a space is a line break, as in `echo $(base64 FILE)`, and any punctuation
+/// may surround a line break.
 const MIN_FOLDED_LINE_LENGTH: u64 = 40;
 const BASE64: GeneralPurpose = GeneralPurpose::new(
     &base64::alphabet::STANDARD,
     NO_PAD.with_decode_allow_trailing_bits(true),
 );
 /// The digits of both alphabets of RFC 4648.
-const IS_DIGIT: [bool; 256] = {
+const IS_DIGIT: [bool; 256] = create_byte_set(b"+/-_");
+const IS_DIGIT_OR_SEPARATOR: [bool; 256] = create_byte_set(b"+/-_\\\n\r \t\"'#*>");
+
+/// The result has the letters, the decimal digits and `others`.
+const fn create_byte_set(mut others: &[u8]) -> [bool; 256] {
     let mut table = [false; 256];
     let mut byte = 0u8;
     while byte < 128 {
-        table[byte as usize] =
-            byte.is_ascii_alphanumeric() || matches!(byte, b'+' | b'/' | b'-' | b'_');
+        table[byte as usize] = byte.is_ascii_alphanumeric();
         byte += 1;
     }
+    while let [byte, rest @ ..] = others {
+        table[*byte as usize] = true;
+        others = rest;
+    }
     table
-};
+}
 
 /// Receives decoded bytes, and whether an encoded file may start with them.
 pub(super) type RunVisitor<'a> = dyn FnMut(&mut dyn Read, bool) -> io::Result<()> + 'a;
@@ -57,10 +65,32 @@ pub(super) struct RunCollector {
     blocks: Vec<Range<u64>>,
     separator: Separator,
     is_escaped: bool,
+    is_in_hunk: bool,
+    is_within_line: bool,
 }
 
 impl RunCollector {
-    pub(super) fn push_text(&mut self, mut text: &[u8], visit: &mut RunVisitor) -> io::Result<()> {
+    /// In a hunk of a patch, the `+` or `-` before each line is no digit.
+    pub(super) fn push_text(&mut self, text: &[u8], visit: &mut RunVisitor) -> io::Result<()> {
+        let mut start = 0;
+        let first_index = (!self.is_within_line).then_some(0);
+        let line_indexes = memchr::memchr_iter(b'\n', text).map(|index| index + 1);
+        for index in first_index.into_iter().chain(line_indexes) {
+            match text[index..] {
+                [b'@'] | [b'@', b'@', ..] => self.is_in_hunk = true,
+                [b'+' | b'-', ..] if self.is_in_hunk => {
+                    self.push_bytes(&text[start..index], visit)?;
+                    start = index + 1;
+                }
+                [] | [b' ' | b'\\' | b'\n', ..] => {}
+                _ => self.is_in_hunk = false,
+            }
+        }
+        self.is_within_line = !text.ends_with(b"\n");
+        self.push_bytes(&text[start..], visit)
+    }
+
+    fn push_bytes(&mut self, mut text: &[u8], visit: &mut RunVisitor) -> io::Result<()> {
         while let Some(&byte) = text.first() {
             let is_escaped = std::mem::replace(&mut self.is_escaped, byte == b'\\');
             let mut byte_count = 1;
@@ -74,7 +104,10 @@ impl RunCollector {
                 b' ' => self.push_space(),
                 b'\t' | b'"' | b'\'' | b'#' | b'*' | b'>' => self.push_decoration(),
                 _ if IS_DIGIT[usize::from(byte)] => {
-                    byte_count = count_prefix(text, |byte| IS_DIGIT[usize::from(byte)]);
+                    byte_count = text
+                        .iter()
+                        .take_while(|byte| IS_DIGIT[usize::from(**byte)])
+                        .count();
                     match std::mem::take(&mut self.separator) {
                         Separator::None => {}
                         Separator::Decoration => self.finish_run(visit)?,
@@ -83,9 +116,11 @@ impl RunCollector {
                     self.digits.extend_from_slice(&text[..byte_count]);
                     self.length += byte_count as u64;
                 }
+                _ if byte != b'=' && self.length - self.line_start >= MIN_FOLDED_LINE_LENGTH => {
+                    self.push_decoration();
+                }
                 _ => {
-                    byte_count =
-                        count_prefix(text, |byte| !IS_DIGIT[usize::from(byte)] && byte != b'\\');
+                    byte_count += find_possible_run(&text[1..]);
                     self.finish_run(visit)?;
                 }
             }
@@ -141,11 +176,11 @@ impl RunCollector {
 
     fn spool_digits(&mut self) -> io::Result<()> {
         // A label such as `sha512-` or `KEY_` may precede digits of the standard alphabet.
-        if self.spool.is_none() {
-            let mut first_digits = self.digits.iter().take(MIN_RUN_LENGTH as usize);
-            if let Some(index) = first_digits.rposition(|digit| matches!(digit, b'-' | b'_')) {
-                self.blocks.push(index as u64 + 1..u64::MAX);
-            }
+        if self.spool.is_none()
+            && let Some(index) = memchr::memrchr2(b'-', b'_', &self.digits)
+            && index < MIN_RUN_LENGTH as usize
+        {
+            self.blocks.push(index as u64 + 1..u64::MAX);
         }
         for digit in &mut self.digits {
             *digit = match *digit {
@@ -205,6 +240,15 @@ impl RunCollector {
     }
 }
 
-fn count_prefix(text: &[u8], predicate: impl Fn(u8) -> bool) -> usize {
-    text.iter().take_while(|byte| predicate(**byte)).count()
+/// Returns an index in `text` before which no run starts. It reads few bytes of binary data.
+fn find_possible_run(text: &[u8]) -> usize {
+    let mut start = 0;
+    while let Some(window) = text.get(start..start + MIN_FOLDED_LINE_LENGTH as usize)
+        && let Some(index) = window
+            .iter()
+            .rposition(|byte| !IS_DIGIT_OR_SEPARATOR[usize::from(*byte)])
+    {
+        start += index + 1;
+    }
+    start
 }

@@ -1,19 +1,20 @@
 //! Finds the files that Git or Mercurial ignores.
 //!
-//! The rules differ between machines, so they only ever refuse a source and never change its content.
+//! The rules differ between machines, so for a recipe they only refuse a source and never change its content.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use hearth_io::fs::read_limited;
 use ignore::Match;
 use ignore::gitignore::{Gitignore, GitignoreBuilder, gitconfig_excludes_path};
 use parking_lot::Mutex;
+use regex::{Captures, Regex};
 
 const MAX_IGNORE_FILE_BYTES: u64 = 16 << 20;
 
@@ -44,6 +45,7 @@ impl IgnoreScope {
             let repository = Repository {
                 root: directory.to_owned(),
                 tracked_paths: OnceLock::new(),
+                is_readable: OnceLock::new(),
             };
             paths.extend(repository.list_exclude_files());
             scope.ignores_case =
@@ -104,6 +106,29 @@ impl IgnoreScope {
         self.repository
             .as_ref()
             .is_some_and(|repository| repository.get_tracked_paths().contains(path))
+    }
+
+    /// Whether Git tracks `path` or a file below it.
+    pub(super) fn has_tracked_path(&self, path: &Path) -> bool {
+        self.repository.as_ref().is_some_and(|repository| {
+            let mut paths = repository.get_tracked_paths().range(path.to_owned()..);
+            paths.next().is_some_and(|other| other.starts_with(path))
+        })
+    }
+
+    /// Fails if `git` cannot tell which files are tracked and ignored.
+    pub(super) fn check_git(&self) -> io::Result<()> {
+        let Some(repository) = &self.repository else {
+            return Ok(());
+        };
+        let run_query = || !repository.run_git(&["rev-parse", "--git-dir"]).is_empty();
+        if *repository.is_readable.get_or_init(run_query) {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "cannot list the tracked files of {:?}, because `git rev-parse` fails there",
+            repository.root
+        )))
     }
 }
 
@@ -171,7 +196,8 @@ impl IgnoreScopeCache {
 /// A working tree, which may be a submodule or a linked worktree.
 struct Repository {
     root: PathBuf,
-    tracked_paths: OnceLock<HashSet<PathBuf>>,
+    tracked_paths: OnceLock<BTreeSet<PathBuf>>,
+    is_readable: OnceLock<bool>,
 }
 
 impl Repository {
@@ -195,9 +221,9 @@ impl Repository {
             .chain([common_directory.join("info/exclude")])
     }
 
-    fn get_tracked_paths(&self) -> &HashSet<PathBuf> {
+    fn get_tracked_paths(&self) -> &BTreeSet<PathBuf> {
         self.tracked_paths
-            .get_or_init(|| HashSet::from_iter(self.query_paths(&["ls-files", "-z"])))
+            .get_or_init(|| BTreeSet::from_iter(self.query_paths(&["ls-files", "-z"])))
     }
 
     /// Returns the NUL-terminated paths that `git` prints, or none if it fails.
@@ -254,7 +280,7 @@ fn list_mercurial_ignored_paths(root: &Path) -> io::Result<HashSet<PathBuf>> {
 }
 
 /// Git has no alternatives in braces, unlike `GitignoreBuilder`.
-fn escape_braces(line: &str) -> String {
+pub(super) fn escape_braces(line: &str) -> String {
     let mut escaped_line = String::new();
     let mut is_escaped = false;
     for character in line.chars() {
@@ -267,6 +293,37 @@ fn escape_braces(line: &str) -> String {
     escaped_line
 }
 
+/// Replaces each part of `line` that `GitignoreBuilder` reads differently from Git by one that matches at
+/// least the same names. Returns `None` for such a negation, which could then include too much.
+fn convert_pattern(line: &str) -> Option<String> {
+    static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"\\[^\u{fffd}]|\*{3,}|\\?\u{fffd}|\[[!^]?\]?(?:\[:[a-z]+:\]|\\.|[^\]\\])*\]")
+            .expect("the pattern is valid")
+    });
+    static PLAIN_CLASS: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"^\[[!^]?[-\]]?(?:[[:alnum:]]-[[:alnum:]]|[ -~&&[^-\]\\:]])*:?-?\]$")
+            .expect("the pattern is valid")
+    });
+    let mut is_exact = true;
+    let pattern = TOKEN.replace_all(line, |captures: &Captures| {
+        let token = &captures[0];
+        let has_ordered_ranges = token.as_bytes()[1..]
+            .windows(4)
+            .all(|bytes| bytes[1] != b'-' || bytes[0] <= bytes[2]);
+        if token.starts_with('*') {
+            "**".to_owned()
+        } else if token.starts_with('\\') && !token.ends_with('\u{fffd}')
+            || PLAIN_CLASS.is_match(token) && has_ordered_ranges
+        {
+            token.to_owned()
+        } else {
+            is_exact = false;
+            "?".to_owned()
+        }
+    });
+    (is_exact || !line.starts_with('!')).then(|| escape_braces(&pattern))
+}
+
 /// `GitignoreBuilder::add` would stop at the first line that is not UTF-8.
 fn read_matchers(
     directory: &Path,
@@ -274,7 +331,12 @@ fn read_matchers(
     ignores_case: bool,
 ) -> io::Result<Vec<Arc<Matcher>>> {
     let bytes = read_limited(path, MAX_IGNORE_FILE_BYTES)?;
-    let text = String::from_utf8_lossy(&bytes);
+    // Each invalid byte becomes one replacement character.
+    let text = String::from_iter(
+        bytes
+            .utf8_chunks()
+            .map(|chunk| chunk.valid().to_owned() + &"\u{fffd}".repeat(chunk.invalid().len())),
+    );
     let lines = Vec::from_iter(text.trim_start_matches('\u{feff}').lines());
     let is_wildcard = |line: &str| {
         let name = line.trim_end().trim_end_matches('/').rsplit('/').next();
@@ -285,9 +347,9 @@ fn read_matchers(
         builder
             .case_insensitive(ignores_case)
             .map_err(io::Error::other)?;
-        for line in lines {
+        for pattern in lines.iter().copied().filter_map(convert_pattern) {
             // In Git, an invalid pattern matches nothing.
-            let _ = builder.add_line(Some(path.to_owned()), &escape_braces(line));
+            let _ = builder.add_line(Some(path.to_owned()), &pattern);
         }
         Ok(Arc::new(Matcher {
             patterns: builder.build().map_err(io::Error::other)?,

@@ -130,6 +130,47 @@ impl PathResolver {
     }
 }
 
+/// Lists the entries below the canonical path `root` that Git or Mercurial tracks or does not ignore,
+/// each after its parent. It omits those for which `is_excluded` holds. If the project's own file
+/// `manifest_path` is ignored, a pattern that ignores its whole directory does not count.
+pub fn list_unignored_paths(
+    root: &Path,
+    manifest_path: &Path,
+    is_excluded: impl Fn(&Path) -> bool,
+) -> io::Result<Vec<PathBuf>> {
+    let scopes = IgnoreScopeCache::new(root);
+    let unversioned_manifest = scopes
+        .is_unversioned(manifest_path)?
+        .then_some(manifest_path);
+    let root_state = EntryState {
+        scope: scopes.load_scope(root)?,
+        ..EntryState::default()
+    };
+    let mut pending_directories = vec![(root.to_owned(), root_state)];
+    let mut paths = Vec::new();
+    while let Some((directory, parent_state)) = pending_directories.pop() {
+        parent_state.scope.check_git()?;
+        for entry in fs_err::read_dir(directory)? {
+            let entry = entry?;
+            let path = entry.path();
+            let is_directory = entry.file_type()?.is_dir();
+            let mut state = parent_state.inspect_entry(&path, is_directory, unversioned_manifest);
+            let is_ignored = state.ignore_pattern.is_some() && !state.scope.has_tracked_path(&path)
+                || state.scope.is_ignored_by_mercurial(&path)
+                    && !state.scope.is_ignored_by_mercurial(manifest_path);
+            if is_ignored || is_excluded(&path) {
+                continue;
+            }
+            if is_directory {
+                state.scope = state.scope.enter_directory(&path)?;
+                pending_directories.push((path.clone(), state));
+            }
+            paths.push(path);
+        }
+    }
+    Ok(paths)
+}
+
 /// What holds for an entry, and is inherited by the entries below it.
 #[derive(Clone, Default)]
 struct EntryState {

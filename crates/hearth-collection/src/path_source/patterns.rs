@@ -1,9 +1,12 @@
 //! The lists of patterns in `exclude` and `allow`, which have the syntax of gitignore(5).
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
 use serde::Deserialize;
+
+use super::gitignore::escape_braces;
 
 /// A pattern that can match a path relative to the source.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Deserialize)]
@@ -22,6 +25,8 @@ impl TryFrom<String> for Pattern {
             "one pattern, without white space at either end".to_owned()
         } else if text.contains('\\') {
             "`/` between names, and `[*]` for a literal `*`".to_owned()
+        } else if text.contains("[[:") || text.contains("***") {
+            "a range such as `[0-9]` for a named class, and at most two adjacent `*`".to_owned()
         } else if text.starts_with('#') {
             "no comment; write `[#]` for a literal `#`".to_owned()
         } else if path.split('/').any(|name| matches!(name, "" | "." | "..")) {
@@ -54,9 +59,12 @@ impl PatternSet {
     pub(super) fn compile(patterns: &[Pattern]) -> std::io::Result<Self> {
         let mut builder = GitignoreBuilder::new(".");
         for pattern in patterns {
-            builder
-                .add_line(None, &pattern.0)
-                .map_err(std::io::Error::other)?;
+            // Braces hold alternatives for `GitignoreBuilder`, and are literal for Git.
+            for line in BTreeSet::from([pattern.0.clone(), escape_braces(&pattern.0)]) {
+                builder
+                    .add_line(None, &line)
+                    .map_err(std::io::Error::other)?;
+            }
         }
         builder.build().map(Self).map_err(std::io::Error::other)
     }

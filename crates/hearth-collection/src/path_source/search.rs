@@ -263,7 +263,11 @@ impl Search<'_> {
                 if is_aligned {
                     search.scan_stream(path, input)
                 } else {
-                    search.scan_plain_stream(path, input).map(drop)
+                    // This reading may be wrong, so its errors say nothing about the file.
+                    let archive_error = search.secrets.archive_error.take();
+                    search.scan_plain_stream(path, input)?;
+                    search.secrets.archive_error = archive_error;
+                    Ok(())
                 }
             })?;
             error.map_or(Ok(()), Err)

@@ -13,7 +13,7 @@ use crate::published::{ArchiveDigest, PublishedArchive, Registry};
 use crate::request::{is_safe_word, is_valid_name};
 use crate::{OUTSIDE_PROJECT_REASON, check_entry_count, is_inside_project};
 
-const MODULE_DIRECTORY: &str = "node_modules/";
+pub(super) const MODULE_DIRECTORY: &str = "node_modules/";
 /// npm clones a URL of these hosts, whatever its suffix, and ignores the `integrity`.
 const GIT_HOSTS: [&str; 5] = [
     "github.com",
@@ -180,6 +180,13 @@ impl EntryTable {
 }
 
 fn parse_lock(text: &str) -> anyhow::Result<Lock> {
+    // npm drops the lines with such markers, even inside strings.
+    ensure!(
+        !["<", "=", ">"]
+            .iter()
+            .all(|marker| text.contains(&marker.repeat(7))),
+        "the file has the markers of a merge conflict"
+    );
     let lock: LockTable = serde_json::from_str(text)?;
     ensure!(
         matches!(lock.format_version, 2 | 3),
@@ -199,9 +206,14 @@ fn parse_lock(text: &str) -> anyhow::Result<Lock> {
             continue;
         };
         let name = table.name.as_deref().unwrap_or(directory_name);
+        // A workspace or a linked directory may have any name.
+        let (directory, module_path) = path.split_once(MODULE_DIRECTORY).unwrap_or_default();
         ensure!(
             is_valid_name(name)
-                && path.split('/').all(|component| is_safe_word(
+                && directory
+                    .split_terminator('/')
+                    .all(|component| !matches!(component, "" | "."))
+                && module_path.split('/').all(|component| is_safe_word(
                     component.strip_prefix('@').unwrap_or(component)
                 )),
             "invalid path {path:?} or package name {name:?}"
@@ -221,7 +233,11 @@ fn parse_lock(text: &str) -> anyhow::Result<Lock> {
             path: path.clone(),
             name: name.to_owned(),
             version: table.version.clone(),
-            archive: table.describe_archive(name),
+            archive: if is_inside_project(directory) {
+                table.describe_archive(name)
+            } else {
+                Err(OUTSIDE_PROJECT_REASON)
+            },
             is_bundled: table.in_bundle,
             has_shrinkwrap: table.has_shrinkwrap,
             supports_toolchain: platform
@@ -328,8 +344,11 @@ mod tests {
 
     #[test]
     fn unsafe_paths_and_other_formats_are_refused() {
+        let outside_entry = parse_entry("../node_modules/a", json!({})).unwrap();
+        assert_eq!(outside_entry.archive, Err(OUTSIDE_PROJECT_REASON));
         for path in [
-            "../node_modules/a",
+            "./node_modules/a",
+            "node_modules/../node_modules/a",
             "/node_modules/a",
             "node_modules/a b",
             "node_modules/.bin",

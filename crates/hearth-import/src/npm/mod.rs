@@ -1,5 +1,6 @@
 //! Imports Node.js programs with their locked dependencies, and recipes that rebuild npm's tarballs from Git.
 
+pub(crate) mod ambiguities;
 pub(crate) mod lock;
 pub(crate) mod repository;
 
@@ -12,7 +13,7 @@ use hearth_io::HttpUrl;
 use serde_json::json;
 use tokio::process::Command;
 
-use self::lock::{Lock, read_lock_file};
+use self::lock::{Lock, MODULE_DIRECTORY, read_lock_file};
 use self::repository::Repository;
 use crate::archive::{Archive, read_tar_gz};
 use crate::program::run_program;
@@ -136,6 +137,11 @@ impl Importer<'_> {
         let mut paths_by_archive = BTreeMap::<_, Vec<&str>>::new();
         let mut programs = BTreeSet::new();
         for entry in lock.entries.iter().filter(|entry| entry.supports_toolchain) {
+            ensure!(
+                entry.path.starts_with(MODULE_DIRECTORY),
+                "cannot install {:?}, which is outside {MODULE_DIRECTORY}",
+                entry.path
+            );
             match &entry.archive {
                 Ok(archive) => paths_by_archive
                     .entry(archive)

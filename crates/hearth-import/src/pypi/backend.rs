@@ -121,6 +121,7 @@ mod tests {
 
     fn parse_request(project_file: &str, generator: &str) -> anyhow::Result<BackendRequest> {
         let entry = LockEntry {
+            unknown_field: None,
             is_from_registry: true,
             name: "hatchling".to_owned(),
             version: "2".to_owned(),

@@ -2,6 +2,7 @@
 
 mod backend;
 pub(crate) mod lock;
+mod uv;
 pub(crate) mod wheel;
 
 use std::path::Path;
@@ -13,11 +14,12 @@ use tokio::process::Command;
 
 use self::backend::BackendRequest;
 use self::lock::{LockEntry, LockedFile, parse_lock};
+use self::uv::{ProjectIndexes, create_uv_command};
 use self::wheel::{
     PYTHON_MINOR_VERSION, find_metadata_field, is_pure_wheel, is_toolchain_wheel, read_wheel,
 };
 use crate::archive::read_tar_gz;
-use crate::program::run_program;
+use crate::program::{ProgramFailure, run_program};
 use crate::template::Template;
 use crate::{ImportReport, ImportedPackage, Importer, PackageRequest, Toolchain};
 
@@ -41,16 +43,8 @@ async fn resolve_request(request: &PackageRequest) -> anyhow::Result<Vec<LockEnt
         directory.path().join("pyproject.toml"),
         toml::to_string(&project)?,
     )?;
-    let mut command = Command::new("uv");
-    command.args([
-        "lock",
-        "--quiet",
-        "--color=never",
-        "--no-python-downloads",
-        "--no-build",
-        "--project",
-    ]);
-    run_program(command.arg(directory.path())).await?;
+    let mut command = create_uv_command(&["lock"], directory.path(), ProjectIndexes::Excluded)?;
+    run_program(command.arg("--no-build")).await?;
     Ok(parse_lock(&TomlFile::read(
         &directory.path().join("uv.lock"),
     )?)?)
@@ -66,16 +60,13 @@ async fn resolve_backends(
         return Ok(Vec::new());
     }
     let directory = tempfile::tempdir()?;
-    let mut command = Command::new("uv");
+    let mut command = create_uv_command(
+        &["pip", "compile"],
+        directory.path(),
+        ProjectIndexes::Included,
+    )?;
     command.args([
-        "pip",
-        "compile",
-        "--quiet",
-        "--color=never",
-        "--no-python-downloads",
         "--only-binary=:all:",
-    ]);
-    command.args([
         "--format=pylock.toml",
         "--python-platform=x86_64-manylinux_2_36",
     ]);
@@ -94,6 +85,12 @@ async fn resolve_backends(
         "the output of uv".as_ref(),
         &output,
     ))?)
+}
+
+/// uv exits with 1 if the requirements have no solution, and with 2 if an index fails.
+fn is_unsatisfiable(error: &anyhow::Error) -> bool {
+    let failure = error.downcast_ref::<ProgramFailure>();
+    failure.is_some_and(|failure| failure.status.code() == Some(1))
 }
 
 /// Returns every pure wheel, and one native wheel that the base toolchain can load.
@@ -191,7 +188,7 @@ impl Importer<'_> {
         };
         // A wheel must not avoid its comparison by naming a generator that the sdist excludes.
         let backends = match resolve_with(&request.constraints).await {
-            Err(_) if request.constraints.len() > 1 => {
+            Err(error) if request.constraints.len() > 1 && is_unsatisfiable(&error) => {
                 resolve_with(&request.constraints[..1]).await
             }
             result => result,

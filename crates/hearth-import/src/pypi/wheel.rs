@@ -9,6 +9,12 @@ pub(crate) fn is_pure_wheel(file_name: &str) -> bool {
     file_name.ends_with("-none-any.whl")
 }
 
+/// Whether every Python 3 can load this wheel.
+pub(super) fn is_universal_wheel(file_name: &str) -> bool {
+    let python_tags = file_name.rsplit('-').nth(2).unwrap_or_default();
+    is_pure_wheel(file_name) && python_tags.split('.').any(|tag| tag == "py3")
+}
+
 /// Whether the base toolchain's Python can load this native wheel.
 pub(super) fn is_toolchain_wheel(file_name: &str) -> bool {
     let [platform, abi, python] = Vec::from_iter(file_name.rsplit('-').take(3))[..] else {

@@ -12,12 +12,12 @@ use hearth_io::{Diagnostic, TomlFile};
 use serde::Serialize;
 
 pub use self::compare::{Finding, Verdict};
-use self::release::{LockedDigests, MAX_QUERY_ARCHIVE_COUNT, ReleaseReader};
+use self::release::{LockedArchive, MAX_QUERY_ARCHIVE_COUNT, ReleaseReader};
 use crate::published::{ArchiveDigest, MAX_CONCURRENT_ARCHIVES, PublishedArchive, Registry};
 use crate::{npm, pypi};
 
 /// An archive that an installer may choose, with the digest of its sdist, or else why it has no rebuild.
-type Candidate = Result<(PublishedArchive, Option<ArchiveDigest>), &'static str>;
+type Candidate = Result<(PublishedArchive, Option<ArchiveDigest>), String>;
 
 /// A `uv.lock`, `pylock.toml` or `package-lock.json`, without the project's own directories.
 #[derive(Debug, PartialEq)]
@@ -49,7 +49,7 @@ impl LockFile {
         let mut entries = BTreeMap::<_, BTreeSet<_>>::new();
         if file.text.trim_start().starts_with('{') {
             for entry in npm::lock::parse_lock_file(file)?.entries {
-                let candidate = entry.archive.map(|archive| {
+                let candidate = entry.archive.map_err(str::to_owned).map(|archive| {
                     (
                         PublishedArchive {
                             url: None,
@@ -61,8 +61,16 @@ impl LockFile {
                 let candidates = entries.entry((entry.name, entry.version)).or_default();
                 candidates.insert(candidate);
                 if entry.has_shrinkwrap {
-                    candidates.insert(Err("its npm-shrinkwrap.json selects further packages"));
+                    candidates.insert(Err(
+                        "its npm-shrinkwrap.json selects further packages".to_owned()
+                    ));
                 }
+            }
+            for ambiguity in npm::ambiguities::list_ambiguities(file)? {
+                let candidates = entries
+                    .entry((ambiguity.name, ambiguity.version))
+                    .or_default();
+                candidates.insert(Err(ambiguity.reason));
             }
             return Ok(Self {
                 registry: Registry::Npm,
@@ -73,16 +81,7 @@ impl LockFile {
             let candidates = entries
                 .entry((entry.name.clone(), entry.version.clone()))
                 .or_default();
-            if entry
-                .wheels
-                .iter()
-                .chain(&entry.sdist)
-                .any(|file| file.has_other_hash)
-            {
-                candidates.insert(Err(
-                    "a file has a further hash, which could match other contents",
-                ));
-            }
+            candidates.extend(entry.find_ambiguity().map(Err));
             match entry.find_sdist() {
                 Ok((_, sdist)) => candidates.extend(entry.wheels.iter().map(|wheel| {
                     Ok((
@@ -92,7 +91,7 @@ impl LockFile {
                         Some(sdist),
                     ))
                 })),
-                Err(reason) => drop(candidates.insert(Err(reason))),
+                Err(reason) => drop(candidates.insert(Err(reason.to_owned()))),
             }
         }
         Ok(Self {
@@ -106,10 +105,13 @@ impl LockFile {
         &self,
         reader: &ReleaseReader<'_>,
     ) -> anyhow::Result<Vec<EntryReport>> {
-        let rebuilds = reader
-            .list_rebuilds(&self.registry.format_name_prefix(""))
-            .await?;
         let candidates = self.entries.values().flatten().flatten();
+        let names = candidates
+            .clone()
+            .map(|(archive, _)| archive.compute_package_name());
+        let rebuilds = reader
+            .select_rebuilds(self.registry, names.collect())
+            .await?;
         let released = Vec::from_iter(
             candidates.filter(|(archive, _)| rebuilds.contains(&archive.compute_package_name())),
         );
@@ -123,8 +125,8 @@ impl LockFile {
             let graph = &reader.fetch_graph(&names).await?;
             let results = futures::stream::iter(chunk.iter().zip(&names))
                 .map(async |(&candidate, name)| {
-                    let locked = LockedDigests {
-                        archive: candidate.0.digest,
+                    let locked = LockedArchive {
+                        archive: &candidate.0,
                         sdist: candidate.1,
                     };
                     anyhow::Ok((
@@ -155,7 +157,7 @@ impl LockFile {
                         .find_map(|candidate| candidate.as_ref().err()),
                     judged.len(),
                 ) {
-                    (Some(reason), _) => Some((*reason).to_owned()),
+                    (Some(reason), _) => Some(reason.clone()),
                     (None, 0) => Some("the release has no rebuild of it".to_owned()),
                     (None, count) if count < candidates.len() => Some(format!(
                         "the release rebuilds only {count} of its {} archives",

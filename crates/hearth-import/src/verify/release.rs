@@ -1,29 +1,33 @@
 //! Reads the published and the rebuilt archives of one release, under a client's policy.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::anyhow;
+use futures::{StreamExt, TryStreamExt};
 use hearth_blob::Tree;
 use hearth_client::{Client, ClientError, Recency, Yank};
 use hearth_core::{BlobRef, Job, OutputRef, PackageName, Platform};
-use hearth_evidence::search_release;
+use hearth_evidence::{FetchError, LookupError, confirm_missing_packages, search_release};
 use hearth_transfer::{Fetcher, run_blocking};
-use hearth_verify::{Query, Status, VerifiedGraph};
+use hearth_verify::{MAX_CONFIRMED_PACKAGE_COUNT, Query, Status, VerifiedGraph};
 
 use super::compare::{Finding, Verdict, compare_archives};
 use super::recipe::{ExpectedSources, check_recipe};
 use crate::archive::MAX_ARCHIVE_BYTES;
-use crate::published::{ArchiveDigest, PUBLISHED_SUFFIX, Registry};
+use crate::published::{ArchiveDigest, PUBLISHED_SUFFIX, PublishedArchive, Registry};
 
 /// Bounds the size of an evidence bundle.
 pub(crate) const MAX_QUERY_ARCHIVE_COUNT: usize = 256;
 /// The toolchains' platform, which a client on another one also asks for.
 const PLATFORM: &str = "x86_64-linux";
+const LOG_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_CONCURRENT_CONFIRMATIONS: usize = 4;
 
 /// What a lock file says about one archive.
 #[derive(Clone, Copy)]
-pub(crate) struct LockedDigests {
-    pub archive: ArchiveDigest,
+pub(crate) struct LockedArchive<'a> {
+    pub archive: &'a PublishedArchive,
     pub sdist: Option<ArchiveDigest>,
 }
 
@@ -143,6 +147,59 @@ impl<'a> ReleaseReader<'a> {
         Ok(names.iter().filter(is_rebuild).cloned().collect())
     }
 
+    /// Returns those of `names` that the release rebuilds. No listing proves that it lacks one, so the
+    /// log confirms that.
+    pub(crate) async fn select_rebuilds(
+        &self,
+        registry: Registry,
+        names: BTreeSet<PackageName>,
+    ) -> Result<BTreeSet<PackageName>, ClientError> {
+        let listed_names = self.list_rebuilds(&registry.format_name_prefix("")).await?;
+        let (mut rebuilds, mut unlisted_names): (BTreeSet<_>, BTreeSet<_>) = names
+            .into_iter()
+            .partition(|name| listed_names.contains(name));
+        let missing_names = self.confirm_absence(unlisted_names.iter().cloned()).await?;
+        unlisted_names.retain(|name| !missing_names.contains(name));
+        let missing_names = self
+            .confirm_absence(unlisted_names.iter().filter_map(get_published_name))
+            .await?;
+        rebuilds.extend(unlisted_names.into_iter().filter(|name| {
+            get_published_name(name).is_some_and(|name| !missing_names.contains(&name))
+        }));
+        Ok(rebuilds)
+    }
+
+    /// Returns those of `names` whose absence from the release the log confirms.
+    async fn confirm_absence(
+        &self,
+        names: impl Iterator<Item = PackageName>,
+    ) -> Result<BTreeSet<PackageName>, ClientError> {
+        let network = self.client.get_genesis().compute_network_id();
+        let confirm_chunk = async |names: &[PackageName]| {
+            let http = self.client.get_http();
+            confirm_missing_packages(
+                http,
+                network,
+                &self.head,
+                get_platform(),
+                names,
+                LOG_TIMEOUT,
+            )
+            .await
+            .ok_or_else(|| {
+                ClientError::Evidence(FetchError::NotKnown {
+                    claim: LookupError::UnknownPackage(names[0].clone()),
+                    cosigned_at: self.head.cosigned_at,
+                })
+            })
+        };
+        futures::stream::iter(Vec::from_iter(names).chunks(MAX_CONFIRMED_PACKAGE_COUNT))
+            .map(confirm_chunk)
+            .buffer_unordered(MAX_CONCURRENT_CONFIRMATIONS)
+            .try_concat()
+            .await
+    }
+
     /// Verifies the evidence for up to [`MAX_QUERY_ARCHIVE_COUNT`] results of [`Self::list_rebuilds`].
     pub(crate) async fn fetch_graph(
         &self,
@@ -166,7 +223,7 @@ impl<'a> ReleaseReader<'a> {
         graph: &VerifiedGraph,
         registry: Registry,
         name: &PackageName,
-        locked: Option<LockedDigests>,
+        locked: Option<LockedArchive<'_>>,
     ) -> anyhow::Result<(Finding, Option<ArchiveFile>)> {
         let report_uncovered =
             |reason: String| Ok((Finding::with_reason(Verdict::NotCovered, reason), None));
@@ -179,8 +236,10 @@ impl<'a> ReleaseReader<'a> {
             (Ok(rebuilt_blob), Ok(published_blob)) => (rebuilt_blob, published_blob),
             (Err(reason), _) | (_, Err(reason)) => return report_uncovered(reason),
         };
-        let Some(published) = extract_file(&self.fetcher.fetch_nar(published_blob).await?)
-            .filter(|file| locked.is_none_or(|locked| locked.archive.matches(&file.contents)))
+        let Some(published) =
+            extract_file(&self.fetcher.fetch_nar(published_blob).await?).filter(|file| {
+                locked.is_none_or(|locked| locked.archive.digest.matches(&file.contents))
+            })
         else {
             return report_uncovered(format!("{published_name} is not the locked file"));
         };
@@ -231,6 +290,15 @@ impl<'a> ReleaseReader<'a> {
             .filter(|_| finding.verdict != Verdict::Differs)
         {
             return report_uncovered(Yank::from(advisory).to_string());
+        }
+        // The tags in a wheel's name decide whether the installer builds the sdist instead.
+        if finding.verdict != Verdict::Differs
+            && locked.is_some_and(|locked| locked.archive.file_name != published.file_name)
+        {
+            return report_uncovered(format!(
+                "the rebuilt file has the name {:?}",
+                published.file_name
+            ));
         }
         finding.source = Some(source);
         Ok((finding, Some(published)))

@@ -33,6 +33,8 @@ fn npm_entries_that_escape_the_comparison_do_not_pass() {
         create_entry("integrity", json!(format!(" sha1-AAAA\n{hash} "))),
         create_entry("resolved", json!("https://gitlab.com/api/a/-/a-1.0.0.tgz")),
         create_link("packages/a", json!({"version": "1.0.0"})),
+        create_link("packages/a", json!({"dependencies": {"a": "file:../a"}})),
+        create_entry("dependencies", json!({"a": ">=1 <2 || ~3.x", "b": "*"})),
     ] {
         assert!(can_pass(&format_npm_lock(&packages)), "{packages}");
     }
@@ -43,6 +45,16 @@ fn npm_entries_that_escape_the_comparison_do_not_pass() {
         create_entry("resolved", json!("https://www.bitbucket.org/a/b/-/a.tgz")),
         create_entry("hasShrinkwrap", json!(true)),
         create_entry("link", json!(true)),
+        create_entry("scripts", json!({"install": "true"})),
+        create_entry("_resolved", json!("git+http://127.0.0.1/a")),
+        create_entry("dependencies", json!({"a": "http://127.0.0.1/b.tgz"})),
+        create_entry("dependencies", json!({"a": "b.tgz"})),
+        create_entry("dependencies", json!({"a": "latest"})),
+        create_entry("dependencies", json!({"a": "npm:b@1"})),
+        create_entry("peerDependencies", json!({"a": "user/a"})),
+        create_entry("license", json!(["<", "=", ">"].map(|text| text.repeat(7)))),
+        create_link("packages/a", json!({"scripts": {"install": "true"}})),
+        create_link("packages/a", json!({"dependencies": {"a": "file:../b"}})),
         create_link("../outside", json!({})),
         create_link("/outside", json!({})),
         create_link("vendor/a", json!({"resolved": "http://127.0.0.1/a.tgz"})),
@@ -52,6 +64,22 @@ fn npm_entries_that_escape_the_comparison_do_not_pass() {
     ];
     cases.retain(|packages| can_pass(&format_npm_lock(packages)));
     assert!(cases.is_empty(), "{cases:#?}");
+}
+
+#[test]
+fn legacy_section_must_equal_the_entries() {
+    let entry = json!({"version": "1.0.0", "integrity": format_integrity(1)});
+    for (key, value, expected) in [
+        ("dev", json!(true), true),
+        ("integrity", json!(format_integrity(2)), false),
+        ("version", json!("git+http://127.0.0.1/a"), false),
+        ("resolved", json!("git+http://127.0.0.1/a"), false),
+        ("dependencies", json!({"b": entry}), false),
+    ] {
+        let mut lock = json!({"lockfileVersion": 2, "packages": {"node_modules/a": entry}, "dependencies": {"a": entry}});
+        lock["dependencies"]["a"][key] = value;
+        assert_eq!(can_pass(&lock.to_string()), expected, "{lock}");
+    }
 }
 
 #[test]
@@ -90,7 +118,7 @@ name = 'a'
 version = '1'
 source = { registry = 'http://127.0.0.1/' }
 sdist = { url = 'http://127.0.0.1/a-1.tar.gz', hash = 'sha256:HASH' }
-wheels = [{ url = 'http://127.0.0.1/a-1.whl', hash = 'sha256:HASH' }]
+wheels = [{ url = 'http://127.0.0.1/a-1-py3-none-any.whl', hash = 'sha256:HASH' }]
 ";
 const STANDARD_LOCK: &str = "lock-version = '1.0'
 [[packages]]
@@ -100,7 +128,7 @@ directory = { path = '.' }
 name = 'a'
 version = '1'
 sdist = { url = 'http://127.0.0.1/a-1.tar.gz', hashes.sha256 = 'HASH' }
-wheels = [{ url = 'http://127.0.0.1/a-1.whl', hashes.sha256 = 'HASH' }]
+wheels = [{ url = 'http://127.0.0.1/a-1-py3-none-any.whl', hashes.sha256 = 'HASH' }]
 ";
 
 #[test]
@@ -134,6 +162,20 @@ fn python_entries_that_escape_the_comparison_do_not_pass() {
             "path = '.' }\narchive = { url = 'x' }",
         ),
         (STANDARD_LOCK, "path = '.'", "path = '/outside'"),
+        (
+            STANDARD_LOCK,
+            "path = '.'",
+            "path = '.', subdirectory = '..'",
+        ),
+        (STANDARD_LOCK, "path = '.'", "path = '.', unknown = 1"),
+        (STANDARD_LOCK, "name = 'a'", "name = 'a'\nunknown = 1"),
+        (STANDARD_LOCK, "none-any", "none-win32"),
+        (UV_LOCK, "py3-none-any.whl'", "py2-none-any.whl'"),
+        (
+            UV_LOCK,
+            "any.whl'",
+            "win32.whl', name = 'a-1-py3-none-any.whl'",
+        ),
         (
             STANDARD_LOCK,
             "version = '1'\n",

@@ -1,0 +1,331 @@
+//! Finds where `npm ci` could install something else than the tarballs that a lock file names.
+//!
+//! npm reads each entry as the package's manifest, so any field can have an effect. It also resolves
+//! each dependency that its entry does not satisfy, and then compares only the versions with the lock.
+
+use std::path::Path;
+use std::sync::LazyLock;
+
+use hearth_io::{Diagnostic, TomlFile};
+use regex::Regex;
+use serde_json::{Map, Value};
+
+use super::lock::MODULE_DIRECTORY;
+use crate::is_inside_project;
+use crate::request::is_valid_name;
+
+/// What `Shrinkwrap.metaFromNode` of npm 11 writes.
+const KNOWN_FIELDS: [&str; 29] = [
+    "acceptDependencies",
+    "bin",
+    "bundleDependencies",
+    "cpu",
+    "dependencies",
+    "deprecated",
+    "dev",
+    "devDependencies",
+    "devOptional",
+    "engines",
+    "extraneous",
+    "funding",
+    "hasInstallScript",
+    "hasShrinkwrap",
+    "inBundle",
+    "integrity",
+    "libc",
+    "license",
+    "link",
+    "name",
+    "optional",
+    "optionalDependencies",
+    "os",
+    "peer",
+    "peerDependencies",
+    "peerDependenciesMeta",
+    "resolved",
+    "version",
+    "workspaces",
+];
+/// What it writes into the section `dependencies`, for npm 6.
+const KNOWN_LEGACY_FIELDS: [&str; 11] = [
+    "bundled",
+    "dependencies",
+    "dev",
+    "devOptional",
+    "extraneous",
+    "integrity",
+    "optional",
+    "peer",
+    "requires",
+    "resolved",
+    "version",
+];
+const DEPENDENCY_FIELDS: [&str; 4] = [
+    "dependencies",
+    "devDependencies",
+    "optionalDependencies",
+    "peerDependencies",
+];
+
+/// What npm-package-arg takes for a range or a tag, unless it ends like an archive.
+static REGISTRY_SPECIFIER: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^(?:[0-9A-Za-z_ <>=~^*|+-][0-9A-Za-z_ <>=~^*|+.-]*)?$")
+        .expect("the pattern is valid")
+});
+/// The registry specifiers that are no tag. A tag cannot have a character that a URL escapes.
+static RANGE: LazyLock<Regex> = LazyLock::new(|| {
+    let number = "(?:[0-9]{1,15}|[xX*])";
+    let suffix = r"-[0-9A-Za-z-]+(?:\.[0-9A-Za-z-]+)*";
+    Regex::new(&format!(
+        r"^$|[<>=^|+]|\S +\S|^~?v?{number}(?:\.{number}(?:\.{number}(?:{suffix})?)?)?$"
+    ))
+    .expect("the pattern is valid")
+});
+
+pub(crate) struct Ambiguity {
+    pub name: String,
+    pub version: String,
+    pub reason: String,
+}
+
+struct Checker<'a> {
+    packages: &'a Map<String, Value>,
+    ambiguities: Vec<Ambiguity>,
+}
+
+fn get_directory_name(path: &str) -> &str {
+    path.rsplit_once(MODULE_DIRECTORY)
+        .map_or(path, |(_, name)| name)
+}
+
+fn is_registry_specifier(specifier: &str) -> bool {
+    let text = specifier.to_ascii_lowercase();
+    REGISTRY_SPECIFIER.is_match(specifier)
+        && ![".tgz", ".tar.gz", ".tar"]
+            .iter()
+            .any(|suffix| text.ends_with(suffix))
+}
+
+/// Returns the name and the specifier of `npm:NAME@SPECIFIER`.
+fn parse_alias(specifier: &str) -> Option<(&str, &str)> {
+    let text = specifier.strip_prefix("npm:")?;
+    let parts = text.rsplit_once('@').filter(|(name, _)| !name.is_empty());
+    Some(parts.unwrap_or((text, "")))
+}
+
+/// Returns the path in the lock that `relative_path` has in `directory`.
+fn join_paths(directory: &str, relative_path: &str) -> String {
+    let mut components = Vec::new();
+    for component in directory.split('/').chain(relative_path.split('/')) {
+        match component {
+            "" | "." => {}
+            ".." if components.last().is_some_and(|last| *last != "..") => drop(components.pop()),
+            _ => components.push(component),
+        }
+    }
+    components.join("/")
+}
+
+impl<'a> Checker<'a> {
+    /// Reports the entry `path`, which may be absent.
+    fn report_entry(&mut self, path: &str, reason: String) {
+        let get_text = |key| self.packages.get(path)?[key].as_str();
+        let name = get_text("name").unwrap_or(get_directory_name(path));
+        self.ambiguities.push(Ambiguity {
+            name: name.escape_debug().to_string(),
+            version: get_text("version")
+                .unwrap_or_default()
+                .escape_debug()
+                .to_string(),
+            reason,
+        });
+    }
+
+    /// Returns the path of the entry that Node.js loads as `name` in `directory`.
+    fn find_dependency(&self, directory: &str, name: &str) -> Option<&'a str> {
+        Path::new(directory).ancestors().find_map(|ancestor| {
+            let path = ancestor.join(format!("{MODULE_DIRECTORY}{name}"));
+            Some(self.packages.get_key_value(path.to_str()?)?.0.as_str())
+        })
+    }
+
+    /// Whether the dependency of `directory` on `name` gets the entry `path`, or makes `npm ci` fail.
+    fn selects_entry(&self, directory: &str, name: &str, specifier: &str, path: &str) -> bool {
+        let entry = &self.packages[path];
+        let resolved = entry["resolved"].as_str();
+        let (package_name, registry_specifier) =
+            parse_alias(specifier).unwrap_or((name, specifier));
+        let is_range = RANGE.is_match(registry_specifier.trim());
+        match (
+            is_registry_specifier(registry_specifier),
+            entry["link"] == true,
+        ) {
+            (true, true) => is_range && package_name == name,
+            // Only an entry with a URL satisfies a tag.
+            (true, false) => {
+                entry["name"].as_str().unwrap_or(name) == package_name
+                    && (is_range || resolved.is_some())
+            }
+            (false, true) => {
+                let relative_path = specifier
+                    .strip_prefix("file:")
+                    .or(specifier.starts_with('.').then_some(specifier));
+                relative_path
+                    .filter(|text| is_inside_project(&text.replace("..", ".")))
+                    .is_some_and(|text| resolved == Some(&join_paths(directory, text)))
+            }
+            (false, false) => resolved == Some(specifier),
+        }
+    }
+
+    /// `manifest` is the entry `directory`, or its package.json. `origin` describes it.
+    fn check_dependencies(&mut self, directory: &str, manifest: &Value, origin: &str) {
+        for field in DEPENDENCY_FIELDS {
+            let dependencies = match &manifest[field] {
+                Value::Object(dependencies) => dependencies,
+                Value::Null => continue,
+                Value::Array(items) if items.is_empty() => continue,
+                _ => {
+                    self.report_entry(directory, format!("`{field}` of {origin} is no object"));
+                    continue;
+                }
+            };
+            for (name, specifier) in dependencies {
+                let path = self
+                    .find_dependency(directory, name)
+                    .filter(|_| is_valid_name(name));
+                // npm resolves a peer dependency again if it is nested in its dependent.
+                let is_misplaced = |path: &str| {
+                    field == "peerDependencies"
+                        && directory.contains(MODULE_DIRECTORY)
+                        && Path::new(path).starts_with(directory)
+                };
+                let is_locked = specifier.as_str().is_some_and(|specifier| match path {
+                    Some(path) if !is_misplaced(path) => {
+                        self.selects_entry(directory, name, specifier, path)
+                    }
+                    _ => is_valid_name(name) && is_registry_specifier(specifier),
+                });
+                if !is_locked {
+                    let reason = format!("`{field}` of {origin} can select other contents");
+                    self.report_entry(path.unwrap_or(name), reason);
+                }
+            }
+        }
+    }
+
+    /// npm 6 reads only the section `dependencies`. `parent` is the part of it for `directory`.
+    fn check_legacy_section(&mut self, directory: &str, parent: &Value) {
+        for (name, legacy_entry) in parent["dependencies"].as_object().into_iter().flatten() {
+            let path = join_paths(directory, &format!("{MODULE_DIRECTORY}{name}"));
+            let entry = self.packages.get(&path).unwrap_or(&Value::Null);
+            let [version, resolved] = ["version", "resolved"].map(|key| entry[key].as_str());
+            let link_target = resolved.filter(|_| entry["link"] == true);
+            let has_same_source =
+                legacy_entry["version"]
+                    .as_str()
+                    .is_some_and(|text| match link_target {
+                        Some(target) => text.strip_prefix("file:") == Some(target),
+                        None if resolved == Some(text) => true,
+                        None => {
+                            version == Some(parse_alias(text).map_or(text, |(_, version)| version))
+                        }
+                    });
+            let mut fields = legacy_entry.as_object().into_iter().flat_map(Map::keys);
+            let is_equal = has_same_source
+                && legacy_entry["integrity"] == entry["integrity"]
+                && [&Value::Null, &entry["resolved"]].contains(&&legacy_entry["resolved"])
+                && fields.all(|field| KNOWN_LEGACY_FIELDS.contains(&field.as_str()));
+            if !is_equal {
+                let reason = "the section `dependencies`, which npm 6 reads, has another entry";
+                self.report_entry(&path, reason.to_owned());
+            }
+            self.check_legacy_section(link_target.unwrap_or(&path), legacy_entry);
+        }
+    }
+
+    /// `value` is the override of the package `name` in the project's package.json.
+    fn check_override(&mut self, name: &str, value: &Value) {
+        if let Value::Object(overrides) = value {
+            for (key, value) in overrides {
+                let parts = key
+                    .char_indices()
+                    .skip(1)
+                    .find(|(_, character)| *character == '@');
+                let child_name = parts.map_or(key.as_str(), |(index, _)| &key[..index]);
+                self.check_override(if key == "." { name } else { child_name }, value);
+            }
+            return;
+        }
+        let specifier = value.as_str().unwrap_or_default();
+        // `$NAME` stands for the specifier of the project's own dependency on NAME.
+        if specifier.strip_prefix('$') == Some(name) {
+            return;
+        }
+        let packages = self.packages;
+        for path in packages
+            .keys()
+            .filter(|path| path.contains(MODULE_DIRECTORY))
+        {
+            if get_directory_name(path).eq_ignore_ascii_case(name)
+                && !self.selects_entry("", name, specifier, path)
+            {
+                let reason = "`overrides` of package.json can select other contents";
+                self.report_entry(path, reason.to_owned());
+            }
+        }
+    }
+}
+
+fn parse_json(file: &TomlFile) -> Result<Value, Diagnostic> {
+    serde_json::from_str(&file.text).map_err(|error| Diagnostic::new(&file.path, error.to_string()))
+}
+
+/// If `file` has a name under which npm reads it, the project's package.json files count too.
+pub(crate) fn list_ambiguities(file: &TomlFile) -> Result<Vec<Ambiguity>, Diagnostic> {
+    let lock = parse_json(file)?;
+    let Some(packages) = lock["packages"].as_object() else {
+        return Ok(Vec::new());
+    };
+    let mut checker = Checker {
+        packages,
+        ambiguities: Vec::new(),
+    };
+    checker.check_legacy_section("", &lock);
+    let is_package = |path: &str| path.contains(MODULE_DIRECTORY);
+    for (path, entry) in packages {
+        let is_known = |field: &str| match field {
+            "integrity" | "resolved" => is_package(path) || entry["link"] == true,
+            _ => KNOWN_FIELDS.contains(&field),
+        };
+        let mut fields = entry.as_object().into_iter().flat_map(Map::keys);
+        if let Some(field) = fields.find(|field| !is_known(field)) {
+            checker.report_entry(path, format!("its entry has the unknown field {field:?}"));
+        }
+        // A directory outside the project is not covered itself.
+        if is_inside_project(path) {
+            checker.check_dependencies(path, entry, &format!("the entry {path:?}"));
+        }
+    }
+    if !["package-lock.json", "npm-shrinkwrap.json"]
+        .iter()
+        .any(|name| file.path.ends_with(name))
+    {
+        return Ok(checker.ambiguities);
+    }
+    let directories = packages.keys().map(String::as_str);
+    let directories =
+        directories.filter(|path| !path.is_empty() && !is_package(path) && is_inside_project(path));
+    for directory in directories.chain([""]) {
+        let relative_path = Path::new(directory).join("package.json");
+        let path = file.path.with_file_name("").join(&relative_path);
+        if path.exists() {
+            let manifest = parse_json(&TomlFile::read(&path)?)?;
+            checker.check_dependencies(directory, &manifest, &format!("{relative_path:?}"));
+            if directory.is_empty() {
+                checker.check_override("", &manifest["overrides"]);
+            }
+        }
+    }
+    Ok(checker.ambiguities)
+}
