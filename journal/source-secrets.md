@@ -16,6 +16,7 @@
 - Base64, compressed files and archives are decoded and searched with the same patterns. Patterns for each encoding of a header would miss
   binary keys. A truncated stream is no error, because test data is often damaged on purpose and nobody can read the rest.
   The first version ignored every error of a container, and so published the key in a ZIP file that lacked only its last bytes.
+- The next round found eight more ways through a container: see [containers in sources](source-containers.md).
 - `hg status` lists Mercurial's ignored files. A parser of `.hgignore` would need Python's regular expressions, and could not tell tracked files.
 - A source with excluded files is hard-linked into the cache, so the upload and the sandbox need no filter.
 

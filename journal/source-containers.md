@@ -1,0 +1,36 @@
+# Containers in sources
+
+**Problem.** Independent checks published a key through eight variants of the documented containers. The search knew each format by one signature at offset 0,
+dropped the errors of decoders, and decoded the base64 of each 64 KiB alone. Every gap passed the file.
+
+**Invariant.** A container that the search recognizes is searched completely, or its file is refused.
+
+| Option | Result |
+|---|---|
+| One more signature for each find | the next variant passes again |
+| Refuse every unknown binary file | no source with an image would publish |
+| libarchive | a C parser of untrusted input, and no help with base64 or with the policy for errors |
+| Decode each level into a temporary file and map it | the simplest code, but a `.tar.xz` would need its unpacked size in `TMPDIR` |
+| **Stream the containers at the start, and spool a stream from its first embedded signature** | chosen |
+
+- Each level has its own reader, which keeps its decoder's error. So a truncated outer stream is never mistaken for a damaged inner one. Only the end of input passes.
+- The libraries' decoders of several frames consume what follows the last one, and report `bsdtar`'s padding as an error. A loop over single frames leaves those bytes to the search.
+- A signature at another offset is often a program's constant, so its errors do not count. A zip member's local header is distinctive enough that they do.
+  Local headers also reveal the members that the central directory omits.
+- A line of base64 cannot be told from an adjacent word. So the whole run is searched in four alignments, and each block of equal lines as a file of its own.
+  Testing every line as the start of a file was rejected on paper: a signature of three bytes would occur by chance in a large run.
+- Formats without a decoder are refused by signature, or by suffix if they have none.
+- ELF files are now decoded too, but only Hearth's keys count. Another key in an ELF file, and any key in an unrecognized encoding, still passes.
+
+**Cost.** CPU seconds of `hearth build` up to its refusal, one run each on a loaded machine.
+
+| Tree | Before | After |
+|---|---|---|
+| 413 unpacked crates, 326 MB | 2.0 | 1.9 |
+| their `.crate` files, 50 MB | 1.5 | 2.0 |
+| a JDK, 562 MB | 4.0 | 9.4 |
+| shared libraries, 686 MB | 1.3 | 8.4 |
+
+One of the 413 crates is newly refused, for two zstd fixtures that cannot be decoded. Precompressed `.br` files and deliberately corrupt fixtures need `allow.private_keys` too.
+
+**Tests.** crates/hearth-collection/tests/encoded_secrets.rs wraps keys in 240 seeded stacks of real encoders, intact, truncated and damaged. It also requires that each searchable stack passes without a key.
