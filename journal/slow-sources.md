@@ -41,6 +41,11 @@ The changes of one path were measured only together.
   A search reads all responses, because it compares them.
 - **Refusing an install whose rate has fallen.** See [its bug](bugs/mirror/bad_sources_delay_refusal.md).
 
+## A wrong guess
+
+The first version waited for every 429. But a cache also sends it when an operator's credit, the monthly limit or the disk forbids a fill, and with one such cache
+mirror/cache_fills_exceed_monthly_limit took 113 s. That answer now has `Retry-After: 60`, and ends the attempt. A cache of an earlier release still costs the whole wait.
+
 ## Not done
 
 - Mirrors do not refuse bundles or uploads on a full link. The duplicates are gone, so a backlog drains, but a lasting overload still divides the link until requests time out.

@@ -25,6 +25,9 @@ pub enum Failure {
     /// The source answered 429.
     #[error("is overloaded")]
     Busy,
+    /// A volunteer's cache answered 429 for a limit that waiting does not lift.
+    #[error("declines to download the blob")]
+    Declined,
     #[error("is unavailable: {0}")]
     Unavailable(String),
 }

@@ -12,7 +12,9 @@ use bytes::{Buf, Bytes};
 use hearth_blob::{FRAME_BYTES, FrameBuffer, get_blob_path, get_max_stored_size};
 use hearth_core::BlobRef;
 use hearth_io::wire::describe_redirect;
-use hearth_io::{HttpUrl, ProgressMonitor, Redirects, RequestBuilder, SourceLocation};
+use hearth_io::{
+    HttpUrl, ProgressMonitor, Redirects, RequestBuilder, SourceLocation, parse_retry_after,
+};
 use parking_lot::Mutex;
 use reqwest::{Response, StatusCode, header};
 use tokio::time::Instant;
@@ -25,7 +27,7 @@ use crate::fetcher::Engine;
 use crate::progress::ByteCounts;
 use crate::ranking::SourceState;
 use crate::server::SIZE_HEADER;
-use crate::{Failure, run_blocking};
+use crate::{CACHE_DECLINE_DURATION, Failure, run_blocking};
 
 /// A request that stays below this rate uses up its stall timeout.
 pub(crate) const MIN_BYTES_PER_SECOND: f64 = 2048.0;
@@ -154,6 +156,12 @@ impl RequestContext {
         let send = self.add_priority(request).send();
         let (response, _) = self.apply_timeout(self.stall_timeout, send).await?;
         let response = response.map_err(Failure::from_error)?;
+        if self.engine.cache_request.is_some()
+            && response.status() == StatusCode::TOO_MANY_REQUESTS
+            && parse_retry_after(response.headers()) >= Some(CACHE_DECLINE_DURATION)
+        {
+            return Err(Failure::Declined);
+        }
         source.check_overload(&response)?;
         if response.status() != StatusCode::ACCEPTED && !response.status().is_server_error() {
             self.engine.record_latency(source, started_at.elapsed());

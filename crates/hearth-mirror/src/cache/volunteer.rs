@@ -10,7 +10,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::header::AUTHORIZATION;
+use axum::http::header::{AUTHORIZATION, RETRY_AFTER};
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
@@ -22,7 +22,9 @@ use hearth_blob::{BlobDirectory, Durability};
 use hearth_core::{OperatorId, PublicKey, SecretKey};
 use hearth_io::{HttpError, Listener, Registry, ServerLimits};
 use hearth_transfer::server::BlobServer;
-use hearth_transfer::{CACHE_HOLD_DURATION, MAX_CACHE_REQUEST_COUNT, VolunteerFetcher};
+use hearth_transfer::{
+    CACHE_DECLINE_DURATION, CACHE_HOLD_DURATION, MAX_CACHE_REQUEST_COUNT, VolunteerFetcher,
+};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -163,7 +165,12 @@ async fn limit_response(
     let operator = cache.admit_reader(request.headers())?;
     // A request that waits for a fill holds no slot. Otherwise a slow mirror would make every cache
     // busy, and get their readers too.
-    let response = READER.scope(operator, next.run(request)).await;
+    let mut response = READER.scope(operator, next.run(request)).await;
+    // The cause is the operator's credit, the monthly limit or the disk, and not the slots below.
+    if response.status() == StatusCode::TOO_MANY_REQUESTS {
+        let seconds = CACHE_DECLINE_DURATION.as_secs();
+        response.headers_mut().insert(RETRY_AFTER, seconds.into());
+    }
     if !response.status().is_success() || response.status() == StatusCode::ACCEPTED {
         return Ok(response);
     }

@@ -488,6 +488,24 @@ async fn a_reader_returns_to_the_caches_when_the_mirror_refuses_it() {
     tokio::join!(fleet.fetch_blob(&reader, blob), repair_cache);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_that_declines_a_fill_is_asked_once() {
+    let mut fleet = Fleet::start(&[0]);
+    let limits = VolunteerLimits {
+        max_monthly_bytes: 1_000,
+        ..LIMITS
+    };
+    let directory = fleet.root.path().join("limited");
+    let fetcher = fleet.create_fetcher(ReaderRole::Cache);
+    let cache = VolunteerCache::open(&directory, &SecretKey::from_seed([0; 32]), fetcher, limits);
+    let (server, address) = start_server(cache.unwrap().create_router());
+    fleet.entries[0].port = address.port();
+    fleet
+        .fetch_blob(&fleet.create_reader(9), fleet.insert_blob(10_000))
+        .await;
+    assert_eq!(server.request_count.load(Relaxed), 1);
+}
+
 /// Returns the header of `operator` for the cache whose key has a seed of zeros.
 fn format_authorization(operator: u32) -> String {
     let secret = AccessKey::derive_secret(&SecretKey::from_seed([0; 32]));

@@ -112,7 +112,7 @@ impl VolunteerState {
 
     pub(super) fn record_failure(&self, failure: &Failure) {
         tracing::debug!(cache = %self.entry.get_address(), %failure, "cache failed");
-        if !failure.is_deferral() && *failure != Failure::Missing {
+        if !failure.is_deferral() && !matches!(failure, Failure::Missing | Failure::Declined) {
             self.health
                 .lock()
                 .demote(matches!(failure, Failure::Corrupt(_)));
@@ -136,8 +136,8 @@ impl VolunteerState {
         health.pending_target = (result == Err(Failure::Pending)).then_some(target);
         let is_corrupt = matches!(result, Err(Failure::Corrupt(_)));
         match result {
-            Ok(()) if is_check => {}
-            Ok(()) => health.status = Status::UsableSince(Instant::now()),
+            Ok(()) | Err(Failure::Declined) if is_check => {}
+            Ok(()) | Err(Failure::Declined) => health.status = Status::UsableSince(Instant::now()),
             Err(_) if is_check => health.demote(is_corrupt),
             Err(_) => health.schedule_probe(is_corrupt),
         }

@@ -35,6 +35,8 @@ use health::{Availability, ProbeTarget, VolunteerState};
 
 /// How long a volunteer's cache holds a request for a blob that it is fetching. It then answers 202.
 pub const CACHE_HOLD_DURATION: Duration = Duration::from_millis(250);
+/// The `Retry-After` with which a volunteer's cache declines a fill. No reader waits for it.
+pub const CACHE_DECLINE_DURATION: Duration = Duration::from_secs(60);
 /// The most requests of one [`VolunteerFetcher::fetch_many`] call.
 const MAX_CONCURRENCY: usize = 16;
 /// A blob that this many caches cannot get is requested from a mirror. Each of them has asked others.
