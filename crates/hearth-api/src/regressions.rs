@@ -1,16 +1,14 @@
 //! Finds the packages for which `promote` refuses a release.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::ops::Deref;
 use std::sync::Arc;
 
 use hearth_core::{
-    ChannelName, DerivationId, Object, ObjectId, ObjectSource, OutputName, PROMOTION_CHECK_SUFFIX,
-    PackageName, Platform, Release, find_package, list_packages,
+    ChannelName, DerivationId, OutputName, PROMOTION_CHECK_SUFFIX, PackageName, Platform, Release,
 };
 use hearth_state::{
-    Derivation, DerivationEvaluator, LoggedRelease, PackageGraph, PackageStatus, ReleaseView,
+    Derivation, DerivationEvaluator, LoggedRelease, PackageStatus, ReleaseMembers, ReleaseView,
     State, Store, StoreError, YankFinder,
 };
 
@@ -18,9 +16,15 @@ use crate::status::{MAX_LISTED_REGRESSION_COUNT, Regressions};
 
 type PackageMap<T> = BTreeMap<(PackageName, Platform), T>;
 
+/// An applied valid release, with its derivations that are not final.
+struct ReleaseRows<'a> {
+    release: &'a Release,
+    unfinished: PackageMap<(DerivationId, Arc<Derivation>)>,
+}
+
 /// Compares release `sequence` of `channel` with the latest of `target`. The time is linear in their
-/// unfinished work or, if either channel has a yank, in their size. The state is locked for one
-/// package at a time.
+/// unfinished work and yanked packages or, for an earlier release with a yank on either channel, in its
+/// size. The state is locked for one package at a time.
 pub fn list_regressions<S: Store, G: Deref<Target = State<S>>>(
     lock_state: impl Fn() -> G,
     (channel, sequence): (&ChannelName, u64),
@@ -46,11 +50,14 @@ pub fn list_regressions<S: Store, G: Deref<Target = State<S>>>(
         });
     }
     let reader = StateReader(lock_state);
-    let mut statuses = reader.compare_yanks(&logged.release, target, baseline.as_ref())?;
+    let rows = reader.read_rows(&logged)?;
+    let baseline = baseline.as_ref().map(|each| reader.read_rows(each));
+    let baseline = baseline.transpose()?;
+    let mut statuses = reader.compare_yanks(&rows, target, baseline.as_ref())?;
     if let Some(baseline) = &baseline {
-        statuses.extend(reader.compare_outputs(&logged, baseline)?);
+        statuses.extend(reader.compare_outputs(&rows, baseline)?);
     }
-    statuses.extend(reader.list_open_checks(&logged, baseline.as_ref())?);
+    statuses.extend(reader.list_open_checks(&rows, baseline.as_ref())?);
     // Nobody installs the check of a replacement.
     statuses.retain(|(name, _), _| name.as_str() != hearth_verify::CHECK_NAME);
     let mut packages = Vec::from_iter(
@@ -82,27 +89,8 @@ pub fn is_blocking_check(name: &PackageName, status: PackageStatus) -> bool {
 /// Holds the function that locks the state.
 struct StateReader<F>(F);
 
-impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> ObjectSource for StateReader<F> {
-    fn get_object(&self, id: &ObjectId) -> Option<Object> {
-        Some(self.0().get_object(id).ok()??.1)
-    }
-}
-
 impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> StateReader<F> {
-    fn list_members(&self, release: &Release) -> Result<PackageMap<DerivationId>, StoreError> {
-        let packages = list_packages(self, release.root).map_err(io::Error::other)?;
-        let graph = PackageGraph::new(packages).map_err(io::Error::other)?;
-        let keys = graph
-            .get_packages()
-            .iter()
-            .map(|each| (each.recipe.name.clone(), each.recipe.platform.clone()));
-        Ok(keys.zip(graph.compute_derivation_ids()).collect())
-    }
-
-    fn list_unfinished(
-        &self,
-        logged: &LoggedRelease,
-    ) -> Result<PackageMap<(DerivationId, Arc<Derivation>)>, StoreError> {
+    fn read_rows<'a>(&self, logged: &'a LoggedRelease) -> Result<ReleaseRows<'a>, StoreError> {
         let view = ReleaseView::read(&self.0, logged)?;
         let mut rows = PackageMap::new();
         for (id, derivation) in view.unfinished {
@@ -112,107 +100,110 @@ impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> StateReader<F> {
                 (id, derivation),
             );
         }
-        Ok(rows)
+        Ok(ReleaseRows {
+            release: &logged.release,
+            unfinished: rows,
+        })
     }
 
-    /// Returns the promotion checks of `logged` that are not accepted, unless `baseline` has the same one open.
+    /// Returns the promotion checks of `rows` that are not accepted, unless `baseline` has the same one open.
     fn list_open_checks(
         &self,
-        logged: &LoggedRelease,
-        baseline: Option<&LoggedRelease>,
+        rows: &ReleaseRows<'_>,
+        baseline: Option<&ReleaseRows<'_>>,
     ) -> Result<PackageMap<PackageStatus>, StoreError> {
-        let mut checks = self.list_unfinished(logged)?;
-        checks.retain(|(name, _), (_, row)| {
-            name.as_str().ends_with(PROMOTION_CHECK_SUFFIX) && !row.status.is_accepted()
+        let checks = rows.unfinished.iter().filter(|&(key, row)| {
+            key.0.as_str().ends_with(PROMOTION_CHECK_SUFFIX)
+                && !row.1.status.is_accepted()
+                && baseline.is_none_or(|baseline| baseline.unfinished.get(key) != Some(row))
         });
-        if let Some(baseline) = baseline.filter(|_| !checks.is_empty()) {
-            let old_rows = self.list_unfinished(baseline)?;
-            checks.retain(|key, row| old_rows.get(key) != Some(row));
-        }
         let mut evaluator = DerivationEvaluator::default();
         let mut statuses = PackageMap::new();
         for (key, (id, row)) in checks {
             let mut status = row.status;
             // `Waiting` permits the promotion of a replacement, so it must hide no failure below the check.
             if status == PackageStatus::Waiting
-                && let current = evaluator.evaluate_derivation(&self.0, &id)?
+                && let current = evaluator.evaluate_derivation(&self.0, id)?
                 && !current.status.is_accepted()
             {
                 status = current.status;
             }
-            statuses.insert(key, status);
+            statuses.insert(key.clone(), status);
         }
         Ok(statuses)
     }
 
-    /// Returns the packages of `logged` with an output that is accepted only in `baseline`.
+    /// Returns the packages of `rows` with an output that is accepted only in `baseline`.
     fn compare_outputs(
         &self,
-        logged: &LoggedRelease,
-        baseline: &LoggedRelease,
+        rows: &ReleaseRows<'_>,
+        baseline: &ReleaseRows<'_>,
     ) -> Result<PackageMap<PackageStatus>, StoreError> {
-        let unfinished = self.list_unfinished(baseline)?;
+        let mut old_members = ReleaseMembers::new(&self.0, baseline.release);
         let mut statuses = PackageMap::new();
-        for (key, (_, derivation)) in self.list_unfinished(logged)? {
-            if !self.0().has_package(&baseline.release, &key.0, &key.1)? {
+        for (key, (_, derivation)) in &rows.unfinished {
+            let Some((old_package, _)) = old_members.find_member(key)? else {
                 continue;
-            }
-            let (_, previous) = find_package(self, baseline.release.get_trie(), &key.0, &key.1)
-                .map_err(io::Error::other)?;
-            let was_accepted = |name: &OutputName| {
-                previous.recipe.list_output_names().any(|each| each == name)
-                    && unfinished
-                        .get(&key)
-                        .is_none_or(|(_, row)| row.is_output_accepted(name))
             };
-            let package = self.0().get_package(&derivation.package)?;
-            if package
-                .recipe
-                .list_output_names()
-                .any(|name| !derivation.is_output_accepted(name) && was_accepted(name))
-            {
-                statuses.insert(key, derivation.status);
+            let old_row = baseline.unfinished.get(key);
+            let is_lost = |name: &OutputName| {
+                !derivation.is_output_accepted(name)
+                    && old_row.is_none_or(|(_, row)| row.is_output_accepted(name))
+            };
+            // Every recipe has `out`, which decides most packages without reading them.
+            let is_regression = is_lost(OutputName::get_default()) || {
+                let previous = self.0().get_package(&old_package)?;
+                let package = self.0().get_package(&derivation.package)?;
+                let mut names = package.recipe.outputs.keys();
+                names.any(|name| previous.recipe.outputs.contains_key(name) && is_lost(name))
+            };
+            if is_regression {
+                statuses.insert(key.clone(), derivation.status);
             }
         }
         Ok(statuses)
     }
 
-    /// Returns the packages of `release` with a yank that only its own channel has, and those that
+    /// Returns the packages of `rows` with a yank that only its own channel has, and those that
     /// `target` would refuse for one although they are installable in `baseline`.
     fn compare_yanks(
         &self,
-        release: &Release,
+        rows: &ReleaseRows<'_>,
         target: &ChannelName,
-        baseline: Option<&LoggedRelease>,
+        baseline: Option<&ReleaseRows<'_>>,
     ) -> Result<PackageMap<PackageStatus>, StoreError> {
         let mut target_yanks = YankFinder::new(&*self.0(), target)?;
         let mut source_yanks =
-            YankFinder::new(&*self.0(), &release.channel)?.subtract_yanks(&target_yanks);
+            YankFinder::new(&*self.0(), &rows.release.channel)?.subtract_yanks(&target_yanks);
         let mut statuses = PackageMap::new();
-        let mut accepted_ids = PackageMap::new();
         if source_yanks.is_empty() && target_yanks.is_empty() {
             return Ok(statuses);
         }
-        if let Some(baseline) = baseline.filter(|_| !target_yanks.is_empty()) {
-            accepted_ids = self.list_members(&baseline.release)?;
-            for (key, (_, row)) in self.list_unfinished(baseline)? {
-                if !row.outputs.keys().any(|name| row.is_output_accepted(name)) {
-                    accepted_ids.remove(&key);
-                }
-            }
+        // A final derivation has the votes of operators with its platform.
+        let mut platforms = self.0()
+            .get_registry()
+            .get_roster_history()
+            .list_platforms();
+        platforms.extend(rows.unfinished.keys().map(|key| key.1.clone()));
+        let mut members = ReleaseMembers::new(&self.0, rows.release);
+        for key in members.list_yanked(&mut source_yanks, &platforms)? {
+            statuses.insert(key, PackageStatus::Yanked);
         }
-        let is_yanked = |finder: &mut YankFinder, id| {
-            finder.find_yank(&*self.0(), id).map(|yank| yank.is_some())
+        let Some(baseline) = baseline else {
+            return Ok(statuses);
         };
-        for (key, id) in self.list_members(release)? {
-            let is_regression = match accepted_ids.get(&key) {
-                _ if is_yanked(&mut source_yanks, id)? => true,
-                Some(previous) => {
-                    is_yanked(&mut target_yanks, id)? && !is_yanked(&mut target_yanks, *previous)?
-                }
-                None => false,
-            };
-            statuses.extend(is_regression.then_some((key, PackageStatus::Yanked)));
+        let mut old_members = ReleaseMembers::new(&self.0, baseline.release);
+        for key in members.list_yanked(&mut target_yanks, &platforms)? {
+            let was_accepted = baseline
+                .unfinished
+                .get(&key)
+                .is_none_or(|(_, row)| row.outputs.keys().any(|name| row.is_output_accepted(name)));
+            if was_accepted
+                && let Some((_, old_id)) = old_members.find_member(&key)?
+                && target_yanks.find_yank(&self.0, old_id)?.is_none()
+            {
+                statuses.insert(key, PackageStatus::Yanked);
+            }
         }
         Ok(statuses)
     }

@@ -8,8 +8,8 @@ use hearth_core::{
     BlobId, BlobRef, ChannelName, DerivationId, OutputName, PackageName, Platform, VoteStatus,
 };
 use hearth_state::{
-    Action, Conditions, Derivation, LoggedRelease, PackageStatus, ReleaseView, State, Store,
-    StoreError, YankFinder,
+    Action, Conditions, Derivation, GraphReader, LoggedRelease, PackageStatus, ReleaseView, State,
+    Store, StoreError, YankFinder,
 };
 
 use crate::status::{
@@ -28,7 +28,7 @@ pub enum UnknownName {
 
 /// Returns everything but a scheduler's estimate and reasons for waiting. `platform` is that of the
 /// package in `query`. The state is not locked during the steps that take time linear in the
-/// unfinished work.
+/// unfinished work or in a build graph.
 pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
     lock_state: impl Fn() -> G,
     channel: &ChannelName,
@@ -41,28 +41,27 @@ pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
     let mut view = ReleaseView::read(&lock_state, &logged)?;
     let mut package = None;
     let mut finder = YankFinder::new(&*lock_state(), channel)?;
-    let mut yanks = finder.list_yanks(&*lock_state(), &logged.release, platform)?;
+    let mut yanks = finder.list_yanks(&lock_state, &logged.release, platform)?;
+    let reader = GraphReader::new(&lock_state);
     let mut graph = None;
     if let Some(name) = query.package.as_ref().filter(|_| logged.error.is_none()) {
-        let state = lock_state();
-        if state
-            .find_package_platform(&logged.release, name, platform)?
+        if reader
+            .find_package(&logged.release, name, platform)?
             .is_none()
         {
             return Ok(Err(UnknownName::Package(name.clone(), platform.clone())));
         }
         // Only a pending release can have an invalid graph. It gets its error later.
-        graph = state
-            .load_build_graph(&logged.release, name, platform)?
-            .ok();
+        let roots = vec![(name.clone(), platform.clone())];
+        graph = reader.load_build_graphs(&logged.release, roots)?.ok();
     }
     if let Some(graph) = graph {
-        let derivations = lock_state().list_derivations(&logged, &graph)?;
+        let derivations = reader.list_derivations(&logged, &graph)?;
         if let Some((id, root)) = derivations.last() {
             let ranking = view.rank_by_dependents(|derivation| derivation.recipe == root.recipe);
             let dependent_count = ranking.first().map_or(0, |(.., count)| *count);
             let mut report = report_package(&*lock_state(), root, dependent_count)?;
-            let yank = finder.find_yank(&*lock_state(), *id)?;
+            let yank = finder.find_yank(&lock_state, *id)?;
             report.status = report.status.refine(Conditions {
                 is_yanked: yank.is_some(),
                 ..Conditions::default()

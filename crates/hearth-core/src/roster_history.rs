@@ -1,5 +1,6 @@
 //! Consecutive rosters, from the empty one or from a snapshot.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -149,6 +150,14 @@ impl RosterHistory {
         }
         version.weight_cap.cap_weights(&mut weights);
         Some(weights)
+    }
+
+    /// Returns every platform that an operator has had in any of the rosters.
+    pub fn list_platforms(&self) -> BTreeSet<Platform> {
+        let replaced = self.list_replaced_after(0).flat_map(|each| each.values());
+        let operators = self.roster.operators.iter().chain(replaced);
+        let platforms = BTreeSet::from_iter(operators.flat_map(|each| each.weights.keys()));
+        platforms.into_iter().cloned().collect()
     }
 
     /// Returns the root key of operator `id` in roster `sequence`.

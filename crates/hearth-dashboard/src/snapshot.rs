@@ -283,7 +283,7 @@ impl Snapshot {
         state: &LogState,
         id: &DerivationId,
     ) -> Result<Option<Arc<Advisory>>, StoreError> {
-        self.yanks.lock().find_yank(state, *id)
+        self.yanks.lock().find_yank(|| state, *id)
     }
 
     /// Returns the status that `hearth status` counts or, after [`Self::select_package`], the one that

@@ -31,5 +31,7 @@ pub use node::run;
 pub use operation::{Operation, verify_operations};
 pub use recovery_request::{EpochProposal, LossDeclaration, RecoveryClient};
 pub use seed::{PendingSeed, SeedInput, SeedProposal, VerifiedShare};
-pub use state::{LogMachine, LogStore, MAX_RECORDS_PER_OPERATOR, MemoryLogStore, StoreWithLeaves};
+pub use state::{
+    LogMachine, LogStore, MAX_RECORDS_PER_OPERATOR, MemoryLogStore, RoundKind, StoreWithLeaves,
+};
 pub use storage::DiskLogStore;

@@ -172,7 +172,7 @@ impl Mirror {
         let mut finder = self.state.read(|state| YankFinder::new(state, channel))?;
         let mut yanked_ids = HashSet::new();
         for id in derivations.keys() {
-            let yank = self.state.read(|state| finder.find_yank(state, *id))?;
+            let yank = self.state.read(|state| finder.find_yank(|| state, *id))?;
             yanked_ids.extend(yank.map(|_| *id));
         }
         Ok(yanked_ids)

@@ -1,5 +1,5 @@
 //! The decoded rows of the actions that entries arrive for. A changed row goes to the store when it
-//! needs no more votes, is evicted or the state is saved, so the cache changes no result
+//! is small and needs no more votes, is evicted or the state is saved, so the cache changes no result
 //! (journal/log-state-thread.md).
 
 use std::borrow::Cow;
@@ -18,6 +18,8 @@ const CACHE_BYTES: usize = 24 << 20;
 const ACTION_BYTES: usize = 640;
 const BOUND_OUTPUTS_BYTES: usize = 768;
 const OUTPUT_BYTES: usize = 128;
+/// Only records with many distinct outcomes make a decoded row larger than this.
+pub const LARGE_ACTION_BYTES: usize = 256 << 10;
 
 struct CachedAction {
     action: Action,
@@ -43,13 +45,15 @@ pub(crate) struct ActionCache {
     eviction_queue: VecDeque<ActionId>,
     /// Holds every dirty entry, and some that were written since.
     dirty_ids: Vec<ActionId>,
+    /// The size of each evicted row above [`LARGE_ACTION_BYTES`], at its eviction.
+    evicted_sizes: HashMap<ActionId, usize>,
     byte_count: usize,
 }
 
 impl ActionCache {
     /// `id` is not cached.
     fn insert_action(&mut self, id: ActionId, action: Action, store: &mut impl Store) {
-        self.evict_actions(store);
+        self.evict_actions(id, store);
         let entry = CachedAction {
             byte_count: estimate_bytes(&action),
             action,
@@ -61,17 +65,22 @@ impl ActionCache {
         self.eviction_queue.push_back(id);
     }
 
-    fn evict_actions(&mut self, store: &mut impl Store) {
+    /// Keeps `current_id`, even if it alone exceeds [`CACHE_BYTES`].
+    fn evict_actions(&mut self, current_id: ActionId, store: &mut impl Store) {
         while self.byte_count > CACHE_BYTES
+            && self.eviction_queue != [current_id]
             && let Some(id) = self.eviction_queue.pop_front()
             && let Some(mut entry) = self.entries.remove(&id)
         {
-            if std::mem::take(&mut entry.is_referenced) {
+            if std::mem::take(&mut entry.is_referenced) || id == current_id {
                 self.entries.insert(id, entry);
                 self.eviction_queue.push_back(id);
                 continue;
             }
             self.byte_count -= entry.byte_count;
+            if entry.byte_count > LARGE_ACTION_BYTES {
+                self.evicted_sizes.insert(id, entry.byte_count);
+            }
             if entry.is_dirty {
                 ActionKey(id).write_row(store, &entry.action);
             }
@@ -91,7 +100,9 @@ impl ActionCache {
         entry.byte_count = estimate_bytes(&entry.action);
         self.byte_count += entry.byte_count;
         entry.is_referenced = true;
-        if !matches!(entry.action.status, ActionStatus::Building(_)) {
+        if !matches!(entry.action.status, ActionStatus::Building(_))
+            && entry.byte_count <= LARGE_ACTION_BYTES
+        {
             // Few changes follow, and a save would stall on the accumulated rows.
             ActionKey(id).write_row(store, &entry.action);
             entry.is_dirty = false;
@@ -102,7 +113,7 @@ impl ActionCache {
         if self.dirty_ids.len() > CACHE_BYTES / ACTION_BYTES {
             self.write_dirty_actions(store);
         }
-        self.evict_actions(store);
+        self.evict_actions(id, store);
         Some(result)
     }
 
@@ -142,6 +153,14 @@ impl<S: Store> State<S> {
             self.actions.insert_action(id, action, &mut self.store);
         }
         Ok(())
+    }
+
+    /// Returns the decoded size of the row of `id` if it is cached, or if it was large at its eviction.
+    pub fn get_action_bytes(&self, id: &ActionId) -> Option<usize> {
+        match self.actions.entries.get(id) {
+            Some(entry) => Some(entry.byte_count),
+            None => self.actions.evicted_sizes.get(id).copied(),
+        }
     }
 
     /// Changes the row of a scheduled action.

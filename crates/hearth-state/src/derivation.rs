@@ -143,7 +143,7 @@ impl DerivationEvaluator {
 }
 
 /// [`State::evaluate_graph`]. A tracked row is stale too, unless `is_tracker_current`.
-fn evaluate_stale_rows<S: Store, G: Deref<Target = State<S>>>(
+pub(crate) fn evaluate_stale_rows<S: Store, G: Deref<Target = State<S>>>(
     lock_state: impl Fn() -> G,
     root: &DerivationId,
     evaluations: &mut Evaluations,

@@ -9,7 +9,7 @@ use hearth_store::{Key, Store, StoreError};
 use crate::tables::MemberKey;
 use crate::{Channel, State};
 
-type MemberIds = (ObjectId, DerivationId);
+pub(crate) type MemberIds = (ObjectId, DerivationId);
 
 /// What a plan needs of a package. Reading and hashing the package would double its time.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -53,6 +53,12 @@ impl<S: Store> State<S> {
             return Ok(None);
         };
         self.read_applied_member(channel, TriePath::new(channel.valid_trie.0, name, platform))
+    }
+
+    /// Whether [`Self::find_member`] finds the members of `release`.
+    pub(crate) fn has_member_index(&self, release: &Release) -> bool {
+        let channel = self.channels.get(&release.channel);
+        channel.is_some_and(|channel| channel.valid_trie == release.get_trie())
     }
 
     pub(crate) fn read_applied_member(

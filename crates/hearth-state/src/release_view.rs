@@ -1,14 +1,10 @@
 //! Queries about any release, live or superseded.
 
 use std::cmp::Reverse;
-use std::collections::HashSet;
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
-use hearth_core::{
-    DerivationId, Format, OutputName, PackageName, Platform, Release, TriePath, find_package,
-    list_packages,
-};
+use hearth_core::{DerivationId, Format, OutputName, PackageName, Platform, Release, find_package};
 use hearth_store::{Key, Store, StoreError};
 
 use crate::dependent_counts::DependentGraph;
@@ -16,8 +12,8 @@ use crate::derivation::Evaluations;
 use crate::tables::{ChannelIndex, LocalBuildsKey, RemovedKey};
 use crate::tracker::is_open;
 use crate::{
-    ActionStatus, Conditions, Derivation, DerivationEvaluator, GraphError, LoggedRelease,
-    PackageGraph, PackageStatus, Phase, Progress, State,
+    ActionStatus, Conditions, Derivation, DerivationEvaluator, GraphError, GraphReader,
+    LoggedRelease, PackageGraph, PackageStatus, Phase, Progress, State,
 };
 
 /// The candidates that are counted exactly, for each one that a ranking returns.
@@ -341,7 +337,7 @@ impl<S: Store> State<S> {
     }
 
     /// [`view_row`] for a current row. The rows of one report share `lag_evaluator`.
-    fn view_derivation(
+    pub(crate) fn view_derivation(
         &self,
         row: (DerivationId, Arc<Derivation>),
         is_built: bool,
@@ -384,7 +380,7 @@ impl<S: Store> State<S> {
         &self,
         release: &Release,
     ) -> Result<Result<PackageGraph, GraphError>, StoreError> {
-        self.read_trie(|objects| PackageGraph::new(list_packages(objects, release.root)?))
+        GraphReader::new(|| self).load_graph(release)
     }
 
     /// Reads the build graph of one package of `release`. That package is the last.
@@ -403,66 +399,15 @@ impl<S: Store> State<S> {
         release: &Release,
         roots: Vec<(PackageName, Platform)>,
     ) -> Result<Result<PackageGraph, GraphError>, StoreError> {
-        self.read_trie(|objects| {
-            let mut stack = roots;
-            let mut visited = HashSet::new();
-            let mut packages = Vec::new();
-            while let Some((name, platform)) = stack.pop() {
-                if visited.insert(TriePath::new(release.format, &name, &platform)) {
-                    let (id, package) =
-                        find_package(objects, release.get_trie(), &name, &platform)?;
-                    let inputs = package.recipe.dependencies.keys();
-                    stack.extend(inputs.map(|input| (input.package.clone(), platform.clone())));
-                    packages.push((id, package));
-                }
-            }
-            PackageGraph::new(packages)
-        })
+        GraphReader::new(|| self).load_build_graphs(release, roots)
     }
 
-    /// Returns the derivation of each package of `graph`, the build graph of a package in `logged`,
-    /// which has no error. Once that package's `out` is accepted it waits for no other output, so the
-    /// statuses are then those of `out` alone.
+    /// [`GraphReader::list_derivations`] without a lock.
     pub fn list_derivations(
         &self,
         logged: &LoggedRelease,
         graph: &PackageGraph,
     ) -> Result<Vec<(DerivationId, Arc<Derivation>)>, StoreError> {
-        let mut evaluations = Evaluations::new();
-        let mut rows = Vec::new();
-        let ids = graph.compute_derivation_ids();
-        for (index, &id) in graph.list_indexes().zip(&ids) {
-            if !logged.is_applied && !self.has_derivation(&id)? {
-                let package = graph.get_package(index);
-                let dependencies = graph.get_dependencies(index).iter();
-                let dependencies = dependencies
-                    .map(|&dependency| ids[dependency as usize])
-                    .collect();
-                let row = Derivation::new(
-                    logged.release.format,
-                    package.id,
-                    package.recipe_id,
-                    dependencies,
-                );
-                evaluations.insert(id, Arc::new(row));
-            }
-            rows.push((id, self.evaluate_graph(&id, &mut evaluations)?));
-        }
-        if rows
-            .last()
-            .is_some_and(|(_, root)| root.status.is_accepted())
-        {
-            return Ok(rows);
-        }
-        let lag_evaluator = &mut None;
-        rows.into_iter()
-            .map(|(id, row)| {
-                let is_built = !logged.is_applied || self.get_open_derivation(&id).is_some();
-                Ok((
-                    id,
-                    self.view_derivation((id, row), is_built, lag_evaluator)?,
-                ))
-            })
-            .collect()
+        GraphReader::new(|| self).list_derivations(logged, graph)
     }
 }

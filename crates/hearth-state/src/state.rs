@@ -29,6 +29,8 @@ pub struct State<S> {
     pub(crate) deferred_range: std::ops::Range<u64>,
     pub(crate) slice_budget: SliceBudget,
     pub(crate) open_actions: BTreeSet<ActionId>,
+    /// No later entry has changed the rule of a draw.
+    pub(crate) rule_change_index: u64,
     pub(crate) actions: ActionCache,
     pub(crate) packages: PackageCache,
     pub(crate) final_rows: FinalRowCache,
@@ -77,6 +79,7 @@ impl<S: Store> State<S> {
             slice_budget: SliceBudget::LIMITED,
             tracker: Tracker::load(&store)?,
             open_actions: open_actions.into_iter().map(|key| key.0).collect(),
+            rule_change_index: size,
             actions: ActionCache::default(),
             packages: create_package_cache(),
             final_rows: create_final_row_cache(),

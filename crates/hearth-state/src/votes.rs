@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use hearth_core::{
     ActionId, Binding, CharterChange, Content, Entry, Format, Level, LoggedRecord, OutputName,
-    SeedEntry, TrustDomain, v1,
+    SeedEntry, TrustDomain, VoteStatus, v1,
 };
 use hearth_store::{Key, Store, StoreError};
 use hearth_verify::{ActionVotes, Decision, Passage, Verdict};
@@ -120,9 +120,27 @@ impl<S: Store> State<S> {
     pub(crate) fn apply_record(&mut self, logged: &LoggedRecord) -> Result<(), StoreError> {
         let id = logged.record.action;
         let leaf_index = self.get_size();
-        self.change_action(id, |action| action.add_record(leaf_index, logged))?;
+        let previous_index = self.change_action(id, |action| {
+            let previous_index = action.records.last().map(|record| record.leaf_index);
+            action.add_record(leaf_index, logged);
+            previous_index
+        })?;
         self.events.push(Event::Record(logged.clone()));
+        let is_status_current = previous_index.is_some_and(|index| index >= self.rule_change_index);
+        if is_status_current && !self.is_judged_record(logged)? {
+            return Ok(());
+        }
         self.propagate_status(id)
+    }
+
+    /// Whether the judge's result can depend on `logged`.
+    fn is_judged_record(&self, logged: &LoggedRecord) -> Result<bool, StoreError> {
+        if logged.vote_status != VoteStatus::Repeated {
+            return Ok(logged.vote_status.is_counted());
+        }
+        let id = &logged.record.action;
+        let draw = self.get_draw(id, &*self.require_action(id)?);
+        Ok(draw.is_some_and(|draw| draw.create_judge().counts_repeated_runs()))
     }
 
     pub(crate) fn apply_binding(&mut self, binding: &Binding) -> Result<(), StoreError> {
@@ -254,6 +272,7 @@ impl<S: Store> State<S> {
 
     /// A new roster or target policy can complete a proof, or reopen an inconclusive action.
     pub(crate) fn judge_unbound_actions(&mut self, entry: &Entry) -> Result<(), StoreError> {
+        self.rule_change_index = self.get_size();
         let mut ids = self.open_actions.clone();
         ids.extend(self.tracker.list_actions());
         let can_change_rule = match entry {
@@ -267,8 +286,8 @@ impl<S: Store> State<S> {
             ids.extend(keys.into_iter().map(|key| key.0));
         }
         for id in ids {
-            if let Some(action) = self.get_action(&id)? {
-                self.update_action(id, action)?;
+            if self.open_actions.contains(&id) || self.borrow_action(&id)?.is_some() {
+                self.propagate_status(id)?;
             }
         }
         Ok(())

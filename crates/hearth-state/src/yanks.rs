@@ -1,15 +1,16 @@
 //! Finds the yank for which an install refuses a package.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Deref;
 use std::sync::Arc;
 
 use hearth_core::{
     Advisory, ChannelName, DependencyKind, DerivationId, OutputName, PackageName, Platform, Recipe,
-    Release, YankScope, find_package,
+    Release, YankScope,
 };
 use hearth_store::{Store, StoreError};
 
-use crate::State;
+use crate::{GraphReader, State};
 
 /// A channel's yanks at one log size. It reads each derivation at most once.
 #[derive(Debug, Default)]
@@ -21,6 +22,8 @@ pub struct YankFinder {
     file_yank_names: HashMap<DerivationId, PackageName>,
     /// The number of bound outputs of each derivation that may still bind a yanked file.
     bound_output_counts: HashMap<DerivationId, usize>,
+    /// The size of the log before `bound_output_counts` was last compared with the state.
+    checked_log_size: u64,
 }
 
 impl YankFinder {
@@ -50,6 +53,10 @@ impl YankFinder {
 
     pub fn is_empty(&self) -> bool {
         self.yanks.is_empty()
+    }
+
+    pub(crate) fn list_names(&self) -> impl Iterator<Item = &PackageName> {
+        self.yanks.keys()
     }
 
     /// Returns the yank of the version of `recipe` itself.
@@ -83,8 +90,10 @@ impl YankFinder {
         let derivation = state.get_derivation(&id)?;
         let recipe = &state.get_package(&derivation.package)?.recipe;
         if derivation.outputs.len() < recipe.list_output_names().count() {
+            // An earlier result may depend on a lower count.
             self.bound_output_counts
-                .insert(id, derivation.outputs.len());
+                .entry(id)
+                .or_insert(derivation.outputs.len());
         }
         let build = Vec::from_iter(
             derivation
@@ -105,9 +114,16 @@ impl YankFinder {
     }
 
     /// Clears `results` if an output that they depend on has been bound since.
-    fn remove_stale_results(&mut self, state: &State<impl Store>) -> Result<(), StoreError> {
+    fn remove_stale_results<S: Store, G: Deref<Target = State<S>>>(
+        &mut self,
+        lock_state: impl Fn() -> G,
+    ) -> Result<(), StoreError> {
+        let log_size = lock_state().get_size();
+        if std::mem::replace(&mut self.checked_log_size, log_size) == log_size {
+            return Ok(());
+        }
         for (id, count) in &self.bound_output_counts {
-            if state.get_derivation(id)?.outputs.len() != *count {
+            if lock_state().get_derivation(id)?.outputs.len() != *count {
                 self.results.clear();
                 self.bound_output_counts.clear();
                 break;
@@ -116,30 +132,32 @@ impl YankFinder {
         Ok(())
     }
 
-    /// Returns the yanks of the packages that `release` has for `platform`, by name.
-    pub fn list_yanks(
+    /// Returns the yanks of the packages that `release` has for `platform`, by name. The state is
+    /// locked for one row at a time.
+    pub fn list_yanks<S: Store, G: Deref<Target = State<S>>>(
         &self,
-        state: &State<impl Store>,
+        lock_state: impl Fn() -> G,
         release: &Release,
         platform: &Platform,
     ) -> Result<Vec<Advisory>, StoreError> {
-        let recipes = state.read_trie(|objects| {
-            Vec::from_iter(self.yanks.keys().filter_map(|name| {
-                let (_, package) =
-                    find_package(objects, release.get_trie(), name, platform).ok()?;
-                Some(package.recipe.clone())
-            }))
-        })?;
+        let reader = GraphReader::new(&lock_state);
+        let mut recipes = Vec::new();
+        for name in self.yanks.keys() {
+            let package = reader.find_package(release, name, platform)?;
+            recipes.extend(package.map(|package| package.recipe.clone()));
+        }
+        let names = recipes.iter().map(|recipe| &recipe.name);
+        let names = Vec::from_iter(names.filter(|name| self.has_file_yank(name)));
+        let logged = lock_state().get_release(&release.channel, Some(release.sequence))?;
+        let derivations = match logged.filter(|logged| logged.error.is_none()) {
+            Some(logged) => reader.find_derivations(&logged, &names, platform)?,
+            None => Default::default(),
+        };
         let mut yanks = Vec::new();
         for recipe in recipes {
             let name = &recipe.name;
             let mut blobs = vec![None];
-            if self.has_file_yank(name)
-                && let Ok(graph) = state.load_build_graph(release, name, platform)?
-                && let Some(logged) = state.get_release(&release.channel, Some(release.sequence))?
-                && logged.error.is_none()
-                && let Some((_, root)) = state.list_derivations(&logged, &graph)?.last()
-            {
+            if let Some(root) = derivations.get(name) {
                 blobs.extend(root.outputs.values().map(|each| each.content.get_blob()));
             }
             let build = Vec::from_iter(blobs.iter().flatten().map(|blob| blob.id));
@@ -154,17 +172,20 @@ impl YankFinder {
         Ok(yanks)
     }
 
-    /// Returns a yank of `root`, of one of its files, or of an output in its runtime closure.
-    pub fn find_yank(
+    /// Returns a yank of `root`, of one of its files, or of an output in its runtime closure. The state
+    /// is locked for one derivation at a time.
+    pub fn find_yank<S: Store, G: Deref<Target = State<S>>>(
         &mut self,
-        state: &State<impl Store>,
+        lock_state: impl Fn() -> G,
         root: DerivationId,
     ) -> Result<Option<Arc<Advisory>>, StoreError> {
         // A pending release may not have written the row yet.
-        if self.is_empty() || !(self.results.contains_key(&root) || state.has_derivation(&root)?) {
+        if self.is_empty()
+            || !(self.results.contains_key(&root) || lock_state().has_derivation(&root)?)
+        {
             return Ok(None);
         }
-        self.remove_stale_results(state)?;
+        self.remove_stale_results(&lock_state)?;
         // A derivation is pushed again, with its runtime dependencies, until they have results.
         let mut stack = vec![(root, None::<Vec<DerivationId>>)];
         while let Some((id, dependencies)) = stack.pop() {
@@ -172,6 +193,7 @@ impl YankFinder {
                 let yank = dependencies.iter().find_map(|id| self.results[id].clone());
                 self.results.insert(id, yank);
             } else if !self.results.contains_key(&id) {
+                let state = &*lock_state();
                 let derivation = state.read_derivation(&id)?;
                 let recipe = &state.get_package(&derivation.package)?.recipe;
                 let dependencies = recipe
@@ -202,7 +224,7 @@ impl YankFinder {
             return Ok(Some(yank.clone()));
         }
         match self.file_yank_names.get(&root).cloned() {
-            Some(name) => self.find_file_yank(state, root, &name, None),
+            Some(name) => self.find_file_yank(&*lock_state(), root, &name, None),
             None => Ok(None),
         }
     }

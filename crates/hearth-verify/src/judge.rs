@@ -1,6 +1,6 @@
 //! What an action's votes prove. The log, the scheduler and the client all ask this one judge.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hearth_core::{ActionId, Content, Level, OperatorId, Outcome, OutputName, Outputs, Seed};
 
@@ -145,6 +145,7 @@ impl<'a> Judge<'a> {
         self.check_sorted(&sort_distinct(vouchers))
     }
 
+    /// Walks the draw only for a content whose dissenters fail the count clause.
     pub(crate) fn has_dispute_proof(
         &self,
         successes: &[Success<'_>],
@@ -158,13 +159,36 @@ impl<'a> Judge<'a> {
             .filter(|vote| vote.level == level && counts_repeats)
             .filter_map(|vote| Some((vote.operator, vote.outcome.get_outputs()?)));
         let runs = successes.iter().copied().chain(repeats);
-        let runs = Vec::from_iter(runs.map(|(operator, run)| (operator, run.get_content(output))));
-        let contents = BTreeSet::from_iter(runs.iter().map(|(_, content)| content));
-        contents.len() >= 2
-            && contents.into_iter().all(|content| {
-                let dissent = runs.iter().filter(|(_, other)| other != content);
-                self.can_dissent(dissent.map(|(operator, _)| *operator))
-            })
+        let mut runs =
+            Vec::from_iter(runs.map(|(operator, run)| (operator, run.get_content(output))));
+        if runs.iter().all(|(_, content)| *content == runs[0].1) {
+            return false;
+        }
+        runs.sort_unstable();
+        runs.dedup();
+        // An operator dissents from every content, unless all of its runs have that one.
+        let mut operators = Vec::with_capacity(runs.len());
+        let mut supporters = Vec::with_capacity(runs.len());
+        for own_runs in runs.chunk_by(|left, right| left.0 == right.0) {
+            operators.push(own_runs[0].0);
+            if let [(operator, content)] = own_runs {
+                supporters.push((content, *operator));
+            }
+        }
+        // This decides each content without a supporter, and is necessary for the others.
+        if !self.can_dissent(operators.iter().copied()) {
+            return false;
+        }
+        supporters.sort_unstable();
+        let (total_count, later_total_count) = self.count_members(&operators);
+        let mut groups = supporters.chunk_by(|left, right| left.0 == right.0);
+        groups.all(|group| {
+            let group = Vec::from_iter(group.iter().map(|(_, operator)| *operator));
+            let (count, later_count) = self.count_members(&group);
+            let dissenters = operators.iter().copied();
+            self.has_dissent_count((total_count - count, later_total_count - later_count))
+                || self.can_dissent(dissenters.filter(|each| group.binary_search(each).is_err()))
+        })
     }
 
     pub(crate) fn has_failed(&self, votes: &[Vote], level: Level) -> bool {
@@ -189,40 +213,48 @@ impl<'a> Judge<'a> {
     /// rule is.
     pub(crate) fn can_dissent(&self, operators: impl IntoIterator<Item = OperatorId>) -> bool {
         let operators = sort_distinct(operators);
-        self.check_clauses(&operators, DrawRule::get_dissent_threshold)
-            .is_some()
-            || self.get_deciding_later_rule().is_some_and(|later_rule| {
-                let required_count = later_rule
-                    .get_dissent_threshold()
-                    .max(self.rule.colluder_count() + 1);
-                later_rule.count_members(&operators) >= required_count
+        let counts = self.count_members(&operators);
+        self.has_dissent_count(counts) || self.find_passing_prefix(&operators, counts.0).is_some()
+    }
+
+    /// Returns how many of the distinct `operators` the draw's roster has, and the later one.
+    fn count_members(&self, operators: &[OperatorId]) -> (usize, usize) {
+        let later_count = self.later_rule.map(|rule| rule.count_members(operators));
+        (self.rule.count_members(operators), later_count.unwrap_or(0))
+    }
+
+    /// Whether dissenters with this result of [`Self::count_members`] satisfy a count clause.
+    fn has_dissent_count(&self, (member_count, later_count): (usize, usize)) -> bool {
+        let threshold = self.rule.get_dissent_threshold();
+        let min_later_count = match self.get_deciding_later_rule() {
+            Some(_) => self.rule.colluder_count() + 1,
+            None => threshold,
+        };
+        member_count >= threshold
+            || self.later_rule.is_some_and(|later_rule| {
+                later_count >= later_rule.get_dissent_threshold().max(min_later_count)
             })
     }
 
     pub(crate) fn check_sorted(&self, vouchers: &[OperatorId]) -> Option<Passage> {
-        self.check_clauses(vouchers, DrawRule::count_threshold)
-    }
-
-    fn check_clauses(
-        &self,
-        vouchers: &[OperatorId],
-        get_required_count: fn(&DrawRule) -> usize,
-    ) -> Option<Passage> {
         let member_count = self.rule.count_members(vouchers);
         if let Some(prefix_length) = self.find_passing_prefix(vouchers, member_count) {
             return Some(Passage::Draw { prefix_length });
         }
-        if member_count >= get_required_count(self.rule) {
+        let threshold = self.rule.count_threshold();
+        if member_count >= threshold {
             return Some(Passage::Count);
         }
         let later_rule = self.later_rule?;
-        let required_count = get_required_count(later_rule).max(get_required_count(self.rule));
+        let required_count = later_rule.count_threshold().max(threshold);
         (later_rule.count_members(vouchers) >= required_count).then_some(Passage::LaterCount)
     }
 
     /// Stops only where no longer prefix can pass, so the vouchers of the passing prefix pass
     /// without the others.
     fn find_passing_prefix(&self, vouchers: &[OperatorId], member_count: usize) -> Option<usize> {
+        #[cfg(test)]
+        tests::WALK_COUNT.set(tests::WALK_COUNT.get() + 1);
         let mut walk: Walk = self.rule.start_walk();
         if !walk.can_pass_with(member_count) {
             return None;
@@ -279,4 +311,73 @@ pub(crate) fn group_vouchers<T: Ord>(
         .into_iter()
         .map(|(value, (_, vouchers))| (value, sort_distinct(vouchers)))
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use hearth_core::{BlobRef, DrawPolicy, Format};
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    thread_local! {
+        pub(super) static WALK_COUNT: Cell<usize> = const { Cell::new(0) };
+    }
+
+    fn create_vote((operator, variant): (u32, u32)) -> Vote {
+        Vote {
+            operator: OperatorId(operator),
+            level: Level::Base,
+            outcome: Outcome::Success {
+                outputs: BlobRef::from_nar(&variant.to_le_bytes()).into(),
+            },
+        }
+    }
+
+    #[test]
+    fn distinct_contents_of_colluders_add_no_walk() {
+        let rule = DrawRule::new(vec![1; 400], &DrawPolicy::DEFAULT, Format::V3);
+        let runs = (0..42).map(|operator| (operator, operator.min(40)));
+        let votes = Vec::from_iter(runs.map(create_vote));
+        let judge = rule.create_judge(Seed([0; 32]), ActionId([0; 32]));
+        assert!(!judge.is_disputed(&votes, Level::Base, OutputName::get_default()));
+        assert_eq!(WALK_COUNT.get(), 1);
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn a_dispute_proof_follows_its_definition(
+            roster_sizes in [3..150_usize, 3..150],
+            runs in prop::collection::vec((0..24_usize, 0..6_u32), 0..40),
+            variant_count in 2..6_u32,
+            version in 0..3_u32,
+            is_any_version: bool,
+        ) {
+            let [rule, later_rule] = roster_sizes.map(|size| {
+                let rule = DrawRule::new(vec![1; size], &DrawPolicy::DEFAULT, Format::V3);
+                if is_any_version { rule.with_any_version() } else { rule.with_version(version) }
+            });
+            let (seed, action) = (Seed([1; 32]), ActionId([2; 32]));
+            // The first operators of the draw can pass below the count clause. Later ids are no members.
+            let order = rule.draw(&seed, &action).map(|operator| operator.0);
+            let order = Vec::from_iter(order.chain(roster_sizes[0] as u32..).take(24));
+            let runs = runs.iter().map(|(index, variant)| (order[*index], variant % variant_count));
+            let votes = Vec::from_iter(runs.map(create_vote));
+            let judge = rule.create_judge(seed, action).with_later_rule(&later_rule).with_repeats(&votes);
+            let mut counted = list_successes(&votes, Level::Base);
+            if is_any_version || judge.counts_repeated_runs() {
+                counted = Vec::from_iter(votes.iter().map(|vote| (vote.operator, vote.outcome.get_outputs().unwrap())));
+            }
+            let expected = !counted.is_empty() && counted.iter().all(|(_, run)| {
+                let dissent = counted.iter().filter(|(_, other)| other != run);
+                judge.can_dissent(dissent.map(|(operator, _)| *operator))
+            });
+            prop_assert_eq!(judge.is_disputed(&votes, Level::Base, OutputName::get_default()), expected);
+        }
+    }
 }

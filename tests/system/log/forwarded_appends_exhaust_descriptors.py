@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it depends on timing
+# CI: required
 # Promise: O1 and B2 (the log survives the failure of a minority), L11 (an election follows), L15 (a follower forwards
 #   appends), and L9 (an excess of requests gets 429).
 # Trigger: the replicas have the kernel's default hard limit of 4,096 descriptors. 5,000 clients cannot reach the leader,

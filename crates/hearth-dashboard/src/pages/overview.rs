@@ -129,7 +129,7 @@ fn render_release(
             snapshot
                 .yanks
                 .lock()
-                .list_yanks(state, &logged.release, platform)?
+                .list_yanks(|| state, &logged.release, platform)?
                 .iter()
                 .map(format_yank),
         );

@@ -69,6 +69,7 @@ impl Node {
     ) -> Result<Vec<AppendResult>, NodeError> {
         self.check_recovered()?;
         let _queued_bytes = self.reserve_queue_bytes(&body)?;
+        let _permit = self.forwards.appends.admit_request().await?;
         let request = hearth_core::encode(&PeerRequest::Append { address, body });
         let mut statuses = self.consensus.watch_status();
         tokio::select! {

@@ -38,7 +38,10 @@ pub(super) async fn attest_claim(
     Borsh(request): Borsh<AttestationRequest>,
 ) -> Result<Borsh<Signed<Attestation>>, NodeError> {
     Ok(Borsh(match node.find_unreachable_leader(&headers) {
-        Some(id) => node.call_peer(id, &PeerRequest::Attest(request)).await?,
+        Some(id) => {
+            let _permit = node.forwards.attestations.admit_request().await?;
+            node.call_peer(id, &PeerRequest::Attest(request)).await?
+        }
         None => sign_attestation(&node, request).await?,
     }))
 }

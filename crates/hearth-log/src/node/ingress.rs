@@ -14,6 +14,7 @@ use super::appends::create_overload_error;
 use super::pacer::Pacer;
 use super::receipt_proofs::AttestedRange;
 use super::round::{GroupPermits, MAX_GROUP_BYTES, Request, commit_round, prepare_round};
+use crate::RoundKind;
 
 /// Requests that wait for a group. Beyond it the leader answers 429.
 pub(super) const MAX_QUEUED_REQUEST_COUNT: usize = 32_768;
@@ -115,21 +116,57 @@ async fn process_group(node: Arc<Node>, mut requests: Vec<Request>, permit: Grou
     // Later rounds are rare and must not hold up other groups.
     let mut permit = Some(permit);
     while !requests.is_empty() {
-        // Dropping the requests answers 503.
-        let Ok((returned, round)) = prepare_round(&node, requests, permit.is_none()).await else {
-            return;
-        };
-        requests = returned;
-        let outcome = commit_round(&node, &mut requests, round, &mut permit).await;
-        permit = None;
-        if let Err(error) = outcome {
-            return requests
-                .into_iter()
-                .for_each(|request| drop(request.reply.send(Err(error.clone()))));
+        requests = run_round(&node, requests, permit.take(), RoundKind::Shared).await;
+        for request in requests.extract_if(.., |request| request.needs_exclusive_round()) {
+            node.spawn(process_expensive_request(node.clone(), request));
         }
-        let finished = requests.extract_if(.., |request| request.is_screened());
-        send_results(&node, finished);
     }
+}
+
+/// However many such requests there are, a shared round waits for the work of only one.
+async fn process_expensive_request(node: Arc<Node>, request: Request) {
+    let mut requests = vec![request];
+    while let [request] = &requests[..] {
+        let (kind, _guard) = if request.needs_exclusive_round() {
+            (
+                RoundKind::Exclusive,
+                Some(node.exclusive_round.lock().await),
+            )
+        } else {
+            (RoundKind::Shared, None)
+        };
+        if request.reply.is_closed() {
+            return;
+        }
+        requests = run_round(&node, requests, None, kind).await;
+    }
+}
+
+/// Answers the requests that the round finishes, and returns the others. Only a group's first round
+/// has `permit`.
+async fn run_round(
+    node: &Arc<Node>,
+    requests: Vec<Request>,
+    mut permit: Option<GroupPermits>,
+    kind: RoundKind,
+) -> Vec<Request> {
+    // Dropping the requests answers 503.
+    let Ok((mut requests, round)) = prepare_round(node, requests, permit.is_none(), kind).await
+    else {
+        return Vec::new();
+    };
+    let outcome = commit_round(node, &mut requests, round, &mut permit).await;
+    drop(permit);
+    if let Err(error) = outcome {
+        for request in requests.drain(..) {
+            drop(request.reply.send(Err(error.clone())));
+        }
+    }
+    send_results(
+        node,
+        requests.extract_if(.., |request| request.is_screened()),
+    );
+    requests
 }
 
 fn send_results(node: &Arc<Node>, requests: impl Iterator<Item = Request>) {

@@ -360,6 +360,8 @@ async fn open_node(
         seed_queue,
         open_action_count: Default::default(),
         queued_bytes: Arc::new(Semaphore::new(ingress::MAX_QUEUED_BYTES)),
+        exclusive_round: Default::default(),
+        forwards: super::peer::ForwardQueues::new(),
         address_limits: Default::default(),
         reads: super::reads::ReadQueues::new(),
         attestation_permits: Default::default(),

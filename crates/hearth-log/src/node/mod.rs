@@ -123,6 +123,9 @@ struct Node {
     /// The actions in `machine` that need votes.
     open_action_count: AtomicUsize,
     queued_bytes: Arc<Semaphore>,
+    /// Held during a [`crate::RoundKind::Exclusive`] round.
+    exclusive_round: tokio::sync::Mutex<()>,
+    forwards: peer::ForwardQueues,
     address_limits: fairness::AddressLimits,
     reads: reads::ReadQueues,
     attestation_permits: receipt_proofs::PeerPermits,

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use hearth_api::attestation::AttestationRequest;
 use hearth_core::{BlobId, BlobRef};
 use hearth_io::HttpError;
+use hearth_io::load::RequestQueue;
 use hearth_io::wire::encode;
 use hearth_tlog::{Hash, SignedCheckpoint};
 
@@ -18,6 +19,30 @@ use super::{Node, NodeError};
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A peer may have to ask its blob store for each blob that it describes.
 const TIMEOUT_PER_DESCRIBED_BLOB: Duration = Duration::from_millis(2);
+
+/// Each kind of forwarded request has at most this fraction of `RLIMIT_NOFILE`, out of the eighth that
+/// the listener leaves for the node's own files and connections.
+const FORWARD_DESCRIPTOR_DIVISOR: u64 = 64;
+const MAX_FORWARD_COUNT: u64 = 1_024;
+
+/// A request that a follower passes to the leader for a client takes a connection, and so a permit.
+pub(super) struct ForwardQueues {
+    pub appends: RequestQueue,
+    pub attestations: RequestQueue,
+    pub queries: RequestQueue,
+}
+
+impl ForwardQueues {
+    pub(super) fn new() -> Self {
+        let count = hearth_io::fs::raise_open_file_limit() / FORWARD_DESCRIPTOR_DIVISOR;
+        let create_queue = || RequestQueue::new(count.clamp(1, MAX_FORWARD_COUNT) as usize);
+        Self {
+            appends: create_queue(),
+            attestations: create_queue(),
+            queries: create_queue(),
+        }
+    }
+}
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(super) enum PeerRequest {

@@ -107,6 +107,7 @@ async fn query_peer(node: &Node, id: u64, claim: Claim) -> Result<bool, NodeErro
         log_size: 0,
         claim,
     });
+    let _permit = node.forwards.queries.admit_request().await?;
     let signed: Signed<Attestation> = node.call_peer(id, &request).await?;
     Ok(signed.body.is_true)
 }

@@ -31,6 +31,7 @@ pub(super) async fn relay_query(
     if leader_id != Some(id) || id == node.id {
         return Err(NodeError::NotLeader { leader_id });
     }
+    let _permit = node.forwards.queries.admit_request().await?;
     node.call_peer(id, &PeerRequest::Relay(request))
         .await
         .map(Borsh)

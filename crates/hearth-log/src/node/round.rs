@@ -17,7 +17,7 @@ use super::quota::{Charge, find_charge};
 use super::{Node, NodeError};
 use crate::operation::verify_signatures;
 use crate::state::check_remaining_majority;
-use crate::{LogMachine, LogStore, Operation, StoreError};
+use crate::{LogMachine, LogStore, Operation, RoundKind, StoreError};
 
 /// A group closes at this size, and a command takes no submission past it.
 pub(super) const MAX_GROUP_BYTES: usize = 2 << 20;
@@ -34,6 +34,8 @@ pub(super) struct Request {
     slots: Vec<Slot>,
     /// The first slot that has not been screened.
     next_index: usize,
+    /// The first slot that exceeds the current round's budget for action rows.
+    end_index: usize,
     pub received_at: Instant,
     /// Whether the client accepts a [`ReceiptProof`], and has sent only records.
     pub accepts_proof: bool,
@@ -55,10 +57,11 @@ impl Request {
         queued_bytes: OwnedSemaphorePermit,
         address_permit: Option<OwnedSemaphorePermit>,
     ) -> (Self, oneshot::Receiver<Reply>) {
-        let slots = operations.into_iter().map(Slot::Waiting).collect();
+        let slots = Vec::from_iter(operations.into_iter().map(Slot::Waiting));
         let (reply, receiver) = oneshot::channel();
         (
             Self {
+                end_index: slots.len(),
                 slots,
                 next_index: 0,
                 received_at: Instant::now(),
@@ -80,10 +83,29 @@ impl Request {
     }
 
     fn list_waiting_operations(&self) -> impl Iterator<Item = &Operation> {
-        self.slots.iter().filter_map(|slot| match slot {
+        let slots = self.slots[self.next_index..].iter();
+        slots.filter_map(|slot| match slot {
             Slot::Waiting(operation) => Some(operation),
             _ => None,
         })
+    }
+
+    fn prefetch_records(
+        &mut self,
+        machine: &mut LogMachine<impl LogStore>,
+        kind: RoundKind,
+    ) -> Result<(), StoreError> {
+        let operations = Vec::from_iter(self.list_waiting_operations());
+        self.end_index =
+            self.next_index + machine.prefetch_records(operations.into_iter(), kind)?;
+        Ok(())
+    }
+
+    /// Whether the last round has stopped at a record that exceeded its budget for action rows.
+    pub(super) fn needs_exclusive_round(&self) -> bool {
+        let next_operation = self.list_waiting_operations().next();
+        self.next_index == self.end_index
+            && next_operation.is_some_and(|operation| operation.get_record().is_some())
     }
 
     pub(super) fn is_schedule(&self) -> bool {
@@ -141,7 +163,7 @@ impl Round {
     ) -> Result<(), StoreError> {
         let mut slot_indexes_by_object = HashMap::new();
         while self.byte_count < MAX_GROUP_BYTES
-            && let Some(slot) = request.slots.get_mut(request.next_index)
+            && let Some(slot) = request.slots[..request.end_index].get_mut(request.next_index)
             && let Slot::Waiting(operation) = slot
         {
             let slot_index = request.next_index;
@@ -322,21 +344,28 @@ pub(super) async fn prepare_round(
     node: &Arc<Node>,
     mut requests: Vec<Request>,
     is_current: bool,
+    kind: RoundKind,
 ) -> Result<(Vec<Request>, Round), NodeError> {
-    let has_only_records = requests
-        .iter()
-        .flat_map(Request::list_waiting_operations)
-        .all(|operation| operation.get_record().is_some());
+    let list_operations = || requests.iter().flat_map(Request::list_waiting_operations);
+    let is_record = |operation: &Operation| operation.get_record().is_some();
+    let has_only_records = kind == RoundKind::Exclusive || list_operations().all(is_record);
+    let has_records = list_operations().any(is_record);
     let mut screened = None;
-    // Other submissions can take long to screen, which must not occupy the state thread.
-    if has_only_records {
+    for request in &mut requests {
+        request.end_index = request.slots.len();
+    }
+    if has_records {
         let job_node = node.clone();
         let screen = move || {
             let mut machine = job_node.machine.write();
-            let result = machine
-                .prefetch_records(requests.iter().flat_map(Request::list_waiting_operations))
-                .and_then(|()| screen_round(&job_node, &machine, &mut requests, is_current));
-            (requests, Some(result))
+            let prefetch = |request: &mut Request| request.prefetch_records(&mut machine, kind);
+            let result = match requests.iter_mut().try_for_each(prefetch) {
+                // Other submissions can take long to screen, which must not occupy the state thread.
+                Ok(()) => has_only_records
+                    .then(|| screen_round(&job_node, &machine, &mut requests, is_current)),
+                Err(error) => Some(Err(error)),
+            };
+            (requests, result)
         };
         (requests, screened) = node.state_thread.run_job(screen).await;
     }

@@ -7,6 +7,7 @@
 mod admission;
 mod amendments;
 mod history;
+mod prefetch;
 mod receipts;
 mod records;
 mod roster;
@@ -22,6 +23,7 @@ use hearth_state::{Event, Registry, State};
 use hearth_store::{Key, StoreError};
 
 pub(crate) use amendments::check_remaining_majority;
+pub use prefetch::RoundKind;
 pub use records::MAX_RECORDS_PER_OPERATOR;
 use rows::SeedKey;
 pub use store::{LogStore, MemoryLogStore, StoreWithLeaves};
@@ -149,16 +151,6 @@ impl<S: LogStore> LogMachine<S> {
             .err()
             .map(NoAppend::into_result)
             .transpose()
-    }
-
-    /// Loads the actions of the records among `operations`, for screening and for applying them.
-    pub fn prefetch_records<'a>(
-        &mut self,
-        operations: impl Iterator<Item = &'a Operation>,
-    ) -> Result<(), StoreError> {
-        operations
-            .filter_map(Operation::get_record)
-            .try_for_each(|record| self.state.prefetch_action(record.action))
     }
 
     /// Applies an operation whose signature is valid. It appends its leaf, followed by any

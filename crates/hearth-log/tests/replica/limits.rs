@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use hearth_api::log::AppendResult;
 use hearth_core::*;
-use hearth_log::{LogMachine, MemoryLogStore, Operation};
+use hearth_log::{LogMachine, MemoryLogStore, Operation, RoundKind};
 
 use crate::support::*;
 
@@ -160,4 +160,37 @@ fn many_yanks_are_applied_promptly_and_listed_in_log_order() {
         .list_advisories(&get_channel())
         .unwrap();
     assert!(yanks.iter().map(|(index, _)| *index).eq(expected));
+}
+
+#[test]
+fn a_round_has_one_large_action_at_most_and_a_shared_round_has_none() {
+    let network = Leader::new().network;
+    let machine = LogMachine::open(&network.genesis, MemoryLogStore::default()).unwrap();
+    let mut leader = Leader { network, machine };
+    for submission in leader.network.create_setup_with_packages(128, 3) {
+        leader.submit(submission).unwrap();
+    }
+    leader.submit(leader.network.create_schedule(0..3)).unwrap();
+    for action in 0..2 {
+        for index in 0..128 * 16 {
+            let outcome = create_success(index);
+            let record = leader.network.create_record(index / 16, action, outcome);
+            leader.submit(record).unwrap();
+        }
+    }
+    let [first, second, small] =
+        [0, 1, 2].map(|action| leader.network.create_record(0, action, create_success(0)));
+    let other = leader.network.create_delegation(0, 0);
+    for (submissions, expected_counts) in [
+        (vec![&small; 4_096], [4_096, 4_096]),
+        (vec![&small, &other, &first], [2, 1]),
+        (vec![&first, &first, &second, &first], [0, 2]),
+        (vec![&first, &small, &first], [0, 1]),
+    ] {
+        let operations = Vec::from_iter(submissions.into_iter().cloned().map(Operation::Submit));
+        let machine = &mut leader.machine;
+        let counts = [RoundKind::Shared, RoundKind::Exclusive]
+            .map(|kind| machine.prefetch_records(operations.iter(), kind).unwrap());
+        assert_eq!(counts, expected_counts);
+    }
 }

@@ -596,7 +596,9 @@ fn restarts_and_prefetching_change_no_leaf() {
                 log.machine = LogMachine::open(&log.network.genesis, store).unwrap();
             }
             if prefetches {
-                log.machine.prefetch_records(operations.iter()).unwrap();
+                log.machine
+                    .prefetch_records(operations.iter(), hearth_log::RoundKind::Shared)
+                    .unwrap();
             }
             let _ = log.apply(operation.clone());
         }
