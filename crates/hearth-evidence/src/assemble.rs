@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use hearth_core::{
     ActionId, CharterChange, ClosureId, Content, DrawPolicy, Entry, KeyIndex, OutputName,
-    OutputRef, PublicKey, Recipe, Signed, VoteStatus, resolve_action,
+    OutputRef, PublicKey, Recipe, Signed, resolve_action,
 };
 use hearth_tlog::{MultiProof, compute_root, hash_leaf, prove_consistency, verify_consistency};
 use hearth_verify::{
@@ -14,13 +14,10 @@ use hearth_verify::{
 
 use crate::layout::Key;
 use crate::objects::IdentifiedPackage;
+use crate::records::VotedAction;
 use crate::rosters::RosterNeeds;
 use crate::snapshot::DecodedLeaf;
 use crate::{LookupError, ReadError, Snapshot};
-
-/// Past this many records of an action besides its votes, a bundle shows only those that a dispute
-/// proof may need.
-const MAX_OTHER_RECORD_COUNT: usize = 256;
 
 impl Snapshot {
     /// Builds the bundle for `request`. Its Merkle proofs are checked, so corrupt files give
@@ -51,7 +48,7 @@ impl Snapshot {
             key_indexes: BTreeSet::new(),
             bound_actions: Vec::new(),
             voted_actions: Vec::new(),
-            unbound_actions: HashSet::new(),
+            target_policies: Vec::new(),
             rosters: RosterNeeds::default(),
         };
         let is_evidence_sufficient = selection.select_governance()?;
@@ -124,26 +121,26 @@ impl Snapshot {
 }
 
 /// The leaves chosen so far.
-struct Selection<'a> {
-    snapshot: &'a mut Snapshot,
-    request: &'a BundleRequest,
-    leaves: Vec<Leaf>,
+pub(crate) struct Selection<'a> {
+    pub(crate) snapshot: &'a mut Snapshot,
+    pub(crate) request: &'a BundleRequest,
+    pub(crate) leaves: Vec<Leaf>,
     /// The builder keys that signed the chosen witnesses and records.
-    key_indexes: BTreeSet<KeyIndex>,
+    pub(crate) key_indexes: BTreeSet<KeyIndex>,
     /// Actions that the witnesses of a binding prove, except those that the client has verified.
-    bound_actions: Vec<ActionId>,
-    /// The other actions, which are shown with every record.
-    voted_actions: Vec<ActionId>,
-    /// Those of `voted_actions` that have no binding.
-    unbound_actions: HashSet<ActionId>,
-    rosters: RosterNeeds,
+    pub(crate) bound_actions: Vec<ActionId>,
+    /// The other actions, which are shown with single records.
+    pub(crate) voted_actions: Vec<VotedAction>,
+    /// Those of every charter.
+    pub(crate) target_policies: Vec<DrawPolicy>,
+    pub(crate) rosters: RosterNeeds,
 }
 
 impl Selection<'_> {
     /// Selects the amendments and the subscriptions. Returns whether the witnesses of every binding
     /// satisfy the request's draw rule.
     fn select_governance(&mut self) -> Result<bool, ReadError> {
-        let mut target_policies = Vec::new();
+        let target_policies = &mut self.target_policies;
         for (leaf, entry) in self.snapshot.find_leaves(&[Key::Governance])? {
             match entry {
                 Entry::Genesis(genesis) => {
@@ -163,13 +160,8 @@ impl Selection<'_> {
             self.leaves.push(leaf);
         }
         if self.request.detail != Detail::Minimal {
-            let mut latest_subscriptions = BTreeMap::new();
-            for (leaf, entry) in self.snapshot.find_leaves(&[Key::Subscriptions])? {
-                if let Entry::Subscription(subscription) = entry {
-                    latest_subscriptions.insert(subscription.body.operator, leaf);
-                }
-            }
-            self.leaves.extend(latest_subscriptions.into_values());
+            self.leaves
+                .extend(self.snapshot.find_latest_subscriptions()?);
         }
         Ok(self.request.draw.is_none_or(|draw| {
             target_policies
@@ -248,17 +240,25 @@ impl Selection<'_> {
             Detail::Roots => self.request.packages.contains(&recipe.name),
             Detail::Graph => true,
         };
-        let fingerprint = compute_fingerprint(&action, bindings.outputs.into_values());
+        let fingerprint = compute_fingerprint(&action, bindings.outputs.values().copied());
         if !is_detailed
             && bindings.roster_sequence.is_some()
             && self.request.accepted_fingerprints.contains(&fingerprint)
         {
             return;
         }
-        self.unbound_actions
-            .extend(bindings.roster_sequence.is_none().then_some(action));
         if is_detailed || bindings.witness_keys.is_empty() {
-            self.voted_actions.push(action)
+            let mut names = recipe.list_output_names();
+            self.voted_actions.push(VotedAction {
+                action,
+                platform: recipe.platform.clone(),
+                is_detailed,
+                roster_sequence: bindings.roster_sequence,
+                binding_indexes: bindings.leaves.iter().map(|leaf| leaf.index).collect(),
+                is_fully_bound: bindings.roster_sequence.is_some()
+                    && names.all(|name| bindings.outputs.contains_key(name)),
+                has_local_output: bindings.outputs.values().any(Content::is_local),
+            })
         } else {
             self.bound_actions.push(action)
         }
@@ -270,85 +270,6 @@ impl Selection<'_> {
         self.key_indexes.extend(bindings.witness_keys);
     }
 
-    /// Selects the `Schedule` entry that `records` name for each unbound action, and its `Seed` entry.
-    fn select_draws(&mut self, records: &[DecodedLeaf]) -> Result<(), ReadError> {
-        let mut schedules = BTreeMap::new();
-        for (_, entry) in records {
-            if let Entry::Record(logged) = entry
-                && self.unbound_actions.contains(&logged.record.action)
-            {
-                schedules.insert(logged.schedule_index, logged.record.action);
-            }
-        }
-        let keys = schedules.iter().flat_map(|(&schedule_index, &action)| {
-            [Key::Schedules(action), Key::Seed { schedule_index }]
-        });
-        for (leaf, entry) in self.snapshot.find_leaves(&Vec::from_iter(keys))? {
-            if matches!(entry, Entry::Seed(_)) || schedules.contains_key(&leaf.index) {
-                if let Entry::Schedule {
-                    roster_sequence, ..
-                }
-                | Entry::ScheduleV1 {
-                    roster_sequence, ..
-                } = entry
-                {
-                    self.rosters.sequences.insert(roster_sequence);
-                }
-                self.leaves.push(leaf);
-            }
-        }
-        Ok(())
-    }
-
-    /// Selects the votes on `voted_actions`, and those on `bound_actions` that the request needs.
-    fn select_records(&mut self, is_evidence_sufficient: bool) -> Result<(), ReadError> {
-        let list_keys =
-            |actions: &[ActionId]| actions.iter().copied().map(Key::Votes).collect::<Vec<_>>();
-        let mut records = self.snapshot.find_leaves(&list_keys(&self.voted_actions))?;
-        if !is_evidence_sufficient {
-            records.extend(self.snapshot.find_leaves(&list_keys(&self.bound_actions))?);
-        } else if !self.request.root_keys.is_empty() {
-            let votes = self.snapshot.find_leaves(&list_keys(&self.bound_actions))?;
-            let key_indexes = votes.iter().filter_map(get_key_index).collect();
-            let mut pinned_key_indexes = HashSet::new();
-            for (_, entry) in read_delegations(self.snapshot, &key_indexes)? {
-                if let Entry::Delegation {
-                    delegation,
-                    key_index,
-                } = entry
-                    && self.request.root_keys.contains(&delegation.signer)
-                {
-                    pinned_key_indexes.insert(key_index);
-                }
-            }
-            let is_pinned = |vote: &DecodedLeaf| {
-                get_key_index(vote).is_some_and(|index| pinned_key_indexes.contains(&index))
-            };
-            records.extend(votes.into_iter().filter(is_pinned));
-        }
-        // On small rosters, repeated runs are part of a dispute proof.
-        let keys = Vec::from_iter(self.voted_actions.iter().copied().map(Key::OtherRecords));
-        let mut first_locations = Vec::new();
-        for mut locations in self.snapshot.find_locations(&keys)? {
-            if locations.len() > MAX_OTHER_RECORD_COUNT {
-                let excess = locations.split_off(MAX_OTHER_RECORD_COUNT);
-                records.extend(select_distinct_repeats(self.snapshot.read_leaves(excess)?));
-            }
-            first_locations.extend(locations);
-        }
-        records.extend(self.snapshot.read_leaves(first_locations)?);
-        self.select_draws(&records)?;
-        self.rosters.has_records = !records.is_empty();
-        self.rosters
-            .leaf_indexes
-            .extend(records.iter().map(|(leaf, _)| leaf.index));
-        self.key_indexes
-            .extend(records.iter().filter_map(get_key_index));
-        self.leaves
-            .extend(records.into_iter().map(|(leaf, _)| leaf));
-        Ok(())
-    }
-
     /// Selects the delegation of each key that signed, and any revocation of it.
     fn select_keys(&mut self) -> Result<(), ReadError> {
         let mut keys = HashSet::<PublicKey>::new();
@@ -358,12 +279,7 @@ impl Selection<'_> {
                 self.leaves.push(leaf);
             }
         }
-        for (leaf, entry) in self.snapshot.find_leaves(&[Key::Revocations])? {
-            if matches!(entry, Entry::Revocation(revocation) if keys.contains(&revocation.body.key))
-            {
-                self.leaves.push(leaf);
-            }
-        }
+        self.leaves.extend(self.snapshot.find_revocations(&keys)?);
         Ok(())
     }
 }
@@ -411,7 +327,7 @@ fn group_bindings(
     Ok(groups)
 }
 
-fn read_delegations(
+pub(crate) fn read_delegations(
     snapshot: &mut Snapshot,
     key_indexes: &BTreeSet<KeyIndex>,
 ) -> Result<Vec<DecodedLeaf>, ReadError> {
@@ -422,40 +338,6 @@ fn read_delegations(
             .map(Key::Delegation)
             .collect::<Vec<_>>(),
     )
-}
-
-/// Returns those of an action's `records` that give the same dispute proofs as all of them: each
-/// operator's first repeated success at a level, and the first that differs from it in each output.
-/// Two contents make an operator a dissenter from every value.
-fn select_distinct_repeats(mut records: Vec<DecodedLeaf>) -> Vec<DecodedLeaf> {
-    let mut first_runs = BTreeMap::new();
-    let mut differences = BTreeSet::new();
-    records.retain(|(_, entry)| {
-        let Entry::Record(logged) = entry else {
-            return false;
-        };
-        let run = logged.record.outcome.get_outputs();
-        let Some(run) = run.filter(|_| logged.vote_status == VoteStatus::Repeated) else {
-            return false;
-        };
-        let previous_count = first_runs.len() + differences.len();
-        let key = (logged.operator, logged.record.level);
-        let first_run = first_runs.entry(key).or_insert_with(|| run.clone());
-        let names = run
-            .keys()
-            .chain(first_run.keys())
-            .filter(|name| run.get_content(name) != first_run.get_content(name));
-        differences.extend(names.map(|name| (key, name.clone())));
-        first_runs.len() + differences.len() > previous_count
-    });
-    records
-}
-
-fn get_key_index((_, entry): &DecodedLeaf) -> Option<KeyIndex> {
-    match entry {
-        Entry::Record(logged) => Some(logged.key_index),
-        _ => None,
-    }
 }
 
 /// Whether vouchers that pass `target` pass `policy` on every roster. It derives no threshold, so

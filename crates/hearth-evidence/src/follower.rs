@@ -105,7 +105,9 @@ impl EvidenceService {
             let sync_new_head = move || {
                 let synced_head = read_head(&directory, FileName::SyncedHead).unwrap_or_default();
                 head.filter(|head| {
-                    synced_head.is_none_or(|synced| synced.get_size() != head.get_size())
+                    synced_head.is_none_or(|synced| {
+                        synced.get_size() != head.get_size() || synced.indexes != head.indexes
+                    })
                 })
                 .map_or(Ok(()), |head| sync_head(&directory, &head))
             };

@@ -8,7 +8,8 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{
-    ActionId, ChannelName, Charter, Entry, KeyIndex, ObjectId, decode, encode, hash_in_domain,
+    ActionId, ChannelName, Charter, Entry, KeyIndex, ObjectId, OperatorId, PublicKey, decode,
+    encode, hash_in_domain,
 };
 use hearth_tlog::SignedCheckpoint;
 use hearth_verify::verify_cosigned_time;
@@ -149,6 +150,7 @@ pub(crate) const INDEX_COUNT: usize = 4;
 pub(crate) enum Key<'a> {
     /// The genesis charter, and every amendment and roster update.
     Governance,
+    /// Every revocation. This and the next serve readers without [`Self::OperatorIndex`].
     Revocations,
     Subscriptions,
     /// Every release of a channel, so in order of sequence.
@@ -172,6 +174,17 @@ pub(crate) enum Key<'a> {
     RosterSnapshot {
         sequence: u32,
     },
+    /// The genesis charter, in a directory that has the entries of the next three variants.
+    OperatorIndex,
+    Revocation(PublicKey),
+    /// The first subscription of each operator.
+    FirstSubscriptions,
+    /// See [`crate::operator_index`].
+    SubscriptionNode {
+        operator: OperatorId,
+        level: u8,
+        prefix: u64,
+    },
 }
 
 impl Key<'_> {
@@ -184,6 +197,10 @@ impl Key<'_> {
             | Self::Advisories(_)
             | Self::RosterChanges
             | Self::RosterSnapshot { .. }
+            | Self::OperatorIndex
+            | Self::Revocation(_)
+            | Self::FirstSubscriptions
+            | Self::SubscriptionNode { .. }
             | Self::Delegation(_) => IndexKind::Control,
             Self::Object(_) => IndexKind::Objects,
             Self::Bindings(_) => IndexKind::Bindings,
@@ -201,6 +218,8 @@ impl Key<'_> {
             Self::Bindings(action) | Self::Schedules(action) => read_word(&action.0, 0),
             Self::Votes(action) => read_word(&action.0, 1),
             Self::OtherRecords(action) => read_word(&action.0, 2),
+            // It is in a bucket that every assembly reads anyway.
+            Self::OperatorIndex => Self::Governance.compute_hash() ^ 1,
             _ => read_word(&hash_in_domain("evidence-key", self), 0),
         }
     }
@@ -211,15 +230,23 @@ impl Key<'_> {
 pub(crate) struct Location(pub(crate) u64);
 
 impl Location {
-    fn new(offset: u64, length: usize) -> Self {
+    pub(crate) fn new(offset: u64, length: usize) -> Self {
         Self(offset << 16 | length as u64)
     }
 
     /// The bytes of the leaf or of the object.
     pub(crate) fn get_range(self) -> Range<u64> {
         let offset = self.0 >> 16;
-        offset..offset + (self.0 & 0xffff)
+        offset..offset + self.get_length()
     }
+
+    pub(crate) fn get_length(self) -> u64 {
+        self.0 & 0xffff
+    }
+}
+
+pub(crate) fn count_bytes(locations: &[Location]) -> u64 {
+    locations.iter().map(|each| each.get_length()).sum()
 }
 
 /// Passes each index entry of a leaf to `on_entry`. The leaf's `length` bytes start at `offset`.

@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hearth_core::Entry;
+use hearth_core::{Entry, Roster, RosterHistory, decode};
 use hearth_verify::Leaf;
 
-use crate::layout::{Key, Location};
+use crate::layout::{Key, count_bytes};
 use crate::{ReadError, Snapshot};
 
 /// What a bundle's other leaves need besides the latest roster.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct RosterNeeds {
     /// Every update of the first format. They precede all changes.
     pub(crate) updates: Vec<Leaf>,
@@ -21,12 +21,37 @@ pub(crate) struct RosterNeeds {
     pub(crate) has_records: bool,
 }
 
-fn count_bytes(locations: &[Location]) -> u64 {
-    let ranges = locations.iter().map(|location| location.get_range());
-    ranges.map(|range| range.end - range.start).sum()
-}
-
 impl Snapshot {
+    /// Returns histories with the rosters of `needs` and the latest, oldest first. It verifies no signature.
+    pub(crate) fn read_roster_histories(
+        &mut self,
+        needs: RosterNeeds,
+    ) -> Result<Vec<RosterHistory>, ReadError> {
+        let mut leaves = self.select_roster_leaves(needs, &[])?;
+        leaves.sort_unstable_by_key(|leaf| leaf.index);
+        let (mut histories, mut history) = (Vec::new(), RosterHistory::default());
+        let mut snapshot_bytes = Vec::new();
+        for Leaf { index, bytes } in leaves {
+            let result = match decode(&bytes)? {
+                Entry::Roster(update) => history.apply_update(index, &update.body),
+                Entry::RosterChange { change, .. } => history.apply_change(index, &change.body),
+                Entry::RosterSnapshot(part) => {
+                    snapshot_bytes.extend(part.bytes);
+                    if part.is_last {
+                        let roster = Roster::from_snapshot(&std::mem::take(&mut snapshot_bytes))?;
+                        let next_history = RosterHistory::new(index, roster);
+                        histories.push(std::mem::replace(&mut history, next_history));
+                    }
+                    Ok(())
+                }
+                _ => Ok(()),
+            };
+            result.map_err(|error| ReadError::corrupt(format!("leaf {index}: {error}")))?;
+        }
+        histories.push(history);
+        Ok(histories)
+    }
+
     /// Returns the leaves that add the rosters of `needs` to `known_ranges`. Each roster is reached from
     /// the nearest earlier one or from its snapshot, whichever takes fewer bytes.
     pub(crate) fn select_roster_leaves(

@@ -21,8 +21,10 @@ use crate::layout::{
 };
 use crate::{LookupError, ReadError};
 
-/// The most bytes that one snapshot reads, including the gaps between coalesced ranges.
+/// The most bytes that one snapshot reads, apart from the gaps between coalesced ranges.
 const MAX_READ_BYTES: u64 = 4 * MAX_BUNDLE_BYTES as u64;
+/// The gaps hold unrelated entries. Past this many bytes of them, ranges are read separately.
+const MAX_GAP_READ_BYTES: u64 = MAX_BUNDLE_BYTES as u64;
 /// The most locations that one batch of lookups returns.
 const MAX_LOCATION_COUNT: usize = 4 << 20;
 /// The most runs in one index, which is enough for 4 billion leaves.
@@ -37,6 +39,7 @@ pub struct Snapshot {
     pub(crate) head: Arc<Head>,
     pub(crate) cache: Arc<Cache>,
     remaining_bytes: u64,
+    remaining_gap_bytes: u64,
     /// Those of the leaves that were read, by leaf index.
     pub(crate) leaf_locations: HashMap<u64, Location>,
 }
@@ -60,28 +63,35 @@ impl Snapshot {
             head,
             cache,
             remaining_bytes: MAX_READ_BYTES,
+            remaining_gap_bytes: MAX_GAP_READ_BYTES,
             leaf_locations: HashMap::new(),
         }
     }
 
     pub(crate) fn read_ranges(&mut self, ranges: &[FileRange]) -> Result<Vec<Bytes>, ReadError> {
-        let (reads, read_indexes) = if self.files.coalesces_ranges() {
-            coalesce_ranges(ranges)
-        } else {
-            (ranges.to_vec(), Vec::from_iter(0..ranges.len()))
-        };
-        // Overlapping ranges are read once but may be copied separately, so both sums count.
         let sum_lengths = |ranges: &[FileRange]| {
             ranges
                 .iter()
                 .map(|(_, range)| range.end - range.start)
                 .sum::<u64>()
         };
-        let byte_count = sum_lengths(&reads).max(sum_lengths(ranges));
+        // Overlapping ranges are read once but may be copied separately, so each counts.
+        let byte_count = sum_lengths(ranges);
         self.remaining_bytes = self
             .remaining_bytes
             .checked_sub(byte_count)
             .ok_or(LookupError::TooLarge)?;
+        let coalesced = self
+            .files
+            .coalesces_ranges()
+            .then(|| coalesce_ranges(ranges));
+        let coalesced = coalesced.and_then(|coalesced| {
+            let gap_bytes = sum_lengths(&coalesced.0).saturating_sub(byte_count);
+            self.remaining_gap_bytes = self.remaining_gap_bytes.checked_sub(gap_bytes)?;
+            Some(coalesced)
+        });
+        let (reads, read_indexes) =
+            coalesced.unwrap_or_else(|| (ranges.to_vec(), Vec::from_iter(0..ranges.len())));
         let contents = self.files.read_ranges(&reads)?;
         let slices = ranges.iter().zip(read_indexes).map(|((_, range), index)| {
             let offset = reads[index].1.start;

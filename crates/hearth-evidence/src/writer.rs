@@ -21,9 +21,10 @@ use crate::check::{read_checked_state, read_head, read_unchecked_state};
 use crate::index::{IndexEntry, IndexManifest, Run};
 use crate::layout::{
     EVIDENCE_DIRECTORY, FRAME_HEADER_BYTES, FileName, HASH_LEVEL_HEIGHT, Head, INDEX_COUNT,
-    IndexKind, RUN_DIRECTORY, index_leaf,
+    IndexKind, Location, RUN_DIRECTORY, index_leaf,
 };
-use crate::{ReadError, WriteError};
+use crate::operator_index::OperatorIndexer;
+use crate::{ReadError, Snapshot, WriteError};
 
 /// A check that fails to read a file is repeated after each of these delays.
 const READ_RETRY_DELAYS: [Duration; 3] = [
@@ -44,6 +45,7 @@ pub(crate) struct LogPrefix {
     pub(crate) charter: Charter,
     pub(crate) frontier: Frontier,
     pub(crate) leaf_file_size: u64,
+    pub(crate) operator_indexer: OperatorIndexer,
 }
 
 impl LogPrefix {
@@ -53,6 +55,7 @@ impl LogPrefix {
             charter: genesis.clone(),
             frontier: Frontier::default(),
             leaf_file_size: 0,
+            operator_indexer: OperatorIndexer::default(),
         }
     }
 
@@ -72,12 +75,10 @@ impl LogPrefix {
         let mut header = [0; FRAME_HEADER_BYTES];
         header[..8].copy_from_slice(&self.frontier.size().to_le_bytes());
         header[8..].copy_from_slice(&length.to_le_bytes());
-        index_leaf(
-            &entry,
-            self.leaf_file_size + header.len() as u64,
-            leaf.len(),
-            on_entry,
-        );
+        let offset = self.leaf_file_size + header.len() as u64;
+        index_leaf(&entry, offset, leaf.len(), on_entry);
+        self.operator_indexer
+            .index_leaf(&entry, Location::new(offset, leaf.len()));
         self.leaf_file_size += (header.len() + leaf.len()) as u64;
         self.frontier.push_with(hash_leaf(leaf), |height, hash| {
             if height % HASH_LEVEL_HEIGHT == 0 {
@@ -185,14 +186,24 @@ impl EvidenceWriter {
     }
 
     /// Like [`Self::open`], in time that does not grow with the log if the files end as the head says.
+    /// Files without the operator index gain it from the check of [`Self::open`].
     pub(crate) fn resume(mirror_directory: &Path, genesis: &Charter) -> Result<Self, WriteError> {
-        match read_unchecked_state(mirror_directory, genesis) {
-            Ok((head, prefix)) => Self::open_files(
+        let read_state = || -> Result<_, WriteError> {
+            let mut snapshot = Snapshot::open(mirror_directory)?;
+            if !snapshot.has_operator_index()? {
+                return Ok(None);
+            }
+            let (head, mut prefix) = read_unchecked_state(&mut snapshot, genesis)?;
+            prefix.operator_indexer = OperatorIndexer::resume(&mut snapshot)?;
+            Ok(Some((head, prefix)))
+        };
+        match read_state() {
+            Ok(Some((head, prefix))) => Self::open_files(
                 mirror_directory.join(EVIDENCE_DIRECTORY),
                 Some(head),
                 prefix,
             ),
-            Err(_) => Self::open(mirror_directory, genesis),
+            Ok(None) | Err(_) => Self::open(mirror_directory, genesis),
         }
     }
 
@@ -284,6 +295,17 @@ impl EvidenceWriter {
                 self.hash_files[usize::from(level)].write_all(&hash)?;
             }
         }
+        self.flush_buffers()
+    }
+
+    /// Moves the operator index's pending entries to `Control`, and writes each tail that is too long.
+    fn flush_buffers(&mut self) -> Result<(), WriteError> {
+        let control = &mut self.indexes[IndexKind::Control as usize];
+        for entry in std::mem::take(&mut self.prefix.operator_indexer.pending_entries) {
+            control.tail.push(entry);
+            self.merged_runs
+                .extend(control.limit_buffer(&self.directory)?);
+        }
         for index in &mut self.indexes {
             self.merged_runs
                 .extend(index.limit_buffer(&self.directory)?);
@@ -303,6 +325,7 @@ impl EvidenceWriter {
         {
             return Ok(());
         }
+        self.flush_buffers()?;
         self.leaf_file.flush()?;
         self.hash_files.iter_mut().try_for_each(Write::flush)?;
         for index in &mut self.indexes {

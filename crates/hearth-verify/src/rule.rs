@@ -245,6 +245,14 @@ impl DrawRule {
             || self.version >= 2 && roster_sizes.contains(&self.table.operator_count())
     }
 
+    /// Returns `false` only if no version [counts repeated runs](Self::counts_repeated_runs) among
+    /// `operator_count` operators under `policy`. It derives no threshold.
+    pub fn may_count_repeated_runs(operator_count: usize, policy: &DrawPolicy) -> bool {
+        let colluder_count = count_colluders(operator_count, policy.max_colluding_fraction);
+        let count_threshold = (colluder_count + 1).max(policy.min_operators as usize);
+        operator_count < 2 * (2 * count_threshold - 1)
+    }
+
     /// Returns the state of the draw clause before the first operator of an order.
     pub fn start_walk<M: Magnitude>(&self) -> Walk<'_, M> {
         Walk::new(self)

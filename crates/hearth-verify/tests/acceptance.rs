@@ -338,3 +338,21 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn each_roster_that_counts_repeated_runs_is_predicted_from_its_size() {
+    for (max_colluding_fraction, min_operators) in [(0.0, 1), (0.1, 3), (0.1, 9), (0.3, 2)] {
+        let policy = DrawPolicy {
+            max_colluding_fraction,
+            min_operators,
+            ..DrawPolicy::DEFAULT
+        };
+        for count in 1..50 {
+            let rule = DrawRule::new(vec![1; count], &policy, hearth_core::Format::V3);
+            let mut versions = 0..=hearth_core::LATEST_RULES_VERSION;
+            let counts_repeats =
+                versions.any(|each| rule.clone().with_version(each).counts_repeated_runs());
+            assert!(!counts_repeats || DrawRule::may_count_repeated_runs(count, &policy));
+        }
+    }
+}

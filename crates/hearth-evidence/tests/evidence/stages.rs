@@ -479,6 +479,58 @@ fn a_flood_of_other_records_hides_no_repeated_run_of_a_dispute_proof() {
 }
 
 #[test]
+fn colluders_records_enlarge_an_install_by_at_most_their_votes_on_a_local_output() {
+    for is_local in [false, true] {
+        let recipes = [create_recipe("racy", &[])];
+        let mut log = publish_recipes(40, &recipes);
+        let action = log.schedule_recipe(&recipes[0]);
+        let keys = log.list_drawn_keys(&action, 40);
+        let (honest_keys, colluder_keys) = keys.split_at(36);
+        let add_success = |log: &mut TestLog, key, level, variant| {
+            let outputs = compute_output(&action, variant).into();
+            log.append_record(
+                key,
+                Record::new(action, level, Outcome::Success { outputs }),
+            );
+        };
+        for variant in 100..117 {
+            add_success(&mut log, colluder_keys[0], Level::Base, variant);
+        }
+        for level in [Level::Base, Level::Serial] {
+            for &key in honest_keys {
+                let variant = key.0 * u32::from(is_local || level == Level::Base);
+                add_success(&mut log, key, level, variant);
+            }
+        }
+        let list_records = |log: &TestLog, detail| {
+            let query = Query {
+                detail,
+                ..create_query("racy")
+            };
+            let verifier = create_verifier(log, &Policy::default(), &ClientState::default(), query);
+            let graph = verifier.verify_bundle(&assemble_bundle(log, &verifier));
+            let package = graph.unwrap().packages.remove(0);
+            assert!(package.status.is_usable(), "{:?}", package.status);
+            assert_eq!(package.status == Status::BuiltLocally, is_local);
+            package.records
+        };
+        let initial_records = list_records(&log, hearth_verify::Detail::Minimal);
+        assert!(initial_records.iter().all(|each| each.to_vote().is_some()));
+        for &key in &colluder_keys[1..] {
+            (100..117).for_each(|variant| add_success(&mut log, key, Level::Base, variant));
+        }
+        assert_eq!(
+            list_records(&log, hearth_verify::Detail::Minimal).len(),
+            initial_records.len() + 3 * usize::from(is_local)
+        );
+        assert_eq!(
+            list_records(&log, hearth_verify::Detail::Roots).len(),
+            2 * 36 + 4 * 17
+        );
+    }
+}
+
+#[test]
 #[should_panic(expected = "as a proof of the dispute")]
 fn the_default_policy_accepts_a_version_0_proof_of_a_stricter_target() {
     let recipes = [create_recipe("racy", &[])];
