@@ -9,7 +9,7 @@ use hearth_api::Backoff;
 use hearth_api::closures::ClosureDecoder;
 use hearth_api::scheduler::{
     ActiveRun, Assignment, FinishedRun, LeaseId, MAX_FINISHED_RUN_COUNT, MAX_POLL_RESPONSE_BYTES,
-    POLL_PATH, POLL_WAIT_MS, Poll, PollResponse, REPLICAS_HASH_HEADER, RunResult,
+    POLL_PATH, POLL_WAIT_MS, Poll, PollResponse, REPLICAS_HASH_HEADER, RunPhase, RunResult,
 };
 use hearth_core::{ActionId, Level, Signed};
 use hearth_io::version::{NodeVersion, VERSION_HEADER};
@@ -19,13 +19,16 @@ use reqwest::StatusCode;
 use reqwest::header::HeaderValue;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::caches::ListOffer;
 use crate::run::BuildClock;
 use crate::{Builder, Executor, Run};
 
+/// For the head of a response, and for each chunk of its body.
 const POLL_TIMEOUT: Duration = Duration::from_millis(POLL_WAIT_MS + 2_000);
+/// The finished runs of a poll take 1 s at the lowest upload rate, and an eighth of a scheduler's limit.
+const MAX_FINISHED_RUN_BYTES: usize = 128 << 10;
 /// One poll waits at the scheduler while the next reports a finished run.
 const MAX_POLLS_IN_FLIGHT: usize = 2;
 /// After an assignment the next poll waits this long, so that a short run costs one poll, not two.
@@ -61,7 +64,7 @@ struct EndedRun {
     run: FinishedRun,
     /// It has a strong count until the record and the uploads are done.
     publisher: Weak<()>,
-    /// The sequence of the last poll before the run ended.
+    /// The sequence of the last poll that did not list the run as finished.
     last_sequence: u64,
 }
 
@@ -180,9 +183,7 @@ impl<E: Executor> Poller<E> {
         }
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         self.sequence = (unix_time.as_micros() as u64).max(self.sequence + 1);
-        self.ended_runs.retain(|each| {
-            each.last_sequence >= self.answered_sequence || each.publisher.strong_count() > 0
-        });
+        let (finished_runs, deferred_runs) = self.list_ended_runs();
         if !self.leases.is_empty() || !self.ended_runs.is_empty() {
             self.busy_at = Instant::now();
         } else if self.polls.is_empty() && self.busy_at.elapsed() > CLOSURE_RETENTION {
@@ -218,12 +219,13 @@ impl<E: Executor> Poller<E> {
                 && suspension.restriction.is_none()
                 && backlog <= MAX_UPLOAD_BACKLOG
                 && self.ended_runs.len() < MAX_FINISHED_RUN_COUNT / 2,
-            active_runs: self.leases.iter().map(describe_lease).collect(),
-            finished_runs: self
-                .ended_runs
+            active_runs: self
+                .leases
                 .iter()
-                .map(|each| each.run.clone())
+                .map(describe_lease)
+                .chain(deferred_runs)
                 .collect(),
+            finished_runs,
             closure_decoder_id: self.closure_decoder_id,
         };
         let url = options
@@ -235,16 +237,16 @@ impl<E: Executor> Poller<E> {
             .http
             .post(url + POLL_PATH)
             .header(VERSION_HEADER, NodeVersion::get_own().to_string())
-            .timeout(POLL_TIMEOUT)
             .body(body);
         let sequence = self.sequence;
         self.polls.spawn(async move {
-            let (replicas_hash, result) = match request.send().await {
-                Ok(response) => (
+            let (replicas_hash, result) = match timeout(POLL_TIMEOUT, request.send()).await {
+                Ok(Ok(response)) => (
                     response.headers().get(REPLICAS_HASH_HEADER).cloned(),
-                    read_compressed(response, MAX_POLL_RESPONSE_BYTES).await,
+                    read_compressed(response, MAX_POLL_RESPONSE_BYTES, POLL_TIMEOUT).await,
                 ),
-                Err(error) => (None, Err(error.into())),
+                Ok(Err(error)) => (None, Err(error.into())),
+                Err(_) => (None, Err(RequestError::TimedOut(POLL_TIMEOUT))),
             };
             AnsweredPoll {
                 replicas_hash,
@@ -253,6 +255,35 @@ impl<E: Executor> Poller<E> {
             }
         });
         self.next_poll_at = None;
+    }
+
+    /// Drops the ended runs that are reported and published. Returns the oldest others that fit in the
+    /// poll `self.sequence`, and the rest as active runs, since a scheduler takes an unlisted run for lost.
+    fn list_ended_runs(&mut self) -> (Vec<FinishedRun>, Vec<ActiveRun>) {
+        self.ended_runs.retain(|each| {
+            each.last_sequence >= self.answered_sequence || each.publisher.strong_count() > 0
+        });
+        let (mut finished_runs, mut deferred_runs) = (Vec::new(), Vec::new());
+        let mut byte_count = 0;
+        for EndedRun {
+            run, last_sequence, ..
+        } in &mut self.ended_runs
+        {
+            if byte_count < MAX_FINISHED_RUN_BYTES {
+                byte_count += encode(run).len();
+                finished_runs.push(run.clone());
+            } else {
+                *last_sequence = self.sequence;
+                deferred_runs.push(ActiveRun {
+                    lease: run.lease,
+                    action: run.action,
+                    level: run.level,
+                    phase: RunPhase::Building,
+                    build_ms: run.build_ms,
+                });
+            }
+        }
+        (finished_runs, deferred_runs)
     }
 
     /// Refreshes the charter after `replicas_hash` changes. An idle builder sends nothing to the
@@ -442,6 +473,57 @@ async fn wait_until(deadline: Option<Instant>) {
 mod tests {
     use super::*;
     use crate::builder::tests::{UnusedExecutor, create_builder};
+
+    #[tokio::test]
+    async fn large_results_are_each_reported_in_polls_of_bounded_size() {
+        let mut poller = Poller::new(create_builder("", None), Arc::new(UnusedExecutor));
+        for index in 0..100 {
+            let run = FinishedRun {
+                lease: LeaseId(index),
+                action: ActionId([index as u8; 32]),
+                level: Level::Base,
+                build_ms: 1,
+                result: RunResult::HostError("x".repeat(640 * index as usize)),
+            };
+            poller.finish_run((run, Weak::new()));
+        }
+        let mut reported_leases = Vec::new();
+        for sequence in 1..100 {
+            poller.sequence = sequence;
+            let (finished_runs, deferred_runs) = poller.list_ended_runs();
+            assert!(encode(&finished_runs).len() < 2 * MAX_FINISHED_RUN_BYTES);
+            assert_eq!(
+                reported_leases.len() + finished_runs.len() + deferred_runs.len(),
+                100
+            );
+            if sequence.is_multiple_of(2) {
+                poller.answered_sequence = sequence;
+                reported_leases.extend(finished_runs.iter().map(|run| run.lease.0));
+            }
+        }
+        assert_eq!(reported_leases, Vec::from_iter(0..100));
+    }
+
+    #[tokio::test]
+    async fn response_may_outlast_the_timeout_while_its_chunks_arrive() {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let mut poller = Poller::new(create_builder(&url, None), Arc::new(UnusedExecutor));
+        poller.send_poll();
+        let (mut stream, _) = listener.accept().await.unwrap();
+        assert!(stream.read(&mut [0; 4096]).await.unwrap() > 0);
+        let body = hearth_io::wire::encode_compressed(&PollResponse::default());
+        let head = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n", body.len());
+        stream.write_all(head.as_bytes()).await.unwrap();
+        for byte in &body {
+            tokio::time::sleep(POLL_TIMEOUT.mul_f64(1.1 / body.len() as f64)).await;
+            stream.write_all(&[*byte]).await.unwrap();
+        }
+        let poll = poller.polls.join_next().await.unwrap().unwrap();
+        assert_eq!(poll.result.unwrap(), PollResponse::default());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn only_refusals_back_off_beyond_one_second() {

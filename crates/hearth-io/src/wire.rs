@@ -249,12 +249,28 @@ pub async fn fetch_borsh<T: BorshDeserialize>(
 }
 
 /// Decodes a successful `response` with a body from [`encode_compressed`]. `max_bytes` limits both
-/// of its forms.
+/// of its forms. It fails once no chunk has arrived for `idle_timeout`.
 pub async fn read_compressed<T: BorshDeserialize>(
     response: reqwest::Response,
     max_bytes: usize,
+    idle_timeout: Duration,
 ) -> Result<T, RequestError> {
-    let frame = read_body(check_status(response).await?, max_bytes).await?;
+    let progress = tokio::sync::Notify::new();
+    let read_frame = async {
+        let response = check_status(response).await?;
+        read_body_with_progress(response, max_bytes, |_| progress.notify_one()).await
+    };
+    let wait_for_stall = async {
+        while tokio::time::timeout(idle_timeout, progress.notified())
+            .await
+            .is_ok()
+        {}
+    };
+    let frame = tokio::select! {
+        biased;
+        frame = read_frame => frame?,
+        () = wait_for_stall => return Err(RequestError::TimedOut(idle_timeout)),
+    };
     // Decompression fails if the content exceeds `capacity`.
     let declared_size = zstd::zstd_safe::get_frame_content_size(&frame)
         .ok()

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hearth_api::scheduler::{LeaseId, RunPhase, RunResult, Task};
+use hearth_api::scheduler::{LeaseId, MAX_POLL_RESPONSE_BYTES, RunPhase, RunResult, Task};
 use hearth_core::{ActionId, KeyIndex, Level, OperatorId, Platform, Resources, SandboxProfile};
 
 use crate::Millis;
@@ -94,6 +94,23 @@ impl SpeedKey {
 /// by as much again, because build times have a heavy tail.
 pub(crate) fn estimate_remaining_ms(elapsed_ms: f32, expected_ms: f32) -> f32 {
     (expected_ms - elapsed_ms).abs()
+}
+
+/// The limit of [`compute_task_bytes`], for one task and for all in the response to a poll.
+pub(crate) const MAX_TASK_BYTES: usize = MAX_POLL_RESPONSE_BYTES - (1 << 20);
+/// A closure node with the longest names and its two indexes, without its dependencies.
+const MAX_NODE_BYTES: usize = 320;
+
+/// Returns the encoded size of `task` without its closure, which each message repeats.
+pub fn compute_recipe_bytes(task: &Task) -> usize {
+    borsh::object_length(&(&task.build, &task.local_builds)).unwrap_or(0)
+}
+
+/// Returns an upper bound on the encoded size of `task`, for a receiver that has none of its nodes.
+pub(crate) fn compute_task_bytes(task: &Task) -> usize {
+    let nodes = task.closure.iter();
+    let node_sizes = nodes.map(|node| MAX_NODE_BYTES + size_of_val(&*node.runtime_dependencies));
+    compute_recipe_bytes(task) + node_sizes.sum::<usize>()
 }
 
 /// Sizes and build times have heavy tails, so this many inputs hold most of a closure's bytes, and

@@ -8,7 +8,7 @@ use hearth_api::closures::{
     ClosureDecoder, ClosureEncoder, ClosureError, EncodedClosures, SentNodes,
 };
 use hearth_api::scheduler::Task;
-use hearth_planner::protocol::Order;
+use hearth_planner::protocol::{Order, compute_recipe_bytes};
 
 /// A batch ends once it has this size, by the estimates below.
 const MAX_BATCH_BYTES: usize = 10_000_000;
@@ -69,7 +69,7 @@ impl OrderEncoder {
             if let Order::Enqueue { task, .. } = order {
                 node_ids.extend(task.closure.iter().map(|node| node.get_id()));
                 byte_count += TASK_BYTES + task.closure.len() * size_of::<u32>();
-                byte_count += borsh::object_length(&(&task.build, &task.local_builds)).unwrap_or(0);
+                byte_count += compute_recipe_bytes(task);
             } else {
                 byte_count += ORDER_BYTES;
             }

@@ -9,7 +9,8 @@ use super::failures::Failures;
 use super::placement::RecentBlobs;
 use crate::Millis;
 use crate::protocol::{
-    JobId, ListedRun, MachineState, Offer, SpeedKey, Version, estimate_remaining_ms,
+    JobId, ListedRun, MAX_TASK_BYTES, MachineState, Offer, SpeedKey, Version, compute_recipe_bytes,
+    compute_task_bytes, estimate_remaining_ms,
 };
 
 /// How long a machine may have no poll in flight before it is offline.
@@ -18,6 +19,8 @@ pub(super) const OFFLINE_TIMEOUT_MS: Millis = 2_500;
 /// Assignments beyond this many closure nodes wait for the next poll, so that a response of about a
 /// megabyte crosses a home link before the poll times out.
 const MAX_RESPONSE_NODE_COUNT: usize = 4_000;
+/// The same for recipes, which no response shares with another. They take 1 s at the lowest download rate.
+const MAX_RESPONSE_RECIPE_BYTES: usize = 128 << 10;
 
 #[derive(Debug)]
 pub(super) struct Lease {
@@ -121,11 +124,18 @@ impl Machine {
         self.release_poll(now);
         self.has_news = false;
         let mut response = PollResponse::default();
-        let mut node_count = 0;
+        let (mut node_count, mut recipe_bytes, mut task_bytes) = (0, 0, 0);
         for lease in &self.leases {
             match &lease.undelivered {
                 _ if lease.is_cancelled => response.cancelled_leases.push(lease.id),
-                Some((task, timeout_ms)) if node_count < MAX_RESPONSE_NODE_COUNT => {
+                Some((task, timeout_ms))
+                    if node_count < MAX_RESPONSE_NODE_COUNT
+                        && recipe_bytes < MAX_RESPONSE_RECIPE_BYTES =>
+                {
+                    task_bytes += compute_task_bytes(task);
+                    if task_bytes > MAX_TASK_BYTES && !response.assignments.is_empty() {
+                        continue;
+                    }
                     // A builder that predates version 3 of the sandbox cannot decode the list.
                     if lease.is_final
                         && (lease.job.level == Level::Base
@@ -138,6 +148,7 @@ impl Machine {
                         response.final_leases.push(lease.id);
                     }
                     node_count += task.closure.len();
+                    recipe_bytes += compute_recipe_bytes(task);
                     response.assignments.push(Assignment {
                         lease: lease.id,
                         timeout_ms: *timeout_ms,

@@ -19,7 +19,7 @@ use super::task::{Needs, compute_requirements, list_local_inputs};
 use super::tickets::TicketIssuer;
 use super::{Planner, Result};
 use crate::Millis;
-use crate::protocol::{CONSIDERED_INPUT_COUNT, JobId};
+use crate::protocol::{CONSIDERED_INPUT_COUNT, JobId, MAX_TASK_BYTES, compute_task_bytes};
 
 impl Planner {
     pub(super) fn plan_job(&mut self, now: Millis, state: &State<impl Store>, id: JobId) -> Result {
@@ -408,7 +408,7 @@ impl Planner {
         Ok(!job.extra_operators.is_empty())
     }
 
-    /// Returns whether the job has a task whose inputs are all stored.
+    /// Returns whether the job has a task that builders can receive, and whose inputs are all stored.
     fn prepare_task(
         &mut self,
         state: &State<impl Store>,
@@ -419,6 +419,11 @@ impl Planner {
             let task = self
                 .tasks
                 .create_task(state, job.id, action, job.payload.needs)?;
+            job.payload.oversized_bytes =
+                Some(compute_task_bytes(&task)).filter(|bytes| *bytes > MAX_TASK_BYTES);
+            if job.payload.oversized_bytes.is_some() {
+                return Ok(false);
+            }
             let requirements = Some(Arc::new(compute_requirements(&task)));
             if std::mem::replace(&mut job.payload.requirements, requirements)
                 != job.payload.requirements

@@ -13,7 +13,7 @@ use super::priority::Remainder;
 use super::run::{Run, RunState};
 use super::storage::Waiter;
 use crate::Millis;
-use crate::protocol::{JobId, Requirements};
+use crate::protocol::{JobId, MAX_TASK_BYTES, Requirements};
 
 /// The most characters of a builder's error that are shown.
 const MAX_ERROR_LENGTH: usize = 300;
@@ -99,6 +99,11 @@ fn describe_requirements(requirements: &Requirements) -> String {
 }
 
 fn describe_job(kind: WaitKind, job: &Job) -> String {
+    if let (WaitKind::OverLimit, Some(bytes)) = (kind, job.payload.oversized_bytes) {
+        return format!(
+            "its closure and the recipes of its local inputs take {bytes} bytes, and a builder accepts {MAX_TASK_BYTES}"
+        );
+    }
     let [started_count, queued_count] =
         [Run::is_started, Run::is_queued].map(|predicate| job.count_runs(predicate));
     let runs = format!("{started_count} runs in progress, {queued_count} queued");
@@ -243,6 +248,7 @@ impl Planner {
         });
         match job.stage {
             Stage::Drawing => WaitKind::Draw,
+            _ if job.payload.oversized_bytes.is_some() => WaitKind::OverLimit,
             Stage::MissingInput => WaitKind::MissingInput,
             _ if fleet.slot_count == 0.0 => WaitKind::TooFewOperators,
             _ if job.failures.is_failing && !is_recovering => WaitKind::HostErrors,

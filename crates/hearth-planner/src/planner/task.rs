@@ -34,6 +34,8 @@ pub(super) struct Payload {
     /// The expected duration of all local builds on a machine of speed 1, and the longest of those.
     pub local_work_ms: f32,
     pub local_inputs: Arc<[LocalInput]>,
+    /// The size of the task, if no builder can receive it.
+    pub oversized_bytes: Option<usize>,
     /// Since when no mirror has confirmed some input.
     pub missing_input_since: Option<Millis>,
 }

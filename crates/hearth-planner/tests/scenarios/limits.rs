@@ -195,3 +195,38 @@ fn an_action_without_enough_machines_gets_a_verdict_within_a_bound() {
     network.wait_for_status("stable", "program", Installable, 5_000);
     assert_eq!(open_count, 0, "the action has no verdict after 30 days");
 }
+
+#[test]
+fn large_recipes_of_local_inputs_give_no_response_that_a_builder_refuses() {
+    for (library_count, application_count) in [(35, 40), (1_120, 1)] {
+        let mut network = Network::with_builders(&[0, 1, 2], |index, task| {
+            let is_library = crate::network::get_name(task).starts_with("library");
+            Script::with_ending(Ending::Output(index as u64 * u64::from(is_library)))
+        });
+        for builder in &mut network.builders {
+            builder.poll.slot_count = 200;
+        }
+        let names = Vec::from_iter((0..library_count).map(|index| format!("library-{index}")));
+        let names = Vec::from_iter(names.iter().map(String::as_str));
+        let libraries = names.iter().map(|name| {
+            let mut package = create_package(name, &[]);
+            let recipe = std::sync::Arc::make_mut(&mut package.recipe);
+            recipe.version = "1".repeat(60_000);
+            recipe.skips_serial = true;
+            package
+        });
+        let applications = (0..application_count)
+            .map(|index| create_package(&format!("application-{index}"), &names));
+        network.publish("stable", libraries.chain(applications));
+        network.advance(120_000);
+        if application_count == 1 {
+            let reason = network.get_reason("stable", "application-0");
+            assert!(
+                reason.kind.is_unbuildable() && reason.text.contains("a builder accepts"),
+                "{reason:?}"
+            );
+        } else {
+            assert!(network.count_started("application-39") >= 3);
+        }
+    }
+}
