@@ -1,0 +1,51 @@
+# The size of a message follows its reader's needs
+
+**Problem.** Independent tests found eight cases in which one party's entries made another's bundle, poll or response too large or too slow.
+The log is never pruned and a poll is repeated, so each failure was permanent.
+
+**Invariant.** The size and the cost of a message depend on what its reader needs, and a sender produces no message that its reader must refuse.
+
+## Revocations and subscriptions
+
+Both were indexed under one key each, so every assembly read all of them.
+
+| Option | Result |
+|---|---|
+| Not charging the gaps between ranges | Needed, but each bundle would still decode every revocation. |
+| One key for each operator's subscriptions | An operator can append millions, and a lookup reads a key's whole bucket. |
+| One key for each revoked key, and a radix tree of each operator's subscriptions | Chosen: one lookup for each signer, and three for each subscriber. |
+
+The old keys stay, since clients of a58d3112 read static copies by them. An index entry of the genesis leaf marks a directory with the new ones.
+Its key differs from that of the charters in the last bit, so it needs no further read, and a peer's earlier copy has its bucket.
+A mirror derives the missing entries in the full check that it already had, and deletes nothing.
+
+**Cost.** 16 bytes of index for each revocation and subscription. The first start after the upgrade checks all files before it serves.
+A client of a static copy needs one more round trip for the revocations' buckets, and three for subscriptions.
+A mirror of a58d3112 takes an upgraded directory for damaged, and rebuilds it from the log.
+
+## Records
+
+The log derives a binding from the entries before it, and counts repeated runs only on small rosters. So a client whose policy the target implies
+needs neither later votes nor, on a large roster, repeated records.
+
+| Option | Result |
+|---|---|
+| Omitting all records after the binding | Colluders can append theirs first, and a waiver may name a later vote. A request lists no waiver. |
+| Keeping only the repeats that differ in a disputed output | They must be read first, and the colluders' quotas exceed the limit on reads. |
+| Deriving the roster's size in the assembler | Chosen. It happens only if an action has a record that is no vote. |
+
+Records that may be useful but decide nothing share a third of the bundle's free space. One action's share holds all that 40 operators can append, so `why` shows what it did.
+
+**Still open.** Votes are bounded by the roster and not by the reader: four for each operator and action. A bundle must hold those before a binding, and all of them for a stricter policy,
+a named rule or a detailed graph. A minimal proof would need the judge in the assembler, and a confirmation that lists no vote.
+
+## Polls
+
+A response was limited by closure nodes, a batch of orders by an estimate of 800 bytes for each task, and a poll by its number of runs. All three now count bytes.
+The budgets of 128 KiB take 1 s at the lowest rate that a builder may configure, which is below the 2.5 s after which it counts as offline.
+A finished run that does not fit is listed as active, because a scheduler of any version takes an unlisted run for lost. No format changes.
+
+One task can exceed every budget, so the builder's timeout applies to each chunk. Above 63 MiB the planner reports the action as `unbuildable` with its size.
+Sending each recipe once, like a closure node, would raise that limit, but needs a new protocol.
+
+**Cost.** A builder receives large recipes in more round trips. One whose download takes over 2.5 s counts as offline until its next poll, and its run may be repeated elsewhere.
