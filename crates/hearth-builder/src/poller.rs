@@ -263,7 +263,8 @@ impl<E: Executor> Poller<E> {
         self.ended_runs.retain(|each| {
             each.last_sequence >= self.answered_sequence || each.publisher.strong_count() > 0
         });
-        let (mut finished_runs, mut deferred_runs) = (Vec::new(), Vec::new());
+        let mut finished_runs = Vec::new();
+        let mut deferred_runs = Vec::new();
         let mut byte_count = 0;
         for EndedRun {
             run, last_sequence, ..

@@ -107,7 +107,8 @@ pub(crate) fn read_checked_state(
     let hash_entry =
         |kind: usize, entry: IndexEntry| hasher.hash_one((kind, entry.key, entry.location.0));
     let mut difference = 0u64;
-    let (marker_key, mut has_operator_index) = (Key::OperatorIndex.compute_hash(), false);
+    let marker_key = Key::OperatorIndex.compute_hash();
+    let mut has_operator_index = false;
     // The runs come first, because a running writer removes them two minutes after a merge.
     for (kind, index) in head.indexes.iter().enumerate() {
         let mut subtract_entries = |entries: &[IndexEntry]| {

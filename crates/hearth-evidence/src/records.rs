@@ -61,7 +61,8 @@ impl Selection<'_> {
 
         let other_records = self.locate_records(Key::OtherRecords)?;
         let counts_repeats = self.find_repeat_counting_actions(&other_records, &draw_sequences)?;
-        let (mut required_records, mut optional_records) = (Vec::new(), Vec::new());
+        let mut required_records = Vec::new();
+        let mut optional_records = Vec::new();
         for (voted, locations) in self.voted_actions.iter().zip(other_records) {
             if counts_repeats.contains(&voted.action) {
                 required_records.push(locations);

@@ -29,7 +29,8 @@ impl Snapshot {
     ) -> Result<Vec<RosterHistory>, ReadError> {
         let mut leaves = self.select_roster_leaves(needs, &[])?;
         leaves.sort_unstable_by_key(|leaf| leaf.index);
-        let (mut histories, mut history) = (Vec::new(), RosterHistory::default());
+        let mut histories = Vec::new();
+        let mut history = RosterHistory::default();
         let mut snapshot_bytes = Vec::new();
         for Leaf { index, bytes } in leaves {
             let result = match decode(&bytes)? {

@@ -124,7 +124,9 @@ impl Machine {
         self.release_poll(now);
         self.has_news = false;
         let mut response = PollResponse::default();
-        let (mut node_count, mut recipe_bytes, mut task_bytes) = (0, 0, 0);
+        let mut node_count = 0;
+        let mut recipe_bytes = 0;
+        let mut task_bytes = 0;
         for lease in &self.leases {
             match &lease.undelivered {
                 _ if lease.is_cancelled => response.cancelled_leases.push(lease.id),
