@@ -168,7 +168,7 @@ pub fn write_durable(path: &Path, contents: &[u8]) -> io::Result<()> {
 }
 
 /// [`write_durable`] for a file that a user maintains. A symlink at `path` stays and its target is
-/// replaced, with the same permissions. A dangling symlink is an error.
+/// replaced, with the same permissions. A dangling symlink or a private key at `path` is an error.
 pub fn write_user_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     let (file, destination) = stage_user_file(path, contents)?;
     file.commit(&destination)
@@ -198,6 +198,13 @@ fn stage_with_mask(path: &Path, contents: &[u8], mask: u32) -> io::Result<(Pendi
         io::Error::new(error.kind(), format!("cannot follow the symlink: {error}"))
     })?;
     let metadata = fs_err::metadata(&target)?;
+    if metadata.is_file() && crate::key_file::contains_private_key(fs_err::File::open(&target)?)? {
+        let message = format!(
+            "{} holds a private key, and is never replaced; name another file",
+            path.display()
+        );
+        return Err(io::Error::new(io::ErrorKind::AlreadyExists, message));
+    }
     let mode = metadata.mode() & mask;
     let pending = stage_file(&target, contents, mode)?;
     let file = pending.as_file();

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promise: bad input gets a clear error, and nothing is lost; O5 (a command replaces no key file).
 
 Trigger: a curator passes the path of the only curator key as `--output` of `roster admit`, instead of as `--key` of `proposal sign`.
