@@ -24,7 +24,7 @@ def check_promise(devnet):
     charter, proposal = devnet.work_directory / "charter.toml", devnet.work_directory / "proposal"
     charter.write_text(devnet.run_hearth("network", "show").stdout.replace("[channels]\n", f'[channels]\nother = ["{key}"]\n'))
     devnet.run_hearth("network", "propose", charter, "--output", proposal)
-    for curator_key in (devnet.directory / "keys").glob("curator*"):
+    for curator_key in (devnet.directory / "keys").glob("curator*.key"):
         devnet.run_hearth("proposal", "sign", proposal, "--key", curator_key)
     devnet.run_hearth("proposal", "submit", proposal)
     try:

@@ -30,7 +30,7 @@ def add_side_channel(devnet):
     text = devnet.run_hearth("network", "show").stdout
     charter.write_text(text.replace("[channels]\n", f'[channels]\nside = ["{bytes(key.verify_key).hex()}"]\n'))
     devnet.run_hearth("network", "propose", charter, "--output", proposal)
-    for curator_key in devnet.directory.glob("keys/curator*"):
+    for curator_key in devnet.directory.glob("keys/curator*.key"):
         devnet.run_hearth("proposal", "sign", proposal, "--key", curator_key)
     devnet.run_hearth("proposal", "submit", proposal)
     return key
