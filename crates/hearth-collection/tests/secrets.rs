@@ -490,7 +490,8 @@ fn create_binary_fixture(bytes: &[u8]) -> Fixture {
 #[tokio::test]
 async fn keys_are_found_in_base64_compressed_files_and_archives() {
     type Encoder = fn(&[u8]) -> Vec<u8>;
-    let encoders: [Encoder; 10] = [
+    let encoders: [Encoder; 11] = [
+        |bytes| [b"Label12345\n", &encode_base64(bytes, 10, "\n")[6..]].concat(),
         |bytes| encode_base64(bytes, usize::MAX, ""),
         |bytes| encode_base64(bytes, 76, "\r\n    "),
         |bytes| encode_base64(bytes, 64, "\\n"),

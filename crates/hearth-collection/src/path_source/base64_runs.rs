@@ -37,8 +37,17 @@ const fn create_byte_set(mut others: &[u8]) -> [bool; 256] {
     table
 }
 
-/// Receives decoded bytes, and whether an encoded file may start with them.
-pub(super) type RunVisitor<'a> = dyn FnMut(&mut dyn Read, bool) -> io::Result<()> + 'a;
+/// Where in a run the decoding starts.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum RunStart {
+    Block,
+    /// The first line may be a label that happens to have the width of the block.
+    SecondLine,
+    /// No encoded file starts here.
+    Misaligned,
+}
+
+pub(super) type RunVisitor<'a> = dyn FnMut(&mut dyn Read, RunStart) -> io::Result<()> + 'a;
 
 /// What follows the last digit.
 #[derive(Default, Clone, Copy, PartialEq)]
@@ -59,6 +68,7 @@ pub(super) struct RunCollector {
     digits: Vec<u8>,
     length: u64,
     line_start: u64,
+    first_line_length: u64,
     block_start: u64,
     /// It is 0 after a block's last line.
     block_width: u64,
@@ -158,6 +168,9 @@ impl RunCollector {
 
     fn finish_line(&mut self) {
         let width = self.length - self.line_start;
+        if self.line_start == 0 {
+            self.first_line_length = width;
+        }
         if width > self.block_width {
             self.finish_block(self.line_start);
             self.block_width = width;
@@ -224,16 +237,25 @@ impl RunCollector {
             .blocks
             .iter()
             .filter(|block| **block != (0..self.length))
-            .map(|block| (block.start..block.end.min(self.length), true));
-        let alignments = (0..4).map(|start| (start..self.length, start == 0));
-        for (range, is_aligned) in blocks.chain(alignments) {
+            .map(|block| (block.start..block.end.min(self.length), RunStart::Block));
+        let alignments = (1..4).map(|start| (start..self.length, RunStart::Misaligned));
+        let whole_run = (0..self.length, RunStart::Block);
+        let second_line = self.first_line_length..self.length;
+        let second_line = (second_line.end - second_line.start >= MIN_RUN_LENGTH
+            && self.first_line_length < MIN_RUN_LENGTH)
+            .then_some((second_line, RunStart::SecondLine));
+        for (range, start) in blocks
+            .chain([whole_run])
+            .chain(second_line)
+            .chain(alignments)
+        {
             let length = range.end - range.start;
             spool.seek(SeekFrom::Start(range.start))?;
             // A single digit holds no byte.
             let digits = Read::by_ref(&mut spool).take(length - u64::from(length % 4 == 1));
             visit(
                 &mut base64::read::DecoderReader::new(digits, &BASE64),
-                is_aligned,
+                start,
             )?;
         }
         Ok(())

@@ -15,7 +15,7 @@ use std::sync::LazyLock;
 use regex::bytes::Regex;
 use tempfile::SpooledTempFile;
 
-use super::base64_runs::RunCollector;
+use super::base64_runs::{RunCollector, RunStart};
 use super::containers::{
     Compression, Decompressor, TAR_BLOCK_BYTES, ZIP_SIGNATURE, ZipHeader, find_embedded_containers,
     find_unsupported_format, has_container_name, is_tar_header, is_zlib_header,
@@ -256,19 +256,21 @@ impl Search<'_> {
             .push_text(&text[start..], &mut self.visit_runs())
     }
 
-    fn visit_runs(&mut self) -> impl FnMut(&mut dyn Read, bool) -> io::Result<()> {
-        |content, is_aligned| {
+    fn visit_runs(&mut self) -> impl FnMut(&mut dyn Read, RunStart) -> io::Result<()> {
+        |content, start| {
             let path = Path::new("");
             let error = self.scan_level(content, |search, input| {
-                if is_aligned {
-                    search.scan_stream(path, input)
-                } else {
-                    // This reading may be wrong, so its errors say nothing about the file.
-                    let archive_error = search.secrets.archive_error.take();
+                let archive_error = search.secrets.archive_error.clone();
+                if start == RunStart::Misaligned {
                     search.scan_plain_stream(path, input)?;
-                    search.secrets.archive_error = archive_error;
-                    Ok(())
+                } else {
+                    search.scan_stream(path, input)?;
                 }
+                // Any other start is probably wrong, so its errors say nothing about the file.
+                if start != RunStart::Block {
+                    search.secrets.archive_error = archive_error;
+                }
+                Ok(())
             })?;
             error.map_or(Ok(()), Err)
         }
