@@ -41,10 +41,13 @@ The changes of one path were measured only together.
   A search reads all responses, because it compares them.
 - **Refusing an install whose rate has fallen.** See [its bug](bugs/mirror/bad_sources_delay_refusal.md).
 
-## A wrong guess
+## Wrong guesses
 
 The first version waited for every 429. But a cache also sends it when an operator's credit, the monthly limit or the disk forbids a fill, and with one such cache
 mirror/cache_fills_exceed_monthly_limit took 113 s. That answer now has `Retry-After: 60`, and ends the attempt. A cache of an earlier release still costs the whole wait.
+
+The first race took a response of unknown length to be as long as its rival. A slow static host, or a liar without `Content-Length`, then always seemed about to finish, and
+fast mirrors were cancelled for it. That was found by reading. Such responses are now compared by rate alone.
 
 ## Not done
 

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::ReadError;
 use crate::files::{BufferBudget, ByteCounter};
-use crate::rate::{BASE_TIMEOUT, RateMonitor};
+use crate::rate::{BASE_TIMEOUT, RateMonitor, Sample};
 use crate::source::{Request, send_request};
 
 /// After each such interval without progress, the number of sources being asked doubles.
@@ -70,27 +70,29 @@ struct ResponseProgress {
     byte_count: u64,
     /// The part of `byte_count` that arrived in an interval that is equal for all responses.
     recent_byte_count: u64,
-    declared_byte_count: u64,
+    /// Unknown without a declared length, and for a static host, which sends many responses.
+    remaining_byte_count: Option<u64>,
 }
 
 impl ResponseProgress {
-    /// Returns whether `other` has more bytes and will finish sooner. A response of unknown length is
-    /// taken to be as long as the other.
+    fn new(sample: Sample, start_byte_count: u64) -> Self {
+        let remaining_byte_count = sample.declared_byte_count.checked_sub(sample.byte_count);
+        Self {
+            byte_count: sample.byte_count,
+            recent_byte_count: sample.byte_count - start_byte_count,
+            remaining_byte_count: remaining_byte_count
+                .filter(|count| *count > 0 && sample.response_count == 0),
+        }
+    }
+
+    /// Returns whether `other` has more bytes and will finish sooner. If a length is unknown, only the
+    /// rates count.
     fn trails(self, other: Self) -> bool {
-        let max_size = self
-            .declared_byte_count
-            .max(other.declared_byte_count)
-            .max(other.byte_count + 1);
-        let estimate_time = |progress: Self| {
-            let is_declared = progress.declared_byte_count > progress.byte_count;
-            let size = if is_declared {
-                progress.declared_byte_count
-            } else {
-                max_size
-            };
-            (size - progress.byte_count) as f64 / progress.recent_byte_count as f64
-        };
-        other.byte_count > self.byte_count && estimate_time(other) < estimate_time(self)
+        let remaining_counts = self.remaining_byte_count.zip(other.remaining_byte_count);
+        let (own_count, other_count) = remaining_counts.unwrap_or((1, 1));
+        other.byte_count > self.byte_count
+            && other_count as f64 * (self.recent_byte_count as f64)
+                < own_count as f64 * other.recent_byte_count as f64
     }
 }
 
@@ -319,11 +321,10 @@ impl<'a, R: Request> Race<'a, R> {
             {
                 self.received_at = Instant::now();
             }
-            responses.push(ResponseProgress {
-                byte_count: sample.byte_count,
-                recent_byte_count: sample.byte_count - attempt.comparison_start_byte_count,
-                declared_byte_count: sample.declared_byte_count,
-            });
+            responses.push(ResponseProgress::new(
+                sample,
+                attempt.comparison_start_byte_count,
+            ));
         }
         let mut remaining_count = self.attempts.len();
         for (attempt, response) in self.attempts.iter_mut().zip(&responses) {
@@ -387,6 +388,30 @@ mod tests {
             assert!(matches!(result, Err(ReadError::TimedOut)));
         }
         assert_eq!(started_at.elapsed().as_secs(), 8);
+    }
+
+    #[test]
+    fn a_slow_leader_of_unknown_length_cancels_no_faster_response() {
+        let create_progress = |byte_count, recent_count, declared_byte_count, response_count| {
+            let sample = Sample {
+                byte_count,
+                declared_byte_count,
+                response_count,
+                is_responsive: false,
+            };
+            ResponseProgress::new(sample, byte_count - recent_count)
+        };
+        let challenger = create_progress(50_000, 50_000, 1_500_000, 0);
+        for (recent_count, declared_count, response_count, expected) in [
+            (5_000, 0, 0, false),
+            (5_000, 2_001_000, 30, false),
+            (5_000, 9_000_000, 0, false),
+            (5_000, 2_001_000, 0, true),
+            (60_000, 0, 0, true),
+        ] {
+            let leader = create_progress(2_000_000, recent_count, declared_count, response_count);
+            assert_eq!(challenger.trails(leader), expected, "{leader:?}");
+        }
     }
 
     #[test]
