@@ -29,8 +29,9 @@ dropped the errors of decoders, and decoded the base64 of each 64 KiB alone. Eve
 | 413 unpacked crates, 326 MB | 2.0 | 1.9 |
 | their `.crate` files, 50 MB | 1.5 | 2.0 |
 | a JDK, 562 MB | 4.0 | 9.4 |
-| shared libraries, 686 MB | 1.3 | 8.4 |
+| shared libraries, 686 MB | 1.3 | 4.4 |
 
+Skipping the bytes that can start no run of base64 lowered the last row from 8.4. The other rows were measured without it.
 One of the 413 crates is newly refused, for two zstd fixtures that cannot be decoded. Precompressed `.br` files and deliberately corrupt fixtures need `allow.private_keys` too.
 
 **Tests.** crates/hearth-collection/tests/encoded_secrets.rs wraps keys in 240 seeded stacks of real encoders, intact, truncated and damaged. It also requires that each searchable stack passes without a key.
