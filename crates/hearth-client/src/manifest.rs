@@ -30,6 +30,9 @@ pub struct InstalledRoot {
     pub is_pinned: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replacement: Option<InstalledReplacement>,
+    /// The replacements of its earlier closures, whose unfixed libraries no upgrade brings back.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_replacements: Vec<InstalledReplacement>,
 }
 
 impl InstalledRoot {
@@ -282,16 +285,27 @@ impl Manifest {
         let has_no_waiver = graph.list_waived().next().is_none();
         for name in roots {
             let closure_id = closure_ids[&(&name.package, &name.output)];
+            let replacement = match source {
+                ClosureSource::Release(_) => None,
+                ClosureSource::Replacement(replaced) => Some(replaced.describe_replacement(name)),
+            };
+            let previous = self
+                .roots
+                .get(name)
+                .filter(|root| root.channel == release.channel);
+            let fixes = previous.into_iter().flat_map(InstalledRoot::list_fixes);
+            let earlier_replacements = fixes.filter(|fix| {
+                let is_current = replacement.as_ref().is_some_and(|new| {
+                    (&new.check_version, &new.packages) == (&fix.check_version, &fix.packages)
+                });
+                !is_current && fix.find_reverted_library(closure).is_none()
+            });
             let root = InstalledRoot {
                 channel: release.channel.clone(),
                 release_sequence: release.sequence,
                 expires_at: release.expires_at,
-                replacement: match source {
-                    ClosureSource::Release(_) => None,
-                    ClosureSource::Replacement(replaced) => {
-                        Some(replaced.describe_replacement(name))
-                    }
-                },
+                earlier_replacements: earlier_replacements.cloned().collect(),
+                replacement,
                 closure_id,
                 policy_id: policy_id.to_owned(),
                 is_pinned: self

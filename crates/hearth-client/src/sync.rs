@@ -10,8 +10,7 @@ use hearth_verify::Query;
 use crate::project::{LockFile, LockedPackage};
 use crate::transaction::{LockedProfile, Operation, Transaction};
 use crate::{
-    Client, ClientError, InstallOptions, InstallReport, InstalledRoot, Manifest, Profile, Project,
-    Reporter, Store,
+    Client, ClientError, InstallOptions, InstallReport, Manifest, Profile, Project, Reporter, Store,
 };
 
 /// What a sync may do to the lock file.
@@ -97,6 +96,10 @@ impl Client {
                 let constraint = lock.get_base_constraint(package, mode == LockMode::Update);
                 transaction.locked_bases.insert(package.clone(), constraint);
             }
+            if mode == LockMode::Update {
+                transaction.locked_replacements =
+                    self.fetch_locked_replacements(lock, &file.packages).await?;
+            }
         }
         let release_sequence = kept_lock.map(|lock| lock.release);
         let is_complete = locked.len() == file.packages.len();
@@ -181,15 +184,14 @@ impl Client {
         let mut yanks = self.read_yanks()?;
         let all_yanks = yanks.clone();
         // A query decides about a yanked replacement that the project does not have.
-        let is_usable = |name: &OutputRef, root: &InstalledRoot| {
-            let is_installed = own_profile.current.manifest.roots.get(name) == Some(root);
-            let is_yanked = || {
-                all_yanks
-                    .iter()
-                    .any(|yank| root.is_replacement_yanked(yank))
-            };
-            root.replacement.is_none()
-                || self.get_policy().allows_replacements && (is_installed || !is_yanked())
+        let is_usable = |manifest: &Manifest| {
+            manifest.roots.iter().all(|(name, root)| {
+                let is_installed = own_profile.current.manifest.roots.get(name) == Some(root);
+                let is_yanked = |yank| manifest.is_replacement_yanked(name, yank);
+                root.replacement.is_none()
+                    || self.get_policy().allows_replacements
+                        && (is_installed || !all_yanks.iter().any(is_yanked))
+            })
         };
         yanks.retain(|yank| yank.channel == lock.channel && !options.allows_yanked);
         let adds_yank = |manifest: &Manifest, root: &OutputRef| {
@@ -218,7 +220,6 @@ impl Client {
                 let mut manifest = generation.manifest;
                 manifest.roots.retain(|name, root| {
                     root.is_valid_under(&policy_id)
-                        && is_usable(name, root)
                         && (&root.channel, root.release_sequence) == (&lock.channel, lock.release)
                         && locked.get(name).is_some_and(|each| {
                             (each.closure, each.base_release, each.check_index)
@@ -246,6 +247,7 @@ impl Client {
                             .is_some_and(|each| each.version == package.version)
                     };
                     if locked.iter().all(has_version)
+                        && is_usable(&manifest)
                         && !locked.keys().any(|root| adds_yank(&manifest, root))
                         && manifest.list_trees().all(|(id, _)| store.contains(id))
                     {

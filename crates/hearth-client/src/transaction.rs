@@ -20,8 +20,9 @@ use crate::report::describe_change;
 use crate::store::StoreWriter;
 use crate::yanks::list_yanks;
 use crate::{
-    BaseConstraint, Client, ClientError, Generation, InstallOptions, InstallReport, Manifest,
-    Profile, ProfileName, ReleaseReport, Reporter, SkippedPackages, View, Yank,
+    BaseConstraint, Client, ClientError, Generation, InstallOptions, InstallReport,
+    InstalledReplacement, Manifest, Profile, ProfileName, ReleaseReport, Reporter, SkippedPackages,
+    View, Yank,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,6 +44,8 @@ pub(crate) struct Transaction<'a> {
     pub(crate) locked_sequence: u64,
     /// What the project's lock file says about the replacement of each package.
     pub(crate) locked_bases: BTreeMap<PackageName, BaseConstraint>,
+    /// The replacements of the lock file that an update replaces.
+    pub(crate) locked_replacements: BTreeMap<OutputRef, InstalledReplacement>,
     /// The roots of all queries.
     pub(crate) requested_roots: BTreeSet<OutputRef>,
     /// The skipped roots whose variants an earlier pass of [`Self::add_queries`] replaced.
@@ -127,6 +130,7 @@ impl<'a> Transaction<'a> {
             allows_yanked: options.allows_yanked,
             locked_sequence: 0,
             locked_bases: BTreeMap::new(),
+            locked_replacements: BTreeMap::new(),
             requested_roots: BTreeSet::new(),
             skipped_roots: BTreeSet::new(),
             keeps_pins: false,
@@ -331,12 +335,18 @@ impl<'a> Transaction<'a> {
         if query.release_sequence.is_some() || !self.client.get_policy().allows_replacements {
             return Ok(());
         }
-        for (name, installed) in &self.profile.current.manifest.roots {
-            if installed.channel == query.channel
-                && roots.contains(name)
-                && let Err(error) = self.client.check_reversion(source, name, installed).await
+        for name in roots.clone() {
+            let installed = self.profile.current.manifest.roots.get(&name);
+            let installed = installed.filter(|root| root.channel == query.channel);
+            let fixes = installed.into_iter().flat_map(|root| root.list_fixes());
+            let fixes = Vec::from_iter(fixes.chain(self.locked_replacements.get(&name)));
+            if roots.contains(&name)
+                && let Err(error) = self
+                    .client
+                    .check_reversion(source, &name, &query.channel, fixes)
+                    .await
             {
-                self.skip_roots(roots, [name.package.clone()].into(), error)?;
+                self.skip_roots(roots, [name.package].into(), error)?;
             }
         }
         Ok(())

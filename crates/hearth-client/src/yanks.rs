@@ -36,7 +36,7 @@ impl Yank {
         )
     }
 
-    fn covers_output(
+    pub(crate) fn covers_output(
         &self,
         name: &PackageName,
         version: &str,
@@ -157,8 +157,8 @@ impl Manifest {
                 packages.iter().any(|package| yank.covers_package(package))
                     || self
                         .roots
-                        .values()
-                        .any(|root| root.is_replacement_yanked(yank))
+                        .keys()
+                        .any(|name| self.is_replacement_yanked(name, yank))
             };
             selected.extend(yanks.iter().filter(is_installed).cloned());
         }

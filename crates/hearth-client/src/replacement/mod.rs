@@ -103,25 +103,81 @@ impl InstalledRoot {
             .map_or(0, |replacement| replacement.check_index)
     }
 
-    /// Whether `yank` withdraws the check of its replacement, or one of the new versions.
-    pub(crate) fn is_replacement_yanked(&self, yank: &Yank) -> bool {
-        self.replacement.as_ref().is_some_and(|replacement| {
-            let versions = replacement
-                .packages
-                .iter()
-                .map(|package| (&package.name, &package.new_version));
-            [&self.channel, &replacement.check_channel].contains(&&yank.channel)
-                && versions
-                    .chain([(get_check_name(), &replacement.check_version)])
-                    .any(|(name, version)| {
-                        *name == yank.package
-                            && is_covered_by_yank(&yank.version, version, None, &[])
-                    })
+    /// Returns each replacement that its closure has or has had.
+    pub(crate) fn list_fixes(&self) -> impl Iterator<Item = &InstalledReplacement> {
+        self.earlier_replacements.iter().chain(&self.replacement)
+    }
+}
+
+impl InstalledReplacement {
+    /// Whether `yank` withdraws the check or one of the new versions from a root of `channel`.
+    fn is_yanked(&self, channel: &ChannelName, yank: &Yank) -> bool {
+        let versions = self
+            .packages
+            .iter()
+            .map(|package| (&package.name, &package.new_version));
+        [channel, &self.check_channel].contains(&&yank.channel)
+            && versions
+                .chain([(get_check_name(), &self.check_version)])
+                .any(|(name, version)| {
+                    *name == yank.package && is_covered_by_yank(&yank.version, version, None, &[])
+                })
+    }
+
+    /// Returns a library of which `closure` has the version that was replaced.
+    pub(crate) fn find_reverted_library(
+        &self,
+        closure: &[ClosurePackage],
+    ) -> Option<&ReplacedPackage> {
+        self.packages.iter().find(|package| {
+            self.libraries.contains(&package.name)
+                && package.old_version != package.new_version
+                && closure.iter().any(|output| {
+                    (&output.name, &output.version) == (&package.name, &package.old_version)
+                })
         })
     }
 }
 
 impl Manifest {
+    /// Whether `yank` covers the check of the root `name`, or a package that it takes from the check's release.
+    pub(crate) fn is_replacement_yanked(&self, name: &OutputRef, yank: &Yank) -> bool {
+        let root = &self.roots[name];
+        let Some(replacement) = &root.replacement else {
+            return false;
+        };
+        if replacement.is_yanked(&root.channel, yank) {
+            return true;
+        }
+        if yank.channel != replacement.check_channel
+            || !self
+                .packages
+                .values()
+                .any(|package| package.name == yank.package)
+        {
+            return false;
+        }
+        let mut replaced_set = replacement.libraries.clone();
+        let closure = self.to_closure(&[name.clone()].into());
+        closure.into_iter().rev().any(|package| {
+            if !replaced_set.contains(&package.name) {
+                return false;
+            }
+            replaced_set.extend(
+                package
+                    .runtime_dependencies
+                    .into_iter()
+                    .map(|input| input.package),
+            );
+            yank.covers_output(
+                &package.name,
+                &package.version,
+                package.output,
+                &package.sibling_blob_ids,
+            )
+        })
+    }
+
     /// Returns the earlier builds that run on a replaced package.
     pub fn list_replaced_actions(&self) -> BTreeSet<ActionId> {
         let mut actions = BTreeSet::new();

@@ -1,46 +1,87 @@
-//! Keeps an installed fix: only a yank returns a closure to the version that was replaced in it.
+//! Keeps an installed or locked fix: only a yank returns a closure to the version that was replaced in it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hearth_core::OutputRef;
+use hearth_core::{ChannelName, OutputRef, PackageName};
 use hearth_verify::Query;
 
-use super::ClosureSource;
-use crate::{Client, ClientError, InstalledRoot, Yank};
+use super::{BaseConstraint, ClosureSource, InstalledReplacement};
+use crate::project::LockFile;
+use crate::{Client, ClientError, Yank};
 
 impl Client {
-    /// Fails if the closure of `name` in `source` has a library version that `installed` has replaced.
+    /// Fails if the closure of `name` in `source`, from `channel`, has a library version that one of `fixes` has replaced.
     pub(crate) async fn check_reversion(
         &self,
         source: ClosureSource<'_>,
         name: &OutputRef,
-        installed: &InstalledRoot,
+        channel: &ChannelName,
+        fixes: Vec<&InstalledReplacement>,
     ) -> Result<(), ClientError> {
-        let Some(replacement) = &installed.replacement else {
+        if fixes.is_empty() {
             return Ok(());
-        };
+        }
         let closure = source.to_closure_of([name])?;
-        let Some(library) = replacement.packages.iter().find(|package| {
-            replacement.libraries.contains(&package.name)
-                && package.old_version != package.new_version
-                && closure.iter().any(|output| {
-                    (&output.name, &output.version) == (&package.name, &package.old_version)
-                })
-        }) else {
-            return Ok(());
-        };
-        for channel in BTreeSet::from([&installed.channel, &replacement.check_channel]) {
+        for fix in fixes {
+            if let Some(library) = fix.find_reverted_library(&closure)
+                && !self.is_withdrawn(channel, fix).await?
+            {
+                return Err(ClientError::UnusableReplacement(format!(
+                    "{name} would go back to {} {} from {}, which no yank has withdrawn",
+                    library.name, library.old_version, library.new_version
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    async fn is_withdrawn(
+        &self,
+        root_channel: &ChannelName,
+        fix: &InstalledReplacement,
+    ) -> Result<bool, ClientError> {
+        for channel in BTreeSet::from([root_channel, &fix.check_channel]) {
             let head = self.fetch_graph(Query::new(channel.clone(), [])).await?;
             let mut yanks = head.advisories.values().map(Yank::from);
-            match yanks.find(|yank| installed.is_replacement_yanked(yank)) {
-                Some(_) if head.freshness.is_conclusive() => return Ok(()),
+            match yanks.find(|yank| fix.is_yanked(root_channel, yank)) {
+                Some(_) if head.freshness.is_conclusive() => return Ok(true),
                 Some(yank) => return Err(ClientError::UnconfirmedYank(Box::new(yank))),
                 None => {}
             }
         }
-        Err(ClientError::UnusableReplacement(format!(
-            "{name} would go back to {} {} from {}, which no yank has withdrawn",
-            library.name, library.old_version, library.new_version
-        )))
+        Ok(false)
+    }
+
+    /// Returns the usable replacement of each of `names` that `lock` has one for. A lock names only its base.
+    pub(crate) async fn fetch_locked_replacements(
+        &self,
+        lock: &LockFile,
+        names: &BTreeSet<OutputRef>,
+    ) -> Result<BTreeMap<OutputRef, InstalledReplacement>, ClientError> {
+        let get_constraint = |package: &PackageName| lock.get_base_constraint(package, false);
+        let is_replaced = |name: &&OutputRef| {
+            matches!(get_constraint(&name.package), BaseConstraint::Exact { .. })
+        };
+        let query = Query {
+            release_sequence: Some(lock.release),
+            roots: names.iter().filter(is_replaced).cloned().collect(),
+            ..Query::new(lock.channel.clone(), [])
+        };
+        let mut replacements = BTreeMap::new();
+        if let Some(graph) = self.fetch_present_roots(query.clone()).await? {
+            let plan = self.plan_replacements(&query, &graph, get_constraint).await;
+            let mut errors = plan.failures.into_iter().map(|(_, error)| error);
+            if let Some(error) =
+                errors.find(|error| !matches!(error, ClientError::UnusableReplacement(_)))
+            {
+                return Err(error);
+            }
+            for group in &plan.groups {
+                let roots = group.roots.iter();
+                replacements
+                    .extend(roots.map(|root| (root.clone(), group.describe_replacement(root))));
+            }
+        }
+        Ok(replacements)
     }
 }
