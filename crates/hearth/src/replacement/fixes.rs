@@ -117,6 +117,10 @@ impl ListedCheck {
         Ok(())
     }
 
+    pub(crate) fn list_libraries(&self) -> impl Iterator<Item = (&PackageName, &Platform)> {
+        self.fixes.iter().map(|fix| (&fix.library, &fix.platform))
+    }
+
     /// Whether it has failed on every platform.
     fn has_failed(&self) -> bool {
         self.fixes.iter().all(|fix| fix.has_failed)

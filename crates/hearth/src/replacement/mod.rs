@@ -9,7 +9,7 @@ use hearth_api::log::LogState;
 use hearth_api::status::StatusClient;
 use hearth_client::{AffectedPackage, BaseConstraint, Client, ClientError, InstalledReplacement};
 use hearth_collection::{Collection, PlannedRelease, ReplacementPlanner};
-use hearth_core::{ChannelName, Charter, OutputRef, Release};
+use hearth_core::{ChannelName, Charter, OutputRef, Platform, Release};
 use hearth_transfer::{FetchError, Fetcher, Source};
 use hearth_verify::{CHECK_NAME, Embedder, Query, Refusal, ReplacementTrailer, VerifiedGraph};
 use serde::Serialize;
@@ -17,7 +17,7 @@ use serde::Serialize;
 pub(crate) use self::fixes::{ChannelFixes, ListedCheck, PackageSet, RevertedFix};
 use crate::client::convert_client_error;
 use crate::context::Context;
-use crate::exit::ExitStatus;
+use crate::exit::{ExitStatus, get_exit_status};
 use crate::format::format_names;
 use crate::network::{Network, NetworkArguments, convert_log_error};
 
@@ -84,9 +84,13 @@ pub(crate) async fn keep_channel_fixes(
     context: &Context,
 ) -> anyhow::Result<Result<(), RevertedFix>> {
     let domain = state.derive_domains(&network.genesis).get_domain(channel);
-    let previous = find_trusted_release(charter, state, channel).filter(|release| {
-        release.domain == domain && ReplacementTrailer::from_release(release).is_some()
-    });
+    let previous = state
+        .releases
+        .get(channel)
+        .map(|(_, release)| &release.body)
+        .filter(|release| {
+            release.domain == domain && ReplacementTrailer::from_release(release).is_some()
+        });
     let Some(previous) = previous else {
         return Ok(Ok(()));
     };
@@ -95,8 +99,12 @@ pub(crate) async fn keep_channel_fixes(
     let platforms = packages
         .map(|package| package.recipe.platform.clone())
         .collect();
-    let fixes = ChannelFixes::fetch(&client, previous, &platforms).await?;
     let packages = PackageSet::Collection(&planned.collection);
+    if find_trusted_release(charter, state, channel).is_none() {
+        let successor = (packages, &mut planned.trailer);
+        return keep_untrusted_fixes(&client, previous, &platforms, successor, context).await;
+    }
+    let fixes = ChannelFixes::fetch(&client, previous, &platforms).await?;
     let result = fixes
         .restrict_trailer(packages, &mut planned.trailer, context)
         .await?;
@@ -104,6 +112,29 @@ pub(crate) async fn keep_channel_fixes(
         .select_fallbacks(&fixes.checks, packages, planned.trailer.as_ref())
         .await?;
     Ok(result)
+}
+
+/// Applies [`ChannelFixes::restrict_trailer`] to the successor of a `release` whose key was replaced. Clients
+/// still apply its checks, so they can refuse the successor, which inherits none of them.
+pub(crate) async fn keep_untrusted_fixes(
+    client: &Client,
+    release: &Release,
+    platforms: &BTreeSet<Platform>,
+    (packages, trailer): (PackageSet<'_>, &mut Option<ReplacementTrailer>),
+    context: &Context,
+) -> anyhow::Result<Result<(), RevertedFix>> {
+    match ChannelFixes::fetch(client, release, platforms).await {
+        Ok(fixes) => fixes.restrict_trailer(packages, trailer, context).await,
+        Err(error) if get_exit_status(&error) == ExitStatus::Unavailable => Err(error),
+        // A stolen key must not block the channel with a trailer that no client can use.
+        Err(error) => {
+            context.print_warning(format_args!(
+                "the replacement of {} release {} is ignored: {error}",
+                release.channel, release.sequence
+            ));
+            Ok(Ok(()))
+        }
+    }
 }
 
 /// Returns the latest release of `channel`, unless its key was replaced and so may have been stolen.

@@ -1,3 +1,4 @@
+mod hidden_regressions;
 mod replacement;
 
 use std::collections::BTreeSet;
@@ -15,7 +16,9 @@ use crate::collection::require_current_signer;
 use crate::context::Context;
 use crate::format::{format_count, format_names};
 use crate::network::convert_log_error;
-use crate::replacement::{ChannelFixes, find_trusted_release};
+use crate::replacement::{
+    ChannelFixes, PackageSet, RevertedFix, find_trusted_release, keep_untrusted_fixes,
+};
 
 /// Publish the packages of one channel's latest release on another channel. It builds nothing.
 ///
@@ -84,8 +87,9 @@ async fn promote_channel(arguments: &Arguments, context: &Context) -> anyhow::Re
     };
     let client;
     let mut replacement = None;
+    let mut hidden_regressions = None;
     if let Some(source) = source.filter(|source| Some(source.sequence) == expected_sequence)
-        && target
+        && latest
             .into_iter()
             .chain([source])
             .any(|release| ReplacementTrailer::from_release(release).is_some())
@@ -106,14 +110,36 @@ async fn promote_channel(arguments: &Arguments, context: &Context) -> anyhow::Re
             context,
         });
         replacement.plan_packages(&mut options).await?;
+        if let Some(latest) =
+            latest.filter(|latest| target.is_none() && latest.domain == source.domain)
+        {
+            let successor = (
+                PackageSet::Release(from, source.sequence),
+                &mut options.trailer,
+            );
+            keep_untrusted_fixes(&client, latest, &platforms, successor, context)
+                .await?
+                .map_err(RevertedFix::into_refusal)?;
+        }
+        hidden_regressions = replacement.find_hidden_regressions().await?;
     }
-    let promotion = publisher.promote_release(
-        from,
-        expected_sequence,
-        arguments.allow_regressions,
-        &options,
-    );
-    let error = match promotion.await {
+    let result = match hidden_regressions {
+        Some(regressions) => Err(PublishError::Regressed {
+            channel: to.clone(),
+            regressions,
+        }),
+        None => {
+            publisher
+                .promote_release(
+                    from,
+                    expected_sequence,
+                    arguments.allow_regressions,
+                    &options,
+                )
+                .await
+        }
+    };
+    let error = match result {
         Ok(publication) => {
             return Ok(Report {
                 publication,

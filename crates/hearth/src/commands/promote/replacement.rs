@@ -75,6 +75,10 @@ impl ReplacementPromotion<'_> {
         };
         let verdict = check_promotion_checks(regressions)
             .and(self.check_earlier_release(&check.release).await?);
+        let verdict = match verdict {
+            Ok(()) if result.is_ok() => self.check_availability(check).await?,
+            verdict => verdict,
+        };
         let result = result.map_err(|error| error.to_string());
         match result.and_then(|packages| verdict.map(|()| packages)) {
             Ok(replaced_packages) => {
