@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: I12; docs/images.md: `export oci` refuses "an output that does not reproduce".
 # Trigger: the stored policy has a waiver for an operator that built the disputed runtime dependency `lib`.
 # Expected: `export oci plugin` exits 3, as it does without the waiver. It must not put one builder's variant into an image.

@@ -206,6 +206,17 @@ mod tests {
     }
 
     #[test]
+    fn newer_check_of_a_channel_is_preferred() {
+        let trailer = ReplacementTrailer::from(CheckRelease::parse("staging/2").unwrap());
+        let fallbacks =
+            ["stable/9", "staging/3", "staging/1"].map(|text| CheckRelease::parse(text).unwrap());
+        let release = create_release(&trailer.append_to_message("", &fallbacks));
+        let checks = CheckRelease::list_by_preference(&release);
+        let indexes = Vec::from_iter(checks.iter().map(|(index, _)| *index));
+        assert_eq!(indexes, [2, 1, 0, 3]);
+    }
+
+    #[test]
     fn malformed_trailer_is_ignored() {
         for text in [
             "bases=",

@@ -786,6 +786,130 @@ fn a_replacement_waits_for_each_promotion_check_that_needs_no_rebuild() {
 }
 
 #[test]
+fn a_fix_whose_promotion_check_failed_is_not_promoted_after_a_later_yank() {
+    let fixture = Fixture::start();
+    let script = "[ \"$(cat /pkg/lib/answer)\" != 'lib 2' ]";
+    fixture.write_file(
+        "recipes/checks.toml",
+        format_package(
+            "lib_promotion_check",
+            "1",
+            "build_dependencies = ['lib']",
+            script,
+        ),
+    );
+    let wait_for_check =
+        || fixture.run("status lib_promotion_check --channel staging --wait --timeout 120");
+    fixture.publish_fix();
+    wait_for_check();
+    let version = fixture.publish_later_fix(3);
+    wait_for_check();
+    fixture.yank_check(&version, "--channel staging");
+    fixture.assert_failure(
+        "promote staging stable",
+        3,
+        "has not passed in staging release 2",
+    );
+}
+
+#[test]
+fn a_named_publication_keeps_the_template_of_the_check_or_fails() {
+    let fixture = Fixture::start();
+    fixture.write_file(
+        "recipes/template.toml",
+        "[template.replacement]\nroot = 'root'\nscript = 'true'\n",
+    );
+    let version = fixture.publish_fix();
+    fixture.write_file("recipes/template.toml", "");
+    fixture.write_file("recipes/other.toml", format_library("other", "1", ""));
+    let report = fixture.run_json("publish recipes other --channel staging");
+    assert!(report["check_versions"].to_string().contains(&version));
+    fixture.write_library("3", "replaces.versions = ['1', '2']");
+    fixture.assert_failure(
+        "publish recipes lib --channel staging",
+        2,
+        "lacks the [template.replacement]",
+    );
+}
+
+#[test]
+fn a_base_stays_while_its_successor_has_a_new_failure() {
+    let fixture = Fixture::start();
+    let broken_library = format_package("lib", "2", REPLACES, "false");
+    fixture.write_file("recipes/lib.toml", ROOT_RECIPE.to_owned() + &broken_library);
+    fixture.write_dependents(UNBUILDABLE);
+    fixture.publish_and_wait();
+    fixture.publish_later_fix(3);
+    fixture.run("install dynamic");
+    fixture.assert_answer("dynamic", "lib 3");
+}
+
+#[test]
+fn the_yank_of_a_failed_check_selects_its_fallback() {
+    let fixture = Fixture::start();
+    fixture.publish_fix();
+    fixture.write_library(
+        "3",
+        "replaces.versions = ['1', '2']\nreplaces.tests.dynamic = 'false'",
+    );
+    let version = fixture.publish_check();
+    fixture.yank_check(&version, "--channel staging");
+    fixture.run("install dynamic");
+    fixture.assert_answer("dynamic", "lib 2");
+}
+
+#[test]
+fn a_fix_outlasts_its_rebuild_in_a_profile_and_a_new_checkout() {
+    let fixture = Fixture::start();
+    fixture.write_file("hearth.toml", "packages = ['dynamic']\n");
+    fixture.publish_fix();
+    fixture.run("install dynamic");
+    fixture.run("sync");
+    fixture.finish_rebuild();
+    fixture.run("upgrade");
+    fixture.write_file("recipes/other.toml", format_library("other", "1", ""));
+    fixture.publish_and_wait();
+    fixture.write_library("1", "");
+    fixture.publish_and_wait();
+    fixture.run("--home other init --trust-file network/trust.toml --channel staging");
+    for line in ["upgrade", "--home other sync --update"] {
+        fixture.assert_failure(line, 3, "would go back to lib 1");
+    }
+    fixture.run("install dynamic --release 1");
+    fixture.assert_answer("dynamic", "lib 1");
+}
+
+#[test]
+fn a_later_fix_does_not_bring_back_a_withdrawn_library() {
+    let fixture = Fixture::start();
+    fixture.add_second_library();
+    fixture.publish_fix();
+    fixture.write_second_library("2", REPLACES, UNBUILDABLE);
+    let version = fixture.publish_check();
+    fixture.yank_check(&version, "--channel staging");
+    fixture.write_library("3", "replaces.versions = ['1', '2']");
+    fixture.assert_failure(
+        "publish recipes --channel staging",
+        2,
+        "every withdrawn library",
+    );
+}
+
+#[test]
+fn promotion_keeps_each_base_of_a_rebuilding_target() {
+    let fixture = Fixture::start();
+    fixture.publish_fix();
+    fixture.run_and_wait("promote staging stable --allow-regressions");
+    fixture.write_library("3", "replaces.versions = ['2']");
+    fixture.publish_check();
+    fixture.assert_failure(
+        "promote staging stable",
+        3,
+        "the replaced packages of stable",
+    );
+}
+
+#[test]
 fn a_yanked_check_does_not_return_by_promotion() {
     let fixture = Fixture::start();
     let version = fixture.publish_fix();
