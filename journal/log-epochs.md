@@ -105,19 +105,21 @@ A lost `Schedule` and `Seed` give their action a second draw. Only the curators 
 A missing counter read as "no epoch yet". After a lost file or a rotated key the new number was too low, and an abandoned epoch replaced the new one.
 The files and messages of the replicas are those of a first loss, so the curators' side has to tell.
 
-Now a missing counter means unknown. Founding writes a counter of 0 for the key that it generates. A counter names its own inode and time of creation, so
-one from a backup is unknown too; without that, the counter of 0 in every early backup would have brought the bug back. The counters prove the next number
-only if all signers' are current and the curators have never changed. Otherwise the number is also at least the Unix time in seconds. The clock only ever
-raises a number, so a wrong one is no worse than the previous rule, and matters only if the counters prove nothing.
+Now every number is the maximum of the replicas' and the signers' last numbers plus one, and the Unix time in seconds. So either a counter or the clock suffices.
+
+The first fix used the clock only if the counters proved nothing, to keep the numbers 1, 2, ... It wrote a counter of 0 at the founding, put the counter's inode into it to detect copies,
+and looked for a change of curators in the history. That change can be in the lost part, and the earlier key then signed epoch 1
+([the bug](bugs/log/earlier_curator_key_revives_old_epoch.md)). a58d3112 also refused the longer file. No counter can prove that no other key has signed, so all of that is gone.
 
 | Rejected | Why |
 |---|---|
 | Refusing until the operator passes `--min-epoch` | After a disaster that number is a guess, and every existing network would need it at its first loss |
-| The clock for every epoch | It is simpler, and covers the two cases below that concern counters. But it changes the numbers 1, 2, ... that operators and tests rely on |
+| Invalidating a counter when its key signs a change of curators | The change needs only the threshold of the keys, and an earlier release can sign it |
 | Deciding when a certificate arrives | A replica that has missed two epochs sees the same certificate as one that an abandoned epoch is about to replace |
 | A number from the mirrors | A checkpoint names no epoch, and the mirrors can be down |
 
-It remains wrong if a snapshot rolls the key's whole file system back, if two copies of one key sign alternately, or if the counter is unknown and the clock precedes the previous epoch.
+A clock that is far ahead gives a high number, from which the counters and the replicas continue. It blocks nothing: numbers have 64 bits, and `--min-epoch` now takes 48.
+The order remains wrong only if no signer's counter and no answering replica knows the previous epoch, and the clock is also below its number, because it is behind now or was ahead then.
 
 ## The mirrors as witnesses
 

@@ -69,9 +69,7 @@ impl Devnet {
                 "run `hearth devnet down`, or choose another directory",
             ));
         }
-        let curator_path = directory.join("keys/curator.key");
-        let curator_key = create_key(&curator_path)?;
-        hearth_log::EpochCounter::initialize(&curator_path)?;
+        let curator_key = create_key(&directory.join("keys/curator.key"))?;
         let publisher_key = create_key(&directory.join(PUBLISHER_KEY_PATH))?;
         let publishers = BTreeSet::from([publisher_key.public_key()]);
         let mut genesis = Charter {

@@ -22,7 +22,7 @@ mod storage;
 pub use audit::{AuditError, Auditor, Dissenter, LogAudit, audit_log};
 pub use backup::{BackupReport, MissingBlobs, create_backup, restore_backup};
 pub use config::{Config, CosignerConfig, Options, Quota};
-pub use epoch::{Base, Epoch, EpochCounter, SignerState};
+pub use epoch::{Base, Epoch, SignerState};
 pub use fsck::{FsckReport, check_directory};
 pub use hearth_store::StoreError;
 pub use keys::{ReplicaKeys, describe_replica};

@@ -4,8 +4,8 @@ Found by an independent model-run check of the log. After `curator.key.last-epoc
 
 **Cause.** A missing counter read as no earlier epoch.
 
-**Fix.** Without a current counter the number is at least the Unix time. See [log epochs](../../log-epochs.md).
+**Fix.** The number is at least the Unix time. See [log epochs](../../log-epochs.md).
 
-**Cost:** the counter gains a field, which a58d3112 refuses to read.
+**Cost:** large epoch numbers.
 
-**Test:** `tests/system/log/lost_epoch_counter_revives_old_epoch.py`, and `a_later_epoch_has_a_higher_number_whichever_counter_is_lost_or_restored`.
+**Test:** `tests/system/log/lost_epoch_counter_revives_old_epoch.py`, and `a_later_epoch_has_a_higher_number_if_the_counter_or_the_clock_is_right`.

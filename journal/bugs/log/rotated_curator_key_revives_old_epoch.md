@@ -4,8 +4,8 @@ Found by an independent model-run check of the log. After a rotation of the cura
 
 **Cause.** The new key had no counter, which read as no earlier epoch.
 
-**Fix.** After any change of the curators the number is at least the Unix time. See [log epochs](../../log-epochs.md).
+**Fix.** The number is at least the Unix time. See [log epochs](../../log-epochs.md).
 
 **Cost:** large epoch numbers.
 
-**Test:** `tests/system/log/rotated_curator_key_revives_old_epoch.py`, and `a_later_epoch_has_a_higher_number_whichever_counter_is_lost_or_restored`.
+**Test:** `tests/system/log/rotated_curator_key_revives_old_epoch.py`, and `a_later_epoch_has_a_higher_number_if_the_counter_or_the_clock_is_right`.

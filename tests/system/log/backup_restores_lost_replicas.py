@@ -64,13 +64,13 @@ def check_promise(devnet):
         return False, f"a restored majority does not wait for an operator: {first.get_status()}"
     devnet.accept_loss(first)
     devnet.wait_for_health()
-    log.require(create_backup()["epoch"] == 1, "the backup is not of epoch 1")
+    log.require(create_backup()["epoch"] == first.get_status()["epoch"] > 0, "the backup is not of the new epoch")
     log.require(restore_backup(second).returncode == 0, "the restore failed")
     has_certificate = (second.data_directory / "raft/certificate").exists()
     second.start_process()
     devnet.wait_for_health()
     has_data = all(replica.read_leaves() == expected_leaves and list_blobs(replica) == expected_blobs for replica in replicas)
-    return has_data and has_certificate, f"epoch 1 has every leaf and source of the backup: {has_data}; its backup has the certificate: {has_certificate}"
+    return has_data and has_certificate, f"the new epoch has every leaf and source of the backup: {has_data}; its backup has the certificate: {has_certificate}"
 
 
 log.run_case(check_promise)

@@ -7,11 +7,17 @@
 # Expected: the log does not resume in the old epoch. Three disks lack the new one, so it needs another acceptance.
 # Got: the saved declaration resumes it in the old epoch, which the abandoned log of replica 5 can outrank.
 # CONTROL=1 restores replica 1 too.
+import json
 import shutil
 import time
 
 from log_devnet import IS_CONTROL, Publisher, require, run_case, wait_until
 from log_replicas import append_advisory, start_log, start_replicas, stop_replicas
+
+
+def accept_loss(devnet, replica, *lost_ids):
+    """Returns the number of the new epoch."""
+    return json.loads(devnet.accept_loss(replica, *lost_ids, "--json").stdout)["epoch"]
 
 
 def check_promise(devnet):
@@ -28,7 +34,7 @@ def check_promise(devnet):
     for replica in replicas[1:3]:
         shutil.copytree(replica.data_directory, replica.directory / "backup")
     start_replicas(replicas[:3])
-    devnet.accept_loss(replicas[0], 4, 5)
+    first_epoch = accept_loss(devnet, replicas[0], 4, 5)
     time.sleep(0.5)
     stop_replicas(replicas[:3])
     for replica in replicas[1:3]:
@@ -37,11 +43,11 @@ def check_promise(devnet):
     start_replicas(replicas[:4])
     if wait_until(lambda: any(replica.is_healthy() for replica in replicas[:4]), 10):
         return False, f"the log resumed unaided: {[replica.get_status() for replica in replicas[:4]]}"
-    require(wait_until(lambda: all(replica.get_status().get("epoch") == 1 for replica in replicas[:4]), 30), "a replica lacks the certificate")
-    devnet.accept_loss(replicas[0], 5)
+    require(wait_until(lambda: all(replica.get_status().get("epoch") == first_epoch for replica in replicas[:4]), 30), "a replica lacks the certificate")
+    second_epoch = accept_loss(devnet, replicas[0], 5)
     append_advisory(replicas[:4], publisher, "after-the-loss")
     epoch = max(replica.get_status().get("epoch", 0) for replica in replicas[:4])
-    return epoch == 2, f"the log resumed in epoch {epoch}"
+    return epoch == second_epoch > first_epoch > 0, f"the log resumed in epoch {epoch}"
 
 
 run_case(check_promise)

@@ -2,7 +2,6 @@
 //! `journal/log-epochs.md` has the rule and its proof.
 
 mod base;
-mod counter;
 mod store;
 
 use std::collections::BTreeMap;
@@ -11,7 +10,6 @@ use anyhow::{Context, ensure};
 pub use base::Base;
 pub(crate) use base::{BaseWriter, write_base_chunk};
 use borsh::{BorshDeserialize, BorshSerialize};
-pub use counter::EpochCounter;
 use hearth_consensus::Position;
 use hearth_core::{
     Amendment, Charter, MultiSigned, NetworkId, PublicKey, Quorum, Replica, Signable, Signature,

@@ -1,26 +1,22 @@
-//! A curator's key, which signs epochs in ascending order.
+//! A curator's key, with the last epoch that it has signed. That number orders two accepted losses
+//! even if no replica remembers the first.
 
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, ensure};
-use hearth_core::{CharterChange, MultiSigned, NetworkId, PublicKey, Quorum, SecretKey};
+use hearth_core::{CharterChange, MultiSigned, NetworkId, PublicKey, SecretKey};
 use hearth_io::WithHint;
+use hearth_io::fs::{ignore_not_found, write_durable};
 use hearth_io::hint::add_hint;
 use hearth_io::key_file::read_key_file;
-use hearth_log::{Epoch, EpochCounter};
+use hearth_log::Epoch;
+
+const COUNTER_SUFFIX: &str = ".last-epoch";
 
 pub(crate) struct CuratorKey {
     key: SecretKey,
     path: PathBuf,
-}
-
-fn find_amended_curators(epoch: &Epoch) -> Option<&Quorum> {
-    let mut amendments = epoch.amendments.iter().rev();
-    amendments.find_map(|amendment| match &amendment.body.change {
-        CharterChange::Curators(curators) => Some(curators),
-        _ => None,
-    })
 }
 
 impl CuratorKey {
@@ -35,28 +31,38 @@ impl CuratorKey {
         self.key.public_key()
     }
 
-    /// Raises the number of `epoch` above that of every epoch that curators have signed. `keys` are
-    /// those that sign it now, and `has_all_keys` says that no others follow.
-    ///
-    /// Two majorities of the same curators intersect, so their current counters prove that number.
-    /// Without that proof it is at least the Unix time `now`, which earlier numbers have not reached.
-    pub(crate) fn raise_number(
-        keys: &[Self],
-        has_all_keys: bool,
-        epoch: &mut Epoch,
-        now: SystemTime,
-    ) -> anyhow::Result<()> {
-        let mut is_proven = has_all_keys && find_amended_curators(epoch).is_none();
-        for key in keys {
-            let counter = EpochCounter::read(&key.path)?;
-            is_proven &= counter.is_current;
-            epoch.number = epoch.number.max(counter.number.saturating_add(1));
-        }
-        if !is_proven {
-            let time = now.duration_since(SystemTime::UNIX_EPOCH)?;
-            epoch.number = epoch.number.max(time.as_secs());
-        }
-        Ok(())
+    fn get_counter_path(&self) -> PathBuf {
+        let mut path = self.path.clone().into_os_string();
+        path.push(COUNTER_SUFFIX);
+        path.into()
+    }
+
+    /// Returns the number and the group id of the last signed epoch.
+    fn read_counter(&self) -> anyhow::Result<Option<(u64, NetworkId)>> {
+        let path = self.get_counter_path();
+        let parse = |text: String| {
+            let (number, group_id) = text.trim().split_once(' ')?;
+            Some((number.parse().ok()?, group_id.parse().ok()?))
+        };
+        let text = ignore_not_found(fs_err::read_to_string(&path))?;
+        let describe = || format!("{} must hold an epoch's number and its id", path.display());
+        text.map(|text| parse(text).with_context(describe))
+            .transpose()
+    }
+
+    /// Returns the lowest number of an epoch that this key has not signed, and may sign.
+    fn read_next_number(&self) -> anyhow::Result<u64> {
+        let last_number = self.read_counter()?.map_or(0, |(number, _)| number);
+        Ok(last_number.saturating_add(1))
+    }
+
+    /// Returns the lowest number for an epoch that `keys` sign at `now`. A counter may be missing or
+    /// outdated, or another key may have signed since, so the Unix time is a second lower bound.
+    pub(crate) fn compute_min_number(keys: &[Self], now: SystemTime) -> anyhow::Result<u64> {
+        let seconds = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        keys.iter().try_fold(seconds, |number, key| {
+            Ok(number.max(key.read_next_number()?))
+        })
     }
 
     /// Saves the epoch's number, and then adds the signature.
@@ -66,7 +72,11 @@ impl CuratorKey {
         proposal: &mut MultiSigned<Epoch>,
     ) -> anyhow::Result<()> {
         // One signature by a retired key would invalidate the proposal.
-        let curators = find_amended_curators(&proposal.body);
+        let mut amendments = proposal.body.amendments.iter().rev();
+        let curators = amendments.find_map(|amendment| match &amendment.body.change {
+            CharterChange::Curators(curators) => Some(curators),
+            _ => None,
+        });
         ensure!(
             curators.is_none_or(|curators| curators.keys.contains(&self.get_public_key())),
             "{} is no curator's key in the charter of this epoch, so nothing was signed",
@@ -76,21 +86,23 @@ impl CuratorKey {
         lock.file().lock()?;
         let number = proposal.body.number;
         let group_id = proposal.body.compute_group_id();
-        let counter = EpochCounter::read(&self.path)?;
-        let next_number = counter.number.saturating_add(1);
-        if number < next_number && (counter.number, counter.group_id) != (number, group_id) {
+        let next_number = self.read_next_number()?;
+        if number < next_number && self.read_counter()? != Some((number, group_id)) {
             let error = anyhow!(
                 "{} has signed epoch {}, and cannot sign another epoch {number}",
                 self.path.display(),
-                counter.number
+                next_number - 1
             );
             let hint =
                 format!("repeat `hearth replica declare-lost` with --min-epoch {next_number}");
             return Err(add_hint(error, hint));
         }
-        EpochCounter::write(&self.path, number, group_id)
+        let text = format!("{number} {group_id}\n");
+        write_durable(&self.get_counter_path(), text.as_bytes())
             .context("cannot save the epoch's number beside the key file, so nothing was signed")
-            .with_hint("sign with a copy of the key in a writable directory")?;
+            .with_hint(
+                "sign with a copy of the key in a writable directory, and keep both files together",
+            )?;
         proposal.add_signature(network, &self.key);
         Ok(())
     }
@@ -138,46 +150,42 @@ mod tests {
         let mut proposal = MultiSigned::new(&network, [], epoch);
         key.sign_epoch(&network, &mut proposal).unwrap_err();
         assert!(proposal.signatures.is_empty());
-        assert_eq!(EpochCounter::read(&path).unwrap().number, 0);
+        assert_eq!(key.read_next_number().unwrap(), 1);
     }
 
     #[test]
-    fn a_later_epoch_has_a_higher_number_whichever_counter_is_lost_or_restored() {
+    fn a_later_epoch_has_a_higher_number_if_the_counter_or_the_clock_is_right() {
         // Each base-4 digit of `faults` selects what happens before one epoch.
-        for faults in 0..4_usize.pow(3) {
+        for faults in 0..4_u64.pow(3) {
             let directory = tempfile::tempdir().unwrap();
-            let path = directory.path().join("curator.key");
-            let counter_path = path.with_extension("key.last-epoch");
-            hearth_io::key_file::write_key_file(&path, &SecretKey::from_seed([1; 32])).unwrap();
-            EpochCounter::initialize(&path).unwrap();
-            let keys = [CuratorKey::read(&path).unwrap()];
-            let backup = std::fs::read(&counter_path).unwrap();
-            let mut previous_number = 0;
-            for step in 1..=3 {
-                // The time of a file's creation has a resolution of one tick.
-                std::thread::sleep(std::time::Duration::from_millis(11));
-                let fault = faults >> (2 * (step - 1)) & 3;
-                match fault {
-                    0 => std::fs::remove_file(&counter_path).unwrap(),
-                    1 => {
-                        std::fs::remove_file(&counter_path).unwrap();
-                        std::fs::write(&counter_path, &backup).unwrap();
-                    }
-                    _ => {}
-                }
-                // The clock may be wrong while the counter is current.
-                let seconds = if fault == 2 { 0 } else { 1000 + step as u64 };
-                let now = SystemTime::UNIX_EPOCH + std::time::Duration::from_secs(seconds);
-                let mut epoch = create_epoch(1, 0);
-                CuratorKey::raise_number(&keys, true, &mut epoch, now).unwrap();
-                assert!(
-                    epoch.number > previous_number,
-                    "faults {faults}, step {step}"
-                );
-                previous_number = epoch.number;
+            let mut keys = [1, 2].map(|seed| {
+                let path = directory.path().join(format!("{seed}.key"));
+                let key = SecretKey::from_seed([seed; 32]);
+                hearth_io::key_file::write_key_file(&path, &key).unwrap();
+                CuratorKey::read(&path).unwrap()
+            });
+            let sign = |keys: &[CuratorKey], seconds| {
+                let now = UNIX_EPOCH + std::time::Duration::from_secs(seconds);
+                let number = CuratorKey::compute_min_number(&keys[..1], now).unwrap();
                 let network = NetworkId([0; 32]);
-                let mut proposal = MultiSigned::new(&network, [], epoch);
+                let mut proposal = MultiSigned::new(&network, [], create_epoch(number, 0));
                 keys[0].sign_epoch(&network, &mut proposal).unwrap();
+                number
+            };
+            let mut previous_number = sign(&keys, 1000);
+            let backup = std::fs::read_to_string(keys[0].get_counter_path()).unwrap();
+            assert_eq!(backup.split(' ').count(), 2, "a58d3112 reads two words");
+            for step in 0..3 {
+                let mut seconds = 2000 + 10 * step;
+                match faults >> (2 * step) & 3 {
+                    0 => std::fs::remove_file(keys[0].get_counter_path()).unwrap(),
+                    1 => std::fs::write(keys[0].get_counter_path(), &backup).unwrap(),
+                    2 => keys.reverse(),
+                    _ => seconds = 0,
+                }
+                let number = sign(&keys, seconds);
+                assert!(number > previous_number, "faults {faults}, step {step}");
+                previous_number = number;
             }
         }
     }

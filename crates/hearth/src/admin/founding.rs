@@ -121,12 +121,7 @@ impl Founding {
         };
         let mut curators = BTreeSet::from_iter(self.curators.iter().copied());
         if curators.is_empty() {
-            let path = directory.join("keys/curator.key");
-            let is_new = !path.try_exists()?;
             curators.insert(ensure_key("curator")?);
-            if is_new {
-                hearth_log::EpochCounter::initialize(&path)?;
-            }
         }
         let mut channels = BTreeMap::<ChannelName, BTreeSet<_>>::new();
         for channel in &self.channels {

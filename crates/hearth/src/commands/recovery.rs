@@ -16,6 +16,8 @@ use crate::context::Context;
 use crate::exit::ExitStatus;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// It exceeds every Unix time that a wrong clock can give, and leaves numbers for later epochs.
+const MAX_MIN_EPOCH: u64 = 1 << 48;
 
 #[derive(clap::Args)]
 pub(super) struct DeclarationArguments {
@@ -45,8 +47,8 @@ pub(super) struct DeclarationArguments {
     #[arg(long, short, value_name = "FILE", requires = "accept_data_loss")]
     output: Option<PathBuf>,
     /// The lowest number for the epoch, if `hearth proposal sign` has asked for one.
-    #[arg(long, value_name = "N", requires = "accept_data_loss")]
-    min_epoch: Option<u32>,
+    #[arg(long, value_name = "N", requires = "accept_data_loss", value_parser = clap::value_parser!(u64).range(..=MAX_MIN_EPOCH))]
+    min_epoch: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -114,6 +116,7 @@ fn accept_data_loss(arguments: DeclarationArguments, context: &Context) -> anyho
     let keys: Vec<_> = paths
         .map(|path| CuratorKey::read(path))
         .collect::<anyhow::Result<_>>()?;
+    let min_number = CuratorKey::compute_min_number(&keys, SystemTime::now())?;
     let lost_replica_ids = BTreeSet::from_iter(arguments.ids);
     let client =
         RecoveryClient::open(&arguments.data_directory, REQUEST_TIMEOUT).map_err(to_refusal)?;
@@ -122,7 +125,7 @@ fn accept_data_loss(arguments: DeclarationArguments, context: &Context) -> anyho
         omitted_mirror_urls: normalize_urls(&arguments.without_mirror),
         extra_mirror_urls: normalize_urls(&arguments.mirror),
         allow_empty_log: arguments.allow_empty_log,
-        min_number: arguments.min_epoch.map_or(1, u64::from),
+        min_number: min_number.max(arguments.min_epoch.unwrap_or(1)),
     };
     let proposal = client.propose_epoch(declaration).map_err(to_refusal)?;
     for source in &proposal.sources {
@@ -141,10 +144,7 @@ fn accept_data_loss(arguments: DeclarationArguments, context: &Context) -> anyho
             public_keys.len()
         )));
     }
-    let mut epoch = proposal.epoch;
-    let has_all_keys = public_keys.len() >= curators.threshold as usize;
-    CuratorKey::raise_number(&keys, has_all_keys, &mut epoch, SystemTime::now())?;
-    let mut signed = MultiSigned::new(&proposal.network, [], epoch);
+    let mut signed = MultiSigned::new(&proposal.network, [], proposal.epoch);
     for key in &keys {
         key.sign_epoch(&proposal.network, &mut signed)?;
     }
