@@ -53,7 +53,9 @@ A scan fills only half of an operator's entries, so the history does not block t
 `ReadFailure` in `hearth-blob` has four results ([table](../docs/blobs.md#repair)). `fs_err` hides the error number, and
 one `EIO` may be transient, so "unreadable" takes a second read of the whole file. Such a file is moved, and not only
 marked, because every role already fetches an absent blob, and a mark would have to survive restarts in each of them.
-A mirror tries the moved file again whenever it asks builders for the blob, at least once a minute.
+At first only a mirror's repair queue tried the moved file again, which left out replicas, sources, and mirrors that
+are no holders. Now one loop of each role reads the whole directory, for at most 5% of the time, since a bad sector
+stalls a disk. Builders' caches and `hearth share` have no such loop, because they hold only further copies.
 
 ## A dead peer
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use hearth_core::BlobId;
+use hearth_core::{BlobId, BlobRef};
 use rustix::io::Errno;
 
 use crate::{BlobDirectory, BlobError};
@@ -19,7 +19,7 @@ pub enum ReadFailure {
     /// Its bytes were read, and have the wrong hash or format. Delete and fetch it.
     Corrupt,
     /// The medium repeatedly fails to return its bytes. It no longer counts as a copy, but is kept
-    /// until a verified copy replaces it.
+    /// until it is readable again or a verified copy replaces it.
     Unreadable,
     /// Any other error, which says nothing about the copy. Change nothing, and retry.
     Unavailable,
@@ -82,12 +82,25 @@ impl BlobDirectory {
         Ok(failure)
     }
 
-    /// Inserts the file that [`Self::discard_damaged`] moved, if it is readable and intact now.
-    pub fn restore_unreadable(&self, id: BlobId) -> Result<(), BlobError> {
+    /// Inserts each file that [`Self::discard_damaged`] has moved and that is intact now, and returns
+    /// those blobs. After any error a file stays for the next call.
+    pub fn restore_unreadable_blobs(&self) -> Vec<BlobRef> {
+        let entries = std::fs::read_dir(self.get_root().join(UNREADABLE_DIRECTORY));
+        let entries = entries.into_iter().flatten().map_while(Result::ok);
+        entries
+            .filter_map(|entry| entry.file_name().to_str()?.parse().ok())
+            .filter(|&id| !self.contains(id))
+            .filter_map(|id| self.restore_unreadable(id).ok())
+            .collect()
+    }
+
+    fn restore_unreadable(&self, id: BlobId) -> Result<BlobRef, BlobError> {
         let path = self.get_unreadable_path(id);
-        crate::directory::verify_file(id, &path)?;
+        let blob = crate::directory::verify_file(id, &path)?;
+        fs_err::create_dir_all(self.get_path(id).with_file_name(""))?;
         fs_err::rename(path, self.get_path(id))?;
-        Ok(self.sync_blob(id)?)
+        self.sync_blob(id)?;
+        Ok(blob)
     }
 
     pub(crate) fn get_unreadable_path(&self, id: BlobId) -> PathBuf {
@@ -109,7 +122,8 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let directory = BlobDirectory::open(root.path(), Durability::Unsynced).unwrap();
         let nar = Tree::from_contents("output").to_nar();
-        let id = directory.insert_nar(&nar).unwrap().id;
+        let blob = directory.insert_nar(&nar).unwrap();
+        let id = blob.id;
         let path = directory.get_path(id);
         let moved_path = directory.get_unreadable_path(id);
         let stored = fs_err::read(&path).unwrap();
@@ -134,14 +148,15 @@ mod tests {
         // Reading the unmapped address 0 gives EIO.
         symlink("/proc/self/mem", &path).unwrap();
         assert_eq!(discard(), ReadFailure::Unreadable);
-        assert!(directory.restore_unreadable(id).is_err());
+        assert_eq!(directory.restore_unreadable_blobs(), []);
         assert!(!path.is_symlink() && moved_path.is_symlink());
         directory.insert_nar(&nar).unwrap();
         assert!(!moved_path.is_symlink(), "a verified copy replaces it");
 
-        directory.remove(id).unwrap();
         fs_err::write(&moved_path, stored).unwrap();
-        directory.restore_unreadable(id).unwrap();
+        assert_eq!(directory.restore_unreadable_blobs(), []);
+        fs_err::remove_dir_all(path.with_file_name("")).unwrap();
+        assert_eq!(directory.restore_unreadable_blobs(), [blob]);
         directory.verify(id).unwrap();
     }
 }

@@ -12,8 +12,7 @@ use hearth_io::{WithHint, remove_tree};
 use serde::Serialize;
 
 use crate::node::{
-    apply_command, decode_command, discard_damaged_blob, find_damaged_blobs, list_required_blobs,
-    verify_commands,
+    apply_command, decode_command, find_damaged_blobs, list_required_blobs, verify_commands,
 };
 use crate::storage::{ExpectedRoot, Fingerprint};
 use crate::{DiskLogStore, Layout, LogMachine, LogStore, StoreError, layout};
@@ -165,6 +164,9 @@ fn check_blobs(
     report: &mut FsckReport,
 ) -> std::io::Result<()> {
     let blobs = BlobDirectory::open(data_directory, Durability::Synced)?;
+    if should_repair {
+        blobs.restore_unreadable_blobs();
+    }
     report.blob_count = blobs.list_ids()?.len();
     let stubs = crate::offload::open_stubs(data_directory);
     let is_missing = |blob: &&BlobRef| !blobs.contains(blob.id) && !stubs.contains(blob.id);
@@ -177,7 +179,7 @@ fn check_blobs(
             .problems
             .push(format!("blob {id} is damaged: {error}"));
         if should_repair {
-            discard_damaged_blob(&blobs, id, &error)?;
+            blobs.discard_damaged(id, &error)?;
         }
     }
     Ok(())

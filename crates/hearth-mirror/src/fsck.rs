@@ -35,8 +35,12 @@ pub struct FsckReport {
 
 /// Decompresses and hashes every blob under `data_directory`, which may belong to a running node.
 /// With `should_repair` it discards the corrupt and the unreadable ones, and the node fetches them again.
+/// It first restores those that are readable again.
 pub fn check_directory(data_directory: &Path, should_repair: bool) -> io::Result<FsckReport> {
     let directory = BlobDirectory::open_read_only(data_directory);
+    if should_repair {
+        directory.restore_unreadable_blobs();
+    }
     let results: Vec<_> = directory
         .list_ids()?
         .into_par_iter()

@@ -20,7 +20,6 @@ use hearth_transfer::server::{
 use hearth_transfer::{
     ChunkRequest, ChunkResponse, Destination, Fetcher, Source, UploadAuthorization,
 };
-use rustix::io::Errno;
 
 use super::decode_command;
 use super::peer::PeerRequest;
@@ -28,7 +27,6 @@ use super::{Node, NodeError};
 use crate::Operation;
 use crate::offload::open_stubs;
 
-const UNREADABLE_DIRECTORY: &str = "unreadable";
 const BLOB_CACHE_BYTES: u64 = 32 << 20;
 /// Blob ids in one peer message.
 const PAGE_LENGTH: usize = 65_536;
@@ -221,28 +219,6 @@ pub(crate) fn find_damaged_blobs(
         .filter_map(|id| Some((id, blobs.verify(id).err()?)))
         .filter(|(_, error)| !error.is_not_found())
         .collect())
-}
-
-/// Makes a blob that failed with `error` absent, so that it is copied again. A file with a bad
-/// sector may be the last copy, and is moved aside. Other I/O errors say nothing about the file.
-pub(crate) fn discard_damaged_blob(
-    blobs: &BlobDirectory,
-    id: BlobId,
-    error: &BlobError,
-) -> std::io::Result<()> {
-    if !matches!(error, BlobError::Io(_)) {
-        return blobs.remove(id);
-    }
-    // `error` has lost its error number.
-    let path = blobs.get_path(id);
-    let read = std::fs::File::open(&path)
-        .and_then(|mut file| std::io::copy(&mut file, &mut std::io::sink()));
-    if read.is_err_and(|error| Errno::from_io_error(&error) == Some(Errno::IO)) {
-        let directory = blobs.get_root().join(UNREADABLE_DIRECTORY);
-        hearth_io::fs::create_directory(&directory)?;
-        fs_err::rename(path, directory.join(id.to_string()))?;
-    }
-    Ok(())
 }
 
 impl Node {
@@ -446,7 +422,7 @@ pub(super) async fn run_scrub(node: Arc<Node>) {
     let scrub = |node: &Node| {
         for (id, error) in find_damaged_blobs(&node.blobs, || node.stop.is_cancelled())? {
             tracing::warn!(%id, %error, "a blob is damaged or unreadable");
-            discard_damaged_blob(&node.blobs, id, &error)?;
+            node.blobs.discard_damaged(id, &error)?;
         }
         Ok(())
     };

@@ -15,6 +15,7 @@ use hearth_io::metrics::{register_computed_gauge, register_host_metrics};
 use hearth_io::{
     CancellationToken, ClientOptions, HttpError, Listener, build_client, create_monitoring_router,
 };
+use hearth_transfer::server::retry_unreadable_blobs;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::sleep;
@@ -183,6 +184,8 @@ async fn run_once(process: &mut Process, shutdown: CancellationToken) -> anyhow:
         node.clone(),
         discovery.clone(),
     ));
+    // A recovery may need such a blob.
+    node.spawn(retry_unreadable_blobs(node.blobs.clone(), drop));
     if let Some(offloader) = node.offloader.clone() {
         let eviction_node = node.clone();
         node.spawn(offloader.clone().run_reconciliation());

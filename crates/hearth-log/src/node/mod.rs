@@ -47,7 +47,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering:
 use std::time::Duration;
 
 pub(crate) use applier::{apply_command, decode_command, verify_commands};
-pub(crate) use blobs::{discard_damaged_blob, find_damaged_blobs, list_required_blobs};
+pub(crate) use blobs::{find_damaged_blobs, list_required_blobs};
 use error::NodeError;
 use hearth_api::heartbeat::HeartbeatTable;
 use hearth_blob::BlobDirectory;

@@ -262,6 +262,22 @@ async fn a_stub_counts_as_a_copy_only_while_its_object_exists() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_source_that_was_unreadable_on_every_replica_is_served_again() {
+    let mut fixture = Fixture::start().await;
+    let blob = fixture.publish_source("zlib").await;
+    fixture.cluster.stop().await;
+    for index in 0..REPLICA_COUNT {
+        let directory = fixture.cluster.get_data_directory(index).join("unreadable");
+        std::fs::create_dir(&directory).unwrap();
+        let moved_path = directory.join(blob.id.to_string());
+        std::fs::rename(fixture.get_local_path(index, blob), moved_path).unwrap();
+        fixture.cluster.start_replica(index);
+    }
+    wait_until("the source", async || fixture.fetch_blob(0, blob).await).await;
+    fixture.cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_scrub_replaces_a_corrupt_object_that_nobody_requests() {
     let (mut fixture, blob) = Fixture::start_with_offloaded_source().await;
     flip_last_bit(&fixture.get_object_path("store-0", blob));

@@ -26,7 +26,7 @@ use hearth_io::{
     CancellationToken, ClientOptions, Listener, Registry, SourceLocation, TlsConfig, WithHint,
     build_client, create_monitoring_router,
 };
-use hearth_transfer::server::{BlobServer, limit_downloads};
+use hearth_transfer::server::{BlobServer, limit_downloads, retry_unreadable_blobs};
 use hearth_transfer::{Fetcher, Source, SourceRole, VolunteerFetcher};
 use serde::{Deserialize, Serialize};
 use tower_http::services::ServeDir;
@@ -146,6 +146,10 @@ pub async fn serve(
         config.max_bytes,
         HOLD_DURATION,
     )?;
+    let retry_store = store.clone();
+    let retries = retry_unreadable_blobs(directory.clone(), move |blob| {
+        retry_store.admit_blob(blob.id);
+    });
     let server = BlobServer::with_deltas(
         directory,
         config.memory_cache_bytes,
@@ -174,6 +178,7 @@ pub async fn serve(
     let follower = log.as_ref().map(|log| log.follow_charter(adopt_charter));
     tokio::select! {
         () = listener.serve(router, shutdown) => {}
+        never = retries => match never {},
         never = upstream.probe_forever() => match never {},
         Some(never) = futures::future::OptionFuture::from(follower) => match never {},
     }

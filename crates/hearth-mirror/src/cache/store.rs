@@ -140,7 +140,7 @@ impl CacheStore {
     }
 
     /// Accounts for a new file and deletes others to free space. Returns the file's size. This blocks.
-    fn admit_blob(&self, id: BlobId) -> u64 {
+    pub(super) fn admit_blob(&self, id: BlobId) -> u64 {
         let Ok(metadata) = self.directory.get_path(id).metadata() else {
             return 0;
         };

@@ -405,8 +405,6 @@ impl Mirror {
         let new_keys = self.state.read(list_new_keys).unwrap_or_default();
         self.repairs.lock().add_keys(new_keys);
         for MissingBlob { blob, retention } in blobs {
-            // The read errors of this mirror's own copy may have ended. The next query finds the file.
-            let _ = self.store.directory.restore_unreadable(blob.id);
             let find_signers = || match self.store.find_action(retention)? {
                 Some(action) => self
                     .state

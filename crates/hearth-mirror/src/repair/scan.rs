@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use hearth_blob::ReadFailure;
 use hearth_core::BlobId;
+use hearth_transfer::server::retry_unreadable_blobs;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -93,7 +94,14 @@ impl ScanRequests {
 
 impl Mirror {
     pub(crate) async fn run_scans(self: &Arc<Self>) {
+        let mirror = self.clone();
+        let record_blob = move |blob| {
+            if let Err(error) = mirror.record_insertion(blob, None) {
+                mirror.report_disk_error(&error);
+            }
+        };
         tokio::join!(
+            retry_unreadable_blobs(self.store.directory.clone(), record_blob),
             self.run_file_scans(),
             self.run_handovers(),
             self.follow_handover_progress()

@@ -122,19 +122,24 @@ async fn no_sequence_of_permitted_replacements_loses_an_output() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_unreadable_last_copy_is_kept_and_used_again_once_it_is_readable() {
     let network = Network::start(1, AMPLE_BYTES).await;
-    let [output] = upload_outputs(&network, 100).await;
-    network.bind_output(output).await;
+    // The second is unbound, so the repair queue never holds it.
+    let outputs: [_; 2] = upload_outputs(&network, 100).await;
+    network.bind_output(outputs[0]).await;
     let directory = &network.directories[0];
     let saved_path = directory.get_root().join("saved");
-    std::fs::copy(directory.get_path(output.id), &saved_path).unwrap();
-    request_unreadable_copy(&network, 0, output.id).await;
-    let moved_path = directory
-        .get_root()
-        .join(format!("unreadable/{}", output.id));
-    assert!(moved_path.is_symlink());
-    assert_ne!(network.fetch_text(0, "/health").await, "ok\n");
-    std::fs::rename(saved_path, moved_path).unwrap();
-    wait_for_copies(&network, &[output]).await;
+    for output in outputs {
+        std::fs::copy(directory.get_path(output.id), &saved_path).unwrap();
+        request_unreadable_copy(&network, 0, output.id).await;
+        let moved_path = directory
+            .get_root()
+            .join(format!("unreadable/{}", output.id));
+        assert!(moved_path.is_symlink());
+        if output == outputs[0] {
+            assert_ne!(network.fetch_text(0, "/health").await, "ok\n");
+        }
+        std::fs::rename(&saved_path, moved_path).unwrap();
+        wait_for_copies(&network, &[output]).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -10,6 +10,7 @@ mod response_limit;
 mod routes;
 mod saved_uploads;
 mod single_request;
+mod unreadable_blobs;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -37,6 +38,7 @@ use local_copy::{LocalCopy, Part, ReadMode};
 pub use receiver::{BlobReceiver, ChunkedUpload};
 pub use routes::BlobPath;
 pub use single_request::{check_stored_size, convert_upload_error, discard_body, receive_blob};
+pub use unreadable_blobs::retry_unreadable_blobs;
 
 /// The route of one blob. Merge a `PUT` handler with this path into [`BlobServer::create_router`].
 pub const BLOB_ROUTE: &str = "/blobs/{shard}/{id}";
