@@ -12,7 +12,6 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fs_err::File;
-use fs_err::os::unix::fs::FileExt;
 use hearth_io::fs::{PendingFile, ignore_not_found};
 use zstd::zstd_safe::CParameter;
 
@@ -125,18 +124,24 @@ impl Summary {
 
     /// Returns `None` if the end of the file is corrupt. Another version is an error.
     pub(crate) fn read(path: &Path) -> io::Result<Option<Self>> {
-        let file = File::open(path)?;
-        let Some(end) = file.metadata()?.len().checked_sub(LENGTH_BYTES) else {
+        Self::read_trailer(File::open(path)?)
+    }
+
+    /// As [`Self::read`], for an open file or its content.
+    pub(crate) fn read_trailer(mut file: impl Read + io::Seek) -> io::Result<Option<Self>> {
+        let Some(end) = file.seek(io::SeekFrom::End(0))?.checked_sub(LENGTH_BYTES) else {
             return Ok(None);
         };
         let mut length = [0; LENGTH_BYTES as usize];
-        file.read_exact_at(&mut length, end)?;
+        file.seek(io::SeekFrom::Start(end))?;
+        file.read_exact(&mut length)?;
         let length = u32::from_le_bytes(length);
         let Some(offset) = end.checked_sub(length.into()) else {
             return Ok(None);
         };
         let mut bytes = vec![0; length as usize];
-        file.read_exact_at(&mut bytes, offset)?;
+        file.seek(io::SeekFrom::Start(offset))?;
+        file.read_exact(&mut bytes)?;
         match strip_checksum(0, &bytes).and_then(<[u8]>::split_first) {
             Some((&VERSION, content)) => {
                 let summary: Self = borsh::from_slice(content)?;

@@ -25,6 +25,31 @@ use crate::vote_file::VoteFile;
 
 const TAIL_FILE_NAME: &str = "tail";
 
+/// The positions of an archive's entries.
+pub struct ArchivePositions(Summary);
+
+impl ArchivePositions {
+    /// Fails unless `content` is intact and has `name`. It does no I/O.
+    pub fn from_content(name: &str, content: &[u8]) -> anyhow::Result<Self> {
+        Summary::read_trailer(io::Cursor::new(content))?
+            .filter(|summary| summary.get_name() == name && summary.matches_content(content))
+            .map(Self)
+            .with_context(|| format!("archive {name} is corrupt"))
+    }
+
+    pub fn get_last_position(&self) -> Position {
+        self.0.get_last_position()
+    }
+
+    /// Returns whether the archive holds the entry at `position`.
+    pub fn contains_position(&self, position: Position) -> bool {
+        let mut starts = self.0.leader_starts.iter();
+        let start = starts.rfind(|start| start.index <= position.index);
+        position.index < self.0.end.index
+            && start.is_some_and(|start| start.ballot == position.ballot)
+    }
+}
+
 pub struct ExportedArchive {
     path: PathBuf,
     summary: Summary,
@@ -33,33 +58,17 @@ pub struct ExportedArchive {
 impl ExportedArchive {
     /// Writes `content` to `path`. Fails unless it is intact, has `name`, and starts at `first_index`.
     fn create(path: PathBuf, name: &str, first_index: u64, content: &[u8]) -> anyhow::Result<Self> {
-        let archive = Self::from_content(path, name, content)?;
+        let ArchivePositions(summary) = ArchivePositions::from_content(name, content)?;
         ensure!(
-            archive.summary.get_first_index() == first_index,
+            summary.get_first_index() == first_index,
             "archive {name} does not start at entry {first_index}"
         );
-        Ok(archive)
-    }
-
-    /// Writes `content` to `path`. Fails unless it is intact and has `name`.
-    pub fn from_content(path: PathBuf, name: &str, content: &[u8]) -> anyhow::Result<Self> {
         write_durable(&path, content)?;
-        let summary = Summary::read(&path)?
-            .filter(|summary| summary.get_name() == name && summary.matches_content(content))
-            .with_context(|| format!("archive {name} is corrupt"))?;
         Ok(Self { path, summary })
     }
 
     pub fn get_last_position(&self) -> Position {
         self.summary.get_last_position()
-    }
-
-    /// Returns whether the archive holds the entry at `position`.
-    pub fn contains_position(&self, position: Position) -> bool {
-        let mut starts = self.summary.leader_starts.iter();
-        let start = starts.rfind(|start| start.index <= position.index);
-        position.index < self.summary.end.index
-            && start.is_some_and(|start| start.ballot == position.ballot)
     }
 
     /// Archives of different content have different names.

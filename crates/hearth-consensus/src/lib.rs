@@ -38,7 +38,7 @@ mod types;
 mod vote_file;
 
 pub use apply::{Command, StateMachine};
-pub use export::{ExportedArchive, LogExport, LogImport};
+pub use export::{ArchivePositions, ExportedArchive, LogExport, LogImport};
 pub use founder::create_founder_directory;
 pub use node::{Config, Consensus, Role, Status};
 pub use recovery::{Recovered, RestartReason};

@@ -383,10 +383,21 @@ impl Offloader {
     }
 
     async fn restore_blob(&self, id: BlobId) -> anyhow::Result<()> {
-        let download = self.download_blob(id, Some(self.blobs.clone()));
+        let mut download = std::pin::pin!(self.download_blob(id, Some(self.blobs.clone())));
+        let outage = async {
+            tokio::time::sleep(FILL_TIMEOUT).await;
+            self.wait_for_outage().await;
+        };
+        let result = tokio::select! {
+            result = &mut download => result,
+            () = outage => {
+                self.unreadable_ids.lock().insert(id);
+                // A cancellation would free the download's slot, but not its blocked thread.
+                download.await
+            }
+        };
         ensure!(
-            download.await.context("the download failed")?.is_some()
-                || self.verify_object(id).await?,
+            result.context("the download failed")?.is_some() || self.verify_object(id).await?,
             "its object is missing or corrupt, so it will be copied from a peer"
         );
         Ok(())
@@ -406,6 +417,11 @@ impl ServerHooks for Offloader {
             }
             let is_started = {
                 let mut ids = self.download_ids.lock();
+                let mut unreadable_ids = self.unreadable_ids.lock();
+                // If every slot has a hung download, only a peer can deliver the blob.
+                if ids.len() == MAX_DOWNLOAD_COUNT && ids.is_subset(&unreadable_ids) {
+                    unreadable_ids.insert(id);
+                }
                 ids.len() < MAX_DOWNLOAD_COUNT && ids.insert(id)
             };
             if !is_started {
@@ -436,10 +452,8 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn a_slow_store_confirms_some_objects_before_the_timeout_of_a_peer() {
-        let directory = tempfile::tempdir().unwrap();
-        let blobs = BlobDirectory::open(directory.path(), Durability::Unsynced).unwrap();
+    fn open_slow_offloader(directory: &Path, wait_get_per_call: Duration) -> Offloader {
+        let blobs = BlobDirectory::open(directory, Durability::Unsynced).unwrap();
         let options = Options {
             blob_store: Some("unused".to_owned()),
             ..Options::default()
@@ -452,11 +466,35 @@ mod tests {
         );
         let mut offloader = offloader.unwrap().unwrap();
         let latency = ThrottleConfig {
-            wait_get_per_call: Duration::from_millis(1500),
+            wait_get_per_call,
             ..ThrottleConfig::default()
         };
         offloader.storage =
             ObjectStorage::from_store(ThrottledStore::new(InMemory::new(), latency));
+        offloader
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_requested_blob_of_a_hung_store_counts_as_unreadable() {
+        let directory = tempfile::tempdir().unwrap();
+        let offloader = open_slow_offloader(directory.path(), SCRUB_INTERVAL);
+        let ids = (0..=MAX_DOWNLOAD_COUNT as u8).map(|byte| BlobId([byte; 32]));
+        let ids = BTreeSet::from_iter(ids);
+        for &id in &ids {
+            let mut file = offloader.stubs.create_temporary_file(id).unwrap();
+            file.write_all(b"header").unwrap();
+            offloader.stubs.commit_file(id, file).unwrap();
+            assert_eq!(offloader.fill_blob(id, None, None).await, Fill::Pending);
+            tokio::time::sleep(2 * MARKER_TIMEOUT).await;
+        }
+        assert_eq!(offloader.list_unreadable_ids(), ids);
+        assert_eq!(offloader.download_ids.lock().len(), MAX_DOWNLOAD_COUNT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_store_confirms_some_objects_before_the_timeout_of_a_peer() {
+        let directory = tempfile::tempdir().unwrap();
+        let offloader = open_slow_offloader(directory.path(), Duration::from_millis(1500));
         let ids = Vec::from_iter((0..=255).map(|byte| BlobId([byte; 32])));
         for id in &ids {
             let key = get_blob_path(*id);

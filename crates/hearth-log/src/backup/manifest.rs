@@ -6,7 +6,7 @@
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use hearth_consensus::{Ballot, ExportedArchive};
+use hearth_consensus::{ArchivePositions, Ballot};
 use hearth_io::WithHint;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
@@ -112,11 +112,9 @@ pub(super) async fn select_manifest(storage: &ObjectStorage) -> anyhow::Result<(
         .last()
         .cloned()
         .context("it holds no complete backup of this network")?;
-    let scratch_directory = tempfile::tempdir()?;
     let open_archive = async |name: &str| {
         let content = read_archive(storage, name).await?;
-        let path = scratch_directory.path().join("archive");
-        block_in_place(|| ExportedArchive::from_content(path, name, &content))
+        block_in_place(|| ArchivePositions::from_content(name, &content))
     };
     let read_committed = async {
         let manifest = Manifest::read(storage, &newest_key).await?;
@@ -147,5 +145,5 @@ pub(super) async fn select_manifest(storage: &ObjectStorage) -> anyhow::Result<(
 fn describe_failure<T>(result: anyhow::Result<T>, key: &str) -> anyhow::Result<T> {
     result
         .with_context(|| format!("cannot read {key}, which may hold the latest entries"))
-        .with_hint("to give that backup up, move the file out of `manifests/`")
+        .with_hint("repeat the command; only if that backup stays damaged, give it up by moving the file out of `manifests/`")
 }

@@ -66,27 +66,21 @@ fn describe_content(report: &BackupReport) -> String {
     )
 }
 
-/// The copy blocks worker threads, so it needs a runtime with several.
-fn run_copy(
-    copy: impl Future<Output = anyhow::Result<BackupReport>>,
-) -> anyhow::Result<BackupReport> {
-    tokio::runtime::Runtime::new()?.block_on(copy)
-}
-
 pub(super) fn create_backup(arguments: &Arguments, context: &Context) -> anyhow::Result<()> {
     let (config, genesis) = arguments.load_config()?;
-    let report = run_copy(hearth_log::create_backup(
-        &config,
-        &genesis,
-        &arguments.location,
-        arguments.get_policy(),
-    ))
-    .with_context(|| {
-        format!(
-            "cannot back up the replica to {}",
-            arguments.describe_location()
-        )
-    })?;
+    let report = context
+        .block_on(hearth_log::create_backup(
+            &config,
+            &genesis,
+            &arguments.location,
+            arguments.get_policy(),
+        ))
+        .with_context(|| {
+            format!(
+                "cannot back up the replica to {}",
+                arguments.describe_location()
+            )
+        })?;
     context.print_report(&report, |report| {
         format!("Backed up {}", describe_content(report))
     })?;
@@ -104,18 +98,19 @@ pub(super) fn create_backup(arguments: &Arguments, context: &Context) -> anyhow:
 pub(super) fn restore_backup(arguments: &Arguments, context: &Context) -> anyhow::Result<()> {
     let (config, genesis) = arguments.load_config()?;
     act_as_owner(&config.data_directory)?;
-    let report = run_copy(hearth_log::restore_backup(
-        &config,
-        &genesis,
-        &arguments.location,
-        arguments.get_policy(),
-    ))
-    .with_context(|| {
-        format!(
-            "cannot restore the replica from {}",
-            arguments.describe_location()
-        )
-    })?;
+    let report = context
+        .block_on(hearth_log::restore_backup(
+            &config,
+            &genesis,
+            &arguments.location,
+            arguments.get_policy(),
+        ))
+        .with_context(|| {
+            format!(
+                "cannot restore the replica from {}",
+                arguments.describe_location()
+            )
+        })?;
     context.print_report(&report, |report| {
         format!(
             "Restored {}\nStart the replica. It counts as a lost disk until it has recovered from the others",

@@ -12,6 +12,8 @@ use crate::shutdown::cancel_on_signal;
 
 /// How long a node looks for an amendment that lists an overridden URL.
 const CHARTER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a stopped node waits for its blocking threads.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 const PURGE_INTERVAL: Duration = Duration::from_secs(5);
 /// A blocking thread holds 1 to 4 MB of allocator pages and zstd contexts until it exits. Tokio wakes
 /// idle threads in turn, so each task within this time keeps one more of them alive
@@ -53,18 +55,24 @@ pub(crate) fn run(arguments: Arguments, _: &Context) -> anyhow::Result<()> {
     }
     let path = &arguments.config;
     let runtime = create_runtime(arguments.role)?;
-    let _reserved_thread = ReservedThread::new(&runtime);
+    let reserved_thread = ReservedThread::new(&runtime);
     if let Role::Log | Role::Mirror = arguments.role {
         hearth_executor::start_thread_pool();
     }
     runtime.spawn(purge_memory_forever());
-    match arguments.role {
+    let result = match arguments.role {
         Role::Log => runtime.block_on(run_node(path, shutdown, hearth_log::run)),
         Role::Scheduler => runtime.block_on(run_node(path, shutdown, hearth_scheduler::run)),
         Role::Cache => runtime.block_on(run_node(path, shutdown, hearth_mirror::cache::run)),
         Role::Mirror => runtime.block_on(run_node(path, shutdown, hearth_mirror::run)),
         Role::Builder => runtime.block_on(run_node(path, shutdown, hearth_builder::run)),
+    };
+    drop(reserved_thread);
+    if let Role::Log | Role::Cache = arguments.role {
+        // A drop would wait forever for a thread that reads a hung `blob_store` or `upstream`.
+        runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
     }
+    result
 }
 
 fn create_runtime(role: Role) -> std::io::Result<Runtime> {
