@@ -101,7 +101,7 @@ This is the state of [profile version 4](../docs/sandbox.md#a-refusal-voids-the-
 | a paused builder | the build continues; the run is void once 16 MiB of its log have waited for 3 s |
 | an `flock` on an input that a concurrent build holds | a failed, interrupted or killed call, while the build itself holds no lock on that file |
 | `RLIMIT_MSGQUEUE`, which all of the user's processes share | any EMFILE from `mq_open`, unless the builder's hard limit is unlimited |
-| the instances and watches of inotify, and the events of asynchronous I/O | EMFILE from `inotify_init` while the process has a free descriptor, ENOSPC from `inotify_add_watch`, and EAGAIN from `io_setup` |
+| the instances and watches of inotify, and the events of asynchronous I/O | EMFILE from `inotify_init` while the process has a free descriptor, ENOSPC from `inotify_add_watch`, and EAGAIN from an `io_setup` of at most 65,536 events |
 | OOM kill | the kernel's counter for the innermost cgroup, or else for the machine |
 | one allocation larger than the machine's memory | a seccomp filter. From 1 TiB, it fails on every machine and voids nothing |
 | `pids.max`, such as systemd's `TasksMax` | the cgroups' counters |

@@ -7,13 +7,13 @@
 //! The `fsync` of a reopened file reports a failed write only while the kernel caches the inode. An
 //! evicted inode has no cached pages, so hashing the tree after the `fsync` shows every other failure.
 
-use std::fs::FileType;
+use std::fs::{FileType, Permissions};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use hearth_blob::hash_path;
-use hearth_io::fs::{does_syncfs_report_errors, has_ordered_metadata, sync_symlinks};
+use hearth_io::fs::{PendingFile, does_syncfs_report_errors, has_ordered_metadata, sync_symlinks};
 use rayon::prelude::*;
 
 use crate::TreeId;
@@ -81,13 +81,24 @@ fn verify_flushed_tree(id: TreeId, path: &Path) -> io::Result<()> {
         return Ok(());
     };
     let actual = hash_path(path)?.id;
-    if actual == expected {
+    if actual == expected || !keeps_executable_bit(&path.with_file_name(""))? {
         return Ok(());
     }
     Err(io::Error::other(format!(
         "the disk has lost a write: {} hashes to {actual} after its flush, expected {expected}",
         path.display()
     )))
+}
+
+/// Returns false on a file system such as NTFS, where no stored tree has the hash of its archive.
+fn keeps_executable_bit(directory: &Path) -> io::Result<bool> {
+    let file = PendingFile::create_in(directory)?;
+    let is_kept = |mode: u32| -> io::Result<bool> {
+        file.as_file()
+            .set_permissions(Permissions::from_mode(mode))?;
+        Ok(file.as_file().metadata()?.mode() & 0o100 == mode & 0o100)
+    };
+    Ok(is_kept(0o700)? && is_kept(0o600)?)
 }
 
 /// Flushes a tree of symlinks and of hard links to flushed files, without starting a thread. Flushing

@@ -230,8 +230,9 @@ impl Driver {
                 running_run_count: counts.running_run_count,
             };
             self.metrics.set_gauges(&status);
-            let lacks_quorum = counts.quorumless_action_count > 0;
-            self.metrics.lacks_quorum.store(lacks_quorum, Relaxed);
+            self.metrics
+                .lacks_quorum
+                .store(counts.lacks_quorum, Relaxed);
             self.node_status = (self.now, status);
         }
         self.node_status.1.clone()

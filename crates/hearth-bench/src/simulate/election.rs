@@ -48,8 +48,7 @@ impl World<'_> {
             let counts = planner
                 .map(|active| active.planner.count_work(state))
                 .unwrap_or_default();
-            node.election
-                .set_lacks_quorum(counts.quorumless_action_count > 0);
+            node.election.set_lacks_quorum(counts.lacks_quorum);
             let (role, heartbeat) = node.election.handle_tick(self.now, counts.machine_count);
             node.dispatcher
                 .set_unreachable_nodes(node.election.list_unreachable_peers(self.now));

@@ -29,8 +29,9 @@ pub struct PlannerCounts {
     pub open_action_count: u64,
     /// Those of them that lack an input or a capable operator.
     pub unrunnable_action_count: u64,
-    /// Those of them whose quorum the online operators cannot complete.
-    pub quorumless_action_count: u64,
+    /// Whether one of them lacks only online operators for its base level. One that needs a certain
+    /// machine says nothing about the quorums of the others.
+    pub lacks_quorum: bool,
     pub queued_run_count: u64,
     pub running_run_count: u64,
 }
@@ -157,8 +158,11 @@ impl Planner {
             counts.open_action_count += 1;
             counts.unrunnable_action_count +=
                 u64::from(matches!(job.stage, Stage::MissingInput | Stage::Starved));
-            counts.quorumless_action_count +=
-                u64::from(job.is_short_of_operators && job.stage != Stage::Decided);
+            counts.lacks_quorum = counts.lacks_quorum
+                || job.is_short_of_operators
+                    && job.stage != Stage::Decided
+                    && job.id.level == Level::Base
+                    && self.classify_job(job) == WaitKind::TooFewOperators;
             counts.queued_run_count += job.count_runs(Run::is_queued) as u64;
         }
         // An open graph without a job has an action that waits for an input or for the log.

@@ -962,3 +962,24 @@ fn a_run_of_six_builds_is_not_restarted_beside_runs_of_one() {
     network.publish("stable", [create_package("library", &[])]);
     network.wait_for_status("stable", "library", Installable, 130_000);
 }
+
+#[test]
+fn only_absent_operators_count_as_a_missing_quorum() {
+    for (offline_count, has_profile, expected) in
+        [(1, true, false), (5, true, true), (1, false, false)]
+    {
+        let mut network = create_network(7, &[]);
+        for (index, builder) in network.builders.iter_mut().enumerate() {
+            builder.poll.profiles.truncate(has_profile.into());
+            builder.is_online = index >= offline_count;
+        }
+        network.publish(
+            "stable",
+            [create_package("shell", &[]), create_command_package()],
+        );
+        network.advance(60_000);
+        let counts = network.planner.count_work(&network.log.state);
+        assert_eq!(counts.open_action_count > 0, expected || !has_profile);
+        assert_eq!(counts.lacks_quorum, expected);
+    }
+}

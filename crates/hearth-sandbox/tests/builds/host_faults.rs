@@ -237,9 +237,10 @@ fn exhausted_shared_limit_voids_the_run_unless_the_descriptor_limit_explains_it(
         let call = libc::SYS_inotify_init;
         let script = format!("ulimit -n 8; perl -e '1 while syscall({call}) >= 0; print $!'");
         assert_eq!(fixture.read_log(&script), "Too many open files");
-        // The count exceeds `fs.aio-max-nr`, so the call takes nothing from other tests.
         let call = libc::SYS_io_setup;
         let script = format!("perl -e 'syscall({call}, 4e6, $context = \"\\0\" x 8)'");
+        fixture.read_log(&script);
+        let script = format!("perl -e '1 until syscall({call}, 60000, $context = \"\\0\" x 8)'");
         let result = fixture.run_script(&script);
         assert!(matches!(result, Err(HostError::Disturbed(_))), "{result:?}");
     }

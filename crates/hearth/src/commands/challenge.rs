@@ -5,7 +5,7 @@ use anyhow::anyhow;
 use hearth_blob::{TreeDifference, diff_trees};
 use hearth_core::{
     ActionId, BlobRef, Format, Job, Level, OperatorName, OutputName, OutputRef, Outputs,
-    PackageName, Recipe, SANDBOX_VERSION,
+    PackageName, Recipe,
 };
 use hearth_executor::{GraphTasks, LocalStore, Plan};
 use hearth_io::WithHint;
@@ -108,6 +108,8 @@ fn has_agreed_content(status: &Status) -> bool {
     matches!(status, Status::Accepted { .. })
 }
 
+const LAST_HOST_DEPENDENT_SANDBOX_VERSION: u32 = 3;
+
 /// Explains a differing result of a command that runs in an earlier sandbox.
 fn format_old_sandbox_hint(recipe: &Recipe) -> Option<String> {
     let Job::Command(job) = &recipe.job else {
@@ -115,7 +117,7 @@ fn format_old_sandbox_hint(recipe: &Recipe) -> Option<String> {
     };
     let version = job.profile.get_version();
     let format = recipe.get_format();
-    (version < SANDBOX_VERSION || format < Format::LATEST).then(|| {
+    (version <= LAST_HOST_DEPENDENT_SANDBOX_VERSION || format < Format::LATEST).then(|| {
         format!(
             "the action has the earlier sandbox version {version} and format {}, whose results can depend on \
              the machine and the time, so this is no evidence against an operator; ask the maintainers to \
@@ -287,7 +289,7 @@ fn format_report(report: &Report) -> String {
 
 #[cfg(test)]
 mod tests {
-    use hearth_core::{CommandJob, SandboxProfile};
+    use hearth_core::{CommandJob, SANDBOX_VERSION, SandboxProfile};
 
     use super::*;
 
@@ -305,6 +307,7 @@ mod tests {
             format_old_sandbox_hint(&Recipe::new("tool".parse().unwrap(), "1", job))
         };
         assert!(format_hint(2).unwrap().contains("sandbox version 2"));
+        assert_eq!(format_hint(4), None);
         assert_eq!(format_hint(SANDBOX_VERSION), None);
     }
 }

@@ -74,7 +74,7 @@ impl CallResults {
             }
             libc::SYS_flock => self.finish_lock_call(tracee, Some(result)),
             _ if SHARED_LIMIT_CALLS.contains(&number) => {
-                find_exhausted_limit(tracee, number, result)
+                find_exhausted_limit(tracee, number, arguments[0], result)
             }
             _ if (has_error(libc::ENOSPC) || has_error(libc::EDQUOT)) && is_file_call(number) => {
                 let output_type = get_output_descriptor_index(number)

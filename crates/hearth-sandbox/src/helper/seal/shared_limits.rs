@@ -14,15 +14,27 @@ pub(in crate::helper) const SHARED_LIMIT_CALLS: [c_long; 5] = [
     libc::SYS_mq_open,
 ];
 
+/// The default of `fs.aio-max-nr`. A larger request is refused on an idle machine too.
+const DEFAULT_MAX_AIO_EVENT_COUNT: u32 = 65_536;
+
 /// Call it after one of [`SHARED_LIMIT_CALLS`] has returned `result`.
-pub(super) fn find_exhausted_limit(tracee: Tracee, number: c_long, result: i64) -> Option<Report> {
+pub(super) fn find_exhausted_limit(
+    tracee: Tracee,
+    number: c_long,
+    first_argument: u64,
+    result: i64,
+) -> Option<Report> {
     let limit_name = match (number, i32::try_from(-result).ok()?) {
         (_, libc::EMFILE) if is_descriptor_table_full(tracee) => return None,
         (libc::SYS_inotify_add_watch, libc::ENOSPC) => "fs.inotify.max_user_watches",
         (libc::SYS_inotify_init | libc::SYS_inotify_init1, libc::EMFILE) => {
             "fs.inotify.max_user_instances"
         }
-        (libc::SYS_io_setup, libc::EAGAIN) => "fs.aio-max-nr",
+        (libc::SYS_io_setup, libc::EAGAIN)
+            if first_argument as u32 <= DEFAULT_MAX_AIO_EVENT_COUNT =>
+        {
+            "fs.aio-max-nr"
+        }
         // Under a finite limit, the build's own share cannot be told from that of the whole user.
         (libc::SYS_mq_open, libc::EMFILE) if getrlimit(Resource::Msgqueue).maximum.is_some() => {
             "the hard limit RLIMIT_MSGQUEUE"
