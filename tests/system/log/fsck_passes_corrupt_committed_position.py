@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promise: O9 (`fsck` exits 3 for a problem), O21 (a backup of a crashed replica holds every durable entry).
 
 Trigger: one flipped bit in `raft/committed` of a crashed replica whose segments are intact.
