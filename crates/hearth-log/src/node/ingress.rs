@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use hearth_api::receipt_proof::list_new_indexes;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{MutexGuard, Semaphore, mpsc};
 use tokio::task::coop::unconstrained;
 
 use super::Node;
@@ -116,7 +116,7 @@ async fn process_group(node: Arc<Node>, mut requests: Vec<Request>, permit: Grou
     // Later rounds are rare and must not hold up other groups.
     let mut permit = Some(permit);
     while !requests.is_empty() {
-        requests = run_round(&node, requests, permit.take(), RoundKind::Shared).await;
+        requests = run_round(&node, requests, permit.take(), None).await;
         for request in requests.extract_if(.., |request| request.needs_exclusive_round()) {
             node.spawn(process_expensive_request(node.clone(), request));
         }
@@ -127,34 +127,38 @@ async fn process_group(node: Arc<Node>, mut requests: Vec<Request>, permit: Grou
 async fn process_expensive_request(node: Arc<Node>, request: Request) {
     let mut requests = vec![request];
     while let [request] = &requests[..] {
-        let (kind, _guard) = if request.needs_exclusive_round() {
-            (
-                RoundKind::Exclusive,
-                Some(node.exclusive_round.lock().await),
-            )
+        let guard = if request.needs_exclusive_round() {
+            Some(node.exclusive_round.lock().await)
         } else {
-            (RoundKind::Shared, None)
+            None
         };
         if request.reply.is_closed() {
             return;
         }
-        requests = run_round(&node, requests, None, kind).await;
+        requests = run_round(&node, requests, None, guard).await;
     }
 }
 
 /// Answers the requests that the round finishes, and returns the others. Only a group's first round
-/// has `permit`.
+/// has `permit`, and only an exclusive one `exclusive_guard`.
 async fn run_round(
     node: &Arc<Node>,
     requests: Vec<Request>,
     mut permit: Option<GroupPermits>,
-    kind: RoundKind,
+    exclusive_guard: Option<MutexGuard<'_, ()>>,
 ) -> Vec<Request> {
+    let kind = if exclusive_guard.is_some() {
+        RoundKind::Exclusive
+    } else {
+        RoundKind::Shared
+    };
     // Dropping the requests answers 503.
     let Ok((mut requests, round)) = prepare_round(node, requests, permit.is_none(), kind).await
     else {
         return Vec::new();
     };
+    // Duplicates and invalid records cost no quota, so they must not hold the lock for a round trip.
+    let _guard = exclusive_guard.filter(|_| !round.is_empty());
     let outcome = commit_round(node, &mut requests, round, &mut permit).await;
     drop(permit);
     if let Err(error) = outcome {

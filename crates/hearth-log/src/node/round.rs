@@ -146,6 +146,10 @@ pub(super) struct Round {
 }
 
 impl Round {
+    pub(super) fn is_empty(&self) -> bool {
+        self.operations.is_empty()
+    }
+
     /// Adds as much of `request` as can be decided now. For each added operation, `duplicates`
     /// receives the result that it gets if it repeats a leaf and its signature is valid.
     ///
