@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# Tier: timed
+# CI: required
 # Promises: B7 and B4 (colluders cannot stall an action), L2 (invalid submissions use no quota), L9 (the excess of a flood gets 429).
 # Trigger: the replicas are 60 ms apart. Two colluders of 20 operators append their 17 records to an open action with 100 outputs. One address
 #   then sends 400 requests of 4 kB, each with records for that action and another one in turn, all with invalid signatures.
