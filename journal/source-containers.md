@@ -19,6 +19,9 @@ dropped the errors of decoders, and decoded the base64 of each 64 KiB alone. Eve
   Local headers also reveal the members that the central directory omits.
 - A line of base64 cannot be told from an adjacent word. So the whole run is searched in four alignments, and each block of equal lines as a file of its own.
   Testing every line as the start of a file was rejected on paper: a signature of three bytes would occur by chance in a large run.
+- Widths alone do not show where a value starts: a key after a longer word looked like that word's last line. So each segment is a file too:
+  lines of at least 60 standard digits with only line breaks and indentation between them, which is all that the previous release decoded. Its errors do not count.
+- Headers are searched as text and for base64: all that precedes a tar member's data, and the first 64 KiB of a compressed file.
 - Formats without a decoder are refused by signature, or by suffix if they have none.
 - ELF files are now decoded too, but only Hearth's keys count. Another key in an ELF file, and any key in an unrecognized encoding, still passes.
 

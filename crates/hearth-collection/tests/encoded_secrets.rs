@@ -261,3 +261,40 @@ fn key_is_refused_whenever_standard_tools_recover_it() {
     });
     assert!(failures.is_empty(), "{failures:#?}");
 }
+
+#[test]
+fn binary_key_is_refused_after_any_word_and_separator() {
+    use base64::Engine;
+
+    let mut key = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20".to_vec();
+    key.extend([7; 32]);
+    let key = base64::engine::general_purpose::STANDARD.encode(key);
+    let separators = [
+        " ",
+        "-",
+        "_",
+        " \n",
+        "\r",
+        "\n \n",
+        "\",\n  \"",
+        "\n# ",
+        "\n// ",
+        "\n-- ",
+        "\n-",
+        "\\\n",
+        "\\t",
+        "\\x22",
+        "\n---\n",
+    ];
+    for separator in separators {
+        for word_length in [41, 64, 70, 129] {
+            let word = &"aB3".repeat(word_length)[..word_length];
+            let text = format!("{word}{separator}{key}\n");
+            let result = load_source(text.as_bytes());
+            assert!(
+                result.is_err_and(|error| error.contains("has a private key")),
+                "{text:?}"
+            );
+        }
+    }
+}

@@ -90,12 +90,19 @@ impl RecipeDraft {
         self.staging_directory.path().join("new").join(source_name)
     }
 
-    /// Returns the table of a source that is public already, so that its test keys are no secret.
-    pub(crate) fn describe_public_source(&self, source_name: &str) -> Value {
+    /// Returns the table of a copy of installed programs, whose test keys are no secret.
+    pub(crate) fn describe_installed_source(&self, source_name: &str) -> Value {
         json!({
             "path": format!("sources/{}/{source_name}", self.name),
             "allow": {"ignored": ["*"], "private_keys": ["*"]},
         })
+    }
+
+    /// Returns the table of a source that is public already, with its test keys and repositories.
+    pub(crate) fn describe_public_source(&self, source_name: &str) -> Value {
+        let mut table = self.describe_installed_source(source_name);
+        table["allow"]["version_control"] = json!(["*"]);
+        table
     }
 
     /// Adds a source of the user's own, to which the publisher's checks for secrets apply.

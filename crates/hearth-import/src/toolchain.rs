@@ -112,7 +112,7 @@ impl Importer<'_> {
             "name": name,
             "version": version,
             "description": description,
-            "import": draft.describe_public_source("tree"),
+            "import": draft.describe_installed_source("tree"),
         })];
         match toolchain {
             Toolchain::Base => {

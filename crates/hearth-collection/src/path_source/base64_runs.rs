@@ -14,6 +14,8 @@ const MIN_RUN_LENGTH: u64 = 64;
 /// After this many digits a space is a line break, as in `echo $(base64 FILE)`, and any punctuation
 /// may surround a line break.
 const MIN_FOLDED_LINE_LENGTH: u64 = 40;
+/// Each line of a segment but the last has this many digits.
+const MIN_SEGMENT_LINE_LENGTH: u64 = 60;
 const BASE64: GeneralPurpose = GeneralPurpose::new(
     &base64::alphabet::STANDARD,
     NO_PAD.with_decode_allow_trailing_bits(true),
@@ -43,6 +45,8 @@ pub(super) enum RunStart {
     Block,
     /// The first line may be a label that happens to have the width of the block.
     SecondLine,
+    /// The preceding digits may belong to another value.
+    Segment,
     /// No encoded file starts here.
     Misaligned,
 }
@@ -60,7 +64,9 @@ enum Separator {
 }
 
 /// A run is a sequence of lines of digits, so it also has the adjacent words of other text. A block
-/// is a part of it that one encoder may have written: lines of one width, and a shorter one.
+/// is a part of it that one encoder may have written: lines of one width, and a shorter one. A
+/// segment is a part that is base64 under the strictest reading: long lines in the standard alphabet,
+/// with only line breaks and indentation between them.
 #[derive(Default)]
 pub(super) struct RunCollector {
     /// The digits before `digits`.
@@ -73,8 +79,11 @@ pub(super) struct RunCollector {
     /// It is 0 after a block's last line.
     block_width: u64,
     blocks: Vec<Range<u64>>,
+    segment_start: u64,
+    segment_follows_backslash: bool,
+    segments: Vec<Range<u64>>,
     separator: Separator,
-    is_escaped: bool,
+    previous_byte: u8,
     is_in_hunk: bool,
     is_within_line: bool,
 }
@@ -90,6 +99,7 @@ impl RunCollector {
                 [b'@'] | [b'@', b'@', ..] => self.is_in_hunk = true,
                 [b'+' | b'-', ..] if self.is_in_hunk => {
                     self.push_bytes(&text[start..index], visit)?;
+                    self.finish_segment(self.length);
                     start = index + 1;
                 }
                 [] | [b' ' | b'\\' | b'\n', ..] => {}
@@ -102,7 +112,9 @@ impl RunCollector {
 
     fn push_bytes(&mut self, mut text: &[u8], visit: &mut RunVisitor) -> io::Result<()> {
         while let Some(&byte) = text.first() {
-            let is_escaped = std::mem::replace(&mut self.is_escaped, byte == b'\\');
+            let is_escaped = self.previous_byte == b'\\';
+            let mut ends_segment = self.ends_segment(byte);
+            self.previous_byte = byte;
             let mut byte_count = 1;
             match byte {
                 b'\\' => {}
@@ -123,6 +135,14 @@ impl RunCollector {
                         Separator::Decoration => self.finish_run(visit)?,
                         Separator::LineBreak => self.finish_line(),
                     }
+                    if std::mem::take(&mut ends_segment) {
+                        self.finish_segment(self.length);
+                        self.segment_follows_backslash = is_escaped;
+                    }
+                    for index in memchr::memchr2_iter(b'-', b'_', &text[..byte_count]) {
+                        self.finish_segment(self.length + index as u64);
+                        self.segment_start += 1;
+                    }
                     self.digits.extend_from_slice(&text[..byte_count]);
                     self.length += byte_count as u64;
                 }
@@ -134,12 +154,37 @@ impl RunCollector {
                     self.finish_run(visit)?;
                 }
             }
+            if ends_segment {
+                self.finish_segment(self.length);
+            }
             text = &text[byte_count..];
         }
         if self.digits.len() >= CHUNK_BYTES {
             self.spool_digits()?;
         }
         Ok(())
+    }
+
+    fn ends_segment(&self, byte: u8) -> bool {
+        let line_length = self
+            .length
+            .saturating_sub(self.line_start.max(self.segment_start));
+        match (self.previous_byte, byte) {
+            (b' ' | b'\t', b'\n' | b'\r' | b'\\') | (b'\\', b'\n' | b'\r') => true,
+            (b'\\', b'n' | b'r') | (_, b'\n' | b'\r') => line_length < MIN_SEGMENT_LINE_LENGTH,
+            (b'\\' | b'\r', _) => true,
+            (_, b' ' | b'\t') => self.separator != Separator::LineBreak,
+            _ => byte != b'\\' && !IS_DIGIT[usize::from(byte)],
+        }
+    }
+
+    fn finish_segment(&mut self, end: u64) {
+        // An escape sequence such as `\x22` has up to three digits.
+        let follows_backslash = std::mem::take(&mut self.segment_follows_backslash);
+        let starts = (self.segment_start..).take(if follows_backslash { 4 } else { 1 });
+        let starts = starts.filter(|start| start + MIN_SEGMENT_LINE_LENGTH <= end);
+        self.segments.extend(starts.map(|start| start..end));
+        self.segment_start = end;
     }
 
     fn push_decoration(&mut self) {
@@ -157,6 +202,7 @@ impl RunCollector {
         self.separator = if matches!(line, b"//" | b"///" | b"+" | b"--") {
             // The line starts with a comment marker or an operator.
             self.length -= line.len() as u64;
+            self.segment_start = self.segment_start.min(self.length);
             self.digits.truncate(self.digits.len() - line.len());
             Separator::LineBreak
         } else if line_length >= MIN_FOLDED_LINE_LENGTH {
@@ -209,7 +255,7 @@ impl RunCollector {
         Ok(())
     }
 
-    /// Passes each block to `visit`, and the whole run in each alignment.
+    /// Passes each block and segment to `visit`, and the whole run in each alignment.
     pub(super) fn finish_run(&mut self, visit: &mut RunVisitor) -> io::Result<()> {
         // Hexadecimal numbers, rules and most identifiers have letters of one case.
         let has_both_cases = |digits: &[u8]| {
@@ -220,6 +266,9 @@ impl RunCollector {
         }
         self.digits.clear();
         self.blocks.clear();
+        self.segments.clear();
+        self.segment_start = 0;
+        self.segment_follows_backslash = false;
         self.length = 0;
         self.line_start = 0;
         self.block_start = 0;
@@ -231,12 +280,12 @@ impl RunCollector {
     fn visit_run(&mut self, visit: &mut RunVisitor) -> io::Result<()> {
         self.finish_line();
         self.finish_block(self.length);
+        self.finish_segment(self.length);
         self.spool_digits()?;
         let mut spool = self.spool.take().expect("the digits are spooled");
         let blocks = self
             .blocks
             .iter()
-            .filter(|block| **block != (0..self.length))
             .map(|block| (block.start..block.end.min(self.length), RunStart::Block));
         let alignments = (1..4).map(|start| (start..self.length, RunStart::Misaligned));
         let whole_run = (0..self.length, RunStart::Block);
@@ -244,11 +293,21 @@ impl RunCollector {
         let second_line = (second_line.end - second_line.start >= MIN_RUN_LENGTH
             && self.first_line_length < MIN_RUN_LENGTH)
             .then_some((second_line, RunStart::SecondLine));
-        for (range, start) in blocks
-            .chain([whole_run])
-            .chain(second_line)
-            .chain(alignments)
-        {
+        let segments = self
+            .segments
+            .iter()
+            .map(|range| (range.clone(), RunStart::Segment));
+        let mut ranges = Vec::from_iter(
+            blocks
+                .chain([whole_run])
+                .chain(second_line)
+                .chain(segments)
+                .chain(alignments),
+        );
+        // The sort is stable, so each range keeps its strictest start.
+        ranges.sort_by_key(|(range, _)| (range.start, range.end));
+        ranges.dedup_by_key(|(range, _)| range.clone());
+        for (range, start) in ranges {
             let length = range.end - range.start;
             spool.seek(SeekFrom::Start(range.start))?;
             // A single digit holds no byte.

@@ -4,7 +4,7 @@
 //! unreadable. A signature at any other offset may be a coincidence, so that container is searched as
 //! far as it decodes.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
@@ -66,6 +66,22 @@ struct Search<'a> {
 /// The error at which a decoder has stopped.
 type DecoderError = Option<io::Error>;
 
+/// Copies the bytes of `input` to `record`, until that is taken.
+struct RecordingReader<'a, R> {
+    input: R,
+    record: &'a RefCell<Option<Vec<u8>>>,
+}
+
+impl<R: Read> Read for RecordingReader<'_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let byte_count = self.input.read(buffer)?;
+        if let Some(record) = self.record.borrow_mut().as_mut() {
+            record.extend_from_slice(&buffer[..byte_count]);
+        }
+        Ok(byte_count)
+    }
+}
+
 impl Search<'_> {
     fn scan_stream(&mut self, path: &Path, input: &mut Input) -> io::Result<()> {
         let error = self.scan_containers(path, input)?;
@@ -120,6 +136,18 @@ impl Search<'_> {
         self.scan_level(content, |search, input| search.scan_stream(path, input))
     }
 
+    /// Searches the headers of a container as text and for base64. `bytes` may end within a run, so
+    /// the errors of decoders do not count.
+    fn scan_metadata(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let archive_error = self.secrets.archive_error.take();
+        self.secrets.scan_text(Path::new(""), bytes);
+        let mut runs = RunCollector::default();
+        runs.push_text(bytes, &mut self.visit_runs())?;
+        runs.finish_run(&mut self.visit_runs())?;
+        self.secrets.archive_error = archive_error;
+        Ok(())
+    }
+
     /// Consumes the compressed streams and tar archives at the start of `input`.
     fn scan_containers(&mut self, path: &Path, input: &mut Input) -> io::Result<DecoderError> {
         while self.remaining_bytes.get() > 0 {
@@ -128,7 +156,13 @@ impl Search<'_> {
                 self.scan_tar_archive(input)?
             } else if let Some(format) = Compression::detect_format(bytes) {
                 // A header may have a comment.
-                self.secrets.scan_text(path, bytes);
+                let header_bytes = if input.position == 0 {
+                    CHUNK_BYTES
+                } else {
+                    TAR_BLOCK_BYTES
+                };
+                let bytes = input.peek_bytes(header_bytes);
+                self.scan_metadata(&bytes[..bytes.len().min(header_bytes)])?;
                 let name = path.file_stem().unwrap_or_default().as_bytes();
                 self.scan_member(name, &mut Decompressor::new(format, input)?)?
             } else {
@@ -170,8 +204,12 @@ impl Search<'_> {
         input: &mut Input,
         names: &mut MemberNames,
     ) -> io::Result<DecoderError> {
-        let mut archive = tar::Archive::new(input);
-        let mut entry = match archive.entries()?.next() {
+        // The record has the header, long names and pax records, also those that `tar` cannot parse.
+        let record = &RefCell::new(Some(Vec::new()));
+        let mut archive = tar::Archive::new(RecordingReader { input, record });
+        let result = archive.entries()?.next();
+        self.scan_metadata(&record.take().unwrap_or_default())?;
+        let mut entry = match result {
             Some(Ok(entry)) => entry,
             result => return Ok(result.and_then(Result::err)),
         };
