@@ -35,6 +35,7 @@ dropped the errors of decoders, and decoded the base64 of each 64 KiB alone. Eve
 | shared libraries, 686 MB | 1.3 | 4.4 |
 
 Skipping the bytes that can start no run of base64 lowered the last row from 8.4. The other rows were measured without it.
+Segments and headers were added later. In debug builds, one run each, 25 `.crate` files took 7.6 s instead of 7.1, and 0.7 MB of base64 in quoted lines 0.47 s instead of 0.33.
 One of the 413 crates is newly refused, for two zstd fixtures that cannot be decoded. Precompressed `.br` files and deliberately corrupt fixtures need `allow.private_keys` too.
 
 **Tests.** crates/hearth-collection/tests/encoded_secrets.rs wraps keys in 240 seeded stacks of real encoders, intact, truncated and damaged. It also requires that each searchable stack passes without a key.
