@@ -16,7 +16,7 @@ Independent model-run checks found about 30 histories in which `publish`, `promo
 
 - **Record the template in the check's environment.** A named publication could then generate a new check. It was not built: released checks lack the variable, and a template can have sources. Recomputing the version without a template works for every check.
 - **Require `od` or `cmp` in the root.** The first version used `cmp -n 4` for the ELF magic, and tested it at the start. The roots of tests/promises have no `cmp`, and passed before, so users' roots may lack it too. `cut` and `sha256sum` were already needed.
-- **Keep a base while any package fails.** A large collection always has failures, so every fix would stay in force for good. Comparing with the oldest base's failures ends it. A new, unrelated failure still keeps the base.
+- **Keep a base while any package fails.** A large collection always has failures, so every fix would stay in force for good. Comparing with the oldest base's failures ends it. At first every new failure kept the base, also that of an added package, which blocked later fixes and promotions. The log is now asked whether a base has accepted the package. A failure with dependents still keeps the base, because a report does not name them.
 - **Count every dynamic symbol of a program.** A program that stops using `stderr` would fail the check, because its copy of that variable is a defined symbol. Symbols at the address of a copy relocation are skipped.
 
 ## Not done
@@ -28,6 +28,7 @@ A lock has no field for a fix that was rebuilt, and released clients refuse unkn
 ## Costs
 
 - `publish` fetches the published check's build graph, once for each platform, while a replacement exists.
+- `publish` and `promote` send one status query for each new failure, base and platform, until a base has accepted one.
 - `promote` compares one more release for each earlier check that the target does not list, and waits up to 10 s for a mirror to serve the libraries.
-- A target whose rebuild has a new failure keeps its bases, so a further fix reaches it ahead of the rebuild only with `--allow-regressions`.
+- A target whose rebuild has a new failure of a package with dependents or an accepted earlier build keeps its bases, so a further fix reaches it ahead of the rebuild only with `--allow-regressions`.
 - A manifest's root has the new optional field `earlier_replacements`, which released clients ignore and drop.

@@ -11,7 +11,14 @@ list_symbols() {
   cut -b 1-4 "$1" >line-starts
   IFS= read -r magic <line-starts || :
   [ "$magic" = "$elf_magic" ] || return 0
-  readelf --wide --dynamic --relocs --dyn-syms "$1" >elf
+  readelf_status=0
+  readelf --wide --dynamic --relocs --dyn-syms "$1" >elf || readelf_status=$?
+  if [ "$readelf_status" != 0 ]; then
+    # Status 1 means a malformed file, provided that readelf runs and accepts the options.
+    # An old one exports only what readelf has listed.
+    if [ "$readelf_status" != 1 ] || [ "$2" = 1 ]; then exit "$readelf_status"; fi
+    readelf --wide --dynamic --relocs --dyn-syms --version >readelf-version
+  fi
   awk -v is_new="$2" '
     /\(SONAME\)/ { print "soname", $NF }
     $3 ~ /^R_.*_COPY$/ { is_copy[$1] = 1 }

@@ -131,9 +131,19 @@ impl<F: AsyncFn(Query) -> anyhow::Result<VerifiedGraph>> ReplacementPlanner<'_, 
             && difference.replaced.is_empty()
             && difference.removed.iter().all(|package| is_check(package));
         let channel = &self.previous.channel;
-        let oldest_base = (channel, sequences[sequences.len() - 1]);
+        let packages = collection.get_graph().get_packages().iter();
+        let platforms = packages.map(|member| &member.package.recipe.platform);
+        let platforms = BTreeSet::from_iter(platforms.cloned());
         for sequence in BTreeSet::from([sequences[0] + 1, self.previous.sequence]) {
-            if !is_unchanged && is_rebuilt(self.status, (channel, sequence), oldest_base).await? {
+            if !is_unchanged
+                && is_rebuilt(
+                    self.status,
+                    (channel, sequence),
+                    (channel, &sequences),
+                    &platforms,
+                )
+                .await?
+            {
                 return Ok(bases);
             }
         }

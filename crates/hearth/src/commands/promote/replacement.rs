@@ -281,11 +281,10 @@ impl ReplacementPromotion<'_> {
 
     /// Whether the bases of `target` may supply a package that `release` lacks.
     async fn needs_bases(&self, release: &Release, target: &Release) -> anyhow::Result<bool> {
-        let Some(base) = list_earlier_bases(target).pop() else {
-            return Ok(false);
-        };
+        let sequences = list_earlier_bases(target);
+        let bases = (&target.channel, sequences.as_slice());
         let release = (&release.channel, release.sequence);
-        let result = is_rebuilt(&self.status, release, (&target.channel, base)).await;
+        let result = is_rebuilt(&self.status, release, bases, self.platforms).await;
         Ok(!result.map_err(|error| {
             error
                 .downcast::<LogError>()
