@@ -14,8 +14,12 @@ use crate::archive::Suite;
 #[derive(Default)]
 pub struct SuiteDates {
     path: PathBuf,
-    /// By the suite's name, and by its codename.
+    /// By the requested name, and by the pair of `Suite` and `Codename`. Suites may share a codename.
     unix_seconds: BTreeMap<String, u64>,
+}
+
+fn format_key(suite: &Suite) -> String {
+    suite.signed_names.join(" ")
 }
 
 impl SuiteDates {
@@ -31,7 +35,11 @@ impl SuiteDates {
     }
 
     pub(crate) fn check_suite(&self, suite: &Suite) -> anyhow::Result<()> {
-        let min_seconds = self.unix_seconds.get(&suite.name).copied().unwrap_or(0);
+        // A release of Debian changes the pair, so the state before it is found by the requested name.
+        let key = format_key(suite);
+        let min_seconds =
+            [&key, &suite.name].map(|key| self.unix_seconds.get(key).copied().unwrap_or(0));
+        let min_seconds = min_seconds[0].max(min_seconds[1]);
         ensure!(
             suite.unix_seconds >= min_seconds,
             "the InRelease of {} at {} is older by {} s than the one that {} records; use a current \
@@ -52,8 +60,8 @@ impl SuiteDates {
     fn record_suites(&self, suites: &[Suite]) -> anyhow::Result<()> {
         let mut dates = self.unix_seconds.clone();
         for suite in suites {
-            for name in &suite.signed_names {
-                let seconds = dates.entry(name.clone()).or_default();
+            for key in [format_key(suite), suite.name.clone()] {
+                let seconds = dates.entry(key).or_default();
                 *seconds = suite.unix_seconds.max(*seconds);
             }
         }
@@ -74,6 +82,21 @@ mod tests {
             "Suite: {suite}\nCodename: {codename}\nDate: Mon, {day:02} Jan 2024 00:00:00 UTC\nSHA256:\n"
         );
         Suite::parse(&text, "", name, 0).unwrap()
+    }
+
+    #[test]
+    fn suites_with_one_codename_have_separate_dates() {
+        let directory = tempfile::tempdir().unwrap();
+        let read_dates = || SuiteDates::read(directory.path()).unwrap();
+        let create_main = |day| create_suite("main", ["main", "main"], day);
+        let updates = create_suite("main-updates", ["main-updates", "main"], 9);
+        read_dates()
+            .record_suites(&[create_main(5), updates])
+            .unwrap();
+        let is_accepted = |day| read_dates().check_suite(&create_main(day)).is_ok();
+        assert_eq!([4, 5].map(is_accepted), [false, true]);
+        let renamed = create_suite("main", ["testing", "main"], 4);
+        assert!(read_dates().check_suite(&renamed).is_err());
     }
 
     #[test]

@@ -293,16 +293,81 @@ pub(super) fn escape_braces(line: &str) -> String {
     escaped_line
 }
 
-/// Replaces each part of `line` that `GitignoreBuilder` reads differently from Git by one that matches at
-/// least the same names. Returns `None` for such a negation, which could then include too much.
-fn convert_pattern(line: &str) -> Option<String> {
-    static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r"\\[^\u{fffd}]|\*{3,}|\\?\u{fffd}|\[[!^]?\]?(?:\[:[a-z]+:\]|\\.|[^\]\\])*\]")
+/// Returns the bytes that Git's wildmatch takes for the inside of a class, without its negation.
+/// Returns `None` for an unknown named class, with which the pattern matches nothing.
+fn parse_class_items(items: &str) -> Option<BTreeSet<u8>> {
+    static ITEM: LazyLock<regex::bytes::Regex> = LazyLock::new(|| {
+        regex::bytes::Regex::new(r"(?s-u)\[:([a-z]+):\]|\\?(.)(?:-\\?(.))?")
             .expect("the pattern is valid")
     });
+    let mut members = BTreeSet::new();
+    for captures in ITEM.captures_iter(items.as_bytes()) {
+        let Some(name) = captures.get(1) else {
+            let first = captures[2][0];
+            let last = captures.get(3).map_or(first, |last| last.as_bytes()[0]);
+            members.extend(first..=last.max(first));
+            continue;
+        };
+        let is_member: fn(&u8) -> bool = match name.as_bytes() {
+            b"alnum" => u8::is_ascii_alphanumeric,
+            b"alpha" => u8::is_ascii_alphabetic,
+            b"blank" => |byte| b" \t".contains(byte),
+            b"cntrl" => u8::is_ascii_control,
+            b"digit" => u8::is_ascii_digit,
+            b"graph" => u8::is_ascii_graphic,
+            b"lower" => u8::is_ascii_lowercase,
+            b"print" => |byte| (b' '..=b'~').contains(byte),
+            b"punct" => u8::is_ascii_punctuation,
+            b"space" => |byte| b" \t\n\r".contains(byte),
+            b"upper" => u8::is_ascii_uppercase,
+            b"xdigit" => u8::is_ascii_hexdigit,
+            _ => return None,
+        };
+        members.extend((0..0x80).filter(is_member));
+    }
+    Some(members)
+}
+
+/// Lists the members of `class` as `GitignoreBuilder` reads them. It cannot name a single byte above ASCII,
+/// so a class that has one gets all of them.
+fn expand_class(class: &str) -> String {
+    let body = &class[1..class.len() - 1];
+    let items = body.strip_prefix(['!', '^']);
+    let Some(members) = parse_class_items(items.unwrap_or(body)) else {
+        return "[\0]".to_owned();
+    };
+    let is_negated = items.is_some() || !body.is_ascii();
+    let is_inverted = is_negated && items.is_none();
+    // A slash never matches, but it anchors the pattern.
+    let is_listed = |byte: &u8| match byte {
+        b'/' => body.contains('/'),
+        _ => members.contains(byte) != is_inverted,
+    };
+    let mut bytes = Vec::from_iter((1..0x80).filter(is_listed));
+    bytes.sort_by_key(|byte| (*byte != b']', *byte == b'-'));
+    if matches!(bytes.first(), None | Some(b'!' | b'^')) {
+        // No name has this byte.
+        bytes.insert(0, 0);
+    }
+    let negation = if is_negated { "!" } else { "" };
+    format!("[{negation}{}]", String::from_utf8_lossy(&bytes))
+}
+
+/// Rewrites each part of `line` that `GitignoreBuilder` reads differently from Git. Only bytes above ASCII
+/// can match too much. Returns `None` for such a negation, which could then include too much.
+fn convert_pattern(line: &str) -> Option<String> {
+    static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(
+            r"\\[^\u{fffd}]|[{}]|\*{3,}|\\?\u{fffd}|\[[!^]?\]?(?:\[:[a-z]+:\]|\\.|[^\]\\])*\]",
+        )
+        .expect("the pattern is valid")
+    });
     static PLAIN_CLASS: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r"^\[[!^]?[-\]]?(?:[[:alnum:]]-[[:alnum:]]|[ -~&&[^-\]\\:]])*:?-?\]$")
-            .expect("the pattern is valid")
+        Regex::new(concat!(
+            r"^\[[!^]?[-\]]?(?:[[:alnum:]]-[[:alnum:]]|[^-\]\\:\u{fffd}]|",
+            r"\[:(?:alnum|alpha|digit|lower|upper|xdigit):\])*-?\]$"
+        ))
+        .expect("the pattern is valid")
     });
     let mut is_exact = true;
     let pattern = TOKEN.replace_all(line, |captures: &Captures| {
@@ -312,16 +377,19 @@ fn convert_pattern(line: &str) -> Option<String> {
             .all(|bytes| bytes[1] != b'-' || bytes[0] <= bytes[2]);
         if token.starts_with('*') {
             "**".to_owned()
-        } else if token.starts_with('\\') && !token.ends_with('\u{fffd}')
-            || PLAIN_CLASS.is_match(token) && has_ordered_ranges
-        {
+        } else if token.starts_with(['{', '}']) {
+            escape_braces(token)
+        } else if token.ends_with('\u{fffd}') {
+            is_exact = false;
+            "[!\u{1}-.0-\u{7f}]".to_owned()
+        } else if token.starts_with('\\') || PLAIN_CLASS.is_match(token) && has_ordered_ranges {
             token.to_owned()
         } else {
-            is_exact = false;
-            "?".to_owned()
+            is_exact &= token.is_ascii();
+            expand_class(token)
         }
     });
-    (is_exact || !line.starts_with('!')).then(|| escape_braces(&pattern))
+    (is_exact || !line.starts_with('!')).then(|| pattern.into_owned())
 }
 
 /// `GitignoreBuilder::add` would stop at the first line that is not UTF-8.
@@ -360,4 +428,44 @@ fn read_matchers(
         .chunk_by(|left, right| !is_wildcard(left) && !is_wildcard(right))
         .map(create_matcher)
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn classes_match_the_same_names_as_in_git() {
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path();
+        let repository = Repository {
+            root: root.to_owned(),
+            tracked_paths: OnceLock::new(),
+            is_readable: OnceLock::new(),
+        };
+        repository.run_git(&["init", "--quiet"]);
+        let characters = ('\u{1}'..='\u{7f}').filter(|character| *character != '/');
+        let paths = Vec::from_iter(characters.map(|character| root.join(format!("x{character}"))));
+        for path in &paths {
+            std::fs::write(path, "").unwrap();
+        }
+        let names =
+            "alnum alpha blank cntrl digit graph lower print punct space upper xdigit unknown";
+        let other_items = r"a-c z-a \r \] \\ \! \^ a\-c ]a +-9 a-c-e [:digit:]-z {} :a é é\a";
+        let all_items = names
+            .split(' ')
+            .map(|name| format!("[:{name}:]"))
+            .chain(other_items.split(' ').chain(["\r"]).map(str::to_owned));
+        for items in all_items {
+            for negation in ["", "!"] {
+                let pattern = format!("x[{negation}{items}]");
+                std::fs::write(root.join(".gitignore"), &pattern).unwrap();
+                let scope = IgnoreScope::default().enter_directory(root).unwrap();
+                let is_ignored = |path: &&PathBuf| scope.find_pattern(path, false, None).is_some();
+                let actual = Vec::from_iter(paths.iter().filter(is_ignored).cloned());
+                let expected = repository.query_paths(&["ls-files", "-zoi", "-X", ".gitignore"]);
+                assert_eq!(actual, expected, "{pattern:?}");
+            }
+        }
+    }
 }

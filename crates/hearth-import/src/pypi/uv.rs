@@ -62,6 +62,38 @@ fn merge_settings(settings: &mut Table, source: &Table) {
     }
 }
 
+/// uv resolves a relative path against the `directory` of the file that has it.
+fn resolve_paths(key: &str, value: &mut Value, directory: &Path) {
+    match (key, value) {
+        (_, Value::Array(items)) => {
+            for item in items {
+                resolve_paths(key, item, directory);
+            }
+        }
+        ("index" | "pip", Value::Table(table)) => {
+            for (key, value) in table {
+                resolve_paths(key, value, directory);
+            }
+        }
+        ("extra-index-url" | "find-links" | "index-url" | "url", Value::String(location))
+            if !location.contains(":/") && !location.starts_with("${") =>
+        {
+            let path = location.strip_prefix("file:").unwrap_or(location);
+            *location = directory.join(path).to_string_lossy().into_owned();
+        }
+        _ => {}
+    }
+}
+
+/// Returns `settings`, which are from the file `path`, with absolute paths.
+fn resolve_settings(mut settings: Table, path: &Path) -> anyhow::Result<Table> {
+    let directory = std::path::absolute(path)?.with_file_name("");
+    for (key, value) in &mut settings {
+        resolve_paths(key, value, &directory);
+    }
+    Ok(settings)
+}
+
 /// Returns the settings of the working directory or its nearest ancestor that has some.
 fn read_project_settings() -> anyhow::Result<Table> {
     let mut settings = Table::new();
@@ -69,7 +101,7 @@ fn read_project_settings() -> anyhow::Result<Table> {
         let [uv_path, project_path] =
             ["uv.toml", "pyproject.toml"].map(|name| directory.join(name));
         if uv_path.is_file() {
-            return Ok(load_toml(&uv_path)?);
+            return resolve_settings(load_toml(&uv_path)?, &uv_path);
         }
         if project_path.is_file() {
             let project: Table = load_toml(&project_path)?;
@@ -77,7 +109,10 @@ fn read_project_settings() -> anyhow::Result<Table> {
                 .get("tool")
                 .and_then(|tool| tool.get("uv")?.as_table())
             {
-                merge_settings(&mut settings, table);
+                merge_settings(
+                    &mut settings,
+                    &resolve_settings(table.clone(), &project_path)?,
+                );
             }
         }
         if !settings.is_empty() {
@@ -112,7 +147,7 @@ fn read_settings(project_indexes: ProjectIndexes) -> anyhow::Result<Table> {
         paths.extend(system_directories.filter_map(find_file).take(1));
     }
     for path in paths {
-        merge_settings(&mut settings, &load_toml(&path)?);
+        merge_settings(&mut settings, &resolve_settings(load_toml(&path)?, &path)?);
     }
     Ok(settings)
 }
@@ -152,4 +187,19 @@ pub(super) fn create_uv_command(
         .arg("--config-file")
         .arg(settings_path);
     Ok(command)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn relative_paths_are_resolved_against_their_file() {
+        let text = "find-links = ['@wheels', '/wheels', 'http://127.0.0.1/', 'file:///wheels']
+            index = [{ name = 'local', url = '@../simple' }]
+            pip = { index-url = '@simple', extra-index-url = ['@extra'], index-strategy = 'first-index' }";
+        let parse_with = |prefix| text.replace('@', prefix).parse::<Table>().unwrap();
+        let settings = resolve_settings(parse_with(""), Path::new("/project/uv.toml"));
+        assert_eq!(settings.unwrap(), parse_with("/project/"));
+    }
 }
