@@ -257,8 +257,9 @@ impl<E: Executor> Poller<E> {
         self.next_poll_at = None;
     }
 
-    /// Drops the ended runs that are reported and published. Returns the oldest others that fit in the
-    /// poll `self.sequence`, and the rest as active runs, since a scheduler takes an unlisted run for lost.
+    /// Drops the ended runs that are reported and published. Returns the others that fit in the poll
+    /// `self.sequence`, unanswered ones first, and the remaining unanswered ones as active runs, since a
+    /// scheduler takes an unlisted run for lost.
     fn list_ended_runs(&mut self) -> (Vec<FinishedRun>, Vec<ActiveRun>) {
         self.ended_runs.retain(|each| {
             each.last_sequence >= self.answered_sequence || each.publisher.strong_count() > 0
@@ -266,14 +267,21 @@ impl<E: Executor> Poller<E> {
         let mut finished_runs = Vec::new();
         let mut deferred_runs = Vec::new();
         let mut byte_count = 0;
+        let (answered_runs, unanswered_runs): (Vec<_>, Vec<_>) = self
+            .ended_runs
+            .iter_mut()
+            .partition(|each| each.last_sequence < self.answered_sequence);
+        // The newest answered runs are the likeliest to have no record in the log yet.
         for EndedRun {
             run, last_sequence, ..
-        } in &mut self.ended_runs
+        } in unanswered_runs
+            .into_iter()
+            .chain(answered_runs.into_iter().rev())
         {
             if byte_count < MAX_FINISHED_RUN_BYTES {
                 byte_count += encode(run).len();
                 finished_runs.push(run.clone());
-            } else {
+            } else if *last_sequence >= self.answered_sequence {
                 *last_sequence = self.sequence;
                 deferred_runs.push(ActiveRun {
                     lease: run.lease,
@@ -503,6 +511,28 @@ mod tests {
             }
         }
         assert_eq!(reported_leases, Vec::from_iter(0..100));
+    }
+
+    #[tokio::test]
+    async fn answered_runs_with_pending_uploads_defer_no_later_run() {
+        let mut poller = Poller::new(create_builder("", None), Arc::new(UnusedExecutor));
+        let publisher = Arc::new(());
+        for index in 0..10 {
+            let run = FinishedRun {
+                lease: LeaseId(index),
+                action: ActionId([index as u8; 32]),
+                level: Level::Base,
+                build_ms: 1,
+                result: RunResult::HostError("x".repeat(60_000)),
+            };
+            poller.finish_run((run.clone(), Arc::downgrade(&publisher)));
+            poller.sequence += 1;
+            let (finished_runs, deferred_runs) = poller.list_ended_runs();
+            assert_eq!(deferred_runs.len(), 0);
+            assert!(finished_runs.contains(&run));
+            assert!(encode(&finished_runs).len() < 2 * MAX_FINISHED_RUN_BYTES);
+            poller.answered_sequence = poller.sequence;
+        }
     }
 
     #[tokio::test]
