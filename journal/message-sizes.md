@@ -36,16 +36,18 @@ needs neither later votes nor, on a large roster, repeated records.
 | Keeping only the repeats that differ in a disputed output | They must be read first, and the colluders' quotas exceed the limit on reads. |
 | Deriving the roster's size in the assembler | Chosen. It happens only if an action has a record that is no vote. |
 
-Records that may be useful but decide nothing share a third of the bundle's free space. One action's share holds all that 40 operators can append, so `why` shows what it did.
+A stricter client gets both, since it counts repeated runs on every roster.
+
+Records that may be useful but decide nothing share a third of the bundle's free space, but only if they do not all fit: always truncating them hid a waived operator's vote. One action's share holds all that 40 operators can append, so `why` shows what it did.
 
 **Still open.** Votes are bounded by the roster and not by the reader: four for each operator and action. A bundle must hold those before a binding, and all of them for a stricter policy,
-a named rule or a detailed graph. A minimal proof would need the judge in the assembler, and a confirmation that lists no vote.
+a named rule or a detailed graph. A waived vote can still be truncated if the bundle would exceed its limit. A minimal proof would need the judge in the assembler, and a confirmation that lists no vote.
 
 ## Polls
 
 A response was limited by closure nodes, and a poll by its number of runs. Both now count bytes.
 The budgets of 128 KiB take 1 s at the lowest rate that a builder may configure, which is below the 2.5 s after which it counts as offline.
-A finished run that does not fit is listed as active, because a scheduler of any version takes an unlisted run for lost. No format changes.
+Unanswered runs take the budget first. One that does not fit is listed as active, because a scheduler of any version takes an unlisted run for lost. No format changes.
 
 One task can exceed every budget, so the builder's timeout applies to each chunk. Above 63 MiB the planner reports the action as `unbuildable` with its size.
 Sending each recipe once, like a closure node, would raise that limit, but needs a new protocol.

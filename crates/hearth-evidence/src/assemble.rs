@@ -32,6 +32,21 @@ impl Snapshot {
         &mut self,
         request: &BundleRequest,
     ) -> Result<(Bundle, bool), ReadError> {
+        let remaining_bytes = self.remaining_bytes;
+        match self.assemble_once(request, false) {
+            Err(ReadError::Lookup(LookupError::TooLarge)) => {
+                self.remaining_bytes = remaining_bytes;
+                self.assemble_once(request, true)
+            }
+            result => result,
+        }
+    }
+
+    fn assemble_once(
+        &mut self,
+        request: &BundleRequest,
+        truncates_optional_records: bool,
+    ) -> Result<(Bundle, bool), ReadError> {
         let size = self.head.get_size();
         let known_size = request.known_size;
         let min_size = request.get_required_size();
@@ -49,6 +64,7 @@ impl Snapshot {
             bound_actions: Vec::new(),
             voted_actions: Vec::new(),
             target_policies: Vec::new(),
+            truncates_optional_records,
             rosters: RosterNeeds::default(),
         };
         let is_evidence_sufficient = selection.select_governance()?;
@@ -86,6 +102,9 @@ impl Snapshot {
                 .collect(),
             trie_proof,
         };
+        if !borsh::object_length(&bundle).is_ok_and(|length| length < MAX_BUNDLE_BYTES) {
+            return Err(LookupError::TooLarge.into());
+        }
         Ok((bundle, is_final))
     }
 
@@ -133,6 +152,8 @@ pub(crate) struct Selection<'a> {
     pub(crate) voted_actions: Vec<VotedAction>,
     /// Those of every charter.
     pub(crate) target_policies: Vec<DrawPolicy>,
+    /// Whether the bundle exceeds its limit with all optional records.
+    pub(crate) truncates_optional_records: bool,
     pub(crate) rosters: RosterNeeds,
 }
 

@@ -17,8 +17,8 @@ use crate::snapshot::DecodedLeaf;
 /// Past this many records of an action besides its votes, a bundle shows only those that a dispute
 /// proof may need.
 const MAX_OTHER_RECORD_COUNT: usize = 256;
-/// Optional records take this fraction of a bundle's free space, since each also needs a proof, a
-/// delegation and a revocation.
+/// Optional records that do not all fit take this fraction of a bundle's free space, since each also
+/// needs a proof, a delegation and a revocation.
 const OPTIONAL_SHARE_DIVISOR: u64 = 3;
 
 /// An action that a bundle shows with single records.
@@ -64,7 +64,8 @@ impl Selection<'_> {
         let mut required_records = Vec::new();
         let mut optional_records = Vec::new();
         for (voted, locations) in self.voted_actions.iter().zip(other_records) {
-            if counts_repeats.contains(&voted.action) {
+            // A stricter rule may need repeated runs where the target does not, on any roster.
+            if !is_evidence_sufficient || counts_repeats.contains(&voted.action) {
                 required_records.push(locations);
             } else if voted.is_detailed {
                 optional_records.push(locations);
@@ -74,8 +75,11 @@ impl Selection<'_> {
 
         let used_bytes = self.leaves.iter().map(|leaf| leaf.bytes.len()).sum();
         let free_bytes = MAX_BUNDLE_BYTES.saturating_sub(used_bytes) as u64;
-        let groups = optional_votes.iter_mut().chain(&mut optional_records);
-        truncate_groups(groups.collect(), free_bytes / OPTIONAL_SHARE_DIVISOR);
+        let groups = Vec::from_iter(optional_votes.iter_mut().chain(&mut optional_records));
+        let optional_bytes: u64 = groups.iter().map(|group| count_bytes(group)).sum();
+        if self.truncates_optional_records || optional_bytes > free_bytes {
+            truncate_groups(groups, free_bytes / OPTIONAL_SHARE_DIVISOR);
+        }
         let votes = self
             .snapshot
             .read_leaves(optional_votes.into_iter().flatten())?;

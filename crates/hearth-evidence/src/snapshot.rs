@@ -38,7 +38,7 @@ pub struct Snapshot {
     files: Arc<dyn FileSource>,
     pub(crate) head: Arc<Head>,
     pub(crate) cache: Arc<Cache>,
-    remaining_bytes: u64,
+    pub(crate) remaining_bytes: u64,
     remaining_gap_bytes: u64,
     /// Those of the leaves that were read, by leaf index.
     pub(crate) leaf_locations: HashMap<u64, Location>,

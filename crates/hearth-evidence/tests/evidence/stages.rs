@@ -531,6 +531,26 @@ fn colluders_records_enlarge_an_install_by_at_most_their_votes_on_a_local_output
 }
 
 #[test]
+fn repeated_runs_complete_the_dispute_proof_of_a_stricter_policy_on_a_large_roster() {
+    let recipes = [create_recipe("racy", &[])];
+    let mut log = publish_recipes(20, &recipes);
+    let action = log.schedule_recipe(&recipes[0]);
+    let keys = log.list_drawn_keys(&action, 6);
+    for offset in [0, 1] {
+        for (index, &key) in (offset..).zip(&keys) {
+            log.add_record(key, action, Some(index % 3));
+        }
+    }
+    for &key in &keys {
+        let outputs = compute_output(&action, 3).into();
+        let record = Record::new(action, Level::Serial, Outcome::Success { outputs });
+        log.append_record(key, record);
+    }
+    let policy = parse_policy("[draw]\nmin_operators = 5");
+    assert!(is_accepted(&log, &policy, "racy"));
+}
+
+#[test]
 #[should_panic(expected = "as a proof of the dispute")]
 fn the_default_policy_accepts_a_version_0_proof_of_a_stricter_target() {
     let recipes = [create_recipe("racy", &[])];
