@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it is slow
+# CI: required
 # Promises: V10 (a waiver takes its operator's variant of a disputed output), B7.
 # Trigger: 16 packages with 240 outputs are bound as local. The 40 colluders
 #   among 400 operators vote at both levels after the bindings, before the waived operator does.
