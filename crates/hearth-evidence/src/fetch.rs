@@ -36,6 +36,10 @@ const SIGNATURE_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// be a load balancer, of whose servers one is behind.
 const MAX_REPEAT_COUNT: usize = 8;
 const REPEAT_TIMEOUT: Duration = Duration::from_secs(1);
+/// If no source has a valid answer, a server with an invalid one is asked again, this often and until this
+/// time after the start of the fetch. It may be a cache, of whose upstream servers one is corrupt.
+const MAX_INVALID_RETRY_COUNT: usize = 2;
+const INVALID_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 /// The log is asked again only if a bundle has open actions that the last request did not name.
 const MAX_CONFIRMATION_COUNT: usize = 16;
 
@@ -84,6 +88,9 @@ struct Responses<'a> {
     /// The servers whose checkpoint lacked only signatures that the policy adds to a majority.
     undersigned_sources: Vec<&'a SourceLocation>,
     signature_deadline: Option<Instant>,
+    /// The other servers whose latest bundle did not verify.
+    invalid_sources: Vec<&'a SourceLocation>,
+    invalid_retry_count: usize,
     repeat_count: usize,
     repeat_deadline: Option<Instant>,
 }
@@ -143,6 +150,7 @@ impl<'a> GraphFetcher<'a> {
         let on_preview: Arc<dyn Fn(Preview) + Send + Sync> = Arc::new(on_preview);
         let mut remaining = Vec::from_iter(sources);
         let mut responses = Responses::default();
+        let started_at = Instant::now();
         loop {
             let received = self
                 .receive_graph(&mut remaining, &mut responses, &on_preview)
@@ -151,6 +159,9 @@ impl<'a> GraphFetcher<'a> {
                 remaining = responses.wait_for_signatures().await;
                 if remaining.is_empty() && self.charter.is_none() {
                     remaining = responses.list_repeated_sources(self.http);
+                }
+                if remaining.is_empty() && started_at.elapsed() < INVALID_RETRY_TIMEOUT {
+                    remaining = responses.take_invalid_sources();
                 }
                 if !remaining.is_empty() {
                     continue;
@@ -260,6 +271,11 @@ impl<'a> GraphFetcher<'a> {
             let bundle = match result {
                 Ok(bundle) => bundle,
                 Err(error) => {
+                    if matches!(source, SourceLocation::Http(_))
+                        && matches!(error, ReadError::Corrupt(_))
+                    {
+                        responses.invalid_sources.push(source);
+                    }
                     responses.record_error(source, error);
                     continue;
                 }
@@ -282,10 +298,12 @@ impl<'a> GraphFetcher<'a> {
                 Ok(graph) => return Ok(Some((source, graph))),
                 Err(EvidenceError::Fork(proof)) => return Err(FetchError::Fork(proof)),
                 Err(error) => {
-                    if matches!(source, SourceLocation::Http(_))
-                        && self.lacks_policy_signatures(&error)
-                    {
-                        responses.undersigned_sources.push(source);
+                    if matches!(source, SourceLocation::Http(_)) {
+                        if self.lacks_policy_signatures(&error) {
+                            responses.undersigned_sources.push(source);
+                        } else {
+                            responses.invalid_sources.push(source);
+                        }
                     }
                     responses.failures.retain(|(other, _)| other != source);
                     responses.failures.push(describe_failure(source, &error));
@@ -516,6 +534,17 @@ impl<'a> Responses<'a> {
             return Vec::new();
         }
         sleep(SIGNATURE_RETRY_DELAY).await;
+        sources
+    }
+
+    /// Returns the `invalid_sources` to ask again, or none if any source has given a usable answer.
+    fn take_invalid_sources(&mut self) -> Vec<&'a SourceLocation> {
+        let sources = std::mem::take(&mut self.invalid_sources);
+        self.invalid_retry_count += 1;
+        let has_answer = self.best.is_some() || !self.claims.is_empty();
+        if has_answer || self.invalid_retry_count > MAX_INVALID_RETRY_COUNT {
+            return Vec::new();
+        }
         sources
     }
 

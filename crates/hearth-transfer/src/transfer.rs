@@ -4,7 +4,7 @@
 //! progress is poor. The first to deliver an authentic frame continues with the next, and the
 //! request that follows a failure continues at the first missing byte.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,6 +65,8 @@ struct Race {
     asks_all: bool,
     /// The source that [`Transfer::probe_nearby_source`] has added.
     probe_index: Option<usize>,
+    /// When the active sources were asked again, after they had passed a trickle probe.
+    repeated_at: Option<Instant>,
 }
 
 impl Race {
@@ -346,25 +348,31 @@ impl Transfer {
             &race.asked_indexes,
             indexes.clone().all(has_failed),
         );
-        let is_tried =
-            |index| race.asked_indexes.contains(&index) || self.failures.contains_key(&index);
+        let are_all_tried = indexes
+            .all(|index| race.asked_indexes.contains(&index) || self.failures.contains_key(&index));
         if self.has_waiting_source() {
             return Ok(());
         }
-        if verdict != Verdict::Refuse && indexes.clone().all(is_tried) {
+        if verdict != Verdict::Refuse && are_all_tried {
             let states = &self.blob_context.sources.states;
             let active_sources = race
                 .active_indexes
                 .iter()
                 .map(|&index| states[index].clone());
-            if self.context.are_sources_trickling(active_sources.collect()) {
-                verdict = Verdict::Refuse;
+            if let Some(probed_at) = self.context.poll_trickle_probe(active_sources.collect()) {
+                match race.repeated_at.filter(|time| *time >= probed_at) {
+                    None => self.repeat_attempts(race),
+                    Some(time) if time.elapsed() >= engine.options.refusal_timeout * 2 / 3 => {
+                        verdict = Verdict::Refuse;
+                    }
+                    Some(_) => {}
+                }
             }
         }
         if verdict == Verdict::Wait {
             return Ok(());
         }
-        if !indexes.all(is_tried) {
+        if !are_all_tried {
             race.asks_all = true;
             self.ask_next_source(race);
         } else if verdict == Verdict::Refuse {
@@ -374,6 +382,14 @@ impl Transfer {
             return Err(self.create_error());
         }
         Ok(())
+    }
+
+    /// Adds a second request to each active source, whose first response may be throttled.
+    fn repeat_attempts(&self, race: &mut Race) {
+        race.repeated_at = Some(Instant::now());
+        for index in BTreeSet::from_iter(race.active_indexes.clone()) {
+            self.start_attempt(race, self.blob_context.sources.lease_source(index));
+        }
     }
 
     fn is_cache(&self, source_index: usize) -> bool {

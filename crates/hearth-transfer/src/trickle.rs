@@ -1,6 +1,7 @@
 //! Tells sources that trickle one frame from a link that has become slow.
 //!
 //! Both send unverified bytes for minutes. But over a slow link the start of the blob is slow too.
+//! A server that throttles each response passes that probe, so the frame is then requested again.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,8 +17,8 @@ use crate::stream::RequestContext;
 /// Sources are probed only if this many frames would have arrived at the typical rate, so a link that
 /// was always slow carries no probe.
 const MIN_MISSED_FRAME_COUNT: f64 = 16.0;
-/// A source that passes would send a frame within half of the default refusal timeout.
-const PROBE_BYTES: u64 = FRAME_BYTES as u64 / 2;
+/// A source that passes would send a frame in a new response within [`PROBE_TIMEOUT`].
+const PROBE_BYTES: u64 = FRAME_BYTES as u64;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The latest probe of a fetcher. There is at most one after each verified frame.
@@ -28,9 +29,9 @@ pub(crate) struct TrickleProbe {
 }
 
 impl RequestContext {
-    /// Returns whether nothing was verified for the refusal timeout before and for two thirds of it after
-    /// a probe in which all of `sources` were fast. Starts that probe when it is due.
-    pub(crate) fn are_sources_trickling(&self, sources: Vec<Arc<SourceState>>) -> bool {
+    /// Returns the start of a probe in which all of `sources` were fast, if nothing was verified for the
+    /// refusal timeout before it, or since. Starts that probe when it is due.
+    pub(crate) fn poll_trickle_probe(&self, sources: Vec<Arc<SourceState>>) -> Option<Instant> {
         let refusal_timeout = self.engine.options.refusal_timeout;
         let delivered_at = self.engine.latest_delivery.lock().time;
         let rate = self.engine.get_typical_speed().get_measured_rate();
@@ -40,11 +41,11 @@ impl RequestContext {
             || self.blob.size < PROBE_BYTES
             || sources.is_empty()
         {
-            return false;
+            return None;
         }
         let mut latest_probe = self.engine.trickle_probe.lock();
         if let Some(probe) = latest_probe.filter(|probe| probe.started_at > delivered_at) {
-            return probe.has_passed && probe.started_at.elapsed() >= refusal_timeout * 2 / 3;
+            return probe.has_passed.then_some(probe.started_at);
         }
         let mut probe = TrickleProbe {
             started_at: Instant::now(),
@@ -61,6 +62,6 @@ impl RequestContext {
                 .is_ok_and(|counts| counts.iter().all(|count| *count >= Some(PROBE_BYTES)));
             *context.engine.trickle_probe.lock() = Some(probe);
         });
-        false
+        None
     }
 }

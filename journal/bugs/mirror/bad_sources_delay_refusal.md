@@ -20,7 +20,7 @@ present the old one. Even with them, a source that has the blob can send valid b
 every source could refuse the zeros of the script, but no source that sends a valid frame header.
 
 **Fix.** A second attempt at the rate rule passed the script in 16.4 s, and was dropped for the same reason. Now an install that has verified nothing for 8 s, and had been fast,
-asks its active sources for the first 256 KiB of the blob. If all send that within 2 s, the link is not the cause, and the install is refused unless a frame arrives within 5.3 s more.
+asks its active sources for the first 512 KiB of the blob. If all send that within 2 s, the link is not the cause, and the install is refused unless a frame arrives within 5.3 s of a [second request](throttled_response_is_refused.md).
 Over a link that has become slow the probe fails, so that install continues. The cost is at most one probe of 2 s for each verified frame, until the typical rate has fallen.
 
 **Still open.** Sources that are slow from the start, or answer the probe slowly too, send exactly what honest ones behind a slow link would, until the frame ends.

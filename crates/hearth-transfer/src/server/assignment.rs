@@ -54,7 +54,6 @@ struct Stream {
     buffer: Vec<u8>,
     /// When the stream first found every missing part assigned.
     idle_since: Option<Instant>,
-    assigned_at: Option<Instant>,
     /// When the stream last got its parts, or sent bytes of them.
     active_at: Option<Instant>,
     /// Whether its uploader's budget was charged for the assigned parts.
@@ -76,6 +75,9 @@ pub(super) struct PartTable {
     pub(super) remaining_bytes: u64,
     parts: Vec<Part>,
     streams: HashMap<StreamId, Stream>,
+    /// When each uploader first got each part, by uploader ID and part index. A release does not reset
+    /// it, so renewing a claim does not postpone a takeover.
+    assignment_times: HashMap<(u64, usize), Instant>,
 }
 
 impl PartTable {
@@ -88,6 +90,7 @@ impl PartTable {
             remaining_bytes: stored_size,
             parts: vec![Part::default(); 1 + blob.size.div_ceil(FRAME_BYTES as u64) as usize],
             streams: HashMap::new(),
+            assignment_times: HashMap::new(),
         }
     }
 
@@ -219,12 +222,13 @@ impl PartTable {
                 if is_duplicate {
                     budget.add_bytes(-(self.get_size(parts.clone()) as i64));
                 }
-                for part in &mut self.parts[parts.clone()] {
-                    part.stream_count += 1;
+                for index in parts.clone() {
+                    self.parts[index].stream_count += 1;
+                    let key = (id.uploader_id, index);
+                    self.assignment_times.entry(key).or_insert(now);
                 }
                 let stream = self.streams.entry(id).or_default();
                 stream.assigned_parts = parts;
-                stream.assigned_at = Some(now);
                 stream.active_at = Some(now);
                 stream.is_duplicate = is_duplicate;
             }
@@ -244,15 +248,16 @@ impl PartTable {
         };
         let senders = self
             .streams
-            .values()
-            .filter(|stream| stream.assigned_parts.contains(&part_index));
+            .iter()
+            .filter(|(_, stream)| stream.assigned_parts.contains(&part_index));
         let part_age = get_age(
             senders
                 .clone()
-                .filter_map(|stream| stream.assigned_at)
+                .filter_map(|(id, _)| self.assignment_times.get(&(id.uploader_id, part_index)))
+                .copied()
                 .max(),
         );
-        let silence = get_age(senders.filter_map(|stream| stream.active_at).max());
+        let silence = get_age(senders.filter_map(|(_, stream)| stream.active_at).max());
         part_age >= TAKEOVER_DELAY
             && (budget.balance_bytes >= 0
                 || silence >= SILENCE_TIMEOUT
@@ -385,6 +390,25 @@ mod tests {
             }
             let ratio = sent_bytes as f64 / (200 * INDEX.get_stored_size()) as f64;
             assert!(ratio < 1.25, "seed {seed}: {ratio}");
+        }
+    }
+
+    #[test]
+    fn renewing_a_claim_does_not_postpone_a_takeover() {
+        for (balance_bytes, expected) in [(0, TAKEOVER_DELAY), (-1, MAX_PART_DURATION)] {
+            let mut upload = Upload::new(Vec::new());
+            let mut budget = DuplicateBudget { balance_bytes };
+            let start = Instant::now();
+            let mut times = (0..1_000).map(|index| start + TICK * index);
+            let end = times.find(|&now| {
+                upload.table.release_stream(StreamId {
+                    uploader_id: 0,
+                    stream_index: 0,
+                });
+                upload.send_chunk(0, 1, &mut DuplicateBudget::default(), now);
+                upload.send_chunk(1, u64::MAX, &mut budget, now) > 0
+            });
+            assert_eq!(end, Some(start + expected));
         }
     }
 

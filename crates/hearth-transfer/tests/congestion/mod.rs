@@ -287,13 +287,16 @@ async fn install_leaves_a_source_that_trickles_one_frame_but_not_a_link_that_bec
     let fixture = Fixture::new();
     let fast_blob = fixture.insert_blob(FRAME_BYTES - 1_000);
     let slow_blob = fixture.insert_blob(2 * FRAME_BYTES - 1_000);
-    let fetch_blobs = async |is_link_slow: bool| {
+    let fetch_blobs = async |is_link_slow: bool, is_limit_per_response: bool| {
         let slow_path = get_blob_path(slow_blob.id);
-        // The second frame takes 16 s over the slow link, and 64 s otherwise. Only a probe has a range.
+        // The second frame takes 16 s over the slow link, and 64 s otherwise. A probe has a range
+        // from offset 0, and a repeated request for the second frame has a later one.
         let delay_frame = move |request: Request, next: Next| {
-            let is_probe = request.headers().contains_key("range");
+            let range = request.headers().get("range");
+            let is_probe = range.is_some_and(|range| range.as_bytes().starts_with(b"bytes=0-"));
             let is_slow = request.uri().path().ends_with(&slow_path) && (is_link_slow || !is_probe);
-            let fast_count = if is_probe { 0 } else { 130 };
+            let has_fast_start = range.is_none() || is_limit_per_response;
+            let fast_count = if has_fast_start { 130 } else { 0 };
             let chunk_delay = Duration::from_millis(if is_link_slow { 125 } else { 500 });
             async move {
                 let (parts, body) = next.run(request).await.into_parts();
@@ -322,7 +325,11 @@ async fn install_leaves_a_source_that_trickles_one_frame_but_not_a_link_that_bec
         discard_blobs(&fetcher, &[slow_blob]).await.is_ok()
     };
     assert_eq!(
-        tokio::join!(fetch_blobs(false), fetch_blobs(true)),
-        (false, true)
+        tokio::join!(
+            fetch_blobs(false, false),
+            fetch_blobs(true, false),
+            fetch_blobs(false, true)
+        ),
+        (false, true, true)
     );
 }
