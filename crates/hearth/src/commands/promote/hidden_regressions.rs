@@ -97,8 +97,8 @@ impl ReplacementPromotion<'_> {
     }
 }
 
-/// Returns the packages of `source` that a yank on the channel of `target` covers, unless one covers their
-/// build in `target` too.
+/// Returns the packages of `source` that a yank on the channel of `target` covers, if `target` has a build
+/// of them that none covers.
 async fn list_added_yanks(
     client: &Client,
     source: &Release,
@@ -108,33 +108,35 @@ async fn list_added_yanks(
     let head = client
         .fetch_graph(Query::new(target.channel.clone(), []))
         .await?;
-    let list_yanked =
-        async |release: &Release, platform: &Platform, names: BTreeSet<PackageName>| {
-            let query = Query {
-                release_sequence: Some(release.sequence),
-                platform: platform.clone(),
-                ..Query::new(release.channel.clone(), names)
-            };
-            let graph = client.fetch_present_roots(query).await?;
-            let packages = graph
-                .iter()
-                .flat_map(VerifiedGraph::list_roots)
-                .filter(|package| {
-                    let Recipe { name, version, .. } = &*package.recipe;
-                    head.find_output_yank(name, version, package.status.get_blob())
-                        .is_some()
-                });
-            Ok::<_, ClientError>(BTreeSet::from_iter(
-                packages.map(|package| package.recipe.name.clone()),
-            ))
+    let select_names = async |release: &Release,
+                              platform: &Platform,
+                              names: BTreeSet<PackageName>,
+                              is_yanked: bool| {
+        let query = Query {
+            release_sequence: Some(release.sequence),
+            platform: platform.clone(),
+            ..Query::new(release.channel.clone(), names)
         };
+        let graph = client.fetch_present_roots(query).await?;
+        let packages = graph
+            .iter()
+            .flat_map(VerifiedGraph::list_roots)
+            .filter(|package| {
+                let Recipe { name, version, .. } = &*package.recipe;
+                head.find_output_yank(name, version, package.status.get_blob())
+                    .is_some()
+                    == is_yanked
+            });
+        Ok::<_, ClientError>(BTreeSet::from_iter(
+            packages.map(|package| package.recipe.name.clone()),
+        ))
+    };
     let mut names = BTreeSet::from_iter(head.advisories.values().map(|yank| yank.package.clone()));
     names.remove(get_check_name());
     let mut packages = BTreeSet::new();
     for platform in platforms {
-        let source_names = list_yanked(source, platform, names.clone()).await?;
-        let added_names =
-            &source_names - &list_yanked(target, platform, source_names.clone()).await?;
+        let source_names = select_names(source, platform, names.clone(), true).await?;
+        let added_names = select_names(target, platform, source_names, false).await?;
         packages.extend(added_names.into_iter().map(|name| (name, platform.clone())));
     }
     Ok(packages)
