@@ -13,3 +13,5 @@ Comparing the two nodes' numbers of machines was rejected. A builder that the pl
 A turn can be wasted if the quorum lacks an operator that reaches no node, which costs one failover. Schedulers of a58d3112 neither report refusals nor yield.
 
 **Tests.** The script, `a_planner_without_a_quorum_hands_over_to_the_node_that_builders_reach` and `nodes_that_all_lack_a_quorum_take_ever_longer_turns`.
+
+**Still open.** Seed 2026 itself still fails: no handover starts in it, and the cause is not known.
