@@ -1,19 +1,37 @@
-# What the fixes after a58d3112 cost the main job
+# What the correctness fixes cost
 
-d4089df8 against a58d3112, alternately, on 32 idle cores of an AMD EPYC machine. The seed was new, and no run had a violation.
+## The log
 
-```sh
-hearth-bench generate deep --scale 0.1 --time-factor 0.008 --seed 270110811 --output-directory workload
-hearth-bench run workload --input-cache-gib 60
-```
+`hearth-bench log --no-audit` ran on an idle 32-core AMD EPYC machine, with five replicas on a tmpfs, three times on each
+commit in turn. No run had a violation.
 
-| | a58d3112 | d4089df8 |
+| | 4ae497b | a556366 |
 |---|---|---|
-| p99, s | 30.7, 31.2, 32.5 | 30.5, 34.0, 32.1 |
-| p100, s | 74, 56, 68 | 56, 73, 77 |
-| 90% of the demand, s | 22.4, 22.9, 22.8 | 23.2, 23.2, 22.0 |
-| Runs for each action | 5.68, 5.67, 5.68 | 5.66, 5.67, 5.65 |
-| CPU time of the whole command, s | 726, 702, 764 | 686, 757, 721 |
+| Records/s | 70,300, 77,000, 77,200 | 46,800, 48,200, 49,800 |
+| A follower's CPU time per record | 43 to 46 µs | 62 to 65 µs |
+| Acknowledgement at 25,000 records/s, p50 | 9.2 to 10.1 ms | 23.4 to 26.8 ms |
+| The same, p99 | 20 to 26 ms | 58 to 94 ms |
+| Visibility, p99 | 79 to 88 ms | 105 to 127 ms |
 
-The median p99 is 3% higher, which three runs cannot resolve. No link is full at this scale, so it shows nothing about the changes to transfers.
-The log's rate and the sandbox's overhead have not been compared.
+The likely cause is that a majority attests every receipt (`attestations.md`). No run isolated that change. The fixes stay.
+
+## `noop`, `log` and a cold install at 8d86f03
+
+[The earlier figures](earlier-figures.md) have the ranges. By the medians, `noop` lost 23% of its rate and the log 36%. The install is unchanged on a tmpfs, where
+flushing is free.
+
+## Sandbox profile 3
+
+`hearth build --no-fetch -j1` built the 37 packages of `examples/prepare.sh full`, sealed, on a tmpfs with `cpu_count = 2`. The builds of a round ran at the same time, at a load
+average of about 100 on 32 cores. Every output had the same id in all five. Times are seconds.
+
+| Round | Code | Elapsed | User | System |
+|---|---|---|---|---|
+| 1 | 4ae497b, profile 2 | 1,295 | 1,432 | 457 |
+| 1 | profile 3 before [failed reads were detected](bugs/sandbox/failed_read_is_signed.md) | 1,302 | 1,419 | 471 |
+| 1 | profile 3 | 1,338 | 1,427 | 492 |
+| 2 | 4ae497b, profile 2 | 1,473 | 1,432 | 445 |
+| 2 | profile 3 | 1,500 | 1,428 | 470 |
+
+So profile 3 took 2 to 3% longer, and 1 to 2% more processor time. Single packages varied by tens of percent in both directions, so two rounds under this load give no figure for any
+of them. A call at a site that cannot be patched costs about 35 µs. An earlier round was discarded, because another program moved its directories.
