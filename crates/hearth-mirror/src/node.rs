@@ -229,6 +229,7 @@ impl Mirror {
             () = self.run_scans() => Ok(()),
             () = self.run_sweeps() => Ok(()),
             () = self.run_flushes() => Ok(()),
+            () = self.shrink_pools() => Ok(()),
             () = self.maintain_caches() => Ok(()),
             () = self.run_scrubber(self.config.scrub_bytes_per_second) => Ok(()),
             () = shutdown.cancelled() => Ok(()),
@@ -268,6 +269,18 @@ impl Mirror {
             };
             if let Err(error) = self.run_blocking(flush).await {
                 self.report_disk_error(&error);
+            }
+        }
+    }
+
+    /// Continues each eviction by a quota that one update has left unfinished, forever.
+    async fn shrink_pools(self: &Arc<Self>) {
+        loop {
+            self.store.quota_exceeded.notified().await;
+            let run_update = |mirror: &Self| mirror.store.update(|_| Ok(()));
+            if let Err(error) = self.run_blocking(run_update).await {
+                self.report_disk_error(&error);
+                tokio::time::sleep(FLUSH_INTERVAL).await;
             }
         }
     }

@@ -535,7 +535,7 @@ impl Mirror {
             let now = std::time::Instant::now();
             self.repairs.lock().add_located_blob(now, missing);
             self.repairs_changed.notify_one();
-            self.scan_requests.request_scan();
+            self.scan_requests.request_handover();
         }
     }
 

@@ -119,8 +119,14 @@ async fn variants_that_no_mirror_stores_hide_no_stored_one() {
         .add_blob(now, missing, Cause::Replication);
     assert_eq!([2000, u32::MAX].map(is_queued), [true, false]);
     let mut attempt = Attempt::default();
+    let requests = &mirror.scan_requests;
+    requests.needs_file_check.store(false, SeqCst);
+    let requested_count = requests.requested_count.load(SeqCst);
     mirror.query_missing_blobs(&mut attempt).await.unwrap();
     assert_eq!([1999, u32::MAX].map(is_queued), [false, true]);
+    // A further handover follows the copy, but no further pass over the files.
+    assert!(requests.requested_count.load(SeqCst) > requested_count);
+    assert!(!requests.needs_file_check.load(SeqCst));
 }
 
 #[tokio::test]

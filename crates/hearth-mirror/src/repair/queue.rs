@@ -374,7 +374,9 @@ impl RepairQueue {
 
     /// Adds `missing`, which a mirror stores, whatever the entries that its operator has.
     pub(super) fn add_located_blob(&mut self, now: Instant, missing: MissingBlob) {
-        if !self.is_congested() {
+        if self.is_congested() {
+            self.has_refused_blobs = true;
+        } else {
             self.admit_blob(now, missing, Cause::Damage);
         }
     }

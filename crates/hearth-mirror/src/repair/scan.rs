@@ -9,6 +9,7 @@ use std::sync::atomic::{
 };
 use std::time::{Duration, Instant};
 
+use futures::future::try_join_all;
 use hearth_blob::ReadFailure;
 use hearth_core::BlobId;
 use hearth_transfer::server::retry_unreadable_blobs;
@@ -21,6 +22,9 @@ use crate::Mirror;
 
 /// Ids are hashes, so each step is a uniform sample, and finds widespread damage in a store of any size.
 const SCAN_STEP_ROW_COUNT: usize = 1_000;
+/// A scan without pauses divides the ids into this many ranges, each with its own thread.
+const SCAN_RANGE_COUNT: usize = 8;
+const LAST_ID: BlobId = BlobId([u8::MAX; 32]);
 /// The pause after a step, as a multiple of its duration, while no damage has been found.
 const SCAN_PAUSE_FACTOR: u32 = 20;
 const MAX_SCAN_PAUSE: Duration = Duration::from_secs(2);
@@ -64,6 +68,8 @@ struct ScanStep {
 #[derive(Default)]
 pub(crate) struct ScanRequests {
     pub(super) requested_count: AtomicU64,
+    /// Whether a request needs a pass over the files, and not only a further handover.
+    pub(super) needs_file_check: AtomicBool,
     /// The requests that wait only for their handover, or are complete.
     pub(super) scanned_count: AtomicU64,
     pub(super) completed_count: AtomicU64,
@@ -79,6 +85,12 @@ pub(crate) struct ScanRequests {
 
 impl ScanRequests {
     pub(crate) fn request_scan(&self) {
+        self.needs_file_check.store(true, SeqCst);
+        self.request_handover();
+    }
+
+    /// Requests a handover after the queued variants and failure logs have been attempted.
+    pub(super) fn request_handover(&self) {
         self.requested_count.fetch_add(1, SeqCst);
         self.added.notify_one();
     }
@@ -115,14 +127,18 @@ impl Mirror {
         let mut is_urgent = true;
         loop {
             let started_at = Instant::now();
-            let result = if self.scan_requests.needs_scan() && self.has_caught_up.load(Relaxed) {
+            let result = if self.is_requested_scan_due() {
                 self.run_requested_scan()
                     .await
                     .map(|()| ScanStep::default())
             } else if is_urgent {
-                self.scan_table().await.map(|()| ScanStep::default())
+                // A requested scan reads every row again, so it ends this one.
+                let needs_file_check = &self.scan_requests.needs_file_check;
+                self.scan_table(|| self.is_requested_scan_due() && needs_file_check.load(SeqCst))
+                    .await
+                    .map(|()| ScanStep::default())
             } else {
-                self.run_scan_step(start).await
+                self.run_scan_step(start, LAST_ID).await
             };
             let step = result
                 .inspect_err(|error| self.report_disk_error(error))
@@ -138,11 +154,36 @@ impl Mirror {
         }
     }
 
+    fn is_requested_scan_due(&self) -> bool {
+        self.scan_requests.needs_scan() && self.has_caught_up.load(Relaxed)
+    }
+
     async fn run_requested_scan(self: &Arc<Self>) -> io::Result<()> {
-        let requested_count = self.scan_requests.requested_count.load(SeqCst);
+        let requests = &self.scan_requests;
+        let requested_count = requests.requested_count.load(SeqCst);
+        if requests.needs_file_check.swap(false, SeqCst) {
+            self.queue_missing_blobs()
+                .await
+                .inspect_err(|_| requests.needs_file_check.store(true, SeqCst))?;
+        } else {
+            self.wait_for_queue_space().await;
+        }
+        // Variants and failure logs may not exist, so they count as missing only until one attempt has
+        // ended. The handover looks for those that the queue has refused.
+        while self.repairs.lock().has_untried_optional_blobs() {
+            sleep(COPY_POLL_INTERVAL).await;
+        }
+        requests.scanned_count.store(requested_count, SeqCst);
+        requests.scanned.notify_one();
+        Ok(())
+    }
+
+    async fn queue_missing_blobs(self: &Arc<Self>) -> io::Result<()> {
         let retain_outputs = |mirror: &Self| {
             // The follower retains a reused output only while it is current and its writes last.
-            let live_ids = mirror.list_live_blobs()?;
+            let mut live_ids = Vec::from_iter(mirror.list_live_blobs()?);
+            // In this order each page of the table is read once.
+            live_ids.sort_unstable();
             mirror.retain_outputs(live_ids, Cause::Damage)?;
             mirror.record_earlier_evictions()
         };
@@ -153,41 +194,56 @@ impl Mirror {
             repairs.mark_pending_copies(Instant::now(), |id| placement.is_primary(id));
         };
         self.run_blocking(mark_copies).await;
-        self.scan_table().await?;
-        // Variants and failure logs may not exist, so they count as missing only until one attempt has
-        // ended. The handover looks for those that the queue has refused.
-        while self.repairs.lock().has_untried_optional_blobs() {
-            sleep(COPY_POLL_INTERVAL).await;
-        }
-        self.scan_requests
-            .scanned_count
-            .store(requested_count, SeqCst);
-        self.scan_requests.scanned.notify_one();
+        self.scan_table(|| false).await
+    }
+
+    /// Scans every row without pauses, unless `should_stop` holds after a step.
+    async fn scan_table(self: &Arc<Self>, should_stop: impl Fn() -> bool) -> io::Result<()> {
+        let get_range_end = |index: usize| {
+            let mut id = LAST_ID;
+            id.0[0] = ((index + 1) * 256 / SCAN_RANGE_COUNT - 1) as u8;
+            id
+        };
+        let should_stop = &should_stop;
+        let scan_range = |index: usize| async move {
+            let mut start = index.checked_sub(1).map(get_range_end);
+            loop {
+                let step = self.run_scan_step(start, get_range_end(index)).await?;
+                start = step.next_start;
+                if start.is_none() || should_stop() {
+                    return io::Result::Ok(());
+                }
+            }
+        };
+        try_join_all((0..SCAN_RANGE_COUNT).map(scan_range)).await?;
         Ok(())
     }
 
-    async fn scan_table(self: &Arc<Self>) -> io::Result<()> {
-        let mut start = self.run_scan_step(None).await?.next_start;
-        while start.is_some() {
-            start = self.run_scan_step(start).await?.next_start;
-        }
-        Ok(())
-    }
-
-    async fn run_scan_step(self: &Arc<Self>, start: Option<BlobId>) -> io::Result<ScanStep> {
+    async fn wait_for_queue_space(&self) {
         while self.repairs.lock().is_congested() {
             sleep(MAX_SCAN_PAUSE).await;
         }
+    }
+
+    async fn run_scan_step(
+        self: &Arc<Self>,
+        start: Option<BlobId>,
+        end: BlobId,
+    ) -> io::Result<ScanStep> {
+        self.wait_for_queue_space().await;
         let result = self
-            .run_blocking(move |mirror| mirror.scan_rows(start))
+            .run_blocking(move |mirror| mirror.scan_rows(start, end))
             .await;
         self.has_scanned.store(true, Relaxed);
         result
     }
 
-    fn scan_rows(&self, start: Option<BlobId>) -> io::Result<ScanStep> {
+    /// Checks the first rows whose ids follow `start` and are at most `end`.
+    fn scan_rows(&self, start: Option<BlobId>, end: BlobId) -> io::Result<ScanStep> {
         let mut rows = self.store.list_rows(start, SCAN_STEP_ROW_COUNT)?;
+        rows.retain(|&(id, _)| id <= end);
         let next_start = rows.get(SCAN_STEP_ROW_COUNT - 1).map(|(id, _)| *id);
+        self.store.remove_stored_rows(&mut rows)?;
         let mut missing_ids = Vec::new();
         let mut has_found_damage = self.store.record_deletions(&mut rows)? > 0;
         for (id, row) in rows {

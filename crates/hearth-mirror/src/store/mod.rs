@@ -9,7 +9,7 @@ mod limits;
 mod quota;
 mod rows;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -18,9 +18,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use hearth_blob::{BlobDirectory, BlobError, ReadFailure};
 use hearth_core::{ActionId, BlobId, BlobRef, OperatorId};
 use hearth_io::CancellationToken;
-use hearth_io::fs::ignore_not_found;
+use hearth_io::fs::{does_syncfs_report_errors, ignore_not_found, sync_file_system};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use tokio::sync::Notify;
 
 pub(crate) use database::{Database, Reader, Table, Writer, is_damage};
 pub(crate) use limits::Limits;
@@ -34,6 +35,10 @@ pub(crate) const DATABASE_FILE: &str = "blobs.redb";
 /// Has its one row once the table reflects the whole log. Until then a blob without a row may be
 /// required by an entry that has not been applied.
 pub(crate) const IS_COMPLETE: Table<(), ()> = Table::new(b'i');
+/// Changed files up to this size are synced and recorded together. A larger one takes longer to hash.
+const MAX_BATCHED_FILE_BYTES: u64 = 1 << 20;
+/// A sync of the file system also waits for other writers' data, so fewer files are synced singly.
+const MIN_FILE_SYSTEM_SYNC_COUNT: usize = 64;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Insertion {
@@ -53,6 +58,8 @@ pub(crate) struct BlobStore {
     pub(crate) limits: Limits,
     /// Whether this process has applied the log up to its end. Until then no quota deletes a blob.
     pub(crate) has_caught_up: Arc<AtomicBool>,
+    /// Notified by each update that leaves a pool above its capacity. Any further update shrinks it.
+    pub(crate) quota_exceeded: Notify,
     /// Cancels each upload in progress if its reservation is evicted.
     reservations: Mutex<HashMap<Item, CancellationToken>>,
     /// One for each shard, so that concurrent calls hash a file, or write a small one, once.
@@ -71,6 +78,7 @@ impl BlobStore {
             evicted_count: Counter::default(),
             limits,
             has_caught_up: Arc::default(),
+            quota_exceeded: Notify::new(),
             reservations: Mutex::default(),
             verification_locks: std::array::from_fn(|_| Mutex::default()),
         };
@@ -119,7 +127,9 @@ impl BlobStore {
                 evicted: Vec::new(),
             };
             let value = change(&mut update)?;
-            update.enforce_quotas(is_current)?;
+            if update.enforce_quotas(is_current)? {
+                self.quota_exceeded.notify_one();
+            }
             // The transaction keeps a blob from becoming required before its file is deleted.
             for &item in &update.evicted {
                 match item {
@@ -245,12 +255,52 @@ impl BlobStore {
         self.update(|update| match (file, blob) {
             // An insertion or an eviction intervened, and records its own result.
             _ if self.read_fingerprint(id)? != file => Ok(false),
-            (Some(file), Some(blob)) => update.record_file(blob, file, Vec::new()).map(|()| true),
+            (Some(file), Some(blob)) => update.record_changed_file(blob, file).map(|()| true),
             _ => {
                 file.map_or(Ok(()), |_| self.directory.remove(id))?;
                 update.record_missing_file(id).map(|()| false)
             }
         })
+    }
+
+    /// Removes from `rows` those whose file is unchanged, or small and intact. The latter take one sync
+    /// and one transaction, since a copy of the directory changes every fingerprint.
+    pub(crate) fn remove_stored_rows(&self, rows: &mut Vec<(BlobId, BlobRow)>) -> io::Result<()> {
+        let mut intact_files = Vec::new();
+        // `check_file` repeats each failure, and handles it.
+        rows.retain(|&(id, row)| match self.read_fingerprint(id) {
+            Ok(Some(file)) if row.file == Some(file) => false,
+            Ok(Some(file)) if file.size <= MAX_BATCHED_FILE_BYTES => {
+                intact_files.extend(self.directory.verify(id).map(|blob| (blob, file)));
+                true
+            }
+            _ => true,
+        });
+        let ids = Vec::from_iter(intact_files.iter().map(|(blob, _)| blob.id));
+        if ids.is_empty() || self.sync_files(&ids).is_err() {
+            return Ok(());
+        }
+        let mut stored_ids = HashSet::new();
+        self.update(|update| {
+            for (blob, file) in intact_files {
+                if self.read_fingerprint(blob.id).ok() == Some(Some(file)) {
+                    update.record_changed_file(blob, file)?;
+                    stored_ids.insert(blob.id);
+                }
+            }
+            Ok(())
+        })?;
+        rows.retain(|(id, _)| !stored_ids.contains(id));
+        Ok(())
+    }
+
+    fn sync_files(&self, ids: &[BlobId]) -> io::Result<()> {
+        let shard = self.directory.get_path(ids[0]).with_file_name("");
+        if ids.len() >= MIN_FILE_SYSTEM_SYNC_COUNT && does_syncfs_report_errors(&shard) {
+            sync_file_system(&shard)
+        } else {
+            ids.iter().try_for_each(|&id| self.directory.sync_blob(id))
+        }
     }
 
     /// Clears the fingerprint of each of `rows` whose file is gone, in one transaction. Returns their

@@ -3,6 +3,7 @@
 //! When the space is full, the operator that uses the most loses its oldest claim. So a flood
 //! displaces only the flooder's data, until it uses no more than anyone else.
 
+use std::collections::BinaryHeap;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -57,6 +58,15 @@ struct Totals {
     claim_count: u64,
 }
 
+/// A row of [`ACCOUNTS`] while its pool shrinks. It is ordered by `size` first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Account {
+    size: u64,
+    owner: Owner,
+    /// That of the last dropped claim. A search from the first one would visit every deleted row.
+    dropped_sequence: Sequence,
+}
+
 impl Pool {
     pub(crate) fn read_used_size(self, reader: &Reader) -> io::Result<u64> {
         Ok(reader.get(TOTALS, &self)?.unwrap_or_default().used_size)
@@ -96,16 +106,18 @@ impl Pool {
         size: u64,
     ) -> io::Result<Vec<Item>> {
         self.charge(writer, owner, item, size)?;
-        self.shrink_to(writer, capacity, &[item])
+        self.shrink_to(writer, capacity, &[item], usize::MAX)
     }
 
-    /// Drops claims until the pool fits in `capacity`, and returns the items to delete. Those of
-    /// `new_items` that alone exceed `capacity` come first, so that they displace nothing.
+    /// Drops claims until the pool fits in `capacity`, but at most `max_claim_count`, and returns the
+    /// items to delete. Those of `new_items` that alone exceed `capacity` come first, so that they
+    /// displace nothing.
     pub(crate) fn shrink_to(
         self,
         writer: &mut Writer,
         capacity: u64,
         new_items: &[Item],
+        max_claim_count: usize,
     ) -> io::Result<Vec<Item>> {
         let mut evicted = Vec::new();
         if self.read_used_size(writer)? <= capacity {
@@ -118,8 +130,22 @@ impl Pool {
                 evicted.push(item);
             }
         }
-        while self.read_used_size(writer)? > capacity {
-            evicted.extend(self.drop_claim_of_largest_account(writer)?);
+        let mut accounts = BinaryHeap::new();
+        for row in writer.iter_after(ACCOUNTS, None)? {
+            let ((pool, owner), size) = row?;
+            accounts.extend((pool == self).then_some(Account {
+                size,
+                owner,
+                dropped_sequence: [0; 8],
+            }));
+        }
+        for _ in 0..max_claim_count {
+            if self.read_used_size(writer)? <= capacity {
+                break;
+            }
+            let mut account = accounts.pop().ok_or_else(|| self.create_total_error())?;
+            evicted.extend(self.drop_oldest_claim(writer, &mut account)?);
+            accounts.extend((account.size > 0).then_some(account));
         }
         Ok(evicted)
     }
@@ -155,27 +181,27 @@ impl Pool {
         Ok(allocation.claims.iter().map(|(owner, _)| *owner).collect())
     }
 
-    /// Returns the item if that was its last claim.
-    fn drop_claim_of_largest_account(self, writer: &mut Writer) -> io::Result<Option<Item>> {
-        let create_error = || {
-            let message = format!("the total of pool {self:?} exceeds the sum of its claims");
-            io::Error::new(io::ErrorKind::InvalidData, message)
-        };
-        let accounts: Vec<_> = writer
-            .iter_after(ACCOUNTS, None)?
-            .collect::<io::Result<_>>()?;
-        let ((_, owner), _) = accounts
-            .into_iter()
-            .filter(|((pool, _), _)| *pool == self)
-            .max_by_key(|(_, size)| *size)
-            .ok_or_else(create_error)?;
+    fn create_total_error(self) -> io::Error {
+        let message = format!("the total of pool {self:?} exceeds the sum of its claims");
+        io::Error::new(io::ErrorKind::InvalidData, message)
+    }
+
+    /// Returns the item if that was its last claim. No other account changes.
+    fn drop_oldest_claim(
+        self,
+        writer: &mut Writer,
+        account: &mut Account,
+    ) -> io::Result<Option<Item>> {
+        let owner = account.owner;
         let (key, item) = writer
-            .iter_after(CLAIMS, Some((self, owner, [0; 8])))?
+            .iter_after(CLAIMS, Some((self, owner, account.dropped_sequence)))?
             .next()
-            .ok_or_else(create_error)??;
+            .ok_or_else(|| self.create_total_error())??;
         let mut allocation = writer
             .get(ALLOCATIONS, &(self, item))?
-            .ok_or_else(create_error)?;
+            .ok_or_else(|| self.create_total_error())?;
+        account.size -= allocation.size;
+        (_, _, account.dropped_sequence) = key;
         if allocation.claims.len() == 1 {
             self.release(writer, item)?;
             return Ok(Some(item));
@@ -224,6 +250,8 @@ pub(super) fn release_uploads(writer: &mut Writer) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use rand::{RngExt, SeedableRng};
+
     use super::super::database::Database;
     use super::*;
 
@@ -275,6 +303,29 @@ mod tests {
             assert_eq!(POOL.read_used_size(writer)?, 9 * UNIT);
             Ok(())
         });
+    }
+
+    #[test]
+    fn one_call_drops_the_same_claims_as_a_call_for_each() {
+        for seed in 0..20 {
+            let results = [1, usize::MAX].map(|max_count| {
+                let mut rng = rand::rngs::StdRng::seed_from_u64(seed);
+                let mut evicted = Vec::new();
+                run_transaction(|writer| {
+                    for _ in 0..200 {
+                        let owner = Some(OperatorId(rng.random_range(0..5)));
+                        let size = rng.random_range(UNIT..4 * UNIT);
+                        POOL.charge(writer, owner, create_item(rng.random_range(0..100)), size)?;
+                    }
+                    while POOL.read_used_size(writer)? > 20 * UNIT {
+                        evicted.extend(POOL.shrink_to(writer, 20 * UNIT, &[], max_count)?);
+                    }
+                    Ok(())
+                });
+                evicted
+            });
+            assert_eq!(results[0], results[1], "seed {seed}");
+        }
     }
 
     #[test]

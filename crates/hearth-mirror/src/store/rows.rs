@@ -16,6 +16,8 @@ use super::quota::{Item, Owner, Pool};
 /// This many stored variants of each dispute are evicted only after every surplus variant. Two
 /// make a diff, and the third covers the eviction of one whose operator floods the pool.
 const PRIMARY_VARIANT_COUNT: usize = 3;
+/// One change drops at most this many claims of each pool, since it excludes other writers.
+pub(super) const MAX_DROPPED_CLAIM_COUNT: usize = 1024;
 
 pub(crate) const BLOBS: Table<BlobId, BlobRow> = Table::new(b'b');
 /// The pools that share `max_variant_bytes`. Each gets what the earlier ones leave.
@@ -316,6 +318,22 @@ impl Update<'_, '_> {
         self.write_row(blob.id, row, owners)
     }
 
+    /// As [`Self::record_file`] without owners. If only the change time differs, no charge changes.
+    pub(super) fn record_changed_file(
+        &mut self,
+        blob: BlobRef,
+        file: Fingerprint,
+    ) -> io::Result<()> {
+        match self.writer.get(BLOBS, &blob.id)? {
+            Some(row) if row.file.is_some_and(|previous| previous.size == file.size) => {
+                let file = Some(file);
+                self.writer
+                    .insert(BLOBS, &blob.id, &BlobRow { file, ..row })
+            }
+            _ => self.record_file(blob, file, Vec::new()),
+        }
+    }
+
     pub(crate) fn record_missing_file(&mut self, id: BlobId) -> io::Result<()> {
         match self.writer.get(BLOBS, &id)? {
             Some(row) => self.write_row(id, BlobRow { file: None, ..row }, Vec::new()),
@@ -415,23 +433,32 @@ impl Update<'_, '_> {
     /// Ends the change by shrinking each pool to its capacity. A blob that the change has made
     /// required is in no pool by then. Unless `is_current`, an entry that has not been applied may
     /// require any blob, so none is deleted, and a new upload that does not fit is cancelled.
-    pub(super) fn enforce_quotas(&mut self, is_current: bool) -> io::Result<()> {
+    /// Returns whether a pool must shrink further in another change.
+    pub(super) fn enforce_quotas(&mut self, is_current: bool) -> io::Result<bool> {
         let mut evicted = Vec::new();
+        let mut shrink_pool = |pool: Pool, writer: &mut Writer, capacity| {
+            let max_count = MAX_DROPPED_CLAIM_COUNT;
+            evicted.extend(pool.shrink_to(writer, capacity, &self.charged, max_count)?);
+            io::Result::Ok(pool.read_used_size(writer)? > capacity)
+        };
+        let mut has_excess = false;
+        let mut capacity = self.limits.max_variant_bytes;
+        for pool in VARIANT_POOLS {
+            // The capacity of the later pools is unknown until this one fits.
+            if (is_current || pool == Pool::Pins) && shrink_pool(pool, self.writer, capacity)? {
+                has_excess = true;
+                break;
+            }
+            capacity = capacity.saturating_sub(pool.read_used_size(self.writer)?);
+        }
         let capacity = self.limits.max_unbound_bytes.load(Relaxed);
         if is_current {
-            evicted = Pool::Unbound.shrink_to(self.writer, capacity, &self.charged)?;
+            has_excess |= shrink_pool(Pool::Unbound, self.writer, capacity)?;
         } else if let [upload @ Item::Upload(..)] = self.charged[..]
             && Pool::Unbound.read_used_size(self.writer)? > capacity
         {
             Pool::Unbound.release(self.writer, upload)?;
             evicted.push(upload);
-        }
-        let mut capacity = self.limits.max_variant_bytes;
-        for pool in VARIANT_POOLS {
-            if is_current || pool == Pool::Pins {
-                evicted.extend(pool.shrink_to(self.writer, capacity, &self.charged)?);
-            }
-            capacity = capacity.saturating_sub(pool.read_used_size(self.writer)?);
         }
         for item in evicted {
             if let Item::Blob(id) = item {
@@ -439,6 +466,6 @@ impl Update<'_, '_> {
             }
             self.evicted.push(item);
         }
-        Ok(())
+        Ok(has_excess)
     }
 }

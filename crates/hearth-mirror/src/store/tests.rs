@@ -1,3 +1,4 @@
+use futures::FutureExt;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -125,4 +126,57 @@ fn a_refuted_output_that_is_speculated_again_is_no_eviction_candidate() {
     assert_eq!(count_candidates(), 1);
     retain_blobs(&store, &[(blob, Retention::Speculative(ActionId([1; 32])))]);
     assert_eq!(count_candidates(), 0);
+}
+
+#[test]
+fn a_batch_records_copied_files_and_leaves_the_damaged_ones() {
+    let root = tempfile::tempdir().unwrap();
+    let store = open_store(root.path());
+    let blobs = (0..100).map(|number| store.directory.insert_nar(&create_nar(number)).unwrap());
+    let page = Vec::from_iter(blobs.map(|blob| (blob, Retention::Irreplaceable(ACTION))));
+    retain_blobs(&store, &page);
+    // The other rows have no fingerprint.
+    assert!(page[..50].iter().all(|(blob, _)| store.is_stored(blob.id)));
+    for (index, (blob, _)) in page.iter().enumerate() {
+        let path = store.directory.get_path(blob.id);
+        let mut stored = std::fs::read(&path).unwrap();
+        *stored.last_mut().unwrap() ^= u8::from(index == 0);
+        std::fs::remove_file(&path).unwrap();
+        if index != 1 {
+            std::fs::write(&path, stored).unwrap();
+        }
+    }
+    let mut rows = store.list_rows(None, page.len()).unwrap();
+    store.remove_stored_rows(&mut rows).unwrap();
+    let remaining_ids = HashSet::from_iter(rows.iter().map(|(id, _)| *id));
+    assert_eq!(remaining_ids, HashSet::from([page[0].0.id, page[1].0.id]));
+    for (blob, _) in &page[2..] {
+        let row = store.find_row(blob.id).unwrap().unwrap();
+        assert_eq!(row.file, store.read_fingerprint(blob.id).unwrap());
+    }
+    let usage = store.database.read(budget::read_usage).unwrap();
+    assert_eq!(usage.size, 100 * budget::round_size(1));
+}
+
+#[test]
+fn a_pool_far_above_its_capacity_shrinks_in_bounded_updates() {
+    let root = tempfile::tempdir().unwrap();
+    let store = open_store(root.path());
+    let batch_length = rows::MAX_DROPPED_CLAIM_COUNT as u64;
+    let charge_items = |update: &mut Update| {
+        (0..2 * batch_length + 10).try_for_each(|number| {
+            let item = Item::Blob(BlobRef::from_nar(&number.to_le_bytes()).id);
+            let owner = Some(OperatorId(number as u32 % 7));
+            update.charge_item(Pool::SurplusVariants, owner, item, 1)
+        })
+    };
+    store.update(charge_items).unwrap();
+    finish_replay(&store);
+    let mut evicted_counts = vec![store.evicted_count.get()];
+    while store.quota_exceeded.notified().now_or_never().is_some() {
+        store.update(|_| Ok(())).unwrap();
+        evicted_counts.push(store.evicted_count.get());
+    }
+    let expected = [batch_length, 2 * batch_length, 2 * batch_length + 9];
+    assert_eq!(evicted_counts, expected);
 }
