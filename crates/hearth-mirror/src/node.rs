@@ -44,6 +44,8 @@ pub(crate) const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(30);
 const MAX_BUFFERED_INSERTION_COUNT: usize = 4096;
 /// The blob cache is cleared this often, so its size follows the current load and not the uptime.
 const BLOB_CACHE_LIFETIME: Duration = Duration::from_secs(30);
+/// For how long an interrupted copy keeps its bytes, and asks the sources again.
+const COPY_RESUME_WINDOW: Duration = Duration::from_secs(10);
 
 /// Runs a mirror until `shutdown`.
 pub async fn run(config: Config, shutdown: CancellationToken) -> anyhow::Result<()> {
@@ -123,9 +125,10 @@ impl Mirror {
         claim_directory(&store, genesis.compute_network_id(), &config.trust_file)?;
         let evidence = EvidenceService::open(&config.data_directory, genesis.clone())?;
         let http = build_client(&ClientOptions::default())?;
-        // The repair queue does the retrying, without holding a slot meanwhile.
+        // The repair queue retries a copy that has not started, without holding a slot meanwhile.
         let options = FetchOptions {
             retry_window: Duration::ZERO,
+            resume_window: COPY_RESUME_WINDOW,
             prefers_upload_target: true,
             ..FetchOptions::default()
         };

@@ -6,7 +6,8 @@ use hearth_blob::{PREAMBLE_BYTES, get_blob_path, parse_preamble};
 use hearth_core::{BlobId, BlobRef};
 use hearth_io::wire::fetch_bytes;
 use hearth_io::{HttpClient, HttpUrl, Redirects};
-use reqwest::header::{HeaderMap, RANGE};
+use reqwest::StatusCode;
+use reqwest::header::{CONTENT_LENGTH, HeaderMap, RANGE};
 
 const PREAMBLE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -27,4 +28,17 @@ pub(crate) async fn fetch_blob_ref(
         id,
         &fetch_bytes(request, PREAMBLE_BYTES).await?,
     )?)
+}
+
+/// Returns the size that the server at `url` states for its file of `id`.
+pub(crate) async fn fetch_stored_size(http: &HttpClient, url: &HttpUrl, id: BlobId) -> Option<u64> {
+    let request = http
+        .head(url.join(&get_blob_path(id)))
+        .redirects(Redirects::SameOrigin)
+        .timeout(PREAMBLE_TIMEOUT);
+    let response = request.send().await.ok()?;
+    let size = response.headers().get(CONTENT_LENGTH)?.to_str().ok()?;
+    size.parse()
+        .ok()
+        .filter(|_| response.status() == StatusCode::OK)
 }

@@ -42,6 +42,8 @@ pub struct FetchOptions {
     /// For how long without progress unreachable sources are tried again. With zero, each source is
     /// asked once.
     pub retry_window: Duration,
+    /// The least such time once a part of the blob has arrived, which a failure would discard.
+    pub resume_window: Duration,
     /// How much longer a source that is still receiving the blob is asked, besides 1 s for each MiB.
     pub pending_window: Duration,
     /// Whether the mirror that receives a blob's upload is asked before faster ones of its tier.
@@ -67,6 +69,7 @@ impl Default for FetchOptions {
             min_hedge_delay: Duration::from_millis(250),
             stall_timeout: Duration::from_secs(6),
             retry_window: Duration::from_secs(8),
+            resume_window: Duration::ZERO,
             pending_window: Duration::ZERO,
             prefers_upload_target: false,
             refusal_timeout: Duration::MAX,

@@ -141,7 +141,9 @@ impl Transfer {
                 return Ok(frame);
             }
             // A waiting user gets a refusal instead, unless whole frames arrive.
-            if options.is_background && self.get_partial_size() >= partial_size + PACKET_BYTES {
+            if (options.is_background || !options.resume_window.is_zero())
+                && self.get_partial_size() >= partial_size + PACKET_BYTES
+            {
                 started_at = Instant::now();
                 backoff.reset();
             }
@@ -512,8 +514,13 @@ impl Transfer {
         };
         let fill_time =
             Duration::from_secs(self.blob_context.blob.size / MIN_FILL_BYTES_PER_SECOND);
+        let has_started = self.frames.start > 0 || self.partial_frame.is_some();
         match failure {
-            _ if options.retry_window.is_zero() || !failure.is_transient() => Duration::ZERO,
+            _ if !failure.is_transient() => Duration::ZERO,
+            _ if has_started && options.resume_window > options.retry_window => {
+                options.resume_window
+            }
+            _ if options.retry_window.is_zero() => Duration::ZERO,
             Failure::Pending if is_lost() => options.retry_window + fill_time,
             Failure::Pending | Failure::Busy => {
                 options.retry_window + options.pending_window + fill_time

@@ -20,19 +20,19 @@ use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
 use hearth_api::mirror::{BLOB_STATES_PATH, BlobState, UNCHECKED_FILES_QUERY};
-use hearth_blob::BlobError;
+use hearth_blob::{BlobError, MAX_BLOB_BYTES, get_max_stored_size};
 use hearth_core::{BlobId, BlobRef};
 use hearth_io::RequestError;
 use hearth_io::wire::{encode, fetch_borsh};
 use hearth_transfer::server::{Fill, ServerHooks};
-use hearth_transfer::{Destination, FetchError, rank_mirrors};
+use hearth_transfer::{Destination, FetchError, Fetcher, rank_mirrors};
 use tokio::task::JoinSet;
 
 use crate::Mirror;
 use crate::admission::RequestClass;
 use crate::eviction::Requester;
 use crate::follower::{LogState, list_signers};
-use crate::preamble::fetch_blob_ref;
+use crate::preamble::{fetch_blob_ref, fetch_stored_size};
 use crate::store::{BlobRow, Insertion, Owner, Retention};
 use queue::Failure;
 pub(crate) use queue::{Cause, MissingBlob, RepairQueue};
@@ -233,18 +233,13 @@ impl Mirror {
             _ => &self.output_fetcher,
         };
         let mut blob = blob;
-        let directory = &self.store.directory;
-        let mut result = fetcher.fetch_to_directory(blob, directory).await;
+        let mut result = self.fetch_blob(fetcher, blob).await;
         // The size of a variant or a failure log is only the claim of one record.
         if result.as_ref().is_err_and(|error| !error.is_missing())
             && retention.get_operator().is_some()
         {
             for candidate in self.fetch_other_sizes(blob).await {
-                if fetcher
-                    .fetch_to_directory(candidate, directory)
-                    .await
-                    .is_ok()
-                {
+                if self.fetch_blob(fetcher, candidate).await.is_ok() {
                     blob = candidate;
                     result = Ok(());
                     break;
@@ -291,6 +286,26 @@ impl Mirror {
                     .record_failure(Instant::now(), blob.id, Failure::Write);
             }
         }
+    }
+
+    /// Downloads `blob`, unless the smallest file that a source states would not fit.
+    async fn fetch_blob(&self, fetcher: &Fetcher, blob: BlobRef) -> Result<(), FetchError> {
+        let directory = &self.store.directory;
+        let max_size = get_max_stored_size(blob.size.min(MAX_BLOB_BYTES));
+        if directory.check_free_space(max_size).is_err() {
+            let reports = fetcher.get_source_reports();
+            let urls = Vec::from_iter(reports.iter().filter_map(|each| each.source.parse().ok()));
+            let requests = urls
+                .iter()
+                .map(|url| fetch_stored_size(&self.http, url, blob.id));
+            if let Some(size) = join_all(requests).await.into_iter().flatten().min()
+                && let Err(error) = directory.check_free_space(size)
+            {
+                let source = error.into();
+                return Err(FetchError::Destination { blob, source });
+            }
+        }
+        fetcher.fetch_to_directory(blob, directory).await
     }
 
     /// Returns `blob` with each different size that the copy of another mirror states.
