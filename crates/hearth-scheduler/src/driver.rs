@@ -18,7 +18,7 @@ use crate::link::Sessions;
 use crate::log_sizes::{LogSizes, get_unix_ms};
 use crate::metrics::Metrics;
 use crate::poll_server::PollServer;
-use crate::worker::{Clock, StateMachine, Worker};
+use crate::worker::{Clock, MAX_BATCH_DURATION, StateMachine, Worker};
 
 /// The least time for which a computed [`NodeStatus`] is reused.
 const STATUS_LIFETIME_MS: Millis = 50;
@@ -110,8 +110,16 @@ impl Driver {
         }
     }
 
+    /// Applies the entries of `page` that the state lacks, for up to [`MAX_BATCH_DURATION`].
     pub(crate) fn apply_page(&mut self, page: &LogPage) -> Result<(), StoreError> {
-        for entry in &page.entries {
+        let deadline = Instant::now() + MAX_BATCH_DURATION;
+        let start = (self.state.get_size() - page.start) as usize;
+        let mut end = start;
+        for entry in &page.entries[start..] {
+            if end > start && Instant::now() >= deadline {
+                break;
+            }
+            end += 1;
             let events = self.state.apply_entry(entry)?;
             for event in &events {
                 if let Event::Key(index) = event {
@@ -126,13 +134,17 @@ impl Driver {
                 }
             }
         }
-        hearth_api::record_applied_leaves(&mut self.state, &page.leaves)?;
-        self.state.save().flush()?;
-        if self.log_contact_at.is_none() && !page.is_last() {
+        hearth_api::record_applied_leaves(&mut self.state, &page.leaves[start..end])?;
+        // Saving encodes every changed action, and most of them change again before the snapshot.
+        if self.state.get_store_mut().is_snapshot_due()? {
+            self.state.save().flush()?;
+        }
+        let is_caught_up = self.state.get_size() >= page.log_size;
+        if self.log_contact_at.is_none() && !is_caught_up {
             return Ok(());
         }
         self.log_contact_at = Some(self.now);
-        if page.is_last() {
+        if is_caught_up {
             self.caught_up_at = self.now;
         }
         let schedulers = &self.state.get_registry().get_charter().services.schedulers;
@@ -256,7 +268,8 @@ impl Driver {
         for (node, report) in self.sessions.take_reports().chain(reports) {
             planner.handle_report(self.now, &self.state, node, report)?;
         }
-        let effects = planner.flush(self.now, &self.state)?;
+        let deadline = Instant::now() + MAX_BATCH_DURATION;
+        let effects = planner.flush_until(self.now, &self.state, || Instant::now() >= deadline)?;
         // The receivers end only with the node.
         if effects.schedule.count_items() > 0 {
             let schedules = self.state.partition_schedule(effects.schedule);

@@ -9,7 +9,7 @@ use borsh::BorshSerialize;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hearth_api::log::Rejection;
-use hearth_api::{Backoff, LogError, LogFollower};
+use hearth_api::{Backoff, LogError, LogFollower, LogPage};
 use hearth_core::{Charter, Entry, MAX_SCHEDULE_BYTES, Schedule, Signed, Submission};
 use hearth_planner::election::Duty;
 use tokio::sync::mpsc;
@@ -46,32 +46,42 @@ pub(crate) async fn follow_log_forever(node: &Node) -> Infallible {
         };
         let apply_pages = async {
             for page in page.split_costly_entries() {
-                let has_entries = !page.entries.is_empty();
-                while page.entries.last().is_some_and(Entry::is_costly)
-                    && node
-                        .driver
-                        .call(|driver| driver.state.get_store().is_backlogged())
-                        .await
-                {
-                    tokio::time::sleep(BACKLOG_POLL_INTERVAL).await;
-                }
-                let result = node.driver.try_call(move |driver| {
-                    driver.apply_page(&page)?;
-                    Ok((driver.state.get_size(), driver.get_current_charter()))
-                });
-                let (size, charter) = result.await;
-                let get_sequence =
-                    |charter: &Option<Arc<Charter>>| charter.as_ref().map(|each| each.sequence);
-                if get_sequence(&charter) != get_sequence(&node.charter.borrow()) {
-                    node.charter.send_replace(charter);
-                }
-                node.applied_size.send_replace(size);
-                if has_entries {
-                    node.election.record_progress(Duty::ReadLog);
-                }
+                apply_page(node, Arc::new(page)).await;
             }
         };
         ((), page) = tokio::join!(apply_pages, fetch_next_page);
+    }
+}
+
+/// The driver applies a long page in several batches, and this task frees it.
+async fn apply_page(node: &Node, page: Arc<LogPage>) {
+    while page.entries.last().is_some_and(Entry::is_costly)
+        && node
+            .driver
+            .call(|driver| driver.state.get_store().is_backlogged())
+            .await
+    {
+        tokio::time::sleep(BACKLOG_POLL_INTERVAL).await;
+    }
+    loop {
+        let shared_page = page.clone();
+        let result = node.driver.try_call(move |driver| {
+            driver.apply_page(&shared_page)?;
+            Ok((driver.state.get_size(), driver.get_current_charter()))
+        });
+        let (size, charter) = result.await;
+        let get_sequence =
+            |charter: &Option<Arc<Charter>>| charter.as_ref().map(|each| each.sequence);
+        if get_sequence(&charter) != get_sequence(&node.charter.borrow()) {
+            node.charter.send_replace(charter);
+        }
+        node.applied_size.send_replace(size);
+        if !page.entries.is_empty() {
+            node.election.record_progress(Duty::ReadLog);
+        }
+        if size >= page.start + page.entries.len() as u64 {
+            return;
+        }
     }
 }
 

@@ -9,6 +9,8 @@ use tokio::sync::oneshot;
 
 /// The most commands that run between two flushes.
 const MAX_BATCH_LENGTH: usize = 256;
+/// The commands of one batch end after this long, and so does its flush.
+pub(crate) const MAX_BATCH_DURATION: Duration = Duration::from_millis(100);
 /// A longer batch is logged, because sessions and duties time out after a few such.
 const SLOW_BATCH_DURATION: Duration = Duration::from_secs(1);
 /// The clock starts here, so that the start of an adopted run is never before zero.
@@ -118,19 +120,19 @@ fn run_commands<M: StateMachine>(
         let started_at = Instant::now();
         let mut command_count = 0;
         machine.read_clock();
-        for command in first
-            .into_iter()
-            .chain(receiver.try_iter())
-            .take(MAX_BATCH_LENGTH)
-        {
+        let mut has_backlog = false;
+        for command in first.into_iter().chain(receiver.try_iter()) {
             command(&mut machine)?;
             command_count += 1;
+            has_backlog =
+                command_count == MAX_BATCH_LENGTH || started_at.elapsed() >= MAX_BATCH_DURATION;
+            if has_backlog {
+                break;
+            }
         }
         let command_duration = started_at.elapsed();
         // Timeouts wait for a backlog of commands, which may hold the polls that they miss.
-        if started_at >= next_tick
-            && (command_count < MAX_BATCH_LENGTH || started_at >= next_tick + 10 * interval)
-        {
+        if started_at >= next_tick && (!has_backlog || started_at >= next_tick + 10 * interval) {
             next_tick = started_at + interval;
             machine.handle_tick()?;
         }
@@ -143,5 +145,43 @@ fn run_commands<M: StateMachine>(
                 std::thread::current().name().unwrap_or_default()
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends the number of commands in each batch.
+    struct BatchCounter(usize, Sender<usize>);
+
+    impl StateMachine for BatchCounter {
+        fn read_clock(&mut self) {}
+
+        fn handle_tick(&mut self) -> Result<(), StoreError> {
+            Ok(())
+        }
+
+        fn flush(&mut self) -> Result<bool, StoreError> {
+            self.1.send(std::mem::take(&mut self.0)).unwrap();
+            Ok(false)
+        }
+    }
+
+    #[test]
+    fn a_slow_command_ends_its_batch() {
+        let (commands, receiver) = std::sync::mpsc::channel::<Command<BatchCounter>>();
+        for _ in 0..3 {
+            let command = |counter: &mut BatchCounter| {
+                std::thread::sleep(MAX_BATCH_DURATION);
+                counter.0 += 1;
+                Ok(())
+            };
+            commands.send(Box::new(command)).unwrap();
+        }
+        drop(commands);
+        let (sender, counts) = std::sync::mpsc::channel();
+        run_commands(BatchCounter(0, sender), &receiver).unwrap();
+        assert_eq!(Vec::from_iter(counts), [1, 1, 1]);
     }
 }

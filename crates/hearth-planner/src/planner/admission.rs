@@ -59,6 +59,8 @@ pub(super) struct Share {
     pub is_within_share: bool,
     /// Whether its flow could put more runs ahead of the queues at the last selection.
     pub can_overtake: bool,
+    /// Whether it has moved to [`Flow::Background`] since another flow admitted it.
+    is_admission_outdated: bool,
 }
 
 impl Job {
@@ -70,6 +72,7 @@ impl Job {
         self.stage = Stage::Admitted;
         self.share.admitted_at = now;
         self.share.is_within_share = is_within_share;
+        self.share.is_admission_outdated = false;
     }
 
     /// Returns the class of a new run.
@@ -183,16 +186,18 @@ impl FairQueue {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Admission(BTreeMap<PlatformIndex, FairQueue>);
+pub(super) struct Admission {
+    /// Indexed by platform.
+    queues: Vec<FairQueue>,
+    /// The platforms admit in round-robin order, so they share a saturated planner equally.
+    next_platform: PlatformIndex,
+}
 
 impl Admission {
     fn get_queue(&mut self, platform: PlatformIndex, flow: &Flow) -> &mut FlowQueue {
-        self.0
-            .entry(platform)
-            .or_default()
-            .0
-            .entry(flow.clone())
-            .or_default()
+        self.queues
+            .resize_with(self.queues.len().max(platform + 1), FairQueue::default);
+        self.queues[platform].0.entry(flow.clone()).or_default()
     }
 
     /// A job waits in the flow of every channel that needs it, so no channel's backlog delays another's.
@@ -210,7 +215,7 @@ impl Admission {
 
     /// Removes every job, before they are pushed with new priorities.
     pub(super) fn clear_jobs(&mut self) {
-        for flows in self.0.values_mut() {
+        for flows in &mut self.queues {
             flows.0.retain(|_, queue| {
                 let was_active =
                     queue.run_count != 0 || queue.sibling_run_count != 0 || queue.has_jobs();
@@ -253,11 +258,15 @@ impl Admission {
         }
         let slot_count = fleet.platforms[job.platform].slot_count;
         job.share.can_overtake = self
-            .0
-            .get(&job.platform)
+            .queues
+            .get(job.platform)
             .is_none_or(|queue| queue.can_overtake(job.get_flow(), slot_count));
         if is_moved {
             job.share.is_within_share = priority.is_expedited && job.share.can_overtake;
+            job.share.is_admission_outdated = *job.get_flow() == Flow::Background;
+            if job.stage == Stage::Waiting {
+                self.push_job(job, priority);
+            }
         }
     }
 
@@ -267,13 +276,20 @@ impl Admission {
         now: Millis,
         job: &mut Job,
         priority: &Priority,
+        fleet: &mut Fleet,
     ) -> bool {
+        let is_in_progress = job.has_run(Run::is_started) || job.reservation.is_granted();
         match job.stage {
+            // Only the background's own admissions count its runs toward the limit of the queues.
+            Stage::Admitted if job.share.is_admission_outdated && !is_in_progress => {
+                job.stop_runs(fleet, Run::is_queued);
+                job.payload.task = None;
+                job.stage = Stage::Waiting;
+                self.push_job(job, priority);
+            }
             Stage::Admitted => {}
             // An earlier planner admitted a job that has a started run.
-            _ if job.has_run(Run::is_started) || job.reservation.is_granted() => {
-                job.admit(now, false)
-            }
+            _ if is_in_progress => job.admit(now, false),
             Stage::Waiting => {}
             _ => {
                 job.stage = Stage::Waiting;
@@ -296,7 +312,7 @@ impl Admission {
         *job.get_flow() == Flow::Background || (priority.is_small && now >= stalled_at)
     }
 
-    /// Admits the next job, if some platform's queues have room.
+    /// Admits the next job, if some platform's queues have room. The caller must plan it.
     pub(super) fn admit_job(
         &mut self,
         now: Millis,
@@ -307,13 +323,78 @@ impl Admission {
             jobs.get_job(id)
                 .is_some_and(|job| job.stage == Stage::Waiting)
         };
-        let (id, flow, is_within_share) = self
-            .0
-            .iter_mut()
-            .find_map(|(index, queue)| queue.pop_job(now, &fleet.platforms[*index], is_waiting))?;
-        let job = jobs.reselect_job(id)?;
+        let mut platforms = (self.next_platform..self.queues.len()).chain(0..self.next_platform);
+        let (id, flow, is_within_share) = platforms.find_map(|index| {
+            self.queues[index].pop_job(now, &fleet.platforms[index], is_waiting)
+        })?;
+        let job = jobs.get_job_mut(&id)?;
+        self.next_platform = job.platform + 1;
+        job.reselect_at = 0;
         job.admit(now, is_within_share);
         self.charge_flow(job, Some(flow));
-        jobs.pop_dirty_id()
+        Some(id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use hearth_core::{ActionId, DerivationId, Level, Recipe, SyntheticJob};
+
+    use super::*;
+    use crate::planner::Planner;
+    use crate::planner::constants::JOBS_PER_ADMISSION;
+
+    /// Returns a planner with 100 jobs in each of `stages` on each of two platforms, whose queues are empty.
+    fn create_planner(stages: &[Stage]) -> Planner {
+        let mut planner = Planner::default();
+        let job = hearth_core::Job::Synthetic(SyntheticJob::default());
+        let recipe = Arc::new(Recipe::new("package".parse().unwrap(), "1", job));
+        let priority = Priority {
+            flows: vec![Flow::Repair],
+            ..Priority::default()
+        };
+        for name in ["aarch64-linux", "x86_64-linux"] {
+            let platform = planner.fleet.add_platform(&name.parse().unwrap());
+            planner.fleet.platforms[platform].slot_count = 1_000.0;
+            for (index, &stage) in stages.iter().cycle().take(100 * stages.len()).enumerate() {
+                let action = ActionId(hearth_core::hash_in_domain("action", &(name, index)));
+                let id = JobId::new(action, Level::Base);
+                let mut job = Job::new(id, DerivationId([0; 32]), recipe.clone());
+                job.platform = platform;
+                job.stage = stage;
+                planner.admission.push_job(&job, &priority);
+                planner.jobs.insert_job(Box::new(job), Millis::MAX);
+                if stage == Stage::Admitted {
+                    planner.jobs.edit_job(id);
+                }
+            }
+        }
+        planner
+    }
+
+    #[test]
+    fn platforms_with_room_get_equal_numbers_of_admissions() {
+        let mut planner = create_planner(&[Stage::Waiting]);
+        let mut counts = [0; 2];
+        for _ in 0..100 {
+            let id = planner.pop_job(0).unwrap();
+            counts[planner.jobs.get_job(&id).unwrap().platform] += 1;
+        }
+        assert_eq!(counts, [50, 50]);
+    }
+
+    #[test]
+    fn a_backlog_of_dirty_jobs_does_not_stop_admission() {
+        for has_backlog in [false, true] {
+            let mut planner = create_planner(&[Stage::Waiting, Stage::Admitted]);
+            planner.has_backlog = has_backlog;
+            for _ in 0..10 * JOBS_PER_ADMISSION {
+                planner.pop_job(0).unwrap();
+            }
+            let waiting_ids = planner.jobs.list_ids(|job| job.stage == Stage::Waiting);
+            assert_eq!(waiting_ids.len(), if has_backlog { 190 } else { 200 });
+        }
     }
 }

@@ -163,6 +163,11 @@ pub(super) const REVIEW_INTERVAL_MS: Millis = 400;
 /// The most jobs and derivations that one flush plans, or that one tick reads for a subscriber.
 /// The node answers no poll meanwhile.
 pub(super) const MAX_BATCH_LENGTH: usize = 500;
+/// A flush that is overdue still plans this many, so that a slow forecast cannot use all of its time.
+pub(super) const MIN_BATCH_LENGTH: usize = 50;
+/// While dirty jobs have a backlog, one in this many planned jobs is a newly admitted one. That becomes
+/// dirty again for each of its runs, so a larger share would only lengthen the backlog.
+pub(super) const JOBS_PER_ADMISSION: u64 = 10;
 /// A flush also ends once its new tasks hold this many closure nodes, which take about as long.
 pub(super) const MAX_BATCH_NODE_COUNT: usize = 50_000;
 /// The most closure nodes, and stored blobs, that are remembered while jobs wait for admission. It

@@ -1,5 +1,7 @@
 //! The cost function: what each operator's run of a job would cost, in builds.
 
+use std::cell::RefCell;
+
 use hearth_core::OperatorId;
 use hearth_state::Draw;
 
@@ -259,7 +261,17 @@ impl<'a> CostModel<'a> {
             };
             (operator, candidate.unwrap_or(Candidate::Unusable))
         };
-        let list_candidates = || list_operators(draw).map(get_candidate);
+        // A further selection reads the same prefix of the draw, and each price is computed once.
+        let source = RefCell::new((Vec::new(), list_operators(draw).map(get_candidate)));
+        let list_candidates = || {
+            (0..).map_while(|index| {
+                let (priced, unpriced) = &mut *source.borrow_mut();
+                if index == priced.len() {
+                    priced.extend(unpriced.next());
+                }
+                priced.get(index).copied()
+            })
+        };
         let quorum_size = draw.rule.quorum_size() as usize;
         let build_ms =
             job.get_total_work() / self.selector.fleet.platforms[job.platform].quorum_speed;

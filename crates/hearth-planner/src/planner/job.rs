@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hearth_core::{DerivationId, OperatorId, Recipe};
 
-use super::admission::Share;
+use super::admission::{Flow, Share};
 use super::budget::JobBudget;
 use super::demand::Purpose;
 use super::escalation::Escalation;
@@ -139,6 +139,14 @@ impl Job {
 
     pub(super) fn is_needed(&self) -> bool {
         self.rebuild_index.is_some() || !self.releases.is_empty()
+    }
+
+    /// A release's job that waits for its first runs reads its votes when it is admitted. Colluders
+    /// vote unasked on every action that is drawn.
+    pub(super) fn needs_each_vote(&self) -> bool {
+        self.stage != Stage::Waiting
+            || !self.runs.is_empty()
+            || *self.get_flow() == Flow::Background
     }
 
     pub(super) fn count_runs(&self, predicate: impl Fn(&Run) -> bool) -> usize {

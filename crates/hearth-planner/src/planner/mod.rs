@@ -51,8 +51,8 @@ use self::admission::Admission;
 use self::budget::PropagationBudget;
 pub use self::constants::BUDGET_PERIOD_MS;
 use self::constants::{
-    GRACE_MS, MAX_BACKOFF_MS, MAX_BATCH_LENGTH, MAX_BATCH_NODE_COUNT, MAX_CACHED_INPUT_COUNT,
-    REVIEW_INTERVAL_MS,
+    GRACE_MS, JOBS_PER_ADMISSION, MAX_BACKOFF_MS, MAX_BATCH_LENGTH, MAX_BATCH_NODE_COUNT,
+    MAX_CACHED_INPUT_COUNT, MIN_BATCH_LENGTH, REVIEW_INTERVAL_MS,
 };
 use self::cost::Selector;
 pub use self::estimates::Estimates;
@@ -119,6 +119,9 @@ pub struct Planner {
     subscriptions: Subscriptions,
     tasks: TaskFactory,
     schedule: Schedule,
+    /// The last value of [`Effects::has_more_work`].
+    has_backlog: bool,
+    planned_job_count: u64,
 
     next_review_at: Millis,
     next_synchronization_at: Millis,
@@ -223,7 +226,9 @@ impl Planner {
             }
             Event::Record(ref logged) => {
                 let id = JobId::new(logged.record.action, logged.record.level);
-                if let Some(job) = self.jobs.edit_job(id) {
+                if self.jobs.get_job(&id).is_some_and(Job::needs_each_vote)
+                    && let Some(job) = self.jobs.edit_job(id)
+                {
                     job.has_new_vote = true;
                 }
             }
@@ -418,17 +423,47 @@ impl Planner {
         }
     }
 
+    /// Returns the next job to plan. Dirty jobs go first, because they may join a flow's queue, but
+    /// a backlog of them must not leave the machines without runs.
+    fn pop_job(&mut self, now: Millis) -> Option<JobId> {
+        self.planned_job_count += 1;
+        let is_admission_first =
+            self.has_backlog && self.planned_job_count.is_multiple_of(JOBS_PER_ADMISSION);
+        if !is_admission_first && let Some(id) = self.jobs.pop_dirty_id() {
+            return Some(id);
+        }
+        self.admission
+            .admit_job(now, &mut self.jobs, &self.fleet)
+            .or_else(|| self.jobs.pop_dirty_id())
+    }
+
     /// Plans one batch of what the events so far affect.
     pub fn flush(&mut self, now: Millis, state: &State<impl Store>) -> Result<Effects> {
+        self.flush_until(now, state, || false)
+    }
+
+    /// [`Self::flush`], whose batch also ends once `is_overdue` holds. It must keep holding then.
+    pub fn flush_until(
+        &mut self,
+        now: Millis,
+        state: &State<impl Store>,
+        is_overdue: impl Fn() -> bool,
+    ) -> Result<Effects> {
         self.jobs.withdraw_stranded_runs(now, &mut self.fleet);
+        let is_full =
+            |count| count >= MAX_BATCH_LENGTH || (count >= MIN_BATCH_LENGTH && is_overdue());
         let mut step_count = 0;
-        while step_count < MAX_BATCH_LENGTH
+        while !is_full(step_count)
             && let Some(id) = self.dirty_derivations.pop_first()
         {
             self.update_derivation(now, state, id)?;
             step_count += 1;
         }
-        if self.forecaster.is_due(now, &self.graph) {
+        if self.forecaster.is_due(
+            now,
+            &self.graph,
+            state.list_pending_channels().next().is_some(),
+        ) {
             self.fleet.update_totals();
             self.forecaster.update_forecast(
                 now,
@@ -450,19 +485,13 @@ impl Planner {
             }
         }
         self.tasks.visited_node_count = 0;
-        let has_more_work = loop {
+        self.has_backlog = loop {
             // No job is planned while its derivation may be outdated.
-            if step_count >= MAX_BATCH_LENGTH
-                || self.tasks.visited_node_count >= MAX_BATCH_NODE_COUNT
-            {
+            if is_full(step_count) || self.tasks.visited_node_count >= MAX_BATCH_NODE_COUNT {
                 break true;
             }
-            let is_ready = self.warm_up_deadline.is_none();
-            if is_ready
-                && let Some(id) = self
-                    .jobs
-                    .pop_dirty_id()
-                    .or_else(|| self.admission.admit_job(now, &mut self.jobs, &self.fleet))
+            if self.warm_up_deadline.is_none()
+                && let Some(id) = self.pop_job(now)
             {
                 self.plan_job(now, state, id)?;
                 step_count += 1;
@@ -479,7 +508,7 @@ impl Planner {
             orders: std::mem::take(&mut self.fleet.orders),
             schedule: std::mem::take(&mut self.schedule),
             blob_queries: std::mem::take(&mut self.storage.new_queries),
-            has_more_work,
+            has_more_work: self.has_backlog,
         })
     }
 }

@@ -242,7 +242,10 @@ impl Planner {
         job.reservation.evidence = job.classify_termination(&self.estimates);
         let priority = self.compute_priority(now, job);
         self.admission.assign_flow(job, &priority, &self.fleet);
-        if !self.admission.request_admission(now, job, &priority) {
+        if !self
+            .admission
+            .request_admission(now, job, &priority, &mut self.fleet)
+        {
             if self.admission.is_starving(now, job, &priority) {
                 self.reservations.set_request(job, true);
             }

@@ -113,22 +113,14 @@ impl Remainder {
     }
 }
 
-/// Raises each vertex's `local_work_ms` to what its open dependencies imply. It keeps that once they close.
-fn forecast_local_work(graph: &mut Graph, estimates: &Estimates) {
-    let mut inherited_works = vec![0.0f32; graph.vertices.len()];
-    for (index, vertex) in graph.vertices.iter_mut().enumerate() {
-        let Some(vertex) = vertex else { continue };
-        let works = vertex
-            .dependencies
-            .iter()
-            .map(|&each| inherited_works[each as usize]);
-        let work_ms = works.fold(vertex.forecast.local_work_ms, f32::max);
-        vertex.forecast.local_work_ms = work_ms;
-        inherited_works[index] = match vertex.prior.likely_agreement {
-            Agreement::Unreproducible => work_ms + estimates.get_expected_work(vertex.prior),
-            _ => work_ms,
-        };
-    }
+/// What a vertex passes on to its dependents. It is small, because every edge reads one.
+#[derive(Debug, Clone, Copy, Default)]
+struct OutputForecast {
+    is_open: bool,
+    /// The time until the dependents can start.
+    start_ms: f32,
+    /// See [`VertexForecast::local_work_ms`].
+    local_work_ms: f32,
 }
 
 /// Keeps the due times of the releases and the forecasts of the vertices current.
@@ -139,9 +131,14 @@ pub(super) struct Forecaster {
 
 impl Forecaster {
     /// A new release has no priorities yet. It waits for them only if the graph is much larger.
-    pub(super) fn is_due(&self, now: Millis, graph: &Graph) -> bool {
-        now >= self.next_update_at
-            || graph.added_count * VERTICES_PER_FORECAST_MS > graph.count_vertices()
+    /// While `is_growing` by the slices of a release, the graph must double, which keeps the total linear.
+    pub(super) fn is_due(&self, now: Millis, graph: &Graph, is_growing: bool) -> bool {
+        let size_ratio = if is_growing {
+            2
+        } else {
+            VERTICES_PER_FORECAST_MS
+        };
+        now >= self.next_update_at || graph.added_count * size_ratio > graph.count_vertices()
     }
 
     pub(super) fn update_forecast(
@@ -156,27 +153,38 @@ impl Forecaster {
         self.next_update_at = now + REVIEW_INTERVAL_MS.max(interval_ms);
         graph.compact();
         graph.added_count = 0;
-        for vertex in graph.vertices.iter_mut().flatten() {
+        // The platforms have separate fleets, which work in parallel.
+        let mut platform_remainders =
+            vec![BTreeMap::<ReleaseIndex, Remainder>::new(); fleet.platforms.len()];
+        let mut forecasts = vec![VertexForecast::default(); graph.vertices.len()];
+        let mut outputs = vec![OutputForecast::default(); forecasts.len()];
+        for (index, vertex) in graph.vertices.iter_mut().enumerate() {
+            let Some(vertex) = vertex else { continue };
             if let Some(index) = vertex.releases.first() {
                 vertex.prior.apply_slowdown(graph.releases[index].slowdown);
             }
-        }
-        forecast_local_work(graph, estimates);
-        let mut remainders = BTreeMap::<ReleaseIndex, Remainder>::new();
-        let mut forecasts = vec![VertexForecast::default(); graph.vertices.len()];
-        // The time until each vertex's dependents can start.
-        let mut output_times = vec![0.0f32; forecasts.len()];
-        for (index, vertex) in graph.vertices.iter().enumerate() {
-            let Some(vertex) = vertex else { continue };
+            let mut start_ms = 0.0f32;
+            // The vertex keeps this once its dependencies close.
+            let mut local_work_ms = vertex.forecast.local_work_ms;
+            for &dependency in &vertex.dependencies {
+                start_ms = start_ms.max(outputs[dependency as usize].start_ms);
+                local_work_ms = local_work_ms.max(outputs[dependency as usize].local_work_ms);
+            }
+            vertex.forecast.local_work_ms = local_work_ms;
+            if vertex.prior.likely_agreement == Agreement::Unreproducible {
+                local_work_ms += estimates.get_expected_work(vertex.prior);
+            }
             let own = Remainder::estimate(now, vertex, jobs, fleet, estimates);
-            let input_times = vertex
-                .dependencies
-                .iter()
-                .map(|&each| output_times[each as usize]);
-            let finish_ms = input_times.fold(0.0, f32::max) + own.path_ms;
-            output_times[index] = if vertex.has_output { 0.0 } else { finish_ms };
+            let finish_ms = start_ms + own.path_ms;
+            outputs[index] = OutputForecast {
+                is_open: true,
+                start_ms: if vertex.has_output { 0.0 } else { finish_ms },
+                local_work_ms,
+            };
             for &release in &vertex.releases {
-                let remainder = remainders.entry(release).or_default();
+                let remainder = platform_remainders[vertex.platform]
+                    .entry(release)
+                    .or_default();
                 remainder.path_ms = remainder.path_ms.max(finish_ms);
                 remainder.load_ms += own.load_ms / vertex.releases.len() as f32;
             }
@@ -191,21 +199,27 @@ impl Forecaster {
                 is_expedited: vertex.is_expedited,
             };
         }
-        graph
-            .releases
-            .retain(|index, _| remainders.contains_key(index));
-        // With equal shares, each release finishes when every smaller one has.
-        let mut remainders = Vec::from_iter(remainders);
-        remainders.sort_by(|left, right| left.1.load_ms.total_cmp(&right.1.load_ms));
-        let mut finished_load_ms = 0.0;
-        for (position, (index, own)) in remainders.iter().enumerate() {
-            let load_ms = finished_load_ms + (remainders.len() - position) as f32 * own.load_ms;
-            finished_load_ms += own.load_ms;
-            graph.releases.entry(*index).and_modify(|release| {
-                // In a large release, one long chain must not let every shorter one be late too.
-                let path_ms = f32::from(release.is_small()) * own.path_ms;
-                release.due_at = now.saturating_add(load_ms.max(path_ms) as Millis)
-            });
+        graph.releases.retain(|index, release| {
+            release.due_at = now;
+            platform_remainders
+                .iter()
+                .any(|each| each.contains_key(index))
+        });
+        for remainders in platform_remainders {
+            // With equal shares, each release finishes when every smaller one has.
+            let mut remainders = Vec::from_iter(remainders);
+            remainders.sort_by(|left, right| left.1.load_ms.total_cmp(&right.1.load_ms));
+            let mut finished_load_ms = 0.0;
+            for (position, (index, own)) in remainders.iter().enumerate() {
+                let load_ms = finished_load_ms + (remainders.len() - position) as f32 * own.load_ms;
+                finished_load_ms += own.load_ms;
+                graph.releases.entry(*index).and_modify(|release| {
+                    // In a large release, one long chain must not let every shorter one be late too.
+                    let path_ms = f32::from(release.is_small()) * own.path_ms;
+                    let due_at = now.saturating_add(load_ms.max(path_ms) as Millis);
+                    release.due_at = release.due_at.max(due_at);
+                });
+            }
         }
         let get_start = |due_at: Millis, chain_ms: f32| due_at.saturating_sub(chain_ms as Millis);
         for index in (0..forecasts.len()).rev() {
@@ -226,8 +240,10 @@ impl Forecaster {
             let due_at = own.due_at;
             let is_expedited = own.is_expedited;
             let chain_ms = own.chain_ms + own.duration_ms;
-            let demand = own.demand / graph.list_vertices(&vertex.dependencies).count() as f32;
-            for &dependency in &vertex.dependencies {
+            let dependencies = vertex.dependencies.iter();
+            let dependencies = dependencies.filter(|&&each| outputs[each as usize].is_open);
+            let demand = own.demand / dependencies.clone().count() as f32;
+            for &dependency in dependencies {
                 let other = &mut forecasts[dependency as usize];
                 other.demand += demand;
                 other.is_expedited |= is_expedited;

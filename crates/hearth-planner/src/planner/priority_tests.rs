@@ -189,3 +189,35 @@ fn a_changed_recipe_of_an_unreproducible_package_is_expected_to_take_both_levels
     assert_eq!(forecasts[0].finish_ms, 30_100.0);
     assert_eq!(forecasts[1].finish_ms, 30_100.0 + 11_100.0);
 }
+
+#[test]
+fn the_loads_of_two_platforms_do_not_add_up() {
+    let mut fixture = Fixture::new();
+    let platform = fixture.fleet.add_platform(&"other-linux".parse().unwrap());
+    fixture.fleet.platforms[platform].threshold = 10;
+    fixture.fleet.platforms[platform].total_speed = 100.0;
+    fixture.add_release(0, 1_000);
+    for index in 0..50 {
+        fixture.add_package(1_000.0, &[]).platform = usize::from(index >= 30);
+    }
+    assert_eq!(fixture.update_forecasts()[49].due_at - NOW, 3_000);
+}
+
+#[test]
+fn the_slices_of_a_release_cause_a_logarithmic_number_of_forecasts() {
+    let mut fixture = Fixture::new();
+    fixture.add_release(0, 1_000);
+    let forecaster = Forecaster {
+        next_update_at: Millis::MAX,
+    };
+    let mut forecast_count = 0;
+    for _ in 0..1_000 {
+        fixture.add_package(1_000.0, &[]);
+        if forecaster.is_due(NOW, &fixture.graph, true) {
+            fixture.update_forecasts();
+            forecast_count += 1;
+        }
+    }
+    assert_eq!(forecast_count, 9);
+    assert!(forecaster.is_due(NOW, &fixture.graph, false));
+}

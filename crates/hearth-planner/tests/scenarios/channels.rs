@@ -148,3 +148,20 @@ fn the_build_graph_of_a_replacement_check_overtakes_a_running_rebuild() {
         "check_ms {check_ms}, ordinary_ms {ordinary_ms}"
     );
 }
+
+#[test]
+fn superseded_releases_do_not_lengthen_the_queues() {
+    let mut network = Network::new(12, |_, _| Script::with_build_ms(5_000));
+    for release in 0..10 {
+        let names = (0..200).map(|index| format!("package-{release}-{index}"));
+        network.publish("stable", names.map(|name| create_package(&name, &[])));
+        network.advance(3_000);
+    }
+    // Each slot has 2.5 runs of the release, and those of superseded actions that have started.
+    let queued_count = network
+        .planner
+        .count_work(&network.log.state)
+        .queued_run_count;
+    assert!(queued_count < 6 * 12, "{queued_count} runs are queued");
+    network.wait_for_status("stable", "package-9-199", Installable, 400_000);
+}
