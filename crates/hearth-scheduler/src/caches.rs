@@ -22,8 +22,10 @@ const MAX_REQUEST_BYTES: usize = 256;
 /// list would send the builders to the mirrors.
 const WARM_UP_DURATION: Duration = ANNOUNCEMENT_INTERVAL.saturating_add(Duration::from_secs(2));
 const MIN_LIST_INTERVAL: Duration = Duration::from_secs(1);
-/// A cache stays listed for this long after it was last confirmed. Readers skip one that is down, so
-/// a restart changes no list.
+/// A cache is omitted if its latest announcement is this much older than the second latest of most
+/// listed caches. That takes about 15 s, and a pause or a partition of this node omits none.
+const SILENCE_MARGIN: Duration = Duration::from_secs(7);
+/// In any case a cache leaves the list this long after it was last confirmed.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(600);
 /// Listings expire only when the list is updated, so that happens within [`LISTING_TIMEOUT`].
 const MAX_LIST_INTERVAL: Duration = Duration::from_secs(500);
@@ -35,6 +37,8 @@ const PROBE_RETRY_INTERVAL: Duration = Duration::from_secs(8);
 #[derive(Debug)]
 struct Volunteer {
     sequence: u64,
+    announced_at: Instant,
+    previously_announced_at: Instant,
     probed_at: Option<Instant>,
     /// The latest announcement that passed a probe.
     entry: Option<CacheEntry>,
@@ -63,6 +67,8 @@ impl CacheRegistry {
         }
         let volunteer = volunteers.entry(entry.key).or_insert(Volunteer {
             sequence: 0,
+            announced_at: now,
+            previously_announced_at: now,
             probed_at: None,
             entry: None,
             has_passed_latest_probe: false,
@@ -75,6 +81,7 @@ impl CacheRegistry {
             )));
         }
         volunteer.sequence = sequence;
+        volunteer.previously_announced_at = std::mem::replace(&mut volunteer.announced_at, now);
         let is_confirmed = volunteer.has_passed_latest_probe && volunteer.entry == Some(entry);
         let interval = if is_confirmed {
             volunteer.expires_at = now + LISTING_TIMEOUT;
@@ -111,15 +118,31 @@ impl CacheRegistry {
         self.list.as_ref().map(|(version, _)| *version)
     }
 
+    /// Returns the time since which at least half of the listed caches have announced themselves twice.
+    fn find_median_announcement_time(&self) -> Option<Instant> {
+        let (_, entries) = self.list.as_ref()?;
+        let mut times = Vec::from_iter(entries.iter().filter_map(|entry| {
+            let volunteer = self.operators.get(&entry.operator)?.get(&entry.key)?;
+            Some(volunteer.previously_announced_at)
+        }));
+        times.sort_unstable();
+        times.get(times.len().checked_sub(1)? / 2).copied()
+    }
+
     fn update_list(&mut self) {
         let now = Instant::now();
         if now < *self.next_update_at.get_or_insert(now + WARM_UP_DURATION) {
             return;
         }
+        let median_time = self.find_median_announcement_time();
+        let get_live_entry = |volunteer: &Volunteer| {
+            let is_live = Some(volunteer.announced_at + SILENCE_MARGIN) >= median_time;
+            volunteer.entry.filter(|_| is_live)
+        };
         let mut ranked_entries = Vec::new();
         self.operators.retain(|_, volunteers| {
             volunteers.retain(|_, volunteer| now < volunteer.expires_at);
-            let mut entries = Vec::from_iter(volunteers.values().filter_map(|each| each.entry));
+            let mut entries = Vec::from_iter(volunteers.values().filter_map(get_live_entry));
             entries.sort_unstable_by_key(|entry| entry.key);
             ranked_entries.extend(entries.into_iter().enumerate());
             !volunteers.is_empty()
@@ -311,6 +334,32 @@ mod tests {
         assert_eq!(registry.list_entries(), entries[..1]);
         advance(LISTING_TIMEOUT).await;
         assert_eq!(registry.get_version(), Some(EMPTY_LIST_VERSION));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_cache_is_omitted_unless_most_are_silent() {
+        let mut registry = CacheRegistry::default();
+        let entries = [0, 1, 2, 3].map(|operator| create_entry(operator, 0));
+        let mut sequence = 0;
+        // The live caches, the rounds of announcements, and the listed caches after them.
+        for (live_count, round_count, expected_count) in [
+            (4, 3, 4),
+            (0, 20, 4),
+            (1, 20, 4),
+            (4, 3, 4),
+            (3, 2, 4),
+            (3, 2, 3),
+            (4, 1, 4),
+        ] {
+            for _ in 0..round_count {
+                sequence += 1;
+                for entry in &entries[..live_count] {
+                    registry.announce_cache(*entry, sequence);
+                }
+                advance(ANNOUNCEMENT_INTERVAL).await;
+            }
+            assert_eq!(registry.list_entries(), entries[..expected_count]);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -5,7 +5,7 @@ use hearth_core::{BlobId, OperatorId, OutputRef, PublicKey};
 
 /// After this many failed requests to caches, a blob is requested from a mirror.
 pub const MAX_CACHE_ATTEMPT_COUNT: u32 = 6;
-/// A cache that is serving this many requests answers 429.
+/// A cache sends this many responses to builders at once. Further requests wait, and then get 429.
 pub const MAX_CACHE_REQUEST_COUNT: usize = 32;
 /// The [`PlacementKey`] of each requested blob, in hex and separated by commas.
 pub(crate) const PLACEMENT_HEADER: &str = "hearth-placement";
@@ -131,6 +131,19 @@ impl CacheOrder {
             .take_while(|&index| index != own_index)
             .find(|&index| is_usable(index))
             .filter(|_| failure_count < MAX_CACHE_ATTEMPT_COUNT)
+    }
+
+    /// Returns the cache that served the blob while the one at `own_index` was offline, and that shares
+    /// its readers otherwise. It is asked only for a stored copy, which forms no cycle.
+    pub fn select_successor(
+        &self,
+        own_index: usize,
+        is_usable: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
+        self.list_indexes()
+            .skip_while(|&index| index != own_index)
+            .skip(1)
+            .find(|&index| is_usable(index))
     }
 }
 

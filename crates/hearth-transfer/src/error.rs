@@ -28,6 +28,9 @@ pub enum Failure {
     /// A volunteer's cache answered 429 for a limit that waiting does not lift.
     #[error("declines to download the blob")]
     Declined,
+    /// A volunteer's cache was asked only for a stored copy.
+    #[error("has not cached the blob")]
+    NotCached,
     #[error("is unavailable: {0}")]
     Unavailable(String),
 }

@@ -49,6 +49,6 @@ pub use source::{COPY_COUNT, Source, SourceRole, rank_mirrors};
 pub use tasks::{DISK_QUEUE, WaitCounter, run_blocking, run_disk_step};
 pub use upload::{Content, UploadError, Uploader};
 pub use volunteers::{
-    CACHE_DECLINE_DURATION, CACHE_HOLD_DURATION, PlacedJob, ReaderRole, VolunteerFetcher,
-    VolunteerList,
+    CACHE_DECLINE_DURATION, CACHE_HOLD_DURATION, CacheRequestKind, PlacedJob, ReaderRole,
+    VolunteerFetcher, VolunteerList,
 };

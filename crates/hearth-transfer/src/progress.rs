@@ -90,7 +90,8 @@ impl ProgressCheck {
         } else {
             Progress::Poor
         };
-        if progress == Progress::Stalled {
+        // A silent volunteer is common, and no evidence against the connections to the others.
+        if progress == Progress::Stalled && context.engine.cache_request.is_none() {
             context.engine.http.report_stall();
         }
         // Starting at the latest chunk detects a stall in mid-response after one interval, not two.

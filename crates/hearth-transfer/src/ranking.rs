@@ -249,7 +249,7 @@ impl SourceState {
     pub(crate) fn record_failure(&self, failure: &Failure) {
         let (mut health, now) = (self.health.lock(), Instant::now());
         match failure {
-            Failure::Pending | Failure::Declined => return,
+            Failure::Pending | Failure::Declined | Failure::NotCached => return,
             Failure::Missing => {
                 health.report.missing_count += 1;
                 health.miss_ratio += SAMPLE_WEIGHT * (1.0 - health.miss_ratio);

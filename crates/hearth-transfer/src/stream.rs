@@ -148,7 +148,9 @@ impl RequestContext {
         mut request: RequestBuilder,
     ) -> Result<Response, Failure> {
         if let Some(options) = &self.engine.cache_request {
-            request = request
+            request = options
+                .kind
+                .add_headers(request)
                 .header(PLACEMENT_HEADER, &options.placements)
                 .header(reqwest::header::AUTHORIZATION, &options.authorization);
         }

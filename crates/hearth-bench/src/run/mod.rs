@@ -61,7 +61,7 @@ const MACHINES_PER_HOST: usize = 80;
 /// The connections between builders and caches that one host holds. Some pairs have several, and a
 /// process may be limited to 20,000 descriptors.
 const MAX_CACHE_SOCKETS_PER_HOST: usize = 10_000;
-/// A cache keeps 512 connections open, and closes any further one after its response.
+/// A cache's connections on average. At most a quarter of the descriptor limit stay open.
 const MAX_SOCKETS_PER_CACHE: usize = 2_000;
 
 /// Each builder has three sockets for each cache, with its proxy's, and each cache one for each reader.

@@ -28,8 +28,6 @@ use crate::{Executor, Publisher};
 
 /// How long a run waits for an input that a mirror or a cache is still receiving.
 const INPUT_UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
-/// A run may ask every cache, and a home router has a small table of connections.
-const CACHE_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The most blobs or batches that one run downloads from the mirrors at once.
 const MAX_MIRROR_CONCURRENCY: usize = 8;
 
@@ -114,7 +112,7 @@ impl Builder {
         };
         let http = build_client(&http_options)?;
         let cache_http = build_client(&ClientOptions {
-            idle_timeout: CACHE_IDLE_TIMEOUT,
+            // A run may ask every cache, and a home router has a small table of connections.
             max_idle_connections: 1,
             proxy_rules: Vec::from_iter(cache_proxy),
             ..http_options

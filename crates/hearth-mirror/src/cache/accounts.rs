@@ -25,7 +25,7 @@ const MAX_CREDIT_DIVISOR: u64 = 4;
 const FAILED_FILL_BYTES: u64 = 4096;
 
 tokio::task_local! {
-    /// The operator whose request is being handled.
+    /// The operator whose request is being handled, if that may start a fill.
     pub(super) static READER: OperatorId;
 }
 

@@ -6,6 +6,7 @@ mod balancer;
 mod cycles;
 mod evidence;
 mod freshness;
+mod slots;
 mod store;
 mod usage;
 mod volunteer;

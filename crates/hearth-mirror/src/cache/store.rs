@@ -19,7 +19,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::Semaphore;
 
-use super::accounts::Accounts;
+use super::accounts::{Accounts, READER};
 use super::cycles::get_upstream_headers;
 use super::evidence::Upstream;
 use crate::preamble::fetch_blob_ref;
@@ -315,6 +315,10 @@ impl ServerHooks for CacheHooks {
         placement: Option<PlacementKey>,
     ) -> BoxFuture<'_, Fill> {
         Box::pin(async move {
+            // A fill in progress may be waiting for the cache that sent such a request.
+            if self.0.accounts.is_some() && READER.try_get().is_err() {
+                return Fill::Refused;
+            }
             let blob = match size {
                 Some(size) => Some(BlobRef { id, size }),
                 None => self.0.find_blob_ref(id).await,
@@ -369,7 +373,7 @@ mod tests {
             CacheStore::open(directory, fetcher, None, accounts, 1 << 30, hold_duration).unwrap();
         for is_refusal_expected in [false, false, true] {
             let download = store.wait_for_download(blob, PlacementKey::from_blob(blob.id));
-            let fill = crate::cache::accounts::READER.scope(hearth_core::OperatorId(0), download);
+            let fill = READER.scope(hearth_core::OperatorId(0), download);
             assert_eq!(matches!(fill.await, Fill::Refused), is_refusal_expected);
         }
     }

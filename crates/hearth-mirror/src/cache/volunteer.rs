@@ -1,11 +1,13 @@
 //! The cache that a builder runs for the fleet. It serves only blobs and only to builders, refuses
 //! requests beyond its capacity, and stops at its owner's monthly limit.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 
 use axum::Router;
 use axum::body::Body;
@@ -23,19 +25,25 @@ use hearth_core::{OperatorId, PublicKey, SecretKey};
 use hearth_io::{HttpError, Listener, Registry, ServerLimits};
 use hearth_transfer::server::BlobServer;
 use hearth_transfer::{
-    CACHE_DECLINE_DURATION, CACHE_HOLD_DURATION, MAX_CACHE_REQUEST_COUNT, VolunteerFetcher,
+    CACHE_DECLINE_DURATION, CACHE_HOLD_DURATION, CacheRequestKind, VolunteerFetcher,
 };
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 use super::accounts::{Accounts, READER};
+use super::slots::{ResponseSlot, ResponseSlots};
 use super::store::{CacheHooks, CacheStore};
 
 const USAGE_FILE_NAME: &str = "served-bytes";
-/// Keeps a large fleet's idle connections out of a home router's table.
-const MAX_PERSISTENT_CONNECTION_COUNT: usize = 512;
-/// One operator that does not read its responses leaves the remaining slots to the others.
-const MAX_OPERATOR_RESPONSE_COUNT: usize = MAX_CACHE_REQUEST_COUNT * 3 / 4;
+/// A closed connection stays in a router's table for minutes, so closing sooner would not shrink it.
+const MAX_PERSISTENT_CONNECTION_COUNT: u64 = 8_192;
+/// Those take at most one part in this many of the descriptors. The builder needs the others.
+const DESCRIPTOR_DIVISOR: u64 = 4;
+
+fn compute_max_persistent_count() -> usize {
+    let descriptor_count = hearth_io::fs::raise_open_file_limit() / DESCRIPTOR_DIVISOR;
+    MAX_PERSISTENT_CONNECTION_COUNT.min(descriptor_count) as usize
+}
 
 #[derive(Debug, Clone, Copy)]
 pub struct VolunteerLimits {
@@ -51,9 +59,7 @@ pub struct VolunteerCache {
     secret: AccessKey,
     server: Arc<BlobServer>,
     store: Arc<CacheStore>,
-    response_slots: Arc<Semaphore>,
-    /// Only the roster's operators have keys, which bounds the length.
-    operator_slots: Mutex<HashMap<OperatorId, Arc<Semaphore>>>,
+    slots: ResponseSlots,
     suspended_operators: Mutex<HashSet<OperatorId>>,
     accounts: Arc<Accounts>,
 }
@@ -82,8 +88,7 @@ impl VolunteerCache {
             secret: AccessKey::derive_secret(key),
             server: BlobServer::with_deltas(blobs, limits.memory_cache_bytes, hooks),
             store,
-            response_slots: Arc::new(Semaphore::new(MAX_CACHE_REQUEST_COUNT)),
-            operator_slots: Mutex::default(),
+            slots: ResponseSlots::new(),
             suspended_operators: Mutex::default(),
             accounts,
         }))
@@ -91,7 +96,7 @@ impl VolunteerCache {
 
     pub fn bind_listener(address: SocketAddr) -> anyhow::Result<Listener> {
         Ok(Listener::bind(address, None)?.with_limits(ServerLimits {
-            max_persistent_connections: MAX_PERSISTENT_CONNECTION_COUNT,
+            max_persistent_connections: compute_max_persistent_count(),
             ..ServerLimits::default()
         }))
     }
@@ -148,7 +153,7 @@ impl VolunteerCache {
 /// Holds its response's slot until the connection has sent it.
 struct Chunk {
     bytes: Bytes,
-    _slot: Arc<[OwnedSemaphorePermit; 2]>,
+    _slot: Arc<ResponseSlot>,
 }
 
 impl AsRef<[u8]> for Chunk {
@@ -163,10 +168,31 @@ async fn limit_response(
     next: Next,
 ) -> Result<Response, HttpError> {
     let operator = cache.admit_reader(request.headers())?;
-    // A request that waits for a fill holds no slot. Otherwise a slow mirror would make every cache
-    // busy, and get their readers too.
-    let mut response = READER.scope(operator, next.run(request)).await;
-    // The cause is the operator's credit, the monthly limit or the disk, and not the slots below.
+    let kind = CacheRequestKind::from_headers(request.headers());
+    let started_at = Instant::now();
+    let acquire_slot = |timeout| {
+        cache
+            .slots
+            .acquire_slot(operator, kind.role, started_at + timeout)
+    };
+    let mut slot = None;
+    let mut response = if kind.may_fill {
+        // A request that gets no slot starts no fill, which would add load to other caches.
+        slot = Some(acquire_slot(CACHE_HOLD_DURATION).await?);
+        let mut respond = pin!(READER.scope(operator, next.run(request)));
+        match futures::poll!(&mut respond) {
+            Poll::Ready(response) => response,
+            // A request that waits for a fill holds no slot. Otherwise a slow mirror would make every
+            // cache busy, and get their readers too.
+            Poll::Pending => {
+                slot = None;
+                respond.await
+            }
+        }
+    } else {
+        next.run(request).await
+    };
+    // The cause is `kind`, the operator's credit, the monthly limit or the disk, and not the slots.
     if response.status() == StatusCode::TOO_MANY_REQUESTS {
         let seconds = CACHE_DECLINE_DURATION.as_secs();
         response.headers_mut().insert(RETRY_AFTER, seconds.into());
@@ -174,23 +200,11 @@ async fn limit_response(
     if !response.status().is_success() || response.status() == StatusCode::ACCEPTED {
         return Ok(response);
     }
-    let operator_slots = cache
-        .operator_slots
-        .lock()
-        .entry(operator)
-        .or_insert_with(|| Arc::new(Semaphore::new(MAX_OPERATOR_RESPONSE_COUNT)))
-        .clone();
-    let acquire_slot = |slots: Arc<Semaphore>| {
-        slots.try_acquire_owned().map_err(|_| {
-            HttpError::overloaded(format!(
-                "{MAX_CACHE_REQUEST_COUNT} responses are being sent, or {MAX_OPERATOR_RESPONSE_COUNT} to this operator"
-            ))
-        })
-    };
-    let slot = Arc::new([
-        acquire_slot(operator_slots)?,
-        acquire_slot(cache.response_slots.clone())?,
-    ]);
+    let slot = Arc::new(match slot {
+        Some(slot) => slot,
+        None if kind.may_fill => acquire_slot(2 * CACHE_HOLD_DURATION).await?,
+        None => acquire_slot(CACHE_HOLD_DURATION).await?,
+    });
     let charge_chunk = move |bytes: Result<Bytes, axum::Error>| {
         let bytes = bytes?;
         let _slot = slot.clone();
@@ -212,10 +226,9 @@ mod tests {
         let listener = VolunteerCache::bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
         let address = listener.get_address();
         let url = listener.get_url();
-        hearth_io::fs::raise_open_file_limit();
         tokio::spawn(listener.serve(Router::new().fallback(async || ()), Default::default()));
         let mut streams = Vec::new();
-        for _ in 1..MAX_PERSISTENT_CONNECTION_COUNT {
+        for _ in 1..compute_max_persistent_count() {
             streams.push(tokio::net::TcpStream::connect(address).await.unwrap());
         }
         let clients = [(); 2].map(|()| hearth_io::build_client(&Default::default()).unwrap());

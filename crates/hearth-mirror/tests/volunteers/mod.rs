@@ -506,6 +506,74 @@ async fn a_cache_that_declines_a_fill_is_asked_once() {
     assert_eq!(server.request_count.load(Relaxed), 1);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_that_was_offline_fills_from_its_successor() {
+    let fleet = Fleet::start(&[0, 1]);
+    let blob = fleet.insert_blob(1_000);
+    *fleet.caches[0].fault.lock() = Fault::Answers(StatusCode::BAD_GATEWAY);
+    fleet.fetch_blob(&fleet.create_reader(1), blob).await;
+    fleet.set_cache_faults(Fault::None);
+    fleet.fetch_blob(&fleet.create_reader(0), blob).await;
+    assert!(fleet.caches[0].sent_bytes.load(Relaxed) >= blob.size);
+    assert_eq!(fleet.mirror.request_count.load(Relaxed), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_batch_is_repeated_as_a_batch() {
+    let fleet = Fleet::start(&[0]);
+    let blobs = Vec::from_iter((100..160).map(|size| (fleet.insert_blob(size), PLACEMENT)));
+    let reader = fleet.create_reader(9);
+    fleet.fetch_blobs(&reader, &blobs, None).await.unwrap();
+    fleet.caches[0].request_count.store(0, Relaxed);
+    fleet.set_cache_faults(Fault::Answers(StatusCode::TOO_MANY_REQUESTS));
+    let end_overload = async {
+        while fleet.list_request_counts()[0] < 2 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        fleet.set_cache_faults(Fault::None);
+    };
+    let (result, ()) = tokio::join!(fleet.fetch_blobs(&reader, &blobs, None), end_overload);
+    result.unwrap();
+    let request_count = fleet.list_request_counts()[0];
+    assert!(request_count < 20, "{request_count} requests for 60 blobs");
+}
+
+#[tokio::test]
+async fn a_busy_cache_fills_and_responds_only_for_other_caches() {
+    let fleet = Fleet::start(&[]);
+    let [stored, missing] = [100, 200].map(|size| fleet.insert_blob(size));
+    let fetcher = fleet.create_fetcher(ReaderRole::Cache);
+    let key = SecretKey::from_seed([0; 32]);
+    let cache = VolunteerCache::open(&fleet.root.path().join("cache"), &key, fetcher, LIMITS);
+    let cache = cache.unwrap();
+    let wait_for_response = async |blob, operator, headers: &[(&str, &str)]| loop {
+        let authorization = format_authorization(operator);
+        let response = send_request_with_headers(&cache, blob, &authorization, headers).await;
+        if response.status() != StatusCode::ACCEPTED {
+            return response;
+        }
+    };
+    let mut unread_responses = Vec::new();
+    for operator in 0..MAX_CACHE_REQUEST_COUNT as u32 {
+        unread_responses.push(wait_for_response(stored, operator, &[]).await);
+    }
+    let fill_header = ("priority", "u=5");
+    for (headers, expected_status, expected_mirror_count) in [
+        (vec![], 429, 1),
+        (
+            vec![fill_header, ("cache-control", "only-if-cached")],
+            429,
+            1,
+        ),
+        (vec![fill_header], 200, 2),
+    ] {
+        let response = wait_for_response(missing, 99, &headers).await;
+        assert_eq!(response.status(), expected_status, "{headers:?}");
+        let mirror_count = fleet.mirror.request_count.load(Relaxed);
+        assert_eq!(mirror_count, expected_mirror_count, "{headers:?}");
+    }
+}
+
 /// Returns the header of `operator` for the cache whose key has a seed of zeros.
 fn format_authorization(operator: u32) -> String {
     let secret = AccessKey::derive_secret(&SecretKey::from_seed([0; 32]));
@@ -515,9 +583,21 @@ fn format_authorization(operator: u32) -> String {
 }
 
 async fn send_request(cache: &Arc<VolunteerCache>, blob: BlobRef, authorization: &str) -> Response {
-    let request = Request::get(format!("/{}", get_blob_path(blob.id)))
+    send_request_with_headers(cache, blob, authorization, &[]).await
+}
+
+async fn send_request_with_headers(
+    cache: &Arc<VolunteerCache>,
+    blob: BlobRef,
+    authorization: &str,
+    headers: &[(&str, &str)],
+) -> Response {
+    let mut request = Request::get(format!("/{}", get_blob_path(blob.id)))
         .header(AUTHORIZATION, authorization)
         .header("hearth-size", blob.size);
+    for &(name, value) in headers {
+        request = request.header(name, value);
+    }
     let request = request.body(Body::empty()).unwrap();
     cache.create_router().oneshot(request).await.unwrap()
 }

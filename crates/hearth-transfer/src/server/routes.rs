@@ -74,6 +74,7 @@ pub(super) async fn get_blob(
         && let parts = pair.target.list_parts(delta_range.unwrap_or(range.clone()))
         && !parts.iter().any(|part| pair.target.is_partial_frame(part))
     {
+        server.hooks.record_use(base_id);
         let headers = [(header::CONTENT_TYPE, DELTA_CONTENT_TYPE)];
         let allows_wait = get_text(PREFER_HEADER) != Some(NO_WAIT_PREFERENCE);
         let body = server.stream_deltas(encoder, pair, parts, allows_wait);

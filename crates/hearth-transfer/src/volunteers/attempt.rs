@@ -8,7 +8,7 @@ use hearth_io::HttpClient;
 use tokio::time::Instant;
 
 use super::health::{ProbeTarget, VolunteerState};
-use super::{CACHE_HOLD_DURATION, Download, ReaderRole, compute_fill_timeout};
+use super::{CACHE_HOLD_DURATION, CacheRequestKind, Download, ReaderRole, compute_fill_timeout};
 use crate::batch::fetch_batch;
 use crate::fetcher::Engine;
 use crate::frame_reader::BlobContext;
@@ -34,6 +34,7 @@ pub(crate) struct CacheRequestOptions {
     /// The value of [`crate::cache_order::PLACEMENT_HEADER`].
     pub(crate) placements: String,
     pub(crate) authorization: String,
+    pub(crate) kind: CacheRequestKind,
     request_count: Arc<AtomicU32>,
     min_total_rate: f64,
 }
@@ -53,6 +54,7 @@ impl Drop for CacheRequestOptions {
 #[derive(Debug, Clone)]
 pub(super) struct CacheClient {
     pub(super) http: HttpClient,
+    pub(super) role: ReaderRole,
     /// The machine's requests to all caches, which share its link.
     pub(super) request_count: Arc<AtomicU32>,
     pub(super) unreported_bytes: Arc<AtomicU64>,
@@ -95,6 +97,7 @@ impl CacheClient {
         cache: &VolunteerState,
         placements: impl IntoIterator<Item = PlacementKey>,
         stall_timeout: Duration,
+        may_fill: bool,
     ) -> Arc<Engine> {
         let url = format!("http://{}", cache.entry.get_address());
         let options = FetchOptions {
@@ -112,6 +115,10 @@ impl CacheClient {
         engine.cache_request = Some(CacheRequestOptions {
             placements: PlacementKey::format_header(placements),
             authorization: cache.authorization.clone(),
+            kind: CacheRequestKind {
+                role: self.role,
+                may_fill,
+            },
             request_count: self.request_count.clone(),
             min_total_rate: self.http.get_max_download_rate().map_or(
                 MIN_TOTAL_BYTES_PER_SECOND,
@@ -128,30 +135,30 @@ impl CacheClient {
     pub(super) async fn fetch_blobs(
         &self,
         cache: &VolunteerState,
-        role: ReaderRole,
         downloads: &[Download],
+        may_fill: bool,
         wait_deadline: Instant,
     ) -> Result<Vec<Option<Result<(), Failure>>>, FetchError> {
         match downloads {
             [download] => Ok(vec![Some(
-                self.fetch_blob(cache, role, download, wait_deadline)
+                self.fetch_blob(cache, download, may_fill, wait_deadline)
                     .await?,
             )]),
-            _ => self.fetch_batch(cache, downloads).await,
+            _ => self.fetch_batch(cache, downloads, may_fill).await,
         }
     }
 
     async fn fetch_blob(
         &self,
         cache: &VolunteerState,
-        role: ReaderRole,
         download: &Download,
+        may_fill: bool,
         wait_deadline: Instant,
     ) -> Result<Result<(), Failure>, FetchError> {
         // A builder outwaits a cache that waits for another. The timeout doubles each time, because
         // every cache is slow while the mirrors are congested.
         let doubling_count = download.count_failures(Failure::Pending)
-            + usize::from(matches!(role, ReaderRole::Builder));
+            + usize::from(self.role == ReaderRole::Builder);
         let job = &download.job;
         let timeout = compute_fill_timeout(job.blob) * (1 << doubling_count);
         let deadline = wait_deadline.min(Instant::now() + timeout);
@@ -160,30 +167,35 @@ impl CacheClient {
             .clone()
             .filter(|_| job.destination.accepts_deltas());
         let send_request = || {
-            let engine =
-                self.create_engine(cache, [job.placement], compute_stall_timeout(download));
+            let stall_timeout = compute_stall_timeout(download);
+            let engine = self.create_engine(cache, [job.placement], stall_timeout, may_fill);
             let context =
                 BlobContext::new(job.blob, engine.get_sources(), Vec::new(), base.clone());
             let sink = DestinationSink::Unopened(job.blob, job.destination.clone());
             engine.fetch_to_sink(context, sink)
         };
-        repeat_request(
-            deadline,
-            |failure| *failure == Failure::Pending,
-            send_request,
-        )
-        .await
+        if may_fill {
+            let is_pending = |failure: &Failure| *failure == Failure::Pending;
+            return repeat_request(deadline, is_pending, send_request).await;
+        }
+        // A cache of an earlier release fills anyway, perhaps from the requesting cache.
+        let result = repeat_request(deadline, |_| false, send_request).await?;
+        Ok(result.map_err(|failure| match failure {
+            Failure::Pending | Failure::Missing | Failure::Declined => Failure::NotCached,
+            other => other,
+        }))
     }
 
     async fn fetch_batch(
         &self,
         cache: &VolunteerState,
         downloads: &[Download],
+        may_fill: bool,
     ) -> Result<Vec<Option<Result<(), Failure>>>, FetchError> {
         let placements = downloads.iter().map(|download| download.job.placement);
         // `fetch_batch` halves it.
         let stall_timeout = 2 * compute_stall_timeout(&downloads[0]);
-        let engine = self.create_engine(cache, placements, stall_timeout);
+        let engine = self.create_engine(cache, placements, stall_timeout, may_fill);
         let create_job = |(index, download): (usize, &Download)| Job {
             index,
             blob: download.job.blob,
@@ -197,6 +209,9 @@ impl CacheClient {
         let sources = engine.get_sources();
         let outcome = fetch_batch(engine, sources.clone(), sources.lease_source(0), group).await?;
         let failure = sources.states[0].health.lock().report.failure.clone();
+        let failure = failure
+            .or(outcome.remaining.refused_since.map(|_| Failure::Busy))
+            .or((!may_fill).then_some(Failure::NotCached));
         let mut results = vec![failure.map(Err); downloads.len()];
         for index in outcome.finished_indexes {
             results[index] = Some(Ok(()));
@@ -212,7 +227,7 @@ impl CacheClient {
         let deadline = Instant::now() + 2 * compute_fill_timeout(blob);
         tokio::spawn(async move {
             let send_request = || {
-                let engine = client.create_engine(&cache, [placement], STALL_TIMEOUT);
+                let engine = client.create_engine(&cache, [placement], STALL_TIMEOUT, true);
                 let context = BlobContext::new(blob, engine.get_sources(), Vec::new(), None);
                 async move { Transfer::new(engine, context, 0..1).fetch_frame().await }
             };
@@ -235,10 +250,11 @@ mod tests {
     async fn a_held_request_ends_before_its_progress_is_judged() {
         let client = CacheClient {
             http: hearth_io::build_client(&Default::default()).unwrap(),
+            role: ReaderRole::Builder,
             request_count: Arc::default(),
             unreported_bytes: Arc::default(),
         };
-        let engine = client.create_engine(&create_state(), [], STALL_TIMEOUT);
+        let engine = client.create_engine(&create_state(), [], STALL_TIMEOUT, true);
         let check = ProgressCheck::start(&RequestContext::new(engine, BlobRef::from_nar(b"")));
         assert!(check.deadline > Instant::now() + 2 * CACHE_HOLD_DURATION);
     }

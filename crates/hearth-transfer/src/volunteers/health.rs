@@ -112,7 +112,10 @@ impl VolunteerState {
 
     pub(super) fn record_failure(&self, failure: &Failure) {
         tracing::debug!(cache = %self.entry.get_address(), %failure, "cache failed");
-        if !failure.is_deferral() && !matches!(failure, Failure::Missing | Failure::Declined) {
+        if matches!(
+            failure,
+            Failure::Slow | Failure::Corrupt(_) | Failure::Unavailable(_)
+        ) {
             self.health
                 .lock()
                 .demote(matches!(failure, Failure::Corrupt(_)));

@@ -5,6 +5,7 @@
 
 mod attempt;
 mod health;
+mod request_kind;
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
@@ -32,13 +33,21 @@ use crate::{
 use attempt::CacheClient;
 pub(crate) use attempt::CacheRequestOptions;
 use health::{Availability, ProbeTarget, VolunteerState};
+pub use request_kind::CacheRequestKind;
 
-/// How long a volunteer's cache holds a request for a blob that it is fetching. It then answers 202.
+/// How long a volunteer's cache holds a request for a blob that it is fetching, or for a response
+/// slot. It then answers 202 or 429.
 pub const CACHE_HOLD_DURATION: Duration = Duration::from_millis(250);
 /// The `Retry-After` with which a volunteer's cache declines a fill. No reader waits for it.
 pub const CACHE_DECLINE_DURATION: Duration = Duration::from_secs(60);
-/// The most requests of one [`VolunteerFetcher::fetch_many`] call.
+/// The most requests of one [`VolunteerFetcher::fetch_many`] call. Each answer of 429 halves the limit,
+/// and each delivery raises it by one.
 const MAX_CONCURRENCY: usize = 16;
+/// After this many answers of 429 in one round, a builder asks further caches for stored copies.
+const MAX_BUSY_COUNT: usize = 2;
+/// The share of those requests that may start a fill, which doubles with each round. So a popular blob
+/// gains copies, and an overload of all caches copies few of the others.
+const FIRST_REPLICATION_PROBABILITY: f64 = 1.0 / 16.0;
 /// A blob that this many caches cannot get is requested from a mirror. Each of them has asked others.
 const MAX_MISSING_COUNT: usize = 2;
 /// A cache gets this long to fetch a blob, and one second more for each [`MIN_FILL_BYTES_PER_SECOND`].
@@ -71,7 +80,7 @@ pub struct PlacedJob {
 }
 
 /// Who downloads.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ReaderRole {
     Builder,
     /// The machine's own cache.
@@ -83,8 +92,9 @@ struct CacheSet {
     identities: Vec<CacheIdentity>,
     states: Vec<Arc<VolunteerState>>,
     operator: OperatorId,
-    /// The index of this machine's cache.
-    own_index: Option<usize>,
+    /// The index of this machine in `identities`. Unless it is listed, that is the last one, and has no
+    /// state. Readers may have a newer list, so an unlisted cache needs its rank too.
+    own_index: usize,
 }
 
 /// One machine's list of caches, and what it has measured about them. Clones share both.
@@ -120,14 +130,17 @@ impl VolunteerList {
             _ => Arc::new(VolunteerState::new(*entry, operator)),
         };
         *caches = (!entries.is_empty()).then(|| {
+            let own_index = entries.iter().position(|entry| entry.key == *own_key);
+            let unlisted_identity = CacheIdentity::new(own_key, operator);
             Arc::new(CacheSet {
                 identities: entries
                     .iter()
                     .map(|entry| CacheIdentity::new(&entry.key, entry.operator))
+                    .chain(own_index.is_none().then_some(unlisted_identity))
                     .collect(),
                 states: entries.iter().map(find_state).collect(),
                 operator,
-                own_index: entries.iter().position(|entry| entry.key == *own_key),
+                own_index: own_index.unwrap_or(entries.len()),
             })
         });
     }
@@ -175,11 +188,12 @@ impl VolunteerFetcher {
             let mut session = Session {
                 client: CacheClient {
                     http: self.list.http.clone(),
+                    role: self.role,
                     request_count: self.list.request_count.clone(),
                     unreported_bytes: self.fallback.engine.unreported_bytes.clone(),
                 },
-                role: self.role,
                 caches: &caches,
+                concurrency: MAX_CONCURRENCY,
                 duplicate_permits: &self.list.duplicate_permits,
                 delivered_at: Instant::now(),
                 requests: VecDeque::new(),
@@ -189,7 +203,7 @@ impl VolunteerFetcher {
             let downloads = std::mem::take(&mut session.fallback_downloads);
             // A fill that no cache precedes has nothing to return to.
             let may_return = return_count < MAX_RETURN_COUNT
-                && (matches!(self.role, ReaderRole::Builder)
+                && (self.role == ReaderRole::Builder
                     || downloads
                         .iter()
                         .any(|download| !download.failures.is_empty()));
@@ -278,6 +292,9 @@ struct Download {
     failures: Vec<(usize, Failure)>,
     round_backoff: Backoff,
     round_starts_at: Instant,
+    replication_probability: f64,
+    /// Whether a cache has asked its successor. That is its last request before a mirror.
+    has_asked_successor: bool,
     /// One of [`MAX_DUPLICATE_FILL_COUNT`].
     duplicate_permit: Option<OwnedSemaphorePermit>,
 }
@@ -296,8 +313,18 @@ impl Download {
             .any(|(_, failure)| failure.is_deferral())
     }
 
+    fn is_cacheable(&self) -> bool {
+        (1..=MAX_BLOB_BYTES).contains(&self.job.blob.size)
+    }
+
     fn count_failures(&self, kind: Failure) -> usize {
         self.failures.iter().filter(|each| each.1 == kind).count()
+    }
+
+    /// Returns whether a builder's next request may start a fill.
+    fn sample_may_fill(&self) -> bool {
+        self.count_failures(Failure::Busy) < MAX_BUSY_COUNT
+            || rand::random_bool(self.replication_probability)
     }
 }
 
@@ -305,13 +332,15 @@ impl Download {
 struct Request {
     cache_index: usize,
     downloads: Vec<Download>,
+    may_fill: bool,
 }
 
 /// One call of [`VolunteerFetcher::fetch_many`].
 struct Session<'a> {
     client: CacheClient,
-    role: ReaderRole,
     caches: &'a CacheSet,
+    /// Up to [`MAX_CONCURRENCY`].
+    concurrency: usize,
     duplicate_permits: &'a Arc<Semaphore>,
     /// When a cache last delivered a verified blob, or the session started.
     delivered_at: Instant,
@@ -325,13 +354,19 @@ impl Session<'_> {
         jobs: Vec<(usize, PlacedJob)>,
         mut on_complete: impl FnMut(usize),
     ) -> Result<(), FetchError> {
+        let identities = match self.client.role {
+            ReaderRole::Builder => &self.caches.identities[..self.caches.states.len()],
+            ReaderRole::Cache => &self.caches.identities,
+        };
         let create_download = |(index, job): (usize, PlacedJob)| Download {
             index,
-            order: CacheOrder::new(&self.caches.identities, job.placement),
+            order: CacheOrder::new(identities, job.placement),
             job,
             failures: Vec::new(),
             round_backoff: Backoff::new(FIRST_ROUND_DELAY, MAX_ROUND_DELAY),
             round_starts_at: Instant::now(),
+            replication_probability: FIRST_REPLICATION_PROBABILITY,
+            has_asked_successor: false,
             duplicate_permit: None,
         };
         let mut downloads = Vec::from_iter(jobs.into_iter().map(create_download));
@@ -339,7 +374,7 @@ impl Session<'_> {
         self.requests = self.plan_requests(downloads).into();
         let mut attempts = FuturesUnordered::new();
         loop {
-            while attempts.len() < MAX_CONCURRENCY
+            while attempts.len() < self.concurrency
                 && let Some(request) = self.requests.pop_front()
             {
                 let state = &self.caches.states[request.cache_index];
@@ -348,7 +383,6 @@ impl Session<'_> {
                     continue;
                 }
                 let client = self.client.clone();
-                let role = self.role;
                 let deadline = self.get_wait_deadline(&request.downloads[0]);
                 attempts.push(async move {
                     let starts_at = request.downloads[0].round_starts_at;
@@ -357,7 +391,7 @@ impl Session<'_> {
                     }
                     let started_at = Instant::now();
                     let results = client
-                        .fetch_blobs(state, role, &request.downloads, deadline)
+                        .fetch_blobs(state, &request.downloads, request.may_fill, deadline)
                         .await;
                     (request, started_at, results)
                 });
@@ -368,10 +402,17 @@ impl Session<'_> {
             let Request {
                 cache_index,
                 downloads,
+                may_fill,
             } = request;
+            let results = results?;
+            self.concurrency = match &results[0] {
+                Some(Ok(())) => MAX_CONCURRENCY.min(self.concurrency + 1),
+                Some(Err(Failure::Busy)) if may_fill => self.concurrency.div_ceil(2),
+                _ => self.concurrency,
+            };
             let mut failed_downloads = Vec::new();
             let mut omitted_downloads = Vec::new();
-            for (mut download, result) in downloads.into_iter().zip(results?) {
+            for (mut download, result) in downloads.into_iter().zip(results) {
                 match result {
                     Some(Ok(())) => {
                         self.delivered_at = Instant::now();
@@ -380,8 +421,12 @@ impl Session<'_> {
                     }
                     Some(Err(failure)) => {
                         self.caches.states[cache_index].record_failure(&failure);
-                        download.failures.push((cache_index, failure));
-                        failed_downloads.push(download);
+                        if download.has_asked_successor {
+                            self.fallback_downloads.push(download);
+                        } else {
+                            download.failures.push((cache_index, failure));
+                            failed_downloads.push(download);
+                        }
                     }
                     None => omitted_downloads.push(download),
                 }
@@ -393,6 +438,7 @@ impl Session<'_> {
                 self.requests.push_front(Request {
                     cache_index,
                     downloads,
+                    may_fill,
                 });
             }
         }
@@ -407,8 +453,8 @@ impl Session<'_> {
     /// Chooses a cache for each of `downloads`, preferably one that is getting a batch already.
     fn plan_requests(&mut self, downloads: Vec<Download>) -> Vec<Request> {
         let mut requests: Vec<Request> = Vec::new();
-        // By cache index: the index in `requests` of its latest batch, and that batch's size.
-        let mut batches: HashMap<usize, (usize, u64)> = HashMap::new();
+        // By cache index and `may_fill`: the index in `requests` of its latest batch, and that batch's size.
+        let mut batches: HashMap<(usize, bool), (usize, u64)> = HashMap::new();
         for mut download in downloads {
             let PlacedJob { blob, base, .. } = &download.job;
             let size = blob.size;
@@ -417,23 +463,35 @@ impl Session<'_> {
             if candidates.is_empty() && self.start_round(&mut download) {
                 candidates = self.list_candidates(&download);
             }
+            let may_fill = match self.client.role {
+                ReaderRole::Builder => download.sample_may_fill(),
+                ReaderRole::Cache if candidates.is_empty() => {
+                    candidates.extend(self.select_successor(&mut download));
+                    false
+                }
+                ReaderRole::Cache => true,
+            };
             let has_space = |index: &&usize| {
-                batches.get(index).is_some_and(|&(request_index, bytes)| {
-                    requests[request_index].downloads.len() < MAX_BATCH_LENGTH
-                        && bytes + size <= MAX_BATCH_BYTES
-                })
+                batches
+                    .get(&(**index, may_fill))
+                    .is_some_and(|&(request_index, bytes)| {
+                        requests[request_index].downloads.len() < MAX_BATCH_LENGTH
+                            && bytes + size <= MAX_BATCH_BYTES
+                    })
             };
             let batch_index = candidates.iter().filter(|_| is_small).find(has_space);
             if let Some((request_index, bytes)) =
-                batch_index.and_then(|index| batches.get_mut(index))
+                batch_index.and_then(|index| batches.get_mut(&(*index, may_fill)))
             {
                 *bytes += size;
                 requests[*request_index].downloads.push(download);
             } else if let Some(&cache_index) = candidates.choose(&mut rand::rng()) {
-                batches.extend(is_small.then_some((cache_index, (requests.len(), size))));
+                batches
+                    .extend(is_small.then_some(((cache_index, may_fill), (requests.len(), size))));
                 requests.push(Request {
                     cache_index,
                     downloads: vec![download],
+                    may_fill,
                 });
             } else {
                 self.fallback_downloads.push(download);
@@ -453,7 +511,7 @@ impl Session<'_> {
         if !download.has_deferral() || Instant::now() >= self.get_wait_deadline(download) {
             return false;
         }
-        if matches!(self.role, ReaderRole::Cache)
+        if self.client.role == ReaderRole::Cache
             && self.delivered_at.elapsed() >= compute_fill_timeout(download.job.blob)
             && let Ok(permit) = self.duplicate_permits.clone().try_acquire_owned()
         {
@@ -462,56 +520,74 @@ impl Session<'_> {
         }
         download
             .failures
-            .retain(|(_, failure)| !failure.is_deferral());
+            .retain(|(_, failure)| !failure.is_deferral() && *failure != Failure::NotCached);
+        download.replication_probability = (2.0 * download.replication_probability).min(1.0);
         download.round_starts_at = Instant::now() + download.round_backoff.get_next_delay();
         true
+    }
+
+    /// Starts a probe of the cache at `index` if one is due.
+    fn is_usable(&self, download: &Download, index: usize) -> bool {
+        let state = &self.caches.states[index];
+        !download.failures.iter().any(|each| each.0 == index)
+            && match state.check_availability() {
+                Availability::Usable => true,
+                Availability::Demoted => false,
+                Availability::NeedsProbe => {
+                    self.client
+                        .start_probe(state.clone(), download.get_probe_target());
+                    false
+                }
+            }
+    }
+
+    fn select_successor(&self, download: &mut Download) -> Option<usize> {
+        if std::mem::replace(&mut download.has_asked_successor, true) || !download.is_cacheable() {
+            return None;
+        }
+        let is_usable = |index| self.is_usable(download, index);
+        download
+            .order
+            .select_successor(self.caches.own_index, is_usable)
     }
 
     fn list_candidates(&self, download: &Download) -> Vec<usize> {
         if download.count_failures(Failure::Missing) >= MAX_MISSING_COUNT
             || (download.has_deferral() && Instant::now() >= self.get_wait_deadline(download))
-            || !(1..=MAX_BLOB_BYTES).contains(&download.job.blob.size)
+            || !download.is_cacheable()
         {
             return Vec::new();
         }
-        let is_usable = |index: usize| {
-            let state = &self.caches.states[index];
-            !download.failures.iter().any(|each| each.0 == index)
-                && match state.check_availability() {
-                    Availability::Usable => true,
-                    Availability::Demoted => false,
-                    Availability::NeedsProbe => {
-                        self.client
-                            .start_probe(state.clone(), download.get_probe_target());
-                        false
-                    }
-                }
-        };
+        let is_usable = |index| self.is_usable(download, index);
         let order = &download.order;
         let failure_count = download.failures.len() as u32;
-        match (self.role, self.caches.own_index) {
-            (ReaderRole::Builder, _) => {
-                order.list_read_candidates(self.caches.operator, failure_count, is_usable)
-            }
-            (ReaderRole::Cache, Some(own_index)) => {
-                Vec::from_iter(order.select_fill_source(own_index, failure_count, is_usable))
-            }
-            // Without its own rank, a cache could close a cycle of fills.
-            (ReaderRole::Cache, None) => Vec::new(),
+        if self.client.role == ReaderRole::Cache {
+            let own_index = self.caches.own_index;
+            return Vec::from_iter(order.select_fill_source(own_index, failure_count, is_usable));
         }
+        let mut candidates =
+            order.list_read_candidates(self.caches.operator, failure_count, is_usable);
+        // One busy cache is no reason for another copy.
+        if matches!(download.failures[..], [(_, Failure::Busy)]) {
+            candidates.truncate(1);
+        }
+        candidates
     }
 
     /// Asks the caches that did not deliver `download` for it again, if the source that was asked at
-    /// `started_at` delivered it quickly. Otherwise they may have waited for a congested mirror. A
-    /// busy cache is no suspect while other caches deliver.
+    /// `started_at` delivered it quickly, or if they deferred it until the deadline. Otherwise they may
+    /// have waited for a congested mirror. A busy cache is no suspect while other caches deliver.
     fn probe_suspects(&self, download: &Download, started_at: Instant, is_from_mirror: bool) {
-        if started_at.elapsed() >= compute_fill_timeout(download.job.blob) / 2 {
-            return;
-        }
+        let is_quick = started_at.elapsed() < compute_fill_timeout(download.job.blob) / 2;
+        let has_outwaited = is_from_mirror && started_at >= self.get_wait_deadline(download);
         for (index, failure) in &download.failures {
             let state = &self.caches.states[*index];
-            let is_suspect = matches!(failure, Failure::Missing | Failure::Pending)
-                || (is_from_mirror && *failure == Failure::Busy);
+            let is_suspect = match failure {
+                Failure::Missing => is_quick,
+                Failure::Pending => is_quick || has_outwaited,
+                Failure::Busy => is_from_mirror && (is_quick || has_outwaited),
+                _ => false,
+            };
             if is_suspect && state.try_start_check() {
                 self.client
                     .start_probe(state.clone(), download.get_probe_target());
