@@ -4,6 +4,7 @@
 mod accounts;
 mod balancer;
 mod cycles;
+mod eviction;
 mod evidence;
 mod freshness;
 mod slots;
@@ -33,6 +34,7 @@ use serde::{Deserialize, Serialize};
 use tower_http::services::ServeDir;
 
 use crate::config::get_default_memory_cache_bytes;
+use eviction::BlobOrigin;
 use store::{CacheHooks, CacheStore};
 pub use usage::{LIMITED_DAY_COUNT, UsageFile, get_current_day};
 pub use volunteer::{VolunteerCache, VolunteerLimits};
@@ -149,7 +151,7 @@ pub async fn serve(
     )?;
     let retry_store = store.clone();
     let retries = retry_unreadable_blobs(directory.clone(), move |blob| {
-        retry_store.admit_blob(blob.id);
+        retry_store.admit_blob(blob.id, BlobOrigin::Upstream);
     });
     let server = BlobServer::with_deltas(
         directory,

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, select_ok};
 use hearth_blob::{BlobDirectory, BlobError, get_max_stored_size};
 use hearth_core::{BlobId, BlobRef};
-use hearth_io::{Registry, SizedLru};
+use hearth_io::Registry;
 use hearth_transfer::server::{Fill, ServerHooks};
 use hearth_transfer::{
     Destination, FetchError, PlacedJob, PlacementKey, VolunteerFetcher, run_blocking,
@@ -21,6 +21,7 @@ use tokio::sync::Semaphore;
 
 use super::accounts::{Accounts, READER};
 use super::cycles::get_upstream_headers;
+use super::eviction::{BlobOrigin, EvictionOrder};
 use super::evidence::Upstream;
 use crate::preamble::fetch_blob_ref;
 
@@ -69,7 +70,7 @@ pub(super) struct CacheStore {
     /// After this the client is told to ask again.
     hold_duration: Duration,
     max_stored_bytes: u64,
-    usage: Mutex<SizedLru<BlobId, ()>>,
+    usage: Mutex<EvictionOrder>,
     /// Keyed by size too, so that a client with a wrong size fails only its own request.
     downloads: Mutex<HashMap<BlobRef, Download>>,
     small_queue: DownloadQueue,
@@ -117,7 +118,9 @@ impl CacheStore {
                 .and_then(|file| file.modified())
                 .ok()
         });
-        ids.into_iter().for_each(|id| _ = store.admit_blob(id));
+        for id in ids {
+            store.admit_blob(id, BlobOrigin::Upstream);
+        }
         Ok(Arc::new(store))
     }
 
@@ -140,13 +143,13 @@ impl CacheStore {
     }
 
     /// Accounts for a new file and deletes others to free space. Returns the file's size. This blocks.
-    pub(super) fn admit_blob(&self, id: BlobId) -> u64 {
+    pub(super) fn admit_blob(&self, id: BlobId, origin: BlobOrigin) -> u64 {
         let Ok(metadata) = self.directory.get_path(id).metadata() else {
             return 0;
         };
         self.usage
             .lock()
-            .insert(id, (), metadata.len().next_multiple_of(BLOCK_BYTES));
+            .insert_blob(id, metadata.len().next_multiple_of(BLOCK_BYTES), origin);
         self.evict_blobs(|_| self.max_stored_bytes);
         metadata.len()
     }
@@ -157,11 +160,11 @@ impl CacheStore {
         let evicted = {
             let mut usage = self.usage.lock();
             let max_bytes = compute_limit(usage.get_total_size());
-            let evicted = usage.evict_entries(max_bytes, |()| true);
+            let evicted = usage.evict_blobs(max_bytes);
             self.stored_bytes.set(usage.get_total_size() as i64);
             evicted
         };
-        for &(id, ()) in &evicted {
+        for &id in &evicted {
             if let Err(error) = self.directory.remove(id) {
                 tracing::warn!(%error, "cannot delete an evicted blob");
             }
@@ -291,7 +294,12 @@ impl CacheStore {
         }
         self.download_count.inc();
         let store = self.clone();
-        Ok(run_blocking(move || store.admit_blob(blob.id)).await)
+        let origin = if self.fetcher.list.has_fill_source(placement) {
+            BlobOrigin::OtherCache
+        } else {
+            BlobOrigin::Upstream
+        };
+        Ok(run_blocking(move || store.admit_blob(blob.id, origin)).await)
     }
 
     /// Reads the size from an upstream header, for a plain HTTP client that did not state it.
@@ -332,11 +340,11 @@ impl ServerHooks for CacheHooks {
     }
 
     fn report_corruption(&self, id: BlobId) {
-        self.0.usage.lock().remove(&id);
+        self.0.usage.lock().remove_blob(id);
     }
 
     fn record_use(&self, id: BlobId) {
-        self.0.usage.lock().get(&id);
+        self.0.usage.lock().record_use(id);
     }
 }
 

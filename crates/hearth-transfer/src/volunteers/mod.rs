@@ -57,6 +57,11 @@ const MIN_FILL_BYTES_PER_SECOND: f64 = 4e6;
 /// this multiple of the blob's fill timeout.
 const MIN_WAIT_TIMEOUT: Duration = Duration::from_secs(20);
 const WAIT_TIMEOUT_FACTOR: u32 = 4;
+/// When this many caches defer a blob, the cause is congestion and not a liar, and a request to a mirror
+/// would slow the fills. The wait then has the longer minimum. So has that of a cache, which has
+/// [`MAX_DUPLICATE_FILL_COUNT`] to reveal a liar.
+const CONGESTED_CACHE_COUNT: usize = 3;
+const MIN_CONGESTED_WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 const FIRST_ROUND_DELAY: Duration = Duration::from_millis(250);
 const MAX_ROUND_DELAY: Duration = Duration::from_secs(2);
 /// A machine's cache has at most this many fills from mirrors for which another cache is responsible.
@@ -145,6 +150,16 @@ impl VolunteerList {
         });
     }
 
+    /// Returns whether this machine's cache now fills blobs of `placement` from a preceding cache.
+    pub fn has_fill_source(&self, placement: PlacementKey) -> bool {
+        self.caches.read().as_deref().is_some_and(|caches| {
+            let is_usable = |index: usize| !caches.states[index].is_demoted();
+            CacheOrder::new(&caches.identities, placement)
+                .select_fill_source(caches.own_index, 0, is_usable)
+                .is_some()
+        })
+    }
+
     pub fn count_entries(&self) -> usize {
         self.caches
             .read()
@@ -201,6 +216,12 @@ impl VolunteerFetcher {
             };
             session.fetch_from_caches(jobs, &mut on_complete).await?;
             let downloads = std::mem::take(&mut session.fallback_downloads);
+            for download in downloads
+                .iter()
+                .filter(|_| self.role == ReaderRole::Builder)
+            {
+                tracing::debug!(failures = ?download.failures, "no cache delivered a blob");
+            }
             // A fill that no cache precedes has nothing to return to.
             let may_return = return_count < MAX_RETURN_COUNT
                 && (self.role == ReaderRole::Builder
@@ -293,6 +314,8 @@ struct Download {
     round_backoff: Backoff,
     round_starts_at: Instant,
     replication_probability: f64,
+    /// Whether [`CONGESTED_CACHE_COUNT`] caches have deferred it in one round.
+    is_congested: bool,
     /// Whether a cache has asked its successor. That is its last request before a mirror.
     has_asked_successor: bool,
     /// One of [`MAX_DUPLICATE_FILL_COUNT`].
@@ -313,6 +336,10 @@ impl Download {
             .any(|(_, failure)| failure.is_deferral())
     }
 
+    fn count_deferrals(&self) -> usize {
+        self.count_failures(Failure::Busy) + self.count_failures(Failure::Pending)
+    }
+
     fn is_cacheable(&self) -> bool {
         (1..=MAX_BLOB_BYTES).contains(&self.job.blob.size)
     }
@@ -323,7 +350,8 @@ impl Download {
 
     /// Returns whether a builder's next request may start a fill.
     fn sample_may_fill(&self) -> bool {
-        self.count_failures(Failure::Busy) < MAX_BUSY_COUNT
+        (self.count_failures(Failure::Busy) < MAX_BUSY_COUNT
+            && self.count_deferrals() < CONGESTED_CACHE_COUNT)
             || rand::random_bool(self.replication_probability)
     }
 }
@@ -366,6 +394,7 @@ impl Session<'_> {
             round_backoff: Backoff::new(FIRST_ROUND_DELAY, MAX_ROUND_DELAY),
             round_starts_at: Instant::now(),
             replication_probability: FIRST_REPLICATION_PROBABILITY,
+            is_congested: false,
             has_asked_successor: false,
             duplicate_permit: None,
         };
@@ -425,6 +454,8 @@ impl Session<'_> {
                             self.fallback_downloads.push(download);
                         } else {
                             download.failures.push((cache_index, failure));
+                            download.is_congested |=
+                                download.count_deferrals() >= CONGESTED_CACHE_COUNT;
                             failed_downloads.push(download);
                         }
                     }
@@ -502,7 +533,12 @@ impl Session<'_> {
 
     fn get_wait_deadline(&self, download: &Download) -> Instant {
         let fill_timeout = compute_fill_timeout(download.job.blob);
-        self.delivered_at + MIN_WAIT_TIMEOUT + fill_timeout * WAIT_TIMEOUT_FACTOR
+        let min_timeout = if download.is_congested || self.client.role == ReaderRole::Cache {
+            MIN_CONGESTED_WAIT_TIMEOUT
+        } else {
+            MIN_WAIT_TIMEOUT
+        };
+        self.delivered_at + min_timeout + fill_timeout * WAIT_TIMEOUT_FACTOR
     }
 
     /// Makes the caches that have deferred `download` eligible again, after a delay. Returns false if a
