@@ -6,7 +6,7 @@ set -euo pipefail
 
 first_seed=${1:-1} last_seed=${2:-2} job_count=${3:-1}
 regression_seeds=()
-[ $# -gt 0 ] || regression_seeds=(1168)
+[ $# -gt 0 ] || regression_seeds=(1168 2026)
 bench=${HEARTH_BENCH:-target/release/hearth-bench}
 export HEARTH_SIMULATION=${HEARTH_SIMULATION:-${bench%/*}/hearth-simulation}
 reports=$(mktemp -d)

@@ -1,6 +1,6 @@
 //! The loop that polls a scheduler and supervises the runs that it assigns.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
@@ -13,8 +13,8 @@ use hearth_api::scheduler::{
 };
 use hearth_core::{ActionId, Level, Signed};
 use hearth_io::version::{NodeVersion, VERSION_HEADER};
-use hearth_io::wire::{encode, read_compressed};
-use hearth_io::{CancellationToken, RequestError};
+use hearth_io::wire::{encode, fetch_bytes, read_compressed};
+use hearth_io::{CancellationToken, RequestBuilder, RequestError};
 use reqwest::StatusCode;
 use reqwest::header::HeaderValue;
 use tokio::sync::Semaphore;
@@ -69,6 +69,7 @@ struct EndedRun {
 }
 
 struct AnsweredPoll {
+    scheduler_url: String,
     replicas_hash: Option<HeaderValue>,
     sequence: u64,
     result: Result<PollResponse, RequestError>,
@@ -92,6 +93,8 @@ pub(crate) struct Poller<E> {
     /// The first poll of the current pause.
     paused_sequence: Option<u64>,
     scheduler_index: usize,
+    /// The schedulers whose last poll timed out. See [`probe_scheduler`].
+    timed_out_urls: BTreeSet<String>,
     /// Consecutive polls that failed or were redirected.
     failure_count: u32,
     /// The last value of [`REPLICAS_HASH_HEADER`].
@@ -102,6 +105,22 @@ pub(crate) struct Poller<E> {
     refusal_backoff: Backoff,
     /// When to send the next poll. `None` while the newest one in flight is up to date.
     next_poll_at: Option<Instant>,
+}
+
+async fn wait_for_response<T>(
+    response: impl Future<Output = Result<T, RequestError>>,
+) -> Result<T, RequestError> {
+    let result = timeout(POLL_TIMEOUT, response).await;
+    result.unwrap_or(Err(RequestError::TimedOut(POLL_TIMEOUT)))
+}
+
+/// Succeeds if the scheduler responds to `request`, with any status. A scheduler counts a machine as
+/// online for each poll that arrives, so one whose responses are lost must receive no further poll.
+async fn probe_scheduler(request: RequestBuilder) -> Result<(), RequestError> {
+    match fetch_bytes(request, MAX_POLL_RESPONSE_BYTES).await {
+        Err(error) if error.get_status().is_none() => Err(error),
+        _ => Ok(()),
+    }
 }
 
 impl<E: Executor> Poller<E> {
@@ -122,6 +141,7 @@ impl<E: Executor> Poller<E> {
             answered_sequence: 0,
             paused_sequence: None,
             scheduler_index: rand::random::<u16>().into(),
+            timed_out_urls: BTreeSet::new(),
             failure_count: 0,
             replicas_hash: None,
             charter_refresh_at: None,
@@ -235,20 +255,30 @@ impl<E: Executor> Poller<E> {
         let request = self
             .builder
             .http
-            .post(url + POLL_PATH)
+            .post([&url, POLL_PATH].concat())
             .header(VERSION_HEADER, NodeVersion::get_own().to_string())
             .body(body);
         let sequence = self.sequence;
+        let probe = self
+            .timed_out_urls
+            .contains(&url)
+            .then(|| self.builder.http.get(format!("{url}/health")));
         self.polls.spawn(async move {
-            let (replicas_hash, result) = match timeout(POLL_TIMEOUT, request.send()).await {
-                Ok(Ok(response)) => (
+            let send_request = async {
+                if let Some(probe) = probe {
+                    wait_for_response(probe_scheduler(probe)).await?;
+                }
+                wait_for_response(async { Ok(request.send().await?) }).await
+            };
+            let (replicas_hash, result) = match send_request.await {
+                Ok(response) => (
                     response.headers().get(REPLICAS_HASH_HEADER).cloned(),
                     read_compressed(response, MAX_POLL_RESPONSE_BYTES, POLL_TIMEOUT).await,
                 ),
-                Ok(Err(error)) => (None, Err(error.into())),
-                Err(_) => (None, Err(RequestError::TimedOut(POLL_TIMEOUT))),
+                Err(error) => (None, Err(error)),
             };
             AnsweredPoll {
+                scheduler_url: url,
                 replicas_hash,
                 sequence,
                 result,
@@ -313,6 +343,11 @@ impl<E: Executor> Poller<E> {
     fn handle_poll(&mut self, poll: AnsweredPoll) {
         if let Some(replicas_hash) = poll.replicas_hash {
             self.follow_replicas(replicas_hash);
+        }
+        match &poll.result {
+            Err(RequestError::TimedOut(_)) => drop(self.timed_out_urls.insert(poll.scheduler_url)),
+            Err(error) if error.get_status().is_none() => {}
+            _ => drop(self.timed_out_urls.remove(&poll.scheduler_url)),
         }
         let mut response = match poll.result {
             Ok(response) => response,

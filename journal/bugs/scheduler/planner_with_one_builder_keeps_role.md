@@ -14,4 +14,4 @@ A turn can be wasted if the quorum lacks an operator that reaches no node, which
 
 **Tests.** The script, `a_planner_without_a_quorum_hands_over_to_the_node_that_builders_reach` and `nodes_that_all_lack_a_quorum_take_ever_longer_turns`.
 
-**Still open.** Seed 2026 itself still fails: no handover starts in it, and the cause is not known.
+Seed 2026 itself had [a second cause](lost_poll_responses_keep_planner.md).
