@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 /// `POST`: `Vec<Submission>` to `Vec<AppendResult>`, applied in order. The response follows an
 /// fsync on a majority. A follower answers 421 and names the leader in [`LEADER_HEADER`].
+/// An empty list, which any padding may follow, is answered without waiting in the leader's queue.
 pub const APPEND_PATH: &str = "/v1/append";
 /// `GET` with [`EntriesQuery`]: an [`EntryPage`] of committed leaves, which a cosigned checkpoint
 /// may not cover yet.

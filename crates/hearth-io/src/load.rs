@@ -9,6 +9,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::HttpError;
+use crate::thread::CpuClock;
 
 /// A request that cannot start within this time is shed. It is below the clients' timeouts, so the
 /// node does no work for a client that has given up.
@@ -64,17 +65,6 @@ fn create_overload_error(max_delay: Duration) -> HttpError {
     ))
 }
 
-/// Calls libc, whose clocks `hearth-simulation` replaces.
-fn read_cpu_clock() -> Duration {
-    let mut time = libc::timespec {
-        tv_sec: 0,
-        tv_nsec: 0,
-    };
-    // SAFETY: the call writes one `timespec`. A failure leaves it at 0.
-    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &raw mut time) };
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-}
-
 /// A value that was expensive to compute.
 #[derive(Debug)]
 pub struct Report<T> {
@@ -87,11 +77,12 @@ impl<T> Report<T> {
     /// Runs `compute` on this thread, and measures it.
     pub fn compute<E>(compute: impl FnOnce() -> Result<T, E>) -> Result<Self, E> {
         let started_at = Instant::now();
-        let earlier_cpu_time = read_cpu_clock();
+        let clock = CpuClock::for_current_thread();
+        let earlier_cpu_time = clock.read_time();
         Ok(Self {
             value: compute()?,
             started_at,
-            cpu_time: read_cpu_clock().saturating_sub(earlier_cpu_time),
+            cpu_time: clock.read_time().saturating_sub(earlier_cpu_time),
         })
     }
 

@@ -26,6 +26,9 @@ pub const STALL_TIMEOUT_MS: Millis = 4_000;
 /// How long another node must do better before this one leaves the role to it. When a shared outage
 /// ends, every node recovers within this time.
 const HANDOVER_DELAY_MS: Millis = 2_000;
+/// After a stall, a node that does not plan reports the duty as stalled until its progress has lasted this
+/// long. Single answers from a service that is slow for all nodes then outrank no planner.
+const RECOVERY_DURATION_MS: Millis = 1_000;
 /// A dispatcher releases its builders after this long without an answer from a live planner.
 const SESSION_SILENCE_TIMEOUT_MS: Millis = 3_000;
 /// A builder that no node serves spends at most this long on each before it tries the next.
@@ -87,6 +90,8 @@ pub struct Election {
     sequence: u64,
     peers: BTreeMap<NodeIndex, Peer>,
     progress_times: [Millis; Duty::ALL.len()],
+    /// The progress time from which each duty's last stall counts as over. See [`RECOVERY_DURATION_MS`].
+    recovery_times: [Millis; Duty::ALL.len()],
     mirror_deficit: u8,
     /// When a peer last reached this node, or no peer was alive.
     inbound_contact_at: Millis,
@@ -113,6 +118,7 @@ impl Election {
             sequence: 0,
             peers: BTreeMap::new(),
             progress_times: [now; Duty::ALL.len()],
+            recovery_times: [now; Duty::ALL.len()],
             mirror_deficit: 0,
             inbound_contact_at: now,
             last_poll_at: None,
@@ -135,7 +141,10 @@ impl Election {
     }
 
     pub fn record_progress(&mut self, now: Millis, duty: Duty) {
-        self.progress_times[duty as usize] = now;
+        let previous_time = std::mem::replace(&mut self.progress_times[duty as usize], now);
+        if now >= previous_time + STALL_TIMEOUT_MS {
+            self.recovery_times[duty as usize] = now + RECOVERY_DURATION_MS;
+        }
     }
 
     /// Sets how many more mirrors must answer this node before it reaches a holder of every blob.
@@ -219,7 +228,9 @@ impl Election {
         self.quorum_trial.handle_tick(now, is_cut);
         let is_yielding = self.quorum_trial.is_yielding(now);
         // A yielding node must not outrank one that only builders reach.
-        let stalled_duties = self.get_stalled_bits(now) | (UNREACHABLE_BIT * u8::from(is_yielding));
+        let stalled_duties = self.get_stalled_bits(now)
+            | self.get_recovering_bits()
+            | (UNREACHABLE_BIT * u8::from(is_yielding));
         let has_polls = self
             .last_poll_at
             .is_some_and(|time| now < time + POLL_ATTEMPT_MS * self.node_count as Millis);
@@ -280,6 +291,15 @@ impl Election {
         self.list_stalled_duties(now)
             .fold(first_bit, |bits, duty| bits | duty.get_bit())
             | (self.mirror_deficit << MIRROR_DEFICIT_SHIFT)
+    }
+
+    fn get_recovering_bits(&self) -> u8 {
+        let is_recovering = |duty: &Duty| {
+            self.role != Role::Planner
+                && self.progress_times[*duty as usize] < self.recovery_times[*duty as usize]
+        };
+        let duties = Duty::ALL.into_iter().filter(is_recovering);
+        duties.fold(0, |bits, duty| bits | duty.get_bit())
     }
 
     /// Returns the live peers that no other node reaches.
@@ -546,6 +566,20 @@ mod tests {
         group.run_for(1_600);
         group.stalled_duties.clear();
         assert_eq!((group.run_for(10_000), group.takeover_count), (vec![0], 1));
+    }
+
+    #[test]
+    fn a_service_that_answers_each_node_every_eight_seconds_causes_no_handover() {
+        for duty in Duty::ALL {
+            let mut group = Group::start();
+            group.stalled_duties = Vec::from_iter((0..3).map(|node| (node, duty)));
+            group.run_for(STALL_TIMEOUT_MS);
+            for node in (0..3).cycle().take(30) {
+                group.elections[node].record_progress(group.now, duty);
+                group.run_for(2_800);
+            }
+            assert_eq!(group.takeover_count, 1, "{duty:?}");
+        }
     }
 
     #[test]

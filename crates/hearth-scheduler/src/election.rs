@@ -30,6 +30,8 @@ pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// Marks a heartbeat whose sender got no response to its previous one.
 pub(crate) const RETRY_HEADER: &str = "hearth-retry";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a driver thread that computes may delay one command. Beyond it, an endless loop is likelier than load.
+const MAX_BUSY_DURATION: Duration = Duration::from_secs(60);
 const RESIGNATION_TIMEOUT: Duration = Duration::from_secs(1);
 const RESIGNATION_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_RESPONSE_BYTES: usize = 1 << 20;
@@ -148,6 +150,28 @@ impl SharedElection {
 }
 
 impl Node {
+    /// Awaits `reply` from the driver thread. While that thread computes, the delay is load that a
+    /// successor would have too, and counts as progress. While it is blocked, as on its disk, it does not.
+    pub(crate) async fn wait_for_driver<T>(&self, reply: impl Future<Output = T>) -> T {
+        let record_progress = async {
+            let deadline = Instant::now() + MAX_BUSY_DURATION;
+            sleep(PROBE_INTERVAL).await;
+            while Instant::now() < deadline {
+                let cpu_time = self.driver.read_cpu_time();
+                sleep(PROBE_INTERVAL).await;
+                if self.driver.read_cpu_time() > cpu_time {
+                    self.election.record_progress(Duty::ReadLog);
+                }
+            }
+            std::future::pending::<Infallible>().await
+        };
+        tokio::select! {
+            biased;
+            value = reply => value,
+            never = record_progress => match never {},
+        }
+    }
+
     /// Notes that this node is reachable, if another scheduler signed `heartbeat`.
     pub(crate) fn record_inbound_contact(&self, heartbeat: &Signed<Heartbeat>) {
         self.election.with_candidate(|candidate, now| {
@@ -437,7 +461,7 @@ async fn probe_log_forever(node: &Node) -> Infallible {
             .await
         {
             // The driver thread must be alive too.
-            node.driver.call(|_| ()).await;
+            node.wait_for_driver(node.driver.call(|_| ())).await;
             node.election.record_progress(Duty::ReadLog);
         }
         sleep(PROBE_INTERVAL).await;

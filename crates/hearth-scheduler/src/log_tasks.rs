@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::StatusCode;
 use borsh::BorshSerialize;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -57,8 +58,10 @@ pub(crate) async fn follow_log_forever(node: &Node) -> Infallible {
 async fn apply_page(node: &Node, page: Arc<LogPage>) {
     while page.entries.last().is_some_and(Entry::is_costly)
         && node
-            .driver
-            .call(|driver| driver.state.get_store().is_backlogged())
+            .wait_for_driver(
+                node.driver
+                    .call(|driver| driver.state.get_store().is_backlogged()),
+            )
             .await
     {
         tokio::time::sleep(BACKLOG_POLL_INTERVAL).await;
@@ -69,7 +72,7 @@ async fn apply_page(node: &Node, page: Arc<LogPage>) {
             driver.apply_page(&shared_page)?;
             Ok((driver.state.get_size(), driver.get_current_charter()))
         });
-        let (size, charter) = result.await;
+        let (size, charter) = node.wait_for_driver(result).await;
         let get_sequence =
             |charter: &Option<Arc<Charter>>| charter.as_ref().map(|each| each.sequence);
         if get_sequence(&charter) != get_sequence(&node.charter.borrow()) {
@@ -171,13 +174,32 @@ async fn probe_leader(node: &Node) {
     }
 }
 
+/// A slow or full log delays the appends of any planner, so a leader that receives a request of the same
+/// size counts as progress.
+async fn probe_leader_forever(node: &Node, submission: &Submission) -> Infallible {
+    loop {
+        tokio::time::sleep(2 * PROBE_INTERVAL).await;
+        let byte_count = borsh::object_length(submission).unwrap_or(0);
+        if node.log.probe_leader(byte_count).await.is_ok() {
+            node.election.record_progress(Duty::AppendToLog);
+        }
+    }
+}
+
 async fn append_schedule(node: &Node, schedule: Schedule) {
     node.metrics
         .scheduled_actions
         .inc_by(schedule.actions.len() as u64);
     let submission = Submission::Schedule(Signed::new(&node.network, &node.key, schedule));
     let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
-    while let Err(error) = node.log.append(submission.clone()).await {
+    // After any failure but overload, only a commit is progress.
+    let mut is_probing = true;
+    while let Err(error) = tokio::select! {
+        result = node.log.append(submission.clone()) => result,
+        never = probe_leader_forever(node, &submission), if is_probing => match never {},
+    } {
+        is_probing = matches!(&error, LogError::Unavailable { source, .. }
+            if source.get_status() == Some(StatusCode::TOO_MANY_REQUESTS));
         if matches!(error, LogError::Rejected(Rejection::RateLimited)) {
             node.election.record_progress(Duty::AppendToLog);
         } else {

@@ -1,8 +1,10 @@
 //! A thread that owns a state machine, and runs the commands that other threads send to it.
 
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use hearth_io::thread::CpuClock;
 use hearth_planner::{Millis, TICK_INTERVAL_MS};
 use hearth_state::StoreError;
 use tokio::sync::oneshot;
@@ -41,11 +43,11 @@ type Command<M> = Box<dyn FnOnce(&mut M) -> Result<(), StoreError> + Send>;
 
 /// The thread ends with the last clone. Each sender of commands awaits a reply, so the open
 /// connections bound the queue.
-pub(crate) struct Worker<M>(Sender<Command<M>>);
+pub(crate) struct Worker<M>(Sender<Command<M>>, Arc<OnceLock<CpuClock>>);
 
 impl<M> Clone for Worker<M> {
     fn clone(&self) -> Self {
-        Self(self.0.clone())
+        Self(self.0.clone(), self.1.clone())
     }
 }
 
@@ -57,14 +59,23 @@ impl<M: StateMachine> Worker<M> {
     ) -> std::io::Result<(Self, oneshot::Receiver<StoreError>)> {
         let (commands, command_receiver) = std::sync::mpsc::channel();
         let (error_sender, error_receiver) = oneshot::channel();
+        let cpu_clock = Arc::new(OnceLock::new());
+        let worker = Self(commands, cpu_clock.clone());
         std::thread::Builder::new()
             .name(name.into())
             .spawn(move || {
+                cpu_clock.get_or_init(CpuClock::for_current_thread);
                 if let Err(error) = run_commands(machine, &command_receiver) {
                     let _ = error_sender.send(error);
                 }
             })?;
-        Ok((Self(commands), error_receiver))
+        Ok((worker, error_receiver))
+    }
+
+    pub(crate) fn read_cpu_time(&self) -> Duration {
+        self.1
+            .get()
+            .map_or(Duration::ZERO, |clock| clock.read_time())
     }
 
     pub(crate) fn send_command(&self, command: impl FnOnce(&mut M) + Send + 'static) {

@@ -219,6 +219,27 @@ impl LogClient {
         .await
     }
 
+    /// Checks that an append of `byte_count` bytes reaches the leader, however long a commit takes.
+    pub async fn probe_leader(&self, byte_count: usize) -> Result<(), LogError> {
+        let body = Bytes::from(vec![0; byte_count.max(size_of::<u32>())]);
+        let create_request = |url: &str| {
+            self.http
+                .post([url, APPEND_PATH].concat())
+                .body(body.clone())
+        };
+        let options = CallOptions {
+            timeout: self.timeout,
+            wait: Duration::ZERO,
+            upload_time: Duration::from_secs_f64(body.len() as f64 / MIN_UPLOAD_BYTES_PER_SECOND),
+            is_append: true,
+        };
+        let decode = |body| decode_append_response(body, 0);
+        let leader_index = &self.replicas.leader_index;
+        self.send(leader_index, options, &create_request, &decode)
+            .await
+            .map(drop)
+    }
+
     pub async fn append(&self, submission: Submission) -> Result<Receipt, LogError> {
         Ok(self.append_batch(&[submission]).await?.remove(0)?)
     }

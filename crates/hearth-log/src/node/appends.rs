@@ -127,7 +127,7 @@ impl Node {
             });
         }
         match body.first_chunk().map(|length| u32::from_le_bytes(*length)) {
-            Some(0) if body.len() == size_of::<u32>() => return Ok((Vec::new(), None)),
+            Some(0) => return Ok((Vec::new(), None)),
             Some(length) if length as usize > MAX_APPEND_LENGTH => {
                 let message = format!("a request holds at most {MAX_APPEND_LENGTH} submissions");
                 return Err(HttpError::bad_request(message).into());

@@ -28,7 +28,8 @@ fn convert_duration(time: &timespec) -> Duration {
 fn get_clock_origin(clock: clockid_t) -> Option<Duration> {
     match clock {
         libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE => Some(START_TIME),
-        libc::CLOCK_THREAD_CPUTIME_ID | libc::CLOCK_PROCESS_CPUTIME_ID => None,
+        // The ids from `pthread_getcpuclockid` are negative.
+        libc::CLOCK_THREAD_CPUTIME_ID | libc::CLOCK_PROCESS_CPUTIME_ID | ..0 => None,
         _ => Some(INITIAL_UPTIME),
     }
 }
