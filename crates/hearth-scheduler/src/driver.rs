@@ -307,7 +307,7 @@ impl StateMachine for Driver {
     fn handle_tick(&mut self) -> Result<(), StoreError> {
         if let Some(planner) = &mut self.planner {
             for node in self.sessions.expire_sessions(self.now) {
-                tracing::warn!("scheduler node {node} stopped reporting");
+                tracing::warn!("scheduler node {node} stopped reporting or fetching orders");
                 planner.detach_node(self.now, node);
             }
             planner.handle_tick(self.now, &self.state)?;

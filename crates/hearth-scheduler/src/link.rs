@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -39,6 +39,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 /// A request has the time to send its body at this rate, in addition to [`REQUEST_TIMEOUT`].
 const MIN_BYTES_PER_SECOND: u64 = 32_000;
+/// A session with more unsent orders ends, and the next one starts from a snapshot. A fleet of 25,000
+/// slots has about 50,000 queued runs.
+const MAX_UNSENT_ORDER_COUNT: usize = 1_000_000;
 /// A batch of reports ends once it has this many bytes.
 const MAX_REPORT_BATCH_BYTES: usize = 2 << 20;
 
@@ -98,9 +101,9 @@ impl Session {
         }
     }
 
-    fn has_unsent_orders(&self) -> bool {
+    fn count_unsent_orders(&self) -> usize {
         let encoder = self.encoder.try_lock();
-        !self.orders.is_empty() || encoder.is_some_and(|encoder| encoder.has_backlog())
+        self.orders.len() + encoder.map_or(0, |encoder| encoder.get_backlog_length())
     }
 }
 
@@ -112,8 +115,11 @@ pub(crate) struct PendingOrders {
 }
 
 impl PendingOrders {
-    pub(crate) fn encode_batch(self) -> OrderBatch {
-        self.encoder.lock().encode_batch(self.orders)
+    /// `requested_at` precedes the wait for the driver thread, so a busy planner is not taken for a slow link.
+    pub(crate) fn encode_batch(self, requested_at: Instant) -> OrderBatch {
+        let mut encoder = self.encoder.lock();
+        encoder.record_request(requested_at);
+        encoder.encode_batch(self.orders)
     }
 }
 
@@ -137,11 +143,11 @@ impl Sessions {
     pub(crate) fn send_orders(&mut self) {
         self.0
             .values_mut()
-            .filter(|session| session.has_unsent_orders())
+            .filter(|session| session.count_unsent_orders() > 0)
             .for_each(Session::answer_waiter);
     }
 
-    /// Answers requests that have waited long enough, and returns the nodes that timed out.
+    /// Answers requests that have waited long enough, and returns the nodes that timed out or have too many unsent orders.
     pub(crate) fn expire_sessions(&mut self, now: Millis) -> Vec<NodeIndex> {
         for session in self.0.values_mut() {
             if session
@@ -153,8 +159,10 @@ impl Sessions {
                 session.contact_at = now;
             }
         }
-        let is_expired =
-            |_: &_, session: &mut Session| session.contact_at + SESSION_TIMEOUT_MS <= now;
+        let is_expired = |_: &_, session: &mut Session| {
+            session.contact_at + SESSION_TIMEOUT_MS <= now
+                || session.count_unsent_orders() > MAX_UNSENT_ORDER_COUNT
+        };
         self.0
             .extract_if(.., is_expired)
             .map(|(node, _)| node)
@@ -363,11 +371,19 @@ pub(crate) async fn run_session(node: &Node, url: &str) -> anyhow::Result<()> {
     };
     let fetch_orders = async {
         let mut decoder = ClosureDecoder::default();
+        let mut previous_batch = None;
         for batch_index in 0.. {
             let batch = send_message(Message::FetchOrders { batch_index }).await?;
             let orders = batch.decode_orders(&mut decoder)?;
-            node.poll_server
-                .send_command(|server| server.handle_orders(orders));
+            let (sender, receiver) = oneshot::channel();
+            node.poll_server.send_command(|server| {
+                server.handle_orders(orders);
+                let _ = sender.send(());
+            });
+            // Further orders for a slow dispatcher thread wait at the planner, which can supersede them.
+            if let Some(receiver) = previous_batch.replace(receiver) {
+                receiver.await?;
+            }
         }
         anyhow::Ok(())
     };

@@ -212,6 +212,7 @@ async fn handle_link_request(
     request
         .verify(&node.network)
         .map_err(HttpError::forbidden)?;
+    let requested_at = std::time::Instant::now();
     match node
         .driver
         .call(|driver| driver.handle_link_request(request))
@@ -221,7 +222,9 @@ async fn handle_link_request(
             let orders = receiver
                 .await
                 .map_err(|_| HttpError::unavailable("the session has ended"))?;
-            Ok(Borsh(run_blocking(|| orders.encode_batch()).await))
+            Ok(Borsh(
+                run_blocking(move || orders.encode_batch(requested_at)).await,
+            ))
         }
         None => Ok(Borsh(OrderBatch::default())),
     }
