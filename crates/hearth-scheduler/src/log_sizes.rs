@@ -12,7 +12,10 @@ use hearth_transfer::run_blocking;
 
 use crate::node::Node;
 
+/// The file is [`hearth_core::encode`] of the samples, and then their checksum, which earlier releases omitted.
 const FILE_NAME: &str = "log-sizes.v1";
+/// No multiple of a sample's size, so no damaged count makes a file valid without its checksum.
+const CHECKSUM_BYTES: usize = 8;
 const MAX_FILE_BYTES: u64 = 1 << 20;
 /// A sample is dropped if its age is this multiple of the gap that it leaves.
 const MIN_AGE_PER_GAP: u64 = 16;
@@ -31,11 +34,27 @@ pub(crate) fn get_unix_ms() -> u64 {
         .map_or(0, |time| time.as_millis() as u64)
 }
 
+fn compute_checksum(body: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let hash = hearth_core::hash_in_domain("log-sizes", body);
+    std::array::from_fn(|index| hash[index])
+}
+
 impl LogSizes {
-    /// A missing or undecodable file gives no samples.
+    fn encode_file(&self) -> Vec<u8> {
+        let mut bytes = hearth_core::encode(&self.0);
+        bytes.extend(compute_checksum(&bytes));
+        bytes
+    }
+
+    /// A missing or damaged file gives no samples.
     pub(crate) fn load_file(data_directory: &Path) -> Self {
-        let bytes = read_limited(&data_directory.join(FILE_NAME), MAX_FILE_BYTES);
-        Self(hearth_core::decode(&bytes.unwrap_or_default()).unwrap_or_default())
+        let bytes =
+            read_limited(&data_directory.join(FILE_NAME), MAX_FILE_BYTES).unwrap_or_default();
+        let body = match bytes.split_last_chunk() {
+            Some((body, checksum)) if *checksum == compute_checksum(body) => body,
+            _ => &bytes[..],
+        };
+        Self(hearth_core::decode(body).unwrap_or_default())
     }
 
     /// Returns a size that the log had reached [`BUDGET_PERIOD_MS`] before `unix_ms`.
@@ -63,7 +82,7 @@ impl LogSizes {
             }
             self.0.push((unix_ms, size));
             return (unix_ms / IDLE_SAVE_INTERVAL_MS != last_unix_ms / IDLE_SAVE_INTERVAL_MS)
-                .then(|| hearth_core::encode(&self.0));
+                .then(|| self.encode_file());
         }
         let sizes = self.get_expired_size(unix_ms)..size;
         let samples = std::mem::take(&mut self.0).into_iter();
@@ -75,7 +94,7 @@ impl LogSizes {
             self.0.push((time, size));
         }
         self.0.push((unix_ms, size));
-        Some(hearth_core::encode(&self.0))
+        Some(self.encode_file())
     }
 }
 
@@ -115,6 +134,24 @@ mod tests {
         for pair in sizes.0.windows(2) {
             let max_gap_ms = ((7_200_000 - pair[1].0) / MIN_AGE_PER_GAP).clamp(1_000, MAX_GAP_MS);
             assert!(pair[1].0 - pair[0].0 <= max_gap_ms, "{pair:?}");
+        }
+    }
+
+    #[test]
+    fn a_file_with_a_flipped_bit_gives_no_samples() {
+        let directory = tempfile::tempdir().unwrap();
+        let load_samples = |bytes: &[u8]| {
+            std::fs::write(directory.path().join(FILE_NAME), bytes).unwrap();
+            LogSizes::load_file(directory.path()).0
+        };
+        let sizes = LogSizes(vec![(1_000, 7), (2_000, 8)]);
+        let bytes = sizes.encode_file();
+        assert_eq!(load_samples(&bytes), sizes.0);
+        assert_eq!(load_samples(&hearth_core::encode(&sizes.0)), sizes.0);
+        for bit_index in 0..8 * bytes.len() {
+            let mut damaged_bytes = bytes.clone();
+            damaged_bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert_eq!(load_samples(&damaged_bytes), [], "bit {bit_index}");
         }
     }
 
