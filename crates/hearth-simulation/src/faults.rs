@@ -1,7 +1,10 @@
 //! Kills, pauses, cuts and damaged disks, and the scenarios in which no operator acts.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::panic::PanicHookInfo;
 use std::rc::Rc;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -21,6 +24,19 @@ pub(crate) const FAULT_DURATIONS: Range<Duration> =
 const GAP_DURATIONS: Range<Duration> = Duration::ZERO..Duration::from_millis(1_500);
 /// Long enough for a recovery, an election and a few commits.
 const RECOVERY_DURATION: Duration = Duration::from_secs(6);
+
+/// The names of the machines whose files [`Scenario::damage_disks`] has changed.
+static DAMAGED_MACHINE_NAMES: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+
+/// Whether redb panics on a machine with damaged files. The stores catch that and report corruption, and
+/// a node that exits instead is still recorded as a crash.
+pub(crate) fn is_damaged_page_panic(panic: &PanicHookInfo) -> bool {
+    let names = DAMAGED_MACHINE_NAMES.lock().expect("no holder panics");
+    panic
+        .location()
+        .is_some_and(|location| location.file().contains("/redb-"))
+        && names.contains(&kernel::get_process_name())
+}
 
 /// Which packets between a machine and another process are held.
 #[derive(Debug, Clone, Copy)]
@@ -110,6 +126,10 @@ impl Scenario<'_> {
             if self.reserve_disk_loss(machine) {
                 let files =
                     damage_directory(&machine.get_data_directory(), damage, &mut self.fork().rng)?;
+                DAMAGED_MACHINE_NAMES
+                    .lock()
+                    .expect("no holder panics")
+                    .insert(format!("{machine:?}"));
                 self.cluster
                     .record_fault(format!("{damage:?} of {machine:?} {files:?}"));
             }
@@ -265,7 +285,7 @@ impl Scenario<'_> {
         let deadline = Instant::now() + RANDOM_FAULTS_DURATION;
         let other_roles = [Role::Scheduler, Role::Mirror, Role::Mirror, Role::Builder];
         let publish = async {
-            // The next publication repeats one that this interrupts.
+            // The next publication or wait for an install repeats one that this interrupts.
             let result = timeout_at(deadline.into(), self.load.run_publisher(deadline)).await;
             result.unwrap_or(Ok(()))
         };

@@ -19,6 +19,7 @@ use serde::Serialize;
 use tracing_subscriber::EnvFilter;
 
 use crate::cluster::Cluster;
+use crate::faults::is_damaged_page_panic;
 use crate::scenario::{Scenario, ScenarioKind};
 use crate::{LOG_VARIABLE, kernel};
 
@@ -77,7 +78,9 @@ fn initialize_logging(directory: &Path, recorder: Arc<Recorder>) -> Result<()> {
     std::panic::set_hook(Box::new(move |panic| {
         let description = format!("{} {panic}", kernel::get_process_name());
         tracing::error!("{description}");
-        recorder.record_event(Instant::now(), Event::NodeExited { description });
+        if !is_damaged_page_panic(panic) {
+            recorder.record_event(Instant::now(), Event::NodeExited { description });
+        }
     }));
     Ok(())
 }

@@ -130,6 +130,17 @@ impl Load {
 
     /// Waits until the last release installs. At `deadline` it returns the last error.
     pub async fn wait_for_install(&self, deadline: Instant) -> Result<(), String> {
+        // An interrupted publication may have superseded the last acknowledged release.
+        let is_interrupted = {
+            let observations = self.observations.lock();
+            observations.started_release_count > observations.releases.len()
+        };
+        if is_interrupted {
+            tokio::time::timeout_at(deadline.into(), self.publish_next_release())
+                .await
+                .map_err(|_| "an interrupted publication was not logged".to_owned())?
+                .map_err(|error| format!("{error:#}"))?;
+        }
         let names: BTreeSet<_> = self
             .get_last_release()
             .list_deterministic_packages()

@@ -51,6 +51,8 @@ pub(super) struct Observations {
     pub checkpoint_size: u64,
     /// The sequence number and sources of each acknowledged release, in the order of the truth.
     pub releases: Vec<(u64, Vec<BlobRef>)>,
+    /// The number of releases whose publication has started. An interrupted one may be in the log.
+    pub started_release_count: usize,
 }
 
 pub struct Load {
@@ -145,6 +147,7 @@ impl Load {
         let Some(release) = self.truth.releases.get(index) else {
             return Ok(false);
         };
+        self.observations.lock().started_release_count = index + 1;
         let collection = release.to_collection()?;
         let options = PublishOptions::new(self.channel.clone());
         let (start, publication) = loop {

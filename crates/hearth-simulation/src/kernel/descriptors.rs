@@ -24,6 +24,10 @@ pub(super) enum Object {
     Socket {
         port: u16,
     },
+    /// A UDP socket, which only reserves its port. `port` is 0 until it is bound.
+    Datagram {
+        port: u16,
+    },
     Listener {
         port: u16,
         backlog: VecDeque<Endpoint>,

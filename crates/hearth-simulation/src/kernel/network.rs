@@ -75,6 +75,8 @@ pub(super) struct Network {
     connection_count: u64,
     /// The descriptor that listens on each port.
     listeners: BTreeMap<u16, c_int>,
+    /// The ports of the bound UDP sockets.
+    datagram_ports: BTreeSet<u16>,
     /// The last process that bound each port. A blocked flow also hides that it has stopped.
     port_owners: BTreeMap<u16, ProcessId>,
     /// The number of faults that block each flow.
@@ -138,6 +140,13 @@ impl Kernel {
     }
 
     pub(super) fn bind_socket(&mut self, descriptor: c_int, mut port: u16) -> SystemResult {
+        if let Object::Datagram { port: bound_port } = self.descriptors.get_object(descriptor)? {
+            if !self.network.datagram_ports.insert(port) {
+                return Err(libc::EADDRINUSE);
+            }
+            *bound_port = port;
+            return Ok(0);
+        }
         let owners = &mut self.network.port_owners;
         let process = self.threads.get_current().process;
         if port == 0 {
@@ -205,7 +214,9 @@ impl Kernel {
 
     pub(super) fn get_local_port(&mut self, descriptor: c_int) -> Result<u16, c_int> {
         match *self.descriptors.get_object(descriptor)? {
-            Object::Socket { port } | Object::Listener { port, .. } => Ok(port),
+            Object::Socket { port } | Object::Datagram { port } | Object::Listener { port, .. } => {
+                Ok(port)
+            }
             Object::Stream(endpoint) => Ok(self.network.get_socket(endpoint).port),
             Object::Epoll(_) | Object::Waker => Err(libc::ENOTSOCK),
         }
@@ -285,6 +296,7 @@ impl Kernel {
                 }
             }
             Object::Stream(endpoint) => self.close_endpoint(endpoint, Packet::Finish),
+            Object::Datagram { port } => drop(self.network.datagram_ports.remove(&port)),
             Object::Epoll(_) | Object::Waker | Object::Socket { .. } => {}
         }
     }

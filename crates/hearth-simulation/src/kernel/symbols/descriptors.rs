@@ -30,8 +30,11 @@ fn write_address(port: u16, address: &mut sockaddr_in, length: &mut socklen_t) -
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn socket(domain: c_int, _: c_int, _: c_int) -> c_int {
+extern "C" fn socket(domain: c_int, kind: c_int, _: c_int) -> c_int {
     match domain {
+        libc::AF_INET if kind & !(libc::SOCK_CLOEXEC | libc::SOCK_NONBLOCK) == libc::SOCK_DGRAM => {
+            create_descriptor(Object::Datagram { port: 0 })
+        }
         libc::AF_INET => create_descriptor(Object::Socket { port: 0 }),
         _ => report_result(Err(libc::EAFNOSUPPORT)) as c_int,
     }
