@@ -116,24 +116,67 @@ and looked for a change of curators in the history. That change can be in the lo
 | Refusing until the operator passes `--min-epoch` | After a disaster that number is a guess, and every existing network would need it at its first loss |
 | Invalidating a counter when its key signs a change of curators | The change needs only the threshold of the keys, and an earlier release can sign it |
 | Deciding when a certificate arrives | A replica that has missed two epochs sees the same certificate as one that an abandoned epoch is about to replace |
-| A number from the mirrors | A checkpoint names no epoch, and the mirrors can be down |
+| Only a number from the mirrors | The mirrors can be down |
 
 A clock that is far ahead gives a high number, from which the counters and the replicas continue. It blocks nothing: numbers have 64 bits, and `--min-epoch` now takes 48.
-The order remains wrong only if no signer's counter and no answering replica knows the previous epoch, and the clock is also below its number, because it is behind now or was ahead then.
+
+### A clock that is behind
+
+If no signer's counter and no answering replica knows the previous epoch, and the clock is below its number, the new number is too low. With a clock an hour behind, the abandoned
+epoch replaced the new one on real processes, with and without a mirror. Two rules now apply.
+
+1. The number also exceeds that in the [position line](#the-mirrors-as-witnesses) of each mirror that is read.
+2. Without such a mirror no rule can choose the number: every input equals that of a first loss, and the forgotten number can be any. Nor can a replica order the two certificates
+   later, because accepting them in the other order, each on a right clock, gives the same files. But it can notice the case. Two majorities of one set of members share a replica, which has signed both
+   epochs. If it holds the log of the lower, and the higher does not name that as its predecessor, it keeps its log and exits, and the operator says which was last.
+   The higher epoch cannot take in empty replicas without that signer, unless a majority still has its disks, or the operator declares the signer lost.
+
+The cost of rule 2: a replica that is restored from an epoch which it signed, two or more epochs back or abandoned, exits and needs an empty directory if it also signed the current one.
+
+What remains needs all of: no counter, no replica and no mirror that knows the epoch, and a wrong clock. Then a replica that did not sign both epochs still enters the abandoned one and archives its log,
+because it sees what a rightly abandoned replica sees. The abandoned epoch can also resume, if the members have changed so that no replica signed both, or each that did has lost its disk again.
 
 ## The mirrors as witnesses
 
-A checkpoint names no epoch, so after epoch 0 a mirror's history may be abandoned.
+A checkpoint's text names no epoch, so after epoch 0 a mirror's history may be abandoned.
 
 - **An accepted loss.** A mirror could replace the uncommitted tail of a Raft log, which holds up to 3 s of acknowledged entries. After epoch 0 any
   contradiction now fails the command. The cost: if the tail is a deposed leader's, the operator must give that disk up.
-- **A second log.** The proof above holds only among replicas. The suggestion was to refuse a resumption if a mirror's checkpoint of the current or a later
-  epoch extends or contradicts the log. That needs the recovered log's tree. After a crash the index lags, and no entry of the tail may be applied before a
-  leader commits it, so each restart of a majority would replay the log into a scratch index. That was not built.
-  A second log beside later replicas needs an amendment that it lacks, and a mirror serves only committed amendments. So in epoch 0 a replica without a leader
-  treats each mirror's amendments as a summary, and waits until the replicas that they add answer or are declared lost. A silent mirror costs 2 s.
-  `log/restored_founders_ignore_mirror` shows it. Still open are a later epoch, where an abandoned amendment would block restarts, a rollback of a majority
-  without any change of replicas, and the case without a mirror, which `log/replaced_machines_found_second_log` shows.
+- **A second log.** The proof above holds only among replicas. In epoch 0 a replica without a leader treats each mirror's amendments as a summary, and waits until the replicas that they add answer
+  or are declared lost (`log/restored_founders_ignore_mirror`). That missed a later epoch, and a rollback without any change of replicas (`log/restored_replicas_ignore_mirror`).
+
+So the leader now signs a *position line* into each checkpoint: the epoch's number and nonce, and a committed Raft position that covers the tree. A replica that would resume without a leader
+reads each mirror's checkpoint for at most 2 s. It counts if a majority of the replica's charter or a later one has signed it, and one of that charter's replicas the line.
+
+| The checkpoint | The replica |
+|---|---|
+| Has no valid line, or is of an earlier epoch | resumes |
+| Is no larger than the index | waits if the roots differ |
+| Is larger, and of the current epoch | waits unless the recovered Raft log holds the position |
+| Is larger, and of a later epoch | waits |
+
+It keeps waiting if the mirror stops. A replica with a later disk ends the wait, and so does an accepted loss, which takes the mirror's entries.
+
+| Rejected by reading | Why |
+|---|---|
+| Replaying the log into a scratch index, to compare the trees | After a crash the index lags, so every restart of a majority would replay the whole log |
+| Comparing after the election, when the tail is applied | The new term would already outrank the real log |
+| Taking the epoch from the cosignatures' times, or from a leaf after the base | Abandoned replicas keep cosigning, and a repeated submission gives both histories the same leaf |
+| The epoch in the text, or a line from every replica | a58d3112 refuses extension lines, and an answer with a third line |
+
+**Cost.** One signature and about 170 bytes for each checkpoint. A silent mirror delays a start without a leader by 2 s in every epoch. A dishonest leader can sign a false position, and so
+block a restart after a crash until the operator stops the mirrors or accepts a loss, which then loses nothing. A mirror alone cannot.
+A mirror that has followed a second log of the current epoch blocks the first log's restart until it is stopped: nothing in a checkpoint tells which of the two is the fork.
+
+A second log remains possible in these cases:
+
+| Case | Why |
+|---|---|
+| No honest mirror answers within 2 s (`log/replaced_machines_found_second_log`) | The replicas receive what they do in an ordinary restart or first start while the mirrors are down, where they must serve |
+| The mirrors that answer lack the lost entries too | They send what they do when nothing was lost |
+| Replicas that an accepted loss gave up still run, and no replica or mirror of the new epoch answers them | They see a minority that is cut off. A running leader does not ask the mirrors, and asking would shorten this only while one answers |
+| The mirror's checkpoint comes from a leader of a58d3112 | It has no line. That ends with the first checkpoint of an upgraded leader |
+| The mirror is in no charter that the replicas know, or a later epoch has given up an amendment of theirs and a majority of their keys | They cannot find it, or cannot verify its checkpoint |
 
 ## The index that was rebuilt in 1 of 71 runs
 

@@ -34,8 +34,8 @@ mapfile -t urls < <(list_replicas url)
 origin=$(curl -fsS "${urls[0]}/checkpoint" | sed -n 1p)
 
 witness_key=$("$witness" init --name witness.example.org/hearth | grep -o 'witness\.example\.org/hearth+[^ ]*' | tail -n 1)
-for url in "${urls[@]}"; do
-  "$witness" add-log --origin "$origin" --vkey "$(curl -fsS "$url/v1/status" | jq -r .verifier_key)" >/dev/null
+for key in $("$HEARTH" network verifier-keys --trust-file "$devnet/trust.toml"); do
+  "$witness" add-log --origin "$origin" --vkey "$key" >/dev/null
 done
 port=$(python3 -c 'import socket; print(socket.create_server(("127.0.0.1", 0)).getsockname()[1])')
 "$witness" serve --listen "127.0.0.1:$port" >"$work_directory/witness.log" 2>&1 &

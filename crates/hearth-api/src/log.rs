@@ -215,7 +215,7 @@ pub struct ActionHistory {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub replica_id: u64,
-    /// The key of this replica's checkpoint signatures, as outside cosigners are configured with it.
+    /// The key of this replica's checkpoint signatures.
     pub verifier_key: String,
     /// The cosigner key and the VRF key of its key file. Earlier versions omit them.
     pub derived_keys: Option<(hearth_core::PublicKey, hearth_core::VrfKey)>,

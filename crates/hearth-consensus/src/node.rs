@@ -406,6 +406,11 @@ impl Consensus {
             .get_clock_epoch()
     }
 
+    /// Returns `None` if the log has no entry `index`.
+    pub fn get_position(&self, index: u64) -> Option<Position> {
+        self.0.store.lock_state().positions.get(index)
+    }
+
     pub fn get_last_position(&self) -> Position {
         self.0.store.lock_state().positions.last
     }

@@ -29,6 +29,10 @@ impl ReplicaKeys {
         self.key.public_key()
     }
 
+    pub(crate) fn get_cosigner_key(&self) -> &SecretKey {
+        &self.cosigner_key
+    }
+
     /// Returns the public cosigner key and VRF key.
     pub(crate) fn get_derived_keys(&self) -> (PublicKey, VrfKey) {
         let vrf_key = VrfKey(vrf_r255::PublicKey::from(self.vrf_key).to_bytes());

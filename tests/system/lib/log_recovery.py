@@ -1,10 +1,12 @@
 """Helpers for amendments, backups, partitions and abandoned logs."""
 
+import glob
 import os
 import re
 import shutil
 import signal
 import subprocess
+from unittest import mock
 
 import log_replicas as log
 
@@ -154,3 +156,43 @@ def declare_retired_replica(devnet, founders, new, publisher):
     new.process.send_signal(signal.SIGCONT)
     has_ended = log.wait_until(lambda: is_forked(restored) or is_forked(lagging) or serves_version(restored, "first-log"), 30)
     return not has_forked, f"the founders acknowledged a yank without replica 4: {has_forked}; at its return they stopped or joined it: {bool(has_ended)}"
+
+
+def start_mirror(devnet):
+    """Starts the mirror of a log from `start_grown_log`."""
+    url = re.search(r'mirror_urls = \[\s*"([^"]+)"', (devnet.directory / "trust.toml").read_text())[1]
+    mirror = log.Node("mirror", devnet.directory / "mirror-1", url)
+    mirror.config_path.write_text(
+        f'data_directory = "{mirror.data_directory}"\nurl = "{url}"\n'
+        f'listen = "{url.removeprefix("http://")}"\ntrust_file = "{devnet.directory}/trust.toml"\n'
+    )
+    mirror.start_process()
+    devnet.nodes.append(mirror)
+    return mirror
+
+
+def wait_for_mirror(mirror, index):
+    """Returns once the checkpoint of `mirror` covers leaf `index`."""
+
+    def covers_leaf():
+        status, head = log.send_request(mirror.url + "/evidence/head")
+        return status == 200 and int(head[5:].split(b"\n")[1]) > index
+
+    log.require(log.wait_until(covers_leaf, 60), f"the mirror lacks leaf {index}")
+
+
+def wipe_replicas(replicas, present):
+    """Stops `replicas`, and starts `present` with empty disks."""
+    log.stop_replicas(replicas)
+    for replica in present:
+        shutil.rmtree(replica.data_directory)
+    log.start_replicas(present)
+
+
+def accept_loss_with_earlier_clock(devnet, replica, *arguments):
+    """Accepts a loss without the curator's counter, on a clock that is an hour behind. CONTROL=1 keeps the clock."""
+    library = log.require(glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1"), "libfaketime is not installed")[0]
+    (devnet.directory / "keys/curator.key.last-epoch").unlink()
+    clock = dict(LD_PRELOAD=library, FAKETIME="+0" if log.IS_CONTROL else "-1h", FAKETIME_DONT_FAKE_MONOTONIC="1", FAKETIME_DISABLE_SHM="1", NO_FAKE_STAT="1")
+    with mock.patch.dict(os.environ, clock):
+        devnet.accept_loss(replica, *arguments)

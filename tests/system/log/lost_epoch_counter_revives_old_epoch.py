@@ -7,18 +7,10 @@
 # Got: the third acceptance starts epoch 1, and the abandoned epoch 2 of replica 1 replaces it on both replicas. The log stops, and the
 #   accepted loss that the replicas then ask for keeps none of the yanks.
 # CONTROL=1 keeps the file.
-import shutil
-
 import log_replicas as log
+from log_recovery import wipe_replicas
 
 YANK_COUNT = 20
-
-
-def wipe_replicas(replicas, present):
-    log.stop_replicas(replicas)
-    for replica in present:
-        shutil.rmtree(replica.data_directory)
-    log.start_replicas(present)
 
 
 def list_epochs(replicas):

@@ -3,39 +3,25 @@
 # Needs: host network
 # Needs: disk
 # Promise: docs/threat-model.md: the replicas are trusted as a majority, and a policy can require outside cosigners.
-# Trigger: aics-witness, a C2SP tlog-witness server, knows every replica's key for the origin, as docs/log.md#checkpoints says.
+# Trigger: aics-witness, a C2SP tlog-witness server, knows the keys for the origin that docs/log.md#checkpoints names.
 #   The key of `log-3` alone signs a larger tree with another root for it.
-# Expected: the witness cosigns the log's real checkpoint afterwards.
+# Expected: the witness refuses that, and cosigns the log's real checkpoint afterwards.
 # CONTROL=1 sends no forged checkpoint.
 import atexit
-import base64
-import hashlib
 import os
+import re
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
-from core_network import MockedNetwork, read_key_file
-from operator_network import IS_CONTROL, exit_with, fetch_url, send_request, wait_until
-
-ORIGIN, WITNESS_ADDRESS = "example.org/hearth", "127.0.0.1:7800"
+from core_network import MockedNetwork
+from operator_network import IS_CONTROL, exit_with, fetch_url, wait_until
+from outside_cosigner import ORIGIN, WITNESS_ADDRESS, WITNESS_NAME, configure_cosigner, cosigns_append, submit_fork
 
 
 def run_command(*arguments):
     subprocess.run(arguments, check=True, stdout=subprocess.DEVNULL)
-
-
-def add_checkpoint(note):
-    """Returns the witness's status and response for its first checkpoint."""
-    return send_request(f"http://{WITNESS_ADDRESS}/add-checkpoint", b"old 0\n\n" + note)
-
-
-def sign_fork(name):
-    text = f"{ORIGIN}\n1000000\n{base64.b64encode(hashlib.sha256(b'fork').digest()).decode()}\n".encode()
-    key_id = bytes.fromhex(network.fetch_replica_status(name)["verifier_key"].split("+")[1])
-    signature = read_key_file(f"network/{name}/node.key").sign(text).signature
-    return text + f"\n— {ORIGIN} {base64.b64encode(key_id + signature).decode()}\n".encode()
 
 
 if len(sys.argv) == 1:
@@ -51,13 +37,14 @@ if len(sys.argv) == 1:
 
 witness, network = sys.argv[1], MockedNetwork(has_mirror=False)
 os.environ["AICS_WITNESS_CONFIG"] = os.path.abspath("witness/witness.json")
-run_command(witness, "init", "--name", "witness.example.org/hearth")
-for name in network.replicas:
-    run_command(witness, "add-log", "--origin", ORIGIN, "--vkey", network.fetch_replica_status(name)["verifier_key"])
+output = subprocess.check_output([witness, "init", "--name", WITNESS_NAME], text=True)
+for key in network.run_json("network", "verifier-keys"):
+    run_command(witness, "add-log", "--origin", ORIGIN, "--vkey", key)
 atexit.register(subprocess.Popen([witness, "serve", "--listen", WITNESS_ADDRESS], stderr=subprocess.DEVNULL).kill)
 if not wait_until(lambda: fetch_url(f"http://{WITNESS_ADDRESS}/healthz")[0] == 200):
     raise RuntimeError("the witness does not start")
 
-fork_status = None if IS_CONTROL else add_checkpoint(sign_fork("log-3"))[0]
-status, body = add_checkpoint(fetch_url(network.get_url("log-1") + "/checkpoint")[1])
-exit_with(int(status != 200), f"the witness answers {fork_status} to the fork, and then {status} to the real checkpoint: {body[:40]!r}")
+fork_status = None if IS_CONTROL else submit_fork(network, "log-3")
+configure_cosigner(network, re.findall(re.escape(WITNESS_NAME) + r"\+\S+", output)[-1])
+is_cosigned = cosigns_append(network)
+exit_with(int(fork_status == 200 or not is_cosigned), f"the witness answers {fork_status} to the fork, and then cosigns the real log: {is_cosigned}")

@@ -9,23 +9,16 @@
 import shutil
 
 import log_replicas as log
-from log_recovery import acknowledges_append
+from log_recovery import acknowledges_append, start_mirror
 
 
 def check_promise(devnet):
     founders, publisher = list(log.start_grown_log(devnet, 3)), log.Publisher(devnet)
-    mirror_url = log.re.search(r'mirror_urls = \[\s*"([^"]+)"', (devnet.directory / "trust.toml").read_text())[1]
-    mirror = log.Node("mirror", devnet.directory / "mirror-1", mirror_url)
-    mirror.config_path.write_text(
-        f'data_directory = "{mirror.data_directory}"\nurl = "{mirror_url}"\n'
-        f'listen = "{mirror_url.removeprefix("http://")}"\ntrust_file = "{devnet.directory}/trust.toml"\n'
-    )
     log.stop_replicas(founders)
     for founder in founders:
         shutil.copytree(founder.data_directory, founder.directory / "backup")
     log.start_replicas(founders)
-    mirror.start_process()
-    devnet.nodes.append(mirror)
+    mirror = start_mirror(devnet)
     devnet.wait_for_health()
     for _ in range(2):
         log.add_replica(devnet)

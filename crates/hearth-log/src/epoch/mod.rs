@@ -166,6 +166,22 @@ impl CertifiedEpoch {
         self.get_epoch().map_or(&[], |epoch| &epoch.amendments)
     }
 
+    fn list_signer_keys(&self) -> Vec<PublicKey> {
+        let epoch = self.get_epoch().into_iter();
+        let signers = epoch.flat_map(|epoch| list_signers(epoch, &self.charter));
+        signers.map(|signer| signer.key).collect()
+    }
+
+    /// Whether the replica with `own_key`, which holds the log of `own`, may have signed this epoch
+    /// before `own`. It signed this one on a disk that it no longer has, and only the numbers
+    /// order the two. Those come from a clock if no signer of the second remembered the first.
+    pub(crate) fn may_precede(&self, own: &Self, own_key: PublicKey) -> bool {
+        let epoch = self.get_epoch();
+        epoch.is_some_and(|epoch| epoch.previous_group_id != own.group_id)
+            && self.list_signer_keys().contains(&own_key)
+            && own.list_signer_keys().contains(&own_key)
+    }
+
     /// Decides what a replica with `own_key` does, whose log holds `amendments`, which give `charter`.
     /// The curators and retired keys must not undo an amendment, and so take over the log.
     pub(crate) fn decide_authority(
@@ -174,11 +190,7 @@ impl CertifiedEpoch {
         amendments: &[MultiSigned<Amendment>],
         charter: &Charter,
     ) -> Authority {
-        let signers = self
-            .get_epoch()
-            .into_iter()
-            .flat_map(|epoch| list_signers(epoch, &self.charter));
-        let signer_keys = Vec::from_iter(signers.map(|signer| signer.key));
+        let signer_keys = self.list_signer_keys();
         let replicas = charter.replicas.iter();
         let current_count = replicas
             .filter(|replica| signer_keys.contains(&replica.key))

@@ -239,7 +239,9 @@ async fn propose_epoch(
         "no source holds more than the genesis leaf, so every entry would be lost; name a current mirror with `--mirror URL`, \
          or continue without any entry with `--allow-empty-log`"
     );
-    let numbers = survey.values().map(|log| log.max_number.saturating_add(1));
+    let used_numbers = survey.values().map(|log| log.max_number);
+    let used_numbers = used_numbers.chain([selected.max_mirror_epoch]);
+    let numbers = used_numbers.map(|number| number.saturating_add(1));
     Ok(EpochProposal {
         network: node.network,
         curators: get_curator_quorum(&selected.charter),

@@ -19,6 +19,7 @@ use hearth_transfer::{Source, run_blocking};
 use hearth_verify::verify_checkpoint;
 
 use super::acceptance::{EpochRequest, LogDescription, Survey, call_replica};
+use super::mirror_checkpoints::verify_position;
 use super::{Node, apply_command, decode_command, list_required_blobs, verify_commands};
 use crate::epoch::{Base, BaseWriter};
 use crate::layout::{Layout, remove_scratch_index};
@@ -33,6 +34,8 @@ pub(super) struct SelectedBase {
     pub amendments: Vec<MultiSigned<Amendment>>,
     /// One line for each source that was considered.
     pub sources: Vec<String>,
+    /// The highest epoch number of the mirrors' checkpoints.
+    pub max_mirror_epoch: u64,
 }
 
 struct Candidate {
@@ -85,6 +88,7 @@ struct Selection {
     scratch_directory: PathBuf,
     cancellation: CancellationToken,
     sources: Vec<String>,
+    max_mirror_epoch: u64,
 }
 
 impl Selection {
@@ -248,6 +252,11 @@ impl Selection {
             verify_checkpoint(&signed, charter, &Default::default())?;
             Some(candidate)
         };
+        let registry = candidate.as_ref().unwrap_or(newest).machine.get_registry();
+        let charter = registry.get_charter_at(size);
+        if let Some(position) = verify_position(&self.node.network, &signed, charter) {
+            self.max_mirror_epoch = self.max_mirror_epoch.max(position.epoch_number);
+        }
         self.sources.push(format!("{name} has {size} entries"));
         Ok(candidate)
     }
@@ -310,6 +319,7 @@ pub(super) async fn select_base(
         scratch_directory: Layout::new(&data_directory).scratch_directory,
         cancellation,
         sources: Vec::new(),
+        max_mirror_epoch: 0,
     };
     let select = move || {
         let node = selection.node.clone();
@@ -326,6 +336,7 @@ pub(super) async fn select_base(
                 charter: registry.get_charter().clone(),
                 amendments: registry.get_amendments().to_vec(),
                 sources: selection.sources,
+                max_mirror_epoch: selection.max_mirror_epoch,
             };
             Ok((selected, newest.required_blobs))
         });

@@ -68,9 +68,19 @@ async fn receive_certificate(
         return Ok(());
     }
     let logged = discovery.read_logged_chain().await?;
+    let node = discovery.node.lock().upgrade();
+    let has_entries = node.is_some_and(|node| node.consensus.get_last_position().index > 0);
     let receive = move || {
         let epochs = &discovery.epochs;
+        let own_number = own.get_number();
         match next.decide_authority(epochs.own_key, &logged.amendments, &logged.charter) {
+            Authority::Enter if has_entries && next.may_precede(&own, epochs.own_key) => {
+                Ok(epochs.stop_as_fork(&format!(
+                    "this replica has signed its epoch {own_number} and, with another disk, epoch {number}, and a wrong clock may have reversed their order; \
+                     if epoch {own_number} was accepted last, keep this directory, empty those of the replicas in epoch {number}, and delete the file `forked`; \
+                     otherwise its epoch is abandoned"
+                ))?)
+            }
             Authority::Enter => epochs.enter_epoch(next, || ()).inspect_err(|error| {
                 tracing::warn!("cannot enter epoch {number}: {error:#}");
             }),

@@ -158,11 +158,12 @@ async fn wait_until_superseded(node: &Node, proposal: &watch::Sender<Proposal>) 
 
 async fn create_proposal(node: &Arc<Node>, charter: &Charter) -> Result<Proposal, NodeError> {
     let size = *node.size.borrow();
-    let signed = node.sign_checkpoint(size).await?;
+    let mut signed = node.sign_checkpoint(size).await?;
     if node.get_charter().sequence != charter.sequence {
         return Err(NodeError::unavailable("the charter changed"));
     }
     let checkpoint = signed.checkpoint.clone();
+    signed.signatures.extend(node.sign_position(&checkpoint));
     Ok(Proposal {
         checkpoint,
         responses: [(node.id, signed)].into(),

@@ -1,7 +1,8 @@
 //! The leader's client for outside cosigners (C2SP `tlog-witness`).
 //!
 //! A cosigner remembers the last root that it signed and refuses any other history, so it only
-//! sees checkpoints that a majority of replicas has signed.
+//! sees checkpoints that a majority of replicas has signed. One that refuses the replicas' own
+//! signatures gets that of a [majority's key](crate::majority_key).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,9 +19,10 @@ use tokio::sync::watch;
 
 use super::Node;
 use super::checkpoints::Proposal;
+use super::majority_signatures::MajoritySigner;
 use crate::CosignerConfig;
 
-/// With two lines for each of 15 replicas, a checkpoint stays within 64 signature lines.
+/// With two lines for each of 15 replicas, the position and a majority's signature, a note has 64.
 const MAX_COSIGNER_COUNT: usize = 32;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -28,6 +30,14 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 pub(super) struct Cosigner {
     url: hearth_io::HttpUrl,
     key: NoteKey,
+}
+
+/// What the leader has learned about one cosigner.
+#[derive(Default)]
+struct CosignerState {
+    old_size: u64,
+    /// Present once the cosigner has refused the replicas' own signatures.
+    majority_signer: Option<MajoritySigner>,
 }
 
 pub(super) fn parse_cosigners(configs: &[CosignerConfig]) -> anyhow::Result<Vec<Cosigner>> {
@@ -70,7 +80,7 @@ async fn run_cosigner(
 ) {
     let cosigner = &node.cosigners[index];
     let mut updates = proposal.subscribe();
-    let mut old_size = 0;
+    let mut state = CosignerState::default();
     let mut is_failing = false;
     loop {
         let needs_signature = |proposal: &Proposal| {
@@ -91,7 +101,7 @@ async fn run_cosigner(
             if is_failing {
                 tokio::time::sleep(RETRY_DELAY).await;
             }
-            add_checkpoint(node, cosigner, &mut old_size, &signed).await
+            add_checkpoint(node, charter, cosigner, &mut state, signed.clone()).await
         };
         let result = tokio::select! {
             result = attempt => result,
@@ -126,11 +136,36 @@ async fn skip_proposals(proposal: &watch::Sender<Proposal>, index: usize) {
 
 async fn add_checkpoint(
     node: &Arc<Node>,
+    charter: &Charter,
     cosigner: &Cosigner,
-    old_size: &mut u64,
-    signed: &SignedCheckpoint,
+    state: &mut CosignerState,
+    mut signed: SignedCheckpoint,
 ) -> anyhow::Result<NoteSignature> {
-    let mut result = send_checkpoint(node, cosigner, *old_size, signed).await?;
+    let is_forbidden = |result: &Result<_, _>| matches!(result, Err(hearth_io::RequestError::Status(error)) if error.status == StatusCode::FORBIDDEN);
+    let old_size = &mut state.old_size;
+    let mut signing_error = None;
+    let mut result = loop {
+        if let Some(signer) = &mut state.majority_signer {
+            // After a failure the note is still sent, because the cosigner's keys may have changed.
+            match signer
+                .sign_checkpoint(node, charter, &signed.checkpoint)
+                .await
+            {
+                Ok(line) => signed.signatures.push(line),
+                Err(error) => signing_error = Some(error),
+            }
+        }
+        let result = send_checkpoint(node, cosigner, *old_size, &signed).await?;
+        match &mut state.majority_signer {
+            _ if !is_forbidden(&result) => break result,
+            None => state.majority_signer = Some(MajoritySigner::default()),
+            Some(signer) => {
+                signing_error.map_or(Ok(()), Err)?;
+                signer.exclude_newest_member();
+                break result;
+            }
+        }
+    };
     // A conflict names the size that the cosigner has.
     if let Err(hearth_io::RequestError::Status(error)) = &result
         && error.status == StatusCode::CONFLICT
@@ -139,7 +174,7 @@ async fn add_checkpoint(
             .message
             .parse()
             .context("the cosigner holds a conflicting checkpoint")?;
-        result = send_checkpoint(node, cosigner, *old_size, signed).await?;
+        result = send_checkpoint(node, cosigner, *old_size, &signed).await?;
     }
     let body = result?;
     let text = signed.checkpoint.to_string();

@@ -36,6 +36,7 @@ use crate::storage::ExpectedRoot;
 use crate::{Config, DiskLogStore, LogMachine, LogStore, ReplicaKeys, StoreError};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+const MISSING_CHECKPOINT_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// A rebuilt index that is corrupt again this often points to a failing disk.
 const MAX_REBUILD_COUNT: u32 = 5;
 /// An index that lasts this long resets that count.
@@ -331,6 +332,7 @@ async fn open_node(
         keys: ReplicaKeys::derive(key),
         options: config.options.clone(),
         cosigners,
+        pending_nonces: Default::default(),
         consensus,
         http,
         url_overrides: config.url_overrides.clone(),
@@ -512,6 +514,8 @@ async fn recover(
     listen_deadline: Instant,
 ) -> anyhow::Result<Recovered> {
     let mut has_tried_snapshot = false;
+    // It still counts when its mirror stops.
+    let mut missing_checkpoint = None;
     // An empty replica would otherwise copy the objects of its own blob store through its peers.
     if let Some(offloader) = node
         .offloader
@@ -563,7 +567,8 @@ async fn recover(
             }
         }
         if !recovered.has_leader {
-            discovery.copy_mirror_summaries().await;
+            let search = node.find_missing_checkpoint(discovery, missing_checkpoint.take());
+            missing_checkpoint = tokio::join!(discovery.copy_mirror_summaries(), search).1?;
             for peer_id in &recovered.peer_ids {
                 if let Err(error) = discovery.copy_summary(node, *peer_id).await {
                     tracing::warn!(peer_id, %error, "cannot copy the history summary during recovery");
@@ -578,6 +583,11 @@ async fn recover(
                 .consensus
                 .require_later_members(&recovered, &member_sets)
             {
+                continue;
+            }
+            if let Some(checkpoint) = &missing_checkpoint {
+                node.consensus.set_waiting_for(checkpoint.describe_wait());
+                sleep(MISSING_CHECKPOINT_RETRY_DELAY).await;
                 continue;
             }
         }

@@ -23,7 +23,9 @@ mod identities;
 mod ingress;
 mod join;
 mod lifecycle;
+mod majority_signatures;
 mod metrics;
+mod mirror_checkpoints;
 mod pacer;
 mod peer;
 mod quota;
@@ -80,6 +82,7 @@ struct Node {
     keys: ReplicaKeys,
     options: Options,
     cosigners: Vec<cosigners::Cosigner>,
+    pending_nonces: majority_signatures::PendingNonces,
     consensus: Consensus,
     http: HttpClient,
     url_overrides: hearth_api::UrlOverrides,

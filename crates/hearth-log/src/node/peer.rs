@@ -79,6 +79,7 @@ pub(super) enum PeerRequest {
     Epoch(super::acceptance::EpochRequest),
     /// A Raft index to `bool`, from [`Node::can_attest_snapshot`].
     HasSnapshot(u64),
+    Sign(super::majority_signatures::SigningRequest),
 }
 
 impl Node {
@@ -150,6 +151,10 @@ pub(super) async fn handle_peer_request(
         }
         PeerRequest::HasSnapshot(raft_index) => encode(&node.can_attest_snapshot(raft_index)),
         PeerRequest::Epoch(request) => node.answer_epoch_request(request).await?,
+        PeerRequest::Sign(request) => {
+            let response = node.answer_signing_request(sender_id, request).await;
+            response.map_err(NodeError::unavailable)?
+        }
         PeerRequest::Append { address, body } => {
             encode(&node.accept_forwarded_append(address, body).await?)
         }

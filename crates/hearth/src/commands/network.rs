@@ -24,6 +24,13 @@ enum Command {
     Create(CreateArguments),
     /// Print the current charter as TOML, and its trust domains.
     Show(NetworkArguments),
+    /// Print the keys that an outside cosigner must know: one for each majority of the replicas.
+    VerifierKeys {
+        /// The output of `hearth network show`, with planned replicas [default: the current charter].
+        file: Option<PathBuf>,
+        #[command(flatten)]
+        network: NetworkArguments,
+    },
     /// Write a proposal that amends the charter to match an edited copy.
     Propose {
         /// The output of `hearth network show`, with one section changed.
@@ -100,6 +107,22 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
                 let _ = writeln!(text, "# Trust domain {domain}: {}", format_names(&channels));
             }
             context.print_report(&report, |_| text)
+        }
+        Command::VerifierKeys { file, network } => {
+            let charter: Charter = match file {
+                Some(file) => load_toml(&file)?,
+                None => {
+                    context
+                        .block_on(NetworkState::fetch(&network, context))?
+                        .charter
+                }
+            };
+            charter
+                .validate()
+                .with_exit_status(ExitStatus::InvalidInput)?;
+            let keys = hearth_log::list_majority_keys(&charter);
+            let keys = Vec::from_iter(keys.iter().map(ToString::to_string));
+            context.print_report(&keys, |keys| keys.join("\n") + "\n")
         }
         Command::Propose {
             file,
