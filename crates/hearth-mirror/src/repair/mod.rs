@@ -10,7 +10,6 @@ mod shared_copies;
 
 use std::collections::{BTreeMap, HashSet};
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -503,10 +502,9 @@ impl ServerHooks for RepairHooks {
                 mirror.queue_blob(id, row, Cause::Request);
             }
             // The reader's evidence may name a blob that the replay of the log has not reached.
-            let is_replaying = mirror.has_scanned.load(Relaxed)
-                && !mirror.has_caught_up.load(Relaxed)
-                && *mirror.log_size.borrow() < mirror.evidence.get_served_size();
-            is_replaying || mirror.is_receiving(id) || mirror.repairs.lock().is_restoring(id)
+            mirror.is_replaying()
+                || mirror.is_receiving(id)
+                || mirror.repairs.lock().is_restoring(id)
         };
         Box::pin(async move {
             match self.0.upgrade() {

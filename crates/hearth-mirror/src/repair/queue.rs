@@ -219,7 +219,7 @@ impl Entry {
 #[derive(Default)]
 pub(crate) struct RepairQueue {
     entries: HashMap<BlobId, Entry>,
-    // Indexes of `entries`, which only `insert_entry` and `remove_entry` change.
+    // Indexes of `entries`, which only `insert_entry`, `remove_entry` and `set_phase` change.
     waiting: BTreeSet<(Instant, BlobId)>,
     /// By [`Cause`].
     ready: [BTreeSet<(Instant, BlobId)>; 4],
@@ -853,21 +853,35 @@ impl RepairQueue {
     }
 
     fn set_phase(&mut self, id: BlobId, phase: Phase) -> Option<MissingBlob> {
-        let entry = self.remove_entry(id)?;
+        let mut entry = self.entries.remove(&id)?;
+        self.remove_from_phase_index(&entry);
+        entry.phase = phase;
+        self.add_to_phase_index(&entry);
         let missing = entry.missing;
-        self.insert_entry(Entry { phase, ..entry });
+        self.entries.insert(id, entry);
         Some(missing)
+    }
+
+    fn add_to_phase_index(&mut self, entry: &Entry) {
+        let id = entry.missing.blob.id;
+        match entry.phase {
+            Phase::Waiting(due_at) => self.waiting.insert((due_at, id)),
+            Phase::ReadyToCopy => self.ready[entry.cause as usize].insert((entry.added_at, id)),
+            Phase::Querying | Phase::Copying => false,
+        };
+    }
+
+    fn remove_from_phase_index(&mut self, entry: &Entry) {
+        let id = entry.missing.blob.id;
+        if let Phase::Waiting(due_at) = entry.phase {
+            self.waiting.remove(&(due_at, id));
+        }
+        self.ready[entry.cause as usize].remove(&(entry.added_at, id));
     }
 
     fn insert_entry(&mut self, entry: Entry) {
         let MissingBlob { blob, retention } = entry.missing;
-        match entry.phase {
-            Phase::Waiting(due_at) => self.waiting.insert((due_at, blob.id)),
-            Phase::ReadyToCopy => {
-                self.ready[entry.cause as usize].insert((entry.added_at, blob.id))
-            }
-            Phase::Querying | Phase::Copying => false,
-        };
+        self.add_to_phase_index(&entry);
         self.listed
             .extend(entry.list_positions().map(|position| (position, blob)));
         if let Some(operator) = retention.get_operator() {
@@ -890,10 +904,7 @@ impl RepairQueue {
 
     fn remove_entry(&mut self, id: BlobId) -> Option<Entry> {
         let entry = self.entries.remove(&id)?;
-        if let Phase::Waiting(due_at) = entry.phase {
-            self.waiting.remove(&(due_at, id));
-        }
-        self.ready[entry.cause as usize].remove(&(entry.added_at, id));
+        self.remove_from_phase_index(&entry);
         for position in entry.list_positions() {
             self.listed.remove(&position);
         }

@@ -60,7 +60,7 @@ fn compute_scrub_pause(
 struct ScanStep {
     /// `None` at the end of the table.
     next_start: Option<BlobId>,
-    has_found_damage: bool,
+    needs_urgent_scan: bool,
 }
 
 /// The requests to compare all that the mirror should hold with what it holds. It is unhealthy while
@@ -126,6 +126,10 @@ impl Mirror {
         let mut start = None;
         let mut is_urgent = true;
         loop {
+            // Queries about the history would slow the replay, and a requested scan follows it.
+            while self.is_replaying() {
+                sleep(COPY_POLL_INTERVAL).await;
+            }
             let started_at = Instant::now();
             let result = if self.is_requested_scan_due() {
                 self.run_requested_scan()
@@ -134,9 +138,16 @@ impl Mirror {
             } else if is_urgent {
                 // A requested scan reads every row again, so it ends this one.
                 let needs_file_check = &self.scan_requests.needs_file_check;
-                self.scan_table(|| self.is_requested_scan_due() && needs_file_check.load(SeqCst))
+                let should_stop = || {
+                    self.is_replaying()
+                        || (self.is_requested_scan_due() && needs_file_check.load(SeqCst))
+                };
+                self.scan_table(should_stop)
                     .await
-                    .map(|()| ScanStep::default())
+                    .map(|is_complete| ScanStep {
+                        next_start: None,
+                        needs_urgent_scan: !is_complete,
+                    })
             } else {
                 self.run_scan_step(start, LAST_ID).await
             };
@@ -144,7 +155,7 @@ impl Mirror {
                 .inspect_err(|error| self.report_disk_error(error))
                 .unwrap_or_default();
             start = step.next_start;
-            is_urgent = step.has_found_damage;
+            is_urgent = step.needs_urgent_scan;
             let pause = match start {
                 _ if is_urgent => continue,
                 None => MAX_SCAN_PAUSE,
@@ -152,6 +163,13 @@ impl Mirror {
             };
             let _ = timeout(pause, self.scan_requests.added.notified()).await;
         }
+    }
+
+    /// Whether the tasks run, and the table has yet to reach the local evidence for the first time.
+    pub(super) fn is_replaying(&self) -> bool {
+        self.has_scanned.load(Relaxed)
+            && !self.has_caught_up.load(Relaxed)
+            && *self.log_size.borrow() < self.evidence.get_served_size()
     }
 
     fn is_requested_scan_due(&self) -> bool {
@@ -194,11 +212,11 @@ impl Mirror {
             repairs.mark_pending_copies(Instant::now(), |id| placement.is_primary(id));
         };
         self.run_blocking(mark_copies).await;
-        self.scan_table(|| false).await
+        self.scan_table(|| false).await.map(drop)
     }
 
-    /// Scans every row without pauses, unless `should_stop` holds after a step.
-    async fn scan_table(self: &Arc<Self>, should_stop: impl Fn() -> bool) -> io::Result<()> {
+    /// Scans every row without pauses, unless `should_stop` holds after a step. Returns whether it has.
+    async fn scan_table(self: &Arc<Self>, should_stop: impl Fn() -> bool) -> io::Result<bool> {
         let get_range_end = |index: usize| {
             let mut id = LAST_ID;
             id.0[0] = ((index + 1) * 256 / SCAN_RANGE_COUNT - 1) as u8;
@@ -211,12 +229,12 @@ impl Mirror {
                 let step = self.run_scan_step(start, get_range_end(index)).await?;
                 start = step.next_start;
                 if start.is_none() || should_stop() {
-                    return io::Result::Ok(());
+                    return io::Result::Ok(start.is_none());
                 }
             }
         };
-        try_join_all((0..SCAN_RANGE_COUNT).map(scan_range)).await?;
-        Ok(())
+        let flags = try_join_all((0..SCAN_RANGE_COUNT).map(scan_range)).await?;
+        Ok(!flags.contains(&false))
     }
 
     async fn wait_for_queue_space(&self) {
@@ -265,7 +283,7 @@ impl Mirror {
         }
         Ok(ScanStep {
             next_start,
-            has_found_damage,
+            needs_urgent_scan: has_found_damage,
         })
     }
 
