@@ -72,6 +72,12 @@ impl Pool {
         Ok(reader.get(TOTALS, &self)?.unwrap_or_default().used_size)
     }
 
+    /// Whether no pool has ever been charged.
+    pub(super) fn are_all_unused(reader: &Reader) -> io::Result<bool> {
+        let first_row = reader.iter_after(TOTALS, None)?.next().transpose()?;
+        Ok(first_row.is_none())
+    }
+
     pub(crate) fn contains(self, reader: &Reader, item: Item) -> io::Result<bool> {
         Ok(reader.get(ALLOCATIONS, &(self, item))?.is_some())
     }

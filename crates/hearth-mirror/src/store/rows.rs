@@ -277,6 +277,10 @@ impl Update<'_, '_> {
 
     /// Keeps `id` for as long as `owner` has space in its quota.
     pub(crate) fn add_claim(&mut self, owner: Owner, id: BlobId) -> io::Result<()> {
+        // A new table has no file yet, and each record of the history would read a page of it.
+        if Pool::are_all_unused(self.writer)? {
+            return Ok(());
+        }
         let pools: &[Pool] = match self.writer.get(BLOBS, &id)?.map(|row| row.retention) {
             Some(Retention::Unbound | Retention::FailureLog(..)) => &[Pool::Unbound],
             Some(Retention::Variant(..)) => &[Pool::PrimaryVariants, Pool::SurplusVariants],
