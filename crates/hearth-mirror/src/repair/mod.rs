@@ -3,6 +3,8 @@
 //! Replication and repair are one mechanism. A blob enters the queue when the log or a scheduler
 //! refers to it, or when a scan, a read or the scrubber finds its file missing or damaged.
 
+#[cfg(test)]
+mod copy_tests;
 mod handover;
 mod queue;
 mod scan;
