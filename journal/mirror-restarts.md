@@ -6,8 +6,8 @@ A mirror of `large`, with 600,000 blobs, reported "checking the blob files" for 
 batch of variants. It did, but most of the time had another cause: the benchmark restores a *copy* of the directory. That changes every file's change
 time, so each file was hashed, synced three times and recorded in a transaction of its own, on one thread.
 
-The limit for an unchanged directory is one `stat` for each file, about 3 s of CPU. After a copy it is also one read and hash of each, about 10 s for
-these 2.5 GB. Both divide between cores. A cold page cache adds the disk's time, which was not measured.
+The limit for an unchanged directory is one `stat` for each file, an estimated 3 s of CPU at 5 µs. After a copy it is also one read and hash of each, which
+took 11 s for the 2 GB below. Both divide between cores. A cold page cache adds the disk's time, which was not measured.
 
 | Repeated work | Now |
 |---|---|
@@ -38,6 +38,32 @@ transaction had deleted, which is quadratic. It now keeps the accounts in a heap
 and a task repeats it until the pools fit. So a pool can exceed its capacity for some seconds, within `min_free_bytes`.
 
 With the 400,000 variants above and a quota for 15,000, the mirror was healthy after 16 s at a load of 270, and within its quota about 20 s later.
+
+## Join
+
+The log of `benchmarks/log_length.sh` with 1 million records makes a mirror of 0.48 GB, which takes 3.9 s at 1 Gbit/s. The leaves and the snapshot take
+3 s of CPU time. The target of 108 s at 10 million records leaves about 7 s for the table of each million.
+
+The profile's first entries were the repair queue. The replay queues nothing, but the background scan did, up to 131,072 blobs. Each was queried
+again and again, and each change of its phase removed and inserted its listings for about ten builders. The scan now waits during a replay, and a change of
+phase leaves the listings alone. A record's claim also read a random page of the table, which is skipped while no pool has been charged.
+
+| 1 million records, alternating, at a load of 120 to 180 | Seconds | CPU seconds | Bytes read |
+|---|---|---|---|
+| Before | 58, 20, 31 | 34, 28, 40 | 5.9 to 6.8 GB |
+| After | 15, 14, 21 | 22, 21, 25 | 3.9 to 4.1 GB |
+
+The changes were not timed separately, and 10 million records were not run again. Even a linear extrapolation gives 140 s, so **the target is missed**.
+The table still takes 9 to 14 s. What stands in the way, by the samples of a whole join:
+
+| Share | Work | Cause |
+|---|---|---|
+| 21% | Decompressing and caching blocks of the state | Each record reads its action's row again. Ids are hashes, so the reads are random, and the cache has 32 MB |
+| 19% | Switching and waking threads | Each page of 1 MiB is derived by all cores, and then applied by one, with no overlap |
+| 13% | Reading and writing redb's pages | The keys are hashes, and the cache has 2 MB |
+
+The first and the last grow faster than the log. Deriving the table from the state's actions in key order, and loading it sorted, would remove both. It was not
+built: the eviction order and a variant's owner depend on the order of the leaves.
 
 ## Memory
 
