@@ -12,4 +12,4 @@ After a stall, a standby also reports its duty as stalled until it has made prog
 
 Committing the standbys' probes was rejected: it costs an idle log two fsyncs a second for each scheduler, and equally slow nodes still stall at different times.
 
-**Tests.** The script, and `a_service_that_answers_each_node_every_eight_seconds_causes_no_handover`.
+**Tests.** The script, `large_appends_dropped_move_planner`, and `a_service_that_answers_each_node_every_eight_seconds_causes_no_handover`.
