@@ -46,6 +46,11 @@ impl Failure {
         matches!(self, Self::Pending | Self::Busy)
     }
 
+    /// Returns whether the source has given no valid answer.
+    pub(crate) fn is_fault(&self) -> bool {
+        matches!(self, Self::Slow | Self::Corrupt(_) | Self::Unavailable(_))
+    }
+
     /// Describes a transport error by its root cause, which names the problem.
     pub(crate) fn from_error(error: impl Error + 'static) -> Self {
         let causes = std::iter::successors(Some(&error as &dyn Error), |&cause| cause.source());

@@ -519,6 +519,25 @@ async fn a_cache_that_was_offline_fills_from_its_successor() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_pause_of_all_caches_sends_no_reader_to_the_mirror() {
+    let fleet = Fleet::start(&[0]);
+    let blob = fleet.insert_blob(1_000);
+    let reader = fleet.create_reader(9);
+    fleet.fetch_blob(&reader, blob).await;
+    let request_count = fleet.list_request_counts()[0];
+    fleet.set_cache_faults(Fault::Stalls);
+    let end_pause = async {
+        while fleet.list_request_counts()[0] == request_count {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        fleet.set_cache_faults(Fault::None);
+    };
+    tokio::join!(fleet.fetch_blob(&reader, blob), end_pause);
+    fleet.fetch_blob(&reader, blob).await;
+    assert_eq!(fleet.mirror.request_count.load(Relaxed), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_refused_batch_is_repeated_as_a_batch() {
     let fleet = Fleet::start(&[0]);
     let blobs = Vec::from_iter((100..160).map(|size| (fleet.insert_blob(size), PLACEMENT)));

@@ -8,7 +8,9 @@ use hearth_io::HttpClient;
 use tokio::time::Instant;
 
 use super::health::{ProbeTarget, VolunteerState};
-use super::{CACHE_HOLD_DURATION, CacheRequestKind, Download, ReaderRole, compute_fill_timeout};
+use super::{
+    CACHE_HOLD_DURATION, CacheRequestKind, Download, LastAttempt, ReaderRole, compute_fill_timeout,
+};
 use crate::batch::fetch_batch;
 use crate::fetcher::Engine;
 use crate::frame_reader::BlobContext;
@@ -20,6 +22,8 @@ use crate::{Failure, FetchError, FetchOptions, PlacementKey, Source, SourceRole}
 /// The silence after which a first attempt ends. Each failure adds half of it, because the reader's
 /// own link may be the cause.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for a builder's last attempt, at a cache that has delivered before.
+const LAST_STALL_TIMEOUT: Duration = Duration::from_secs(8);
 /// A cache indexes a delta base at this rate at least, or sends stored frames after the maximum.
 const MIN_INDEXING_BYTES_PER_SECOND: f64 = 4e6;
 const MAX_INDEXING_DURATION: Duration = Duration::from_secs(2);
@@ -84,6 +88,9 @@ async fn repeat_request<T, F: Future<Output = Result<T, FetchError>>>(
 }
 
 fn compute_stall_timeout(download: &Download) -> Duration {
+    if download.last_attempt == Some(LastAttempt::PausedCache) {
+        return LAST_STALL_TIMEOUT;
+    }
     let base_size = download.job.base.as_ref().map_or(0, |base| base.blob.size);
     let indexing = Duration::from_secs_f64(base_size as f64 / MIN_INDEXING_BYTES_PER_SECOND);
     STALL_TIMEOUT

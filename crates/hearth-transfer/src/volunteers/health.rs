@@ -15,6 +15,10 @@ const FIRST_PROBE_DELAY: Duration = Duration::from_secs(2);
 const MAX_DOUBLING_COUNT: u32 = 8;
 /// One failure is forgotten in each such time for which the cache is usable.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(60);
+/// So is one for each such number of requests that deliver.
+const DELIVERIES_PER_FAILURE: u32 = 4;
+/// A cache with more recent failures than this, probes included, is taken to be offline.
+const MAX_PAUSE_FAILURE_COUNT: u32 = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Availability {
@@ -42,6 +46,9 @@ enum Status {
 struct Health {
     status: Status,
     failure_count: u32,
+    delivery_count: u32,
+    /// Whether it has delivered, and has at most stalled since then.
+    has_delivered: bool,
     /// Whether the cache is usable while a probe checks a suspicion.
     is_being_checked: bool,
     /// The blob that the cache was still fetching at the end of the previous probe. The next one asks
@@ -60,6 +67,7 @@ impl Health {
     }
 
     fn schedule_probe(&mut self, is_corrupt: bool) {
+        self.has_delivered &= !is_corrupt;
         let doubling_count = if is_corrupt {
             MAX_DOUBLING_COUNT
         } else {
@@ -84,6 +92,8 @@ impl VolunteerState {
         let health = Mutex::new(Health {
             status: Status::UsableSince(Instant::now()),
             failure_count: 0,
+            delivery_count: 0,
+            has_delivered: false,
             is_being_checked: false,
             pending_target: None,
         });
@@ -110,15 +120,43 @@ impl VolunteerState {
         }
     }
 
+    pub(super) fn record_delivery(&self) {
+        let mut health = self.health.lock();
+        if matches!(health.status, Status::UsableSince(_)) {
+            health.has_delivered = true;
+            health.delivery_count = (health.delivery_count + 1) % DELIVERIES_PER_FAILURE;
+            if health.delivery_count == 0 {
+                health.failure_count = health.failure_count.saturating_sub(1);
+            }
+        }
+    }
+
+    /// Returns whether the cache may only have paused, or have stalled behind this machine's own link.
+    pub(super) fn may_be_paused(&self) -> bool {
+        let health = self.health.lock();
+        health.has_delivered && health.failure_count <= MAX_PAUSE_FAILURE_COUNT
+    }
+
+    /// Makes the cache usable if [`Self::may_be_paused`] was right, because it has answered.
+    pub(super) fn end_pause(&self) {
+        let mut health = self.health.lock();
+        if health.has_delivered
+            && matches!(health.status, Status::DemotedUntil(_) | Status::Probing)
+        {
+            health.status = Status::UsableSince(Instant::now());
+        }
+    }
+
+    pub(super) fn forget_deliveries(&self) {
+        self.health.lock().has_delivered = false;
+    }
+
     pub(super) fn record_failure(&self, failure: &Failure) {
         tracing::debug!(cache = %self.entry.get_address(), %failure, "cache failed");
-        if matches!(
-            failure,
-            Failure::Slow | Failure::Corrupt(_) | Failure::Unavailable(_)
-        ) {
-            self.health
-                .lock()
-                .demote(matches!(failure, Failure::Corrupt(_)));
+        if failure.is_fault() {
+            let mut health = self.health.lock();
+            health.has_delivered &= *failure == Failure::Slow;
+            health.demote(matches!(failure, Failure::Corrupt(_)));
         }
     }
 
@@ -141,7 +179,14 @@ impl VolunteerState {
         match result {
             Ok(()) | Err(Failure::Declined) if is_check => {}
             Ok(()) | Err(Failure::Declined) => health.status = Status::UsableSince(Instant::now()),
-            Err(_) if is_check => health.demote(is_corrupt),
+            Err(failure) if is_check => {
+                health.has_delivered &= failure == Failure::Slow;
+                health.demote(is_corrupt);
+            }
+            // Its pause has ended, and the mirrors or the cache are congested.
+            Err(failure) if failure.is_deferral() && health.has_delivered => {
+                health.status = Status::UsableSince(Instant::now());
+            }
             Err(_) => health.schedule_probe(is_corrupt),
         }
     }
@@ -174,6 +219,24 @@ pub(super) mod tests {
         }
         assert_eq!(state.check_availability(), Availability::Demoted);
         start.elapsed().as_secs()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn deliveries_erase_failures() {
+        let state = create_state();
+        for _ in 0..20 {
+            for _ in 0..DELIVERIES_PER_FAILURE {
+                state.record_delivery();
+            }
+            state.record_failure(&Failure::Slow);
+            assert!(state.may_be_paused());
+            assert_eq!(wait_for_probe(&state).await, 2);
+            state.end_pause();
+        }
+        state.record_failure(&Failure::Corrupt(String::new()));
+        state.record_delivery();
+        state.end_pause();
+        assert!(state.is_demoted() && !state.may_be_paused());
     }
 
     #[tokio::test(start_paused = true)]

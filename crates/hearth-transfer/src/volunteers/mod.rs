@@ -304,6 +304,16 @@ impl VolunteerFetcher {
     }
 }
 
+/// A request whose failure sends a download to the mirrors.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum LastAttempt {
+    /// A cache asks the next one for a stored copy.
+    Successor,
+    /// A builder waits longer for a cache that has stalled. Otherwise a pause of a few seconds, of the
+    /// caches or of the builders, would send the fleet to the mirrors.
+    PausedCache,
+}
+
 struct Download {
     /// The index in the caller's list.
     index: usize,
@@ -316,8 +326,7 @@ struct Download {
     replication_probability: f64,
     /// Whether [`CONGESTED_CACHE_COUNT`] caches have deferred it in one round.
     is_congested: bool,
-    /// Whether a cache has asked its successor. That is its last request before a mirror.
-    has_asked_successor: bool,
+    last_attempt: Option<LastAttempt>,
     /// One of [`MAX_DUPLICATE_FILL_COUNT`].
     duplicate_permit: Option<OwnedSemaphorePermit>,
 }
@@ -395,7 +404,7 @@ impl Session<'_> {
             round_starts_at: Instant::now(),
             replication_probability: FIRST_REPLICATION_PROBABILITY,
             is_congested: false,
-            has_asked_successor: false,
+            last_attempt: None,
             duplicate_permit: None,
         };
         let mut downloads = Vec::from_iter(jobs.into_iter().map(create_download));
@@ -407,7 +416,7 @@ impl Session<'_> {
                 && let Some(request) = self.requests.pop_front()
             {
                 let state = &self.caches.states[request.cache_index];
-                if state.is_demoted() {
+                if state.is_demoted() && request.downloads[0].last_attempt.is_none() {
                     self.retry_downloads(request.downloads);
                     continue;
                 }
@@ -439,6 +448,24 @@ impl Session<'_> {
                 Some(Err(Failure::Busy)) if may_fill => self.concurrency.div_ceil(2),
                 _ => self.concurrency,
             };
+            let state = &self.caches.states[cache_index];
+            if downloads[0].last_attempt == Some(LastAttempt::PausedCache) {
+                if results
+                    .iter()
+                    .flatten()
+                    .any(|result| result.as_ref().is_err_and(Failure::is_fault))
+                {
+                    // A machine that has lost all caches waits once, and not for each.
+                    self.caches
+                        .states
+                        .iter()
+                        .for_each(|state| state.forget_deliveries());
+                }
+                state.end_pause();
+            }
+            if results.contains(&Some(Ok(()))) {
+                state.record_delivery();
+            }
             let mut failed_downloads = Vec::new();
             let mut omitted_downloads = Vec::new();
             for (mut download, result) in downloads.into_iter().zip(results) {
@@ -449,8 +476,16 @@ impl Session<'_> {
                         on_complete(download.index);
                     }
                     Some(Err(failure)) => {
-                        self.caches.states[cache_index].record_failure(&failure);
-                        if download.has_asked_successor {
+                        state.record_failure(&failure);
+                        if download.last_attempt == Some(LastAttempt::PausedCache)
+                            && failure.is_deferral()
+                        {
+                            download.last_attempt = None;
+                            download
+                                .failures
+                                .retain(|(_, failure)| *failure != Failure::Slow);
+                        }
+                        if download.last_attempt.is_some() {
                             self.fallback_downloads.push(download);
                         } else {
                             download.failures.push((cache_index, failure));
@@ -495,6 +530,10 @@ impl Session<'_> {
                 candidates = self.list_candidates(&download);
             }
             let may_fill = match self.client.role {
+                ReaderRole::Builder if candidates.is_empty() => {
+                    candidates.extend(self.select_paused_cache(&mut download));
+                    true
+                }
                 ReaderRole::Builder => download.sample_may_fill(),
                 ReaderRole::Cache if candidates.is_empty() => {
                     candidates.extend(self.select_successor(&mut download));
@@ -577,10 +616,25 @@ impl Session<'_> {
             }
     }
 
-    fn select_successor(&self, download: &mut Download) -> Option<usize> {
-        if std::mem::replace(&mut download.has_asked_successor, true) || !download.is_cacheable() {
+    fn select_paused_cache(&self, download: &mut Download) -> Option<usize> {
+        if !download.is_cacheable()
+            || download.count_failures(Failure::Missing) >= MAX_MISSING_COUNT
+            || Instant::now() >= self.get_wait_deadline(download)
+        {
             return None;
         }
+        download.last_attempt = Some(LastAttempt::PausedCache);
+        download.order.list_indexes().find(|&index| {
+            let has_answered = |each: &(usize, Failure)| each.0 == index && each.1 != Failure::Slow;
+            self.caches.states[index].may_be_paused() && !download.failures.iter().any(has_answered)
+        })
+    }
+
+    fn select_successor(&self, download: &mut Download) -> Option<usize> {
+        if !download.is_cacheable() {
+            return None;
+        }
+        download.last_attempt = Some(LastAttempt::Successor);
         let is_usable = |index| self.is_usable(download, index);
         download
             .order
