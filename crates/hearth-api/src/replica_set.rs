@@ -7,6 +7,9 @@
 //!
 //! A replica that is slow or sheds a request gets no second copy until a backoff has passed. Only if
 //! the leader does not answer a probe either is a follower asked to forward an append.
+//!
+//! All builders retry at once, so their calls are paced: the attempts of one call grow only with the
+//! logarithm of its duration, and a slow replica makes them discard no connection.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -46,6 +49,11 @@ const GATEWAY_STATUSES: [StatusCode; 2] = [StatusCode::BAD_GATEWAY, StatusCode::
 const FIRST_OVERLOAD_DELAY: Duration = Duration::from_millis(250);
 const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(4);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
+/// A paced call waits half of its age between attempts, within these bounds.
+const MIN_PACING_DELAY: Duration = Duration::from_millis(200);
+const MAX_PACING_DELAY: Duration = Duration::from_secs(4);
+/// The age from which a paced call probes the leader, which takes a further connection.
+const PACED_PROBE_DELAY: Duration = Duration::from_secs(3);
 /// For how long later calls skip a silent replica, unless another names it as the leader.
 const SILENT_REPLICA_SKIP_DURATION: Duration = Duration::from_secs(30);
 
@@ -67,6 +75,8 @@ pub(crate) struct CallOptions {
     pub upload_time: Duration,
     /// Whether only the leader can answer.
     pub is_append: bool,
+    /// Whether thousands of clients may be retrying the same call.
+    pub is_paced: bool,
 }
 
 /// The replica that answered a call.
@@ -157,6 +167,7 @@ impl ReplicaSet {
             wait,
             upload_time,
             is_append,
+            is_paced,
         } = options;
         let (ids, urls): (Vec<u64>, Vec<String>) = endpoints.into_iter().unzip();
         let downloads = &Mutex::new(Downloads::default());
@@ -177,6 +188,10 @@ impl ReplicaSet {
         // still names its old leader cannot keep the call from the majority.
         let mut hinted_index = None;
         let started_at = Instant::now();
+        let get_pacing_delay = || match is_paced {
+            true => compute_pacing_delay(started_at.elapsed().saturating_sub(wait)),
+            false => Duration::ZERO,
+        };
         let mut failure_count = 0;
         let mut timeout_count = 0;
         // One follower at a time may forward the request.
@@ -220,7 +235,7 @@ impl ReplicaSet {
                 if !is_hinted {
                     next_index = index + 1;
                 }
-                hedge_time = Instant::now() + wait + HEDGE_DELAY;
+                hedge_time = Instant::now() + wait + HEDGE_DELAY + get_pacing_delay();
                 next_time = hedge_time;
                 continue;
             }
@@ -229,7 +244,7 @@ impl ReplicaSet {
                 () = sleep_until(next_time), if selected.is_some() => {
                     if downloads.lock().check_postponement(latest_index) {
                         next_time = Instant::now() + HEDGE_DELAY;
-                    } else if !busy_indexes.is_empty() && Instant::now() >= hedge_time {
+                    } else if !is_paced && !busy_indexes.is_empty() && Instant::now() >= hedge_time {
                         http.report_stall();
                     }
                     continue;
@@ -318,7 +333,9 @@ impl ReplicaSet {
                 }
                 // The leader has the request, and may only be slow.
                 Some(hint) if busy_indexes.contains(&hint) => {
-                    if probed_id.replace(ids[hint]) != Some(ids[hint]) {
+                    if (!is_paced || started_at.elapsed() >= PACED_PROBE_DELAY)
+                        && probed_id.replace(ids[hint]) != Some(ids[hint])
+                    {
                         probe.set(probe_replica(http, ids[hint], &urls[hint]).fuse());
                     }
                     HEDGE_DELAY / 2
@@ -327,6 +344,10 @@ impl ReplicaSet {
                     hinted_index = hint;
                     compute_retry_delay(failure_count, ids.len(), started_at.elapsed())
                 }
+            };
+            let delay = match hinted_index {
+                Some(_) => delay,
+                None => delay.max(get_pacing_delay()),
             };
             next_time = if is_late {
                 Instant::now() + delay
@@ -355,6 +376,12 @@ fn compute_retry_delay(failure_count: usize, replica_count: usize, age: Duration
     (age / 4)
         .clamp(MIN_RETRY_DELAY, MAX_OVERLOAD_DELAY)
         .mul_f64(rand::random_range(0.5..1.0))
+}
+
+fn compute_pacing_delay(age: Duration) -> Duration {
+    (age / 2)
+        .clamp(MIN_PACING_DELAY, MAX_PACING_DELAY)
+        .mul_f64(rand::random_range(0.5..1.5))
 }
 
 fn compute_download_time(byte_count: usize) -> Duration {

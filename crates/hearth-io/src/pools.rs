@@ -15,8 +15,10 @@ const MAX_ORIGIN_COUNT: NonZeroUsize = NonZeroUsize::new(4096).expect("it is not
 /// A response at most this long before a stall is noticed shows that its pool survived the cause.
 /// It is below every hedge delay.
 const RECENT_RESPONSE_AGE: Duration = Duration::from_millis(200);
-/// A congested server stalls requests all the time, and must not cause a handshake for each.
+/// A congested server stalls requests all the time, and must not cause a handshake for each. So
+/// the interval between two stalls that count doubles, until there is none for the maximum.
 const MIN_STALL_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_STALL_INTERVAL: Duration = Duration::from_secs(32);
 
 struct Pool<C> {
     id: u64,
@@ -30,6 +32,7 @@ pub(crate) struct Pools<C> {
     pools: LruCache<Origin, Pool<C>>,
     next_id: u64,
     stalled_at: Option<Instant>,
+    stall_interval: Duration,
 }
 
 impl<C: Clone> Pools<C> {
@@ -40,6 +43,7 @@ impl<C: Clone> Pools<C> {
             pools,
             next_id: 0,
             stalled_at: None,
+            stall_interval: MIN_STALL_INTERVAL,
         }
     }
 
@@ -77,12 +81,15 @@ impl<C: Clone> Pools<C> {
 
     /// Discards every pool without a recent response, because one cause often breaks them all.
     pub(crate) fn record_stall(&mut self) {
-        if self
-            .stalled_at
-            .is_none_or(|time| time.elapsed() >= MIN_STALL_INTERVAL)
-        {
-            self.stalled_at = Some(Instant::now());
-        }
+        let elapsed = self.stalled_at.map_or(Duration::MAX, |time| time.elapsed());
+        let Some(excess) = elapsed.checked_sub(self.stall_interval) else {
+            return;
+        };
+        self.stalled_at = Some(Instant::now());
+        self.stall_interval = match excess < MAX_STALL_INTERVAL {
+            true => (self.stall_interval * 2).min(MAX_STALL_INTERVAL),
+            false => MIN_STALL_INTERVAL,
+        };
     }
 
     pub(crate) fn discard_pool(&mut self, origin: &Origin) {

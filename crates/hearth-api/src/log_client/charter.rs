@@ -32,6 +32,9 @@ const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(3);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a call may exceed its expected duration before the charter is suspected.
 const REFRESH_DELAY: Duration = Duration::from_secs(1);
+/// Replaces that delay and the minimum interval for a paced client. A refresh asks every replica, and
+/// a slow log must not get those requests from a whole fleet.
+const PACED_REFRESH_INTERVAL: Duration = Duration::from_secs(8);
 /// How long the known replicas may take to attest the charter before every node is asked.
 const DISCOVERY_DELAY: Duration = Duration::from_secs(1);
 /// The most nodes that one refresh asks of each charter.
@@ -282,6 +285,13 @@ impl LogClient {
         })
     }
 
+    fn extend_refresh_delay(&self, delay: Duration) -> Duration {
+        match self.is_paced {
+            true => PACED_REFRESH_INTERVAL.mul_f64(rand::random_range(1.0..1.5)),
+            false => delay,
+        }
+    }
+
     /// Makes [`Self::follow_charter`] refresh soon. Call it when a node of the charter fails.
     pub fn request_charter_refresh(&self) {
         self.replicas.refresh_request.notify_one();
@@ -299,7 +309,7 @@ impl LogClient {
                     }
                     Err(_) => backoff.get_next_delay(),
                 };
-                sleep(MIN_REFRESH_INTERVAL).await;
+                sleep(self.extend_refresh_delay(MIN_REFRESH_INTERVAL)).await;
                 let _ = timeout(interval, self.replicas.refresh_request.notified()).await;
             }
         });
@@ -321,13 +331,14 @@ impl LogClient {
         call: impl Fn(Arc<Charter>) -> F,
     ) -> F::Output {
         let mut refresh = pin!(async {
-            sleep(expected_duration + REFRESH_DELAY).await;
+            sleep(expected_duration + self.extend_refresh_delay(REFRESH_DELAY)).await;
             // One call at a time refreshes for all.
             let mut next_time = self.replicas.next_refresh_time.lock().await;
-            let mut interval = MIN_REFRESH_INTERVAL;
+            let min_interval = self.extend_refresh_delay(MIN_REFRESH_INTERVAL);
+            let mut interval = min_interval;
             loop {
                 tokio::time::sleep_until(*next_time).await;
-                *next_time = Instant::now() + MIN_REFRESH_INTERVAL;
+                *next_time = Instant::now() + min_interval;
                 let _ = self.refresh_charter(REFRESH_TIMEOUT).await;
                 sleep(interval).await;
                 interval *= 2;

@@ -110,6 +110,7 @@ pub struct LogClient {
     http: HttpClient,
     replicas: Arc<Replicas>,
     timeout: Duration,
+    is_paced: bool,
 }
 
 impl LogClient {
@@ -136,6 +137,7 @@ impl LogClient {
             http,
             replicas: Arc::new(replicas),
             timeout: DEFAULT_TIMEOUT,
+            is_paced: false,
         }
     }
 
@@ -143,6 +145,15 @@ impl LogClient {
     #[must_use]
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// Makes calls retry rarely enough that a whole fleet of such clients does not overload the log.
+    #[must_use]
+    pub fn with_paced_retries(self) -> Self {
+        Self {
+            is_paced: true,
+            ..self
+        }
     }
 
     pub fn get_timeout(&self) -> Duration {
@@ -196,6 +207,7 @@ impl LogClient {
             wait,
             upload_time,
             is_append: true,
+            is_paced: self.is_paced,
         };
         let decode = |body| decode_append_response(body, submissions.len());
         self.retry_until_attested(|| async {
@@ -232,6 +244,7 @@ impl LogClient {
             wait: Duration::ZERO,
             upload_time: Duration::from_secs_f64(body.len() as f64 / MIN_UPLOAD_BYTES_PER_SECOND),
             is_append: true,
+            is_paced: self.is_paced,
         };
         let decode = |body| decode_append_response(body, 0);
         let leader_index = &self.replicas.leader_index;
@@ -590,6 +603,7 @@ impl LogClient {
             wait,
             upload_time: Duration::ZERO,
             is_append: false,
+            is_paced: self.is_paced,
         }
     }
 

@@ -33,9 +33,18 @@ const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// that the majority took.
 const MINORITY_TIMEOUT: Duration = Duration::from_secs(1);
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
+const FIRST_PACED_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 impl LogClient {
+    fn create_backoff(&self) -> Backoff {
+        let first_delay = match self.is_paced {
+            true => FIRST_PACED_RETRY_DELAY,
+            false => FIRST_RETRY_DELAY,
+        };
+        Backoff::new(first_delay, MAX_RETRY_DELAY)
+    }
+
     /// Returns the attestation that `signer` has signed for `request`. `replica` is `signer`, or a
     /// follower that relays the request to it.
     async fn request_attestation(
@@ -179,7 +188,7 @@ impl LogClient {
         let ask_directly = |index: usize| async move {
             let replica = &charter.replicas[index];
             let mut timeout = FIRST_ATTEMPT_TIMEOUT;
-            let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
+            let mut backoff = self.create_backoff();
             loop {
                 let error = match self
                     .fetch_attestation(replica, replica, request, timeout)
@@ -417,7 +426,7 @@ impl LogClient {
         F: Future<Output = Result<(Option<T>, Responder), LogError>>,
     {
         let deadline = Instant::now() + self.timeout;
-        let mut backoff = Backoff::new(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
+        let mut backoff = self.create_backoff();
         loop {
             let Responder { id, url, .. } = match attempt().await? {
                 (Some(value), _) => return Ok(value),

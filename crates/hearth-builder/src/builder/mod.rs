@@ -118,7 +118,8 @@ impl Builder {
             ..http_options
         })?;
         let genesis = &options.genesis;
-        let mut log = LogClient::new(http.clone(), genesis, options.url_overrides.clone());
+        let mut log = LogClient::new(http.clone(), genesis, options.url_overrides.clone())
+            .with_paced_retries();
         if let Some(directory) = &options.data_directory {
             log = log.with_charter_directory(directory);
         }
