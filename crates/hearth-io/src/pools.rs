@@ -118,6 +118,25 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn lasting_congestion_discards_few_pools_and_is_then_forgotten() {
+        let (origin, mut pools) = (Origin::new_opaque(), Pools::new());
+        let mut stall_after = async |duration| {
+            let id = select_id(&mut pools, &origin);
+            pools.record_response(&origin, id);
+            tokio::time::advance(duration).await;
+            pools.record_stall();
+            select_id(&mut pools, &origin) != id
+        };
+        let mut discarded_count = 0;
+        for _ in 0..120 {
+            discarded_count += u32::from(stall_after(Duration::from_secs(1)).await);
+        }
+        assert_eq!(discarded_count, 7);
+        assert!(stall_after(2 * MAX_STALL_INTERVAL).await);
+        assert!(stall_after(MIN_STALL_INTERVAL).await);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn timeout_discards_its_own_pool_and_the_idle_ones() {
         let origins = [(); 4].map(|()| Origin::new_opaque());
         let [stalled, idle, active, unused] = &origins;

@@ -37,6 +37,14 @@ enum Script {
 
 /// Returns a client and each replica's count of requests other than probes and charter refreshes.
 fn start_replicas(scripts: &[Script]) -> (LogClient, Vec<Arc<AtomicUsize>>) {
+    start_counted_replicas(scripts, &Arc::default())
+}
+
+/// As [`start_replicas`], and adds every request to `total_count`.
+fn start_counted_replicas(
+    scripts: &[Script],
+    total_count: &Arc<AtomicUsize>,
+) -> (LogClient, Vec<Arc<AtomicUsize>>) {
     let start = |&script: &Script| {
         let count = Arc::new(AtomicUsize::new(0));
         let handler_count = count.clone();
@@ -76,6 +84,11 @@ fn start_replicas(scripts: &[Script]) -> (LogClient, Vec<Arc<AtomicUsize>>) {
                 std::future::pending::<()>().await;
             }
         };
+        let total_count = total_count.clone();
+        let count_request = move |request: axum::extract::Request| {
+            total_count.fetch_add(1, SeqCst);
+            std::future::ready(request)
+        };
         let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), None).unwrap();
         let url = listener.get_url();
         tokio::spawn(
@@ -84,7 +97,8 @@ fn start_replicas(scripts: &[Script]) -> (LogClient, Vec<Arc<AtomicUsize>>) {
                     .route(STATUS_PATH, axum::routing::get(answer_probe))
                     .route(ATTEST_PATH, axum::routing::post(answer_probe))
                     .route(KNOWN_AMENDMENTS_PATH, axum::routing::get(answer_probe))
-                    .fallback(answer),
+                    .fallback(answer)
+                    .layer(axum::middleware::map_request(count_request)),
                 CancellationToken::new(),
             ),
         );
@@ -130,6 +144,35 @@ async fn a_slow_leader_gets_the_request_once() {
     ]);
     log.append_batch(&[]).await.unwrap();
     assert_eq!(counts[2].load(SeqCst), 1);
+}
+
+#[tokio::test]
+async fn a_paced_client_adds_few_requests_to_a_slow_or_leaderless_log() {
+    let mut slow_log = [Script::Follow { leader_id: 0 }; 5];
+    slow_log[0] = Script::Lead {
+        delay: Duration::from_secs(2),
+    };
+    for (scripts, succeeds) in [(slow_log, true), ([Script::Unavailable; 5], false)] {
+        let total_count = Arc::default();
+        let log = start_counted_replicas(&scripts, &total_count)
+            .0
+            .with_paced_retries();
+        let timeout = Duration::from_secs(if succeeds { 30 } else { 3 });
+        let result = log.with_timeout(timeout).append_batch(&[]).await;
+        assert_eq!(result.is_ok(), succeeds);
+        // The shortest delays give 15 attempts in 3 s.
+        assert!(total_count.load(SeqCst) <= 16, "{total_count:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_paced_client_overtakes_a_silent_leader() {
+    let leader = Script::Lead {
+        delay: Duration::ZERO,
+    };
+    let (log, counts) = start_replicas(&[Script::Silent, Script::Follow { leader_id: 2 }, leader]);
+    log.with_paced_retries().append_batch(&[]).await.unwrap();
+    assert_eq!(counts[0].load(SeqCst), 1);
 }
 
 #[tokio::test]
