@@ -188,9 +188,12 @@ impl ReplicaSet {
         // still names its old leader cannot keep the call from the majority.
         let mut hinted_index = None;
         let started_at = Instant::now();
-        let get_pacing_delay = || match is_paced {
-            true => compute_pacing_delay(started_at.elapsed().saturating_sub(wait)),
-            false => Duration::ZERO,
+        let get_pacing_delay = || {
+            if is_paced {
+                compute_pacing_delay(started_at.elapsed().saturating_sub(wait))
+            } else {
+                Duration::ZERO
+            }
         };
         let mut failure_count = 0;
         let mut timeout_count = 0;

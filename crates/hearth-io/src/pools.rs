@@ -86,9 +86,10 @@ impl<C: Clone> Pools<C> {
             return;
         };
         self.stalled_at = Some(Instant::now());
-        self.stall_interval = match excess < MAX_STALL_INTERVAL {
-            true => (self.stall_interval * 2).min(MAX_STALL_INTERVAL),
-            false => MIN_STALL_INTERVAL,
+        self.stall_interval = if excess < MAX_STALL_INTERVAL {
+            (self.stall_interval * 2).min(MAX_STALL_INTERVAL)
+        } else {
+            MIN_STALL_INTERVAL
         };
     }
 

@@ -286,9 +286,10 @@ impl LogClient {
     }
 
     fn extend_refresh_delay(&self, delay: Duration) -> Duration {
-        match self.is_paced {
-            true => PACED_REFRESH_INTERVAL.mul_f64(rand::random_range(1.0..1.5)),
-            false => delay,
+        if self.is_paced {
+            PACED_REFRESH_INTERVAL.mul_f64(rand::random_range(1.0..1.5))
+        } else {
+            delay
         }
     }
 

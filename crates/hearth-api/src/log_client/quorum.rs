@@ -38,9 +38,10 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 impl LogClient {
     fn create_backoff(&self) -> Backoff {
-        let first_delay = match self.is_paced {
-            true => FIRST_PACED_RETRY_DELAY,
-            false => FIRST_RETRY_DELAY,
+        let first_delay = if self.is_paced {
+            FIRST_PACED_RETRY_DELAY
+        } else {
+            FIRST_RETRY_DELAY
         };
         Backoff::new(first_delay, MAX_RETRY_DELAY)
     }
