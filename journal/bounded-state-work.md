@@ -51,5 +51,6 @@ than half of that eighth stays for Raft and its files. One queue for all would l
 - Honest records for an action with a large row wait behind a flood of duplicates for such actions.
 - A roster or charter entry judges all open actions in one command. It no longer rewrites them, but is not sliced, since
   that would change where bindings appear in the log.
-- The list of a channel's yanks is read under one lock, also for each confirmation.
 - A mirror reads one package's build graph under one lock of its own state.
+
+[Confirmations](filtered-confirmations.md) and [the mirrors' reports](shared-release-reports.md) have their own entries.

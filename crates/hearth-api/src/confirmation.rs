@@ -5,13 +5,15 @@ use std::ops::Deref;
 
 use hearth_core::VoteStatus;
 use hearth_state::{ActionStatus, State, Store, StoreError};
-use hearth_verify::{ActionSummary, Confirmation, ConfirmationRequest};
+use hearth_verify::{ActionSummary, Confirmation, ConfirmationRequest, YankFilter};
 
-/// The state is locked for one action at a time, so that a long request delays no append.
+/// The state is locked for one action at a time, so that a long request delays no append. Returns
+/// `None` if the yanks exceed [`YankFilter::max_listed_count`].
 pub fn create_confirmation<S: Store, G: Deref<Target = State<S>>>(
     lock_state: impl Fn() -> G,
     request: &ConfirmationRequest,
-) -> Result<Confirmation, StoreError> {
+    filter: Option<&YankFilter>,
+) -> Result<Option<Confirmation>, StoreError> {
     let state = lock_state();
     let logged = state.get_release(&request.channel, request.release_sequence)?;
     let mut missing_packages = BTreeSet::new();
@@ -64,24 +66,32 @@ pub fn create_confirmation<S: Store, G: Deref<Target = State<S>>>(
         Ok((*id, summary.unwrap_or_default()))
     };
     let channel = state.get_channels().get(&request.channel);
-    let yanks = state.list_advisories(&request.channel)?.into_iter();
-    let confirmation = Confirmation {
+    let yanks = state.get_yanks(&request.channel);
+    let mut confirmation = Confirmation {
         request_hash: request.compute_hash(),
         log_size: state.get_size(),
         charter_sequence: state.get_registry().get_charter().sequence,
         roster_sequence: state.get_registry().get_roster().sequence,
         latest_sequence: channel.map_or(0, |channel| channel.release.body.sequence),
         release_error: logged.and_then(|logged| logged.error),
-        yanks: yanks
-            .map(|(index, signed)| (index, signed.body.package))
-            .collect(),
+        yanks: BTreeMap::new(),
         missing_packages,
         actions: BTreeMap::new(),
     };
     drop(state);
+    if let Some(filter) = filter {
+        let Some(selection) = yanks.select_yanks(filter) else {
+            return Ok(None);
+        };
+        confirmation.request_hash = filter.compute_request_hash(request, selection.omits_known);
+        confirmation.yanks = selection.yanks;
+    } else {
+        let yanks = yanks.list_yanks();
+        confirmation.yanks = yanks
+            .map(|(index, yank)| (index, yank.package.clone()))
+            .collect();
+    }
     let actions = request.actions.iter().map(summarize_action);
-    Ok(Confirmation {
-        actions: actions.collect::<Result<_, StoreError>>()?,
-        ..confirmation
-    })
+    confirmation.actions = actions.collect::<Result<_, StoreError>>()?;
+    Ok(Some(confirmation))
 }

@@ -172,9 +172,9 @@ impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> StateReader<F> {
         target: &ChannelName,
         baseline: Option<&ReleaseRows<'_>>,
     ) -> Result<PackageMap<PackageStatus>, StoreError> {
-        let mut target_yanks = YankFinder::new(&*self.0(), target)?;
+        let mut target_yanks = YankFinder::new(&self.0, target);
         let mut source_yanks =
-            YankFinder::new(&*self.0(), &rows.release.channel)?.subtract_yanks(&target_yanks);
+            YankFinder::new(&self.0, &rows.release.channel).subtract_yanks(&target_yanks);
         let mut statuses = PackageMap::new();
         if source_yanks.is_empty() && target_yanks.is_empty() {
             return Ok(statuses);

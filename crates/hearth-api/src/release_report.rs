@@ -40,7 +40,7 @@ pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
     };
     let mut view = ReleaseView::read(&lock_state, &logged)?;
     let mut package = None;
-    let mut finder = YankFinder::new(&*lock_state(), channel)?;
+    let mut finder = YankFinder::new(&lock_state, channel);
     let mut yanks = finder.list_yanks(&lock_state, &logged.release, platform)?;
     let reader = GraphReader::new(&lock_state);
     let mut graph = None;
@@ -98,6 +98,7 @@ pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
         unbuildable_actions: Default::default(),
         yanks,
         estimated_remaining_ms: None,
+        is_availability_unknown: false,
     }))
 }
 

@@ -319,7 +319,8 @@ impl Client {
             charter: state.charter.clone(),
         };
         run_blocking(move || {
-            if let Ok(graph) = &result {
+            if let Ok(graph) = &mut result {
+                directory.merge_unseen_yanks(graph)?;
                 if graph.charter.sequence > log.get_charter().sequence {
                     log.adopt_amendments(graph.amendments.clone())?;
                     directory.write_amendments(&log)?;

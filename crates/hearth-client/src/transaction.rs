@@ -487,7 +487,8 @@ impl<'a> Transaction<'a> {
                 ClientError::UnconfirmedYank(yank)
             });
         }
-        if graph.unseen_yanks.contains(&package.name) && !manifest.has_build(&root.package, package)
+        if graph.unseen_yanks.contains_key(&package.name)
+            && !manifest.has_build(&root.package, package)
         {
             return Err(ClientError::UnseenYank(package.name.clone()));
         }

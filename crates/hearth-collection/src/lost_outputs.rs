@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use hearth_api::LogError;
+use hearth_api::mirror::ReleaseAvailability;
 use hearth_api::status::{LoggedStatus, PackageStatus, Regressions, ReleaseQuery, StatusClient};
 use hearth_core::{ChannelName, PackageName, Platform};
 use tokio::time::{Instant, timeout_at};
@@ -15,24 +16,41 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_NAME_COUNT: usize = 4;
 
 /// Returns the packages of `source` on `platforms` that no mirror serves, and that are installable in
-/// the latest release of `target`. It waits for those that builders may restore.
+/// the latest release of `target`. It waits for those that builders may restore. Returns `None` if no
+/// mirror answers in that time.
 pub(crate) async fn list_lost_regressions(
     client: &StatusClient,
     source: &LoggedStatus,
     target: &ChannelName,
     platforms: &BTreeSet<Platform>,
-) -> Result<Regressions, LogError> {
+) -> Result<Option<Regressions>, LogError> {
     let Ok(baseline) = client
         .fetch_logged_status(target, &ReleaseQuery::default())
         .await?
     else {
-        return Ok(Regressions::default());
+        return Ok(Some(Regressions::default()));
     };
     let deadline = Instant::now() + RESTORATION_TIMEOUT;
+    let query = ReleaseQuery {
+        sequence: Some(source.status.sequence),
+        ..ReleaseQuery::default()
+    };
     loop {
-        let packages =
-            list_unserved_packages(client, source, &baseline, platforms, deadline).await?;
-        if packages.is_empty()
+        let availability = client.fetch_availability(source, &query).await;
+        let packages = list_unserved_packages(
+            client,
+            (source, availability.as_ref()),
+            &baseline,
+            &query,
+            platforms,
+            deadline,
+        )
+        .await?;
+        if availability.is_none() && packages.is_empty() {
+            if Instant::now() >= deadline {
+                return Ok(None);
+            }
+        } else if packages.is_empty()
             || packages
                 .iter()
                 .any(|(.., status)| *status == PackageStatus::Lost)
@@ -40,11 +58,11 @@ pub(crate) async fn list_lost_regressions(
             || client.fetch_slot_count().await.is_none()
         {
             let count = packages.len();
-            return Ok(Regressions {
+            return Ok(Some(Regressions {
                 is_pending: false,
                 count,
                 packages,
-            });
+            }));
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
@@ -52,25 +70,18 @@ pub(crate) async fn list_lost_regressions(
 
 async fn list_unserved_packages(
     client: &StatusClient,
-    source: &LoggedStatus,
+    (source, availability): (&LoggedStatus, Option<&ReleaseAvailability>),
     baseline: &LoggedStatus,
+    query: &ReleaseQuery,
     platforms: &BTreeSet<Platform>,
     deadline: Instant,
 ) -> Result<Vec<(PackageName, Platform, PackageStatus)>, LogError> {
-    let query = ReleaseQuery {
-        sequence: Some(source.status.sequence),
-        ..ReleaseQuery::default()
-    };
-    let availability = client.fetch_availability(source, &query).await;
-    if availability
-        .as_ref()
-        .is_some_and(|each| each.unavailable_count == 0)
-    {
+    if availability.is_some_and(|each| each.unavailable_count == 0) {
         return Ok(Vec::new());
     }
     let (planned, baseline_availability) = futures::join!(
-        client.fetch_planner_status(&source.status.channel, &query),
-        client.fetch_availability(baseline, &query)
+        client.fetch_planner_status(&source.status.channel, query),
+        client.fetch_availability(baseline, query)
     );
     // The mirror also lists the packages that need a lost output at run time.
     let unserved = availability
@@ -82,9 +93,7 @@ async fn list_unserved_packages(
         .flat_map(|each| &each.lost)
         .map(|each| (&each.name, PackageStatus::Lost));
     let mut statuses = BTreeMap::from_iter(unserved.chain(lost));
-    statuses.retain(|name, _| {
-        availability.as_ref().and_then(|each| each.is_served(name)) != Some(true)
-    });
+    statuses.retain(|name, _| availability.and_then(|each| each.is_served(name)) != Some(true));
     let comparisons = Vec::from_iter(statuses.into_iter().map(|(name, status)| {
         let was_served = baseline_availability
             .as_ref()

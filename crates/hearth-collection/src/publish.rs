@@ -23,6 +23,7 @@ use serde::Serialize;
 
 use crate::lost_outputs::list_lost_regressions;
 use crate::objects::{list_missing_objects, split_batches};
+use crate::trie_difference::TrieDifference;
 use crate::{Collection, RemovalPolicy, RemovedPackage};
 
 /// How long a release stays fresh by default.
@@ -86,6 +87,8 @@ pub enum PublishError {
         channel: ChannelName,
         regressions: Regressions,
     },
+    #[error("no mirror answered, so it is not known whether the outputs of {0} are served")]
+    UnknownAvailability(ChannelName),
     #[error("the release lacks {} of the packages of {channel}", packages.len())]
     Removals {
         channel: ChannelName,
@@ -349,7 +352,18 @@ impl Publisher {
             }
             let platforms = &head.platforms | &[Platform::get_host()].into();
             let mut regressions = match logged.regressions.count {
-                0 => list_lost_regressions(&client, &logged, &options.channel, &platforms).await?,
+                0 => match list_lost_regressions(&client, &logged, &options.channel, &platforms)
+                    .await?
+                {
+                    Some(regressions) => regressions,
+                    None if !self
+                        .changes_packages(source.root, &head, &options.channel)
+                        .await? =>
+                    {
+                        Regressions::default()
+                    }
+                    None => return Err(PublishError::UnknownAvailability(source_channel.clone())),
+                },
                 _ => logged.regressions,
             };
             if regressions.count == 0 {
@@ -418,6 +432,21 @@ impl Publisher {
                 options.is_generated_input,
             )
             .await
+    }
+
+    /// Whether the trie `root` has another recipe for any package of the latest release of `channel`.
+    /// If not, both have the same outputs for those packages, whatever the mirrors serve.
+    async fn changes_packages(
+        &self,
+        root: TrieLink,
+        head: &ChannelHead,
+        channel: &ChannelName,
+    ) -> Result<bool, LogError> {
+        let previous = head.state.releases.get(channel);
+        let old_root = previous.map_or(TrieLink::Empty, |(_, release)| release.body.root);
+        let difference =
+            TrieDifference::fetch(&self.log, &Collection::create_empty(), old_root, root).await?;
+        Ok(difference.old_packages.len() > difference.list_removed_packages().len())
     }
 
     pub async fn publish_advisory(&self, advisory: Advisory) -> Result<(), PublishError> {

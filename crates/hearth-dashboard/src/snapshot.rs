@@ -80,22 +80,19 @@ impl Snapshot {
     ) -> Result<Self, StoreError> {
         let channel = &logged.release.channel;
         let sequence = logged.release.sequence;
-        let advisories = state.list_advisories(channel)?;
+        let advisories = state.get_yanks(channel);
         let mut key = ReportKey {
             channel: channel.clone(),
             query: ReleaseQuery {
                 sequence: Some(sequence),
                 ..ReleaseQuery::default()
             },
-            yank_indexes: advisories.iter().map(|(index, _)| *index).collect(),
+            yank_indexes: advisories.list_yanks().map(|(index, _)| index).collect(),
             final_count: None,
             package_count: logged.package_count,
         };
-        let create_finder = || {
-            YankFinder::new(state, channel)
-                .map(Mutex::new)
-                .map(Arc::new)
-        };
+        let create_finder =
+            || Ok::<_, StoreError>(Arc::new(Mutex::new(YankFinder::from_index(&advisories))));
         let yanks = dashboard
             .yank_finders
             .get_or_insert_with(&key, create_finder)?;
@@ -150,6 +147,7 @@ impl Snapshot {
             unbuildable_actions: Default::default(),
             yanks: Vec::new(),
             estimated_remaining_ms: None,
+            is_availability_unknown: false,
         };
         LoggedStatus {
             status,

@@ -170,7 +170,7 @@ pub(crate) fn find_blob_to_install(
         .find_installable_blob(&output.output, graph)
         .map_err(anyhow::Error::msg)?;
     ensure!(
-        !graph.unseen_yanks.contains(&output.package),
+        !graph.unseen_yanks.contains_key(&output.package),
         ClientError::UnseenYank(output.package.clone())
     );
     Ok(blob)
@@ -431,7 +431,7 @@ mod tests {
         let mut graph = verifier.verify_bundle(&bundle.unwrap()).unwrap();
         find_blob_to_install(&graph, &output).unwrap();
 
-        graph.unseen_yanks.insert(recipe.name);
+        graph.unseen_yanks.insert(recipe.name, [1].into());
         let error = find_blob_to_install(&graph, &output).unwrap_err();
         assert!(matches!(error.downcast(), Ok(ClientError::UnseenYank(_))));
     }

@@ -2,7 +2,7 @@
 //! files, and a request holds its own references, so anything may be evicted at any time.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use hearth_core::{ChannelName, Object, ObjectId, Package, Recipe, TrieLink};
 use parking_lot::Mutex;
@@ -40,11 +40,16 @@ impl Weighter<ObjectId, Object> for ObjectWeighter {
     }
 }
 
+/// It is locked while its listing is read.
+type ListingSlot = Mutex<Option<Arc<Listing>>>;
+
 pub(crate) struct Cache {
     pub(crate) runs: Mutex<HashMap<Run, Arc<OpenRun>>>,
     pub(crate) objects: quick_cache::sync::Cache<ObjectId, Object, ObjectWeighter>,
     /// At most one for each channel, newest last.
     listings: Mutex<VecDeque<(ChannelName, Arc<Listing>)>>,
+    /// The listings that requests are reading or waiting for, by root.
+    listing_slots: Mutex<HashMap<TrieLink, Weak<ListingSlot>>>,
 }
 
 impl Default for Cache {
@@ -64,6 +69,7 @@ impl Cache {
                 ObjectWeighter,
             ),
             listings: Mutex::default(),
+            listing_slots: Mutex::default(),
         }
     }
 
@@ -85,14 +91,35 @@ impl Cache {
         listings.iter().map(|(_, listing)| listing.byte_count).sum()
     }
 
-    pub(crate) fn find_listing(&self, root: TrieLink) -> Option<Arc<Listing>> {
+    /// Returns the listing of `root`. Concurrent calls run `read` once, even if its result is too large to keep.
+    pub(crate) fn get_or_read_listing<E>(
+        &self,
+        channel: &ChannelName,
+        root: TrieLink,
+        read: impl FnOnce() -> Result<Listing, E>,
+    ) -> Result<Arc<Listing>, E> {
+        let mut slots = self.listing_slots.lock();
+        slots.retain(|_, slot| slot.strong_count() > 0);
+        let slot = slots.get(&root).and_then(Weak::upgrade).unwrap_or_default();
+        slots.insert(root, Arc::downgrade(&slot));
+        drop(slots);
+        let mut shared = slot.lock();
+        if let Some(listing) = shared.clone().or_else(|| self.find_listing(root)) {
+            return Ok(listing);
+        }
+        let listing = shared.insert(Arc::new(read()?)).clone();
+        self.insert_listing(channel, listing.clone());
+        Ok(listing)
+    }
+
+    fn find_listing(&self, root: TrieLink) -> Option<Arc<Listing>> {
         let listings = self.listings.lock();
         let (_, listing) = listings.iter().find(|(_, listing)| listing.root == root)?;
         Some(listing.clone())
     }
 
     /// Replaces the listing of the previous release of `channel`.
-    pub(crate) fn insert_listing(&self, channel: &ChannelName, listing: Arc<Listing>) {
+    fn insert_listing(&self, channel: &ChannelName, listing: Arc<Listing>) {
         let mut listings = self.listings.lock();
         listings.retain(|(other_channel, _)| other_channel != channel);
         listings.push_back((channel.clone(), listing));
@@ -115,6 +142,37 @@ mod tests {
     use super::*;
     use crate::fixture::{TestLog, create_recipe, get_channel, parse_name};
     use crate::{SearchRequest, Snapshot};
+
+    #[test]
+    fn concurrent_searches_read_one_listing() {
+        const SEARCH_COUNT: usize = 8;
+        let cache = Cache::default();
+        let root = TrieLink::Empty;
+        let read_count = Mutex::new(0);
+        let read = || {
+            *read_count.lock() += 1;
+            while cache.listing_slots.lock()[&root].strong_count() < SEARCH_COUNT
+                && *read_count.lock() == 1
+            {
+                std::thread::yield_now();
+            }
+            Ok::<_, ()>(Listing {
+                root,
+                packages: Vec::new(),
+                byte_count: MAX_LISTING_BYTES + 1,
+            })
+        };
+        std::thread::scope(|scope| {
+            for _ in 0..SEARCH_COUNT {
+                scope.spawn(|| {
+                    cache
+                        .get_or_read_listing(&get_channel(), root, read)
+                        .unwrap()
+                });
+            }
+        });
+        assert_eq!(*read_count.lock(), 1);
+    }
 
     #[test]
     fn releases_that_exceed_the_limit_are_evicted_and_give_the_same_answers() {

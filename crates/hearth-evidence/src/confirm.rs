@@ -10,12 +10,15 @@ use hearth_api::relay::{RELAY_DELAY, fetch_relayed_response};
 use hearth_core::{Charter, NetworkId, PackageName, Platform, Signed};
 use hearth_io::wire::{encode, fetch_bytes};
 use hearth_io::{HttpClient, RetryPolicy};
-use hearth_verify::{Confirmation, ConfirmationRequest, Confirmations, VerifiedGraph};
+use hearth_verify::{Confirmation, ConfirmationRequest, Confirmations, VerifiedGraph, YankQuery};
 use reqwest::StatusCode;
 use tokio::time::{Instant, timeout_at};
 
 /// How long the other replicas may take once a majority has answered, in case a faulty one is in it.
 const MINORITY_TIMEOUT: Duration = Duration::from_millis(250);
+/// The least timeout once a replica has refused the first filter: the log is up, and the second
+/// exchange may be long.
+const SECOND_FILTER_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a replica that waits for a leader or sheds load. The caller has the timeout.
 const RETRY_POLICY: RetryPolicy = RetryPolicy {
     first_delay: Duration::from_millis(50),
@@ -61,7 +64,7 @@ pub async fn confirm_missing_packages(
         http,
         network,
         &graph.charter,
-        request,
+        (request, YankQuery::default()),
         timeout,
         are_all_missing,
     )
@@ -88,12 +91,33 @@ pub async fn confirm_yanks(
         http,
         network,
         &graph.charter,
-        request,
+        (request, YankQuery::default().with_graph(graph)),
         timeout,
         is_confirmed,
     )
     .await
     .is_some_and(|confirmations| is_confirmed(&confirmations))
+}
+
+/// The forms of one request. The responses to all are complete for the client's packages, so whoever
+/// forces a later form only makes the exchange longer.
+#[derive(Clone, Copy, PartialEq)]
+enum RequestForm {
+    Limited,
+    Unlimited,
+    /// For a replica that knows no filter.
+    Unfiltered,
+}
+
+impl RequestForm {
+    /// Returns the form to send to a replica that has refused this one with `status`.
+    fn find_successor(self, status: StatusCode) -> Option<Self> {
+        match (self, status) {
+            (Self::Limited, StatusCode::UNPROCESSABLE_ENTITY) => Some(Self::Unlimited),
+            (Self::Limited | Self::Unlimited, StatusCode::BAD_REQUEST) => Some(Self::Unfiltered),
+            _ => None,
+        }
+    }
 }
 
 /// Collects responses until `is_sufficient` holds. Returns `None` unless a majority of the replicas
@@ -102,57 +126,84 @@ pub(crate) async fn fetch_confirmations(
     http: &HttpClient,
     network: NetworkId,
     charter: &Charter,
-    request: ConfirmationRequest,
+    (request, yank_query): (ConfirmationRequest, YankQuery),
     timeout: Duration,
     is_sufficient: impl Fn(&Confirmations) -> bool,
 ) -> Option<Confirmations> {
-    let body = &encode(&request);
-    let ask_directly = |index: usize| async move {
+    let [limited, unlimited] = yank_query
+        .create_filters()
+        .map(|filter| filter.encode_request(&request));
+    let bodies = &[limited, unlimited, encode(&request)];
+    let ask_directly = |index: usize, form: RequestForm| async move {
+        let url = &charter.replicas[index].url;
         (
             index,
-            fetch_confirmation(http, &charter.replicas[index].url, body).await,
+            form,
+            fetch_confirmation(http, url, &bodies[form as usize]).await,
         )
     };
-    // Only the followers of the replica at `index` pass the request on.
-    let ask_followers = |index: usize, relay_indexes: Vec<usize>| async move {
+    // Only the followers of the replica at `index` pass the request on. They relay no status.
+    let ask_followers = |index: usize, relay_indexes: Vec<usize>, form: RequestForm| async move {
         tokio::time::sleep(RELAY_DELAY).await;
         http.report_stall();
-        for relay_index in relay_indexes {
-            let url = &charter.replicas[relay_index].url;
-            let leader = &charter.replicas[index];
-            let response = fetch_relayed_response(http, &network, url, leader, CONFIRM_PATH, body);
-            if let Some(response) = response.await {
-                return (index, borsh::from_slice(&response).ok());
+        let mut forms = vec![form, RequestForm::Unfiltered];
+        forms.dedup();
+        for form in forms {
+            for relay_index in &relay_indexes {
+                let url = &charter.replicas[*relay_index].url;
+                let leader = &charter.replicas[index];
+                let body = &bodies[form as usize];
+                let response =
+                    fetch_relayed_response(http, &network, url, leader, CONFIRM_PATH, body);
+                if let Some(response) = response.await {
+                    return (index, form, borsh::from_slice(&response).map_err(|_| None));
+                }
             }
         }
-        (index, None)
+        (index, form, Err(None))
     };
     let indexes = 0..charter.replicas.len();
     let mut responder_indexes = Vec::new();
     let mut responses = FuturesUnordered::from_iter(
         indexes
             .clone()
-            .map(|index| ask_directly(index).left_future()),
+            .map(|index| ask_directly(index, RequestForm::Limited).left_future()),
     );
-    let mut confirmations = Confirmations::new(request, network, charter);
-    let mut deadline = Instant::now() + timeout;
+    let mut confirmations = Confirmations::new(request, yank_query, network, charter);
+    let started_at = Instant::now();
+    let mut deadline = started_at + timeout;
     while !is_sufficient(&confirmations)
         && !indexes
             .clone()
             .all(|index| responder_indexes.contains(&index))
-        && let Ok(Some((index, response))) = timeout_at(deadline, responses.next()).await
+        && let Ok(Some((index, form, response))) = timeout_at(deadline, responses.next()).await
     {
-        responder_indexes.extend(response.is_some().then_some(index));
+        let signed = match response {
+            Ok(signed) => signed,
+            Err(status) => {
+                let successor = status.and_then(|status| form.find_successor(status));
+                if successor == Some(RequestForm::Unlimited)
+                    && !confirmations.has_majority(|_| true)
+                {
+                    deadline = deadline.max(started_at + SECOND_FILTER_TIMEOUT);
+                }
+                responses.extend(successor.map(|form| ask_directly(index, form).left_future()));
+                continue;
+            }
+        };
+        responder_indexes.push(index);
         // The leader's response may be the one that completes the majority.
-        if response.is_some() && responder_indexes.len() + 1 == charter.get_majority() {
+        if responder_indexes.len() + 1 == charter.get_majority() {
             let others = indexes
                 .clone()
                 .filter(|index| !responder_indexes.contains(index));
             responses.extend(
-                others.map(|index| ask_followers(index, responder_indexes.clone()).right_future()),
+                others.map(|index| {
+                    ask_followers(index, responder_indexes.clone(), form).right_future()
+                }),
             );
         }
-        if let Some(Err(error)) = response.map(|signed| confirmations.add_response(signed)) {
+        if let Err(error) = confirmations.add_response(signed) {
             tracing::info!(%error, "ignoring a confirmation");
         }
         if confirmations.has_majority(|_| true) {
@@ -164,16 +215,17 @@ pub(crate) async fn fetch_confirmations(
         .then_some(confirmations)
 }
 
+/// The error is the status of the replica's refusal, if there is one.
 async fn fetch_confirmation(
     http: &HttpClient,
     url: &str,
     body: &[u8],
-) -> Option<Signed<Confirmation>> {
+) -> Result<Signed<Confirmation>, Option<StatusCode>> {
     let mut retry = RETRY_POLICY.start();
     let error = loop {
         let request = http.post([url, CONFIRM_PATH].concat()).body(body.to_vec());
         match fetch_bytes(request, MAX_BODY_BYTES).await {
-            Ok(response) => return borsh::from_slice(&response).ok(),
+            Ok(response) => return borsh::from_slice(&response).map_err(|_| None),
             // A replica that is down, also behind a proxy, must not delay an install.
             Err(error)
                 if !matches!(
@@ -191,7 +243,7 @@ async fn fetch_confirmation(
         }
     };
     tracing::info!(url, %error, "no confirmation from this replica");
-    None
+    Err(error.get_status())
 }
 
 #[cfg(test)]
@@ -209,7 +261,7 @@ mod tests {
         let url = format!("http://{}", listener.local_addr().unwrap());
         tokio::spawn(async { axum::serve(listener, axum::Router::new().fallback(respond)).await });
         let http = hearth_io::build_client(&Default::default()).unwrap();
-        assert!(fetch_confirmation(&http, &url, &[]).await.is_none());
+        assert!(fetch_confirmation(&http, &url, &[]).await.is_err());
         assert_eq!(*statuses.lock(), [200]);
     }
 }

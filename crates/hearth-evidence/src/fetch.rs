@@ -4,17 +4,17 @@
 //! to extend that state. So no answer goes backward within a query, and a fork between two sources
 //! is found.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
-use hearth_core::Charter;
+use hearth_core::{Charter, PackageName};
 use hearth_io::{HttpClient, SourceLocation};
 use hearth_verify::{
     ClientState, ClosurePackage, Confirmation, ConfirmationRequest, Confirmations, CosignedTime,
-    Detail, EvidenceError, ForkProof, Freshness, MAX_CONFIRMED_PACKAGE_COUNT, PackageReport,
-    Status, VerifiedGraph, Verifier,
+    Detail, EvidenceError, ForkProof, Freshness, MAX_CONFIRMED_ACTION_COUNT,
+    MAX_CONFIRMED_PACKAGE_COUNT, PackageReport, Status, VerifiedGraph, Verifier, YankQuery,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -40,7 +40,7 @@ const REPEAT_TIMEOUT: Duration = Duration::from_secs(1);
 /// time after the start of the fetch. It may be a cache, of whose upstream servers one is corrupt.
 const MAX_INVALID_RETRY_COUNT: usize = 2;
 const INVALID_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
-/// The log is asked again only if a bundle has open actions that the last request did not name.
+/// The log is asked again only if a bundle has open actions or packages that the last request did not name.
 const MAX_CONFIRMATION_COUNT: usize = 16;
 
 /// What an installable graph needs besides valid evidence. A refusal always needs the log.
@@ -326,6 +326,7 @@ impl<'a> GraphFetcher<'a> {
         let packages = list_packages_to_confirm(graph, detail);
         let is_current = is_current(graph);
         let recency = match recency {
+            _ if has_yanked_closure(graph) => Recency::RequireConfirmed,
             // A pinned release need not be the latest, but its yanks still change.
             Recency::RequireConfirmed if is_pinned && packages.is_empty() => {
                 Recency::PreferConfirmed
@@ -343,6 +344,8 @@ impl<'a> GraphFetcher<'a> {
         };
         match &self.confirmations {
             None if recency == Recency::Current && is_current => return NextStep::Finish,
+            Some(earlier)
+                if !earlier.contradicts_release(graph) && !earlier.covers_packages(graph) => {}
             Some(earlier) if !is_complete(earlier) => return NextStep::AskRemainingSources,
             Some(earlier) if packages.iter().all(|each| earlier.is_requested(each)) => {
                 return NextStep::Finish;
@@ -373,7 +376,10 @@ impl<'a> GraphFetcher<'a> {
             .confirmations
             .as_ref()
             .is_some_and(|earlier| earlier.is_covered_by(graph));
-        match self.ask_log(request, recency, is_complete).await {
+        match self
+            .ask_log(request, Some(graph), recency, is_complete)
+            .await
+        {
             Some(true) => NextStep::Finish,
             Some(false) => NextStep::AskAllSources,
             None if recency != Recency::RequireConfirmed && is_current => NextStep::Finish,
@@ -385,6 +391,7 @@ impl<'a> GraphFetcher<'a> {
     async fn ask_log(
         &mut self,
         request: ConfirmationRequest,
+        graph: Option<&VerifiedGraph>,
         recency: Recency,
         is_sufficient: impl Fn(&Confirmations) -> bool,
     ) -> Option<bool> {
@@ -397,11 +404,16 @@ impl<'a> GraphFetcher<'a> {
         };
         let network = self.verifier.compute_network_id();
         let charter = self.charter.as_ref()?;
+        // The response replaces the earlier one, so it covers the packages of earlier graphs too.
+        let earlier = self.confirmations.as_ref();
+        let yank_query =
+            earlier.map_or_else(YankQuery::default, |all| all.get_yank_query().clone());
+        let yank_query = graph.into_iter().fold(yank_query, YankQuery::with_graph);
         let confirmations = fetch_confirmations(
             self.http,
             network,
             charter,
-            request,
+            (request, yank_query),
             timeout,
             &is_sufficient,
         )
@@ -411,7 +423,10 @@ impl<'a> GraphFetcher<'a> {
     }
 
     fn get_freshness(&self, graph: &VerifiedGraph) -> Freshness {
-        match &self.confirmations {
+        let confirmations = self.confirmations.as_ref();
+        match confirmations
+            .filter(|all| all.covers_packages(graph) || all.contradicts_release(graph))
+        {
             _ if self.charter.is_none() => Freshness::AsOf,
             Some(all) if all.confirms_release(graph) => Freshness::Confirmed,
             Some(_) => Freshness::Outdated,
@@ -454,8 +469,9 @@ impl<'a> GraphFetcher<'a> {
         let verifier = self.verifier.clone();
         let is_confirmed =
             |all: &Confirmations| responses.find_confirmed_claim(&verifier, all).is_some();
+        let best = responses.best.as_ref().map(|(_, graph)| graph);
         let is_refuted = self
-            .ask_log(request, Recency::RequireConfirmed, is_confirmed)
+            .ask_log(request, best, Recency::RequireConfirmed, is_confirmed)
             .await
             == Some(false);
         match self
@@ -641,7 +657,44 @@ fn has_yanked_package(graph: &VerifiedGraph) -> bool {
     })
 }
 
-/// The resolved packages whose report a withheld entry could change, proved refusals first.
+/// An install of such a graph is refused, if the log confirms the yank.
+fn has_yanked_closure(graph: &VerifiedGraph) -> bool {
+    let is_yanked = |package: &ClosurePackage| {
+        graph
+            .find_output_yank(&package.name, &package.version, package.output)
+            .is_some()
+    };
+    has_yanked_package(graph)
+        && graph
+            .to_closure()
+            .is_ok_and(|closure| closure.iter().any(is_yanked))
+}
+
+/// Returns one refused package with an action for each refused root of `graph`. A confirmation of that
+/// package decides the root.
+fn list_root_causes(graph: &VerifiedGraph) -> BTreeSet<&PackageName> {
+    let mut causes = HashMap::<&PackageName, &PackageReport>::new();
+    for package in &graph.packages {
+        let inputs = package.recipe.dependencies.keys();
+        let refused_inputs = inputs.filter(|input| {
+            graph
+                .get_output(input)
+                .is_some_and(|output| !output.status.is_usable())
+        });
+        let cause = refused_inputs
+            .filter_map(|input| causes.get(&input.package).copied())
+            .min_by_key(|cause| !cause.status.is_proved_refusal())
+            .or(Some(package).filter(|_| package.action.is_some() && package.depends_on_absence()));
+        causes.extend(cause.map(|cause| (&package.recipe.name, cause)));
+    }
+    let roots = graph.roots.iter();
+    roots
+        .filter_map(|root| Some(&causes.get(&root.package)?.recipe.name))
+        .collect()
+}
+
+/// The resolved packages whose report a withheld entry could change, proved refusals first. If one
+/// request cannot name all, those that decide a root precede the others.
 fn list_packages_to_confirm(graph: &VerifiedGraph, detail: Detail) -> Vec<&PackageReport> {
     let root_names = BTreeSet::from_iter(graph.roots.iter().map(|root| &root.package));
     let mut packages: Vec<_> = graph
@@ -654,6 +707,10 @@ fn list_packages_to_confirm(graph: &VerifiedGraph, detail: Detail) -> Vec<&Packa
         })
         .collect();
     packages.sort_by_key(|package| !package.status.is_proved_refusal());
+    if packages.len() > MAX_CONFIRMED_ACTION_COUNT {
+        let causes = list_root_causes(graph);
+        packages.sort_by_key(|package| !causes.contains(&package.recipe.name));
+    }
     packages
 }
 

@@ -84,7 +84,7 @@ pub(crate) fn format_searched_text(name: &PackageName, description: &str) -> Str
 pub(crate) struct Listing {
     pub(crate) root: TrieLink,
     /// Sorted by name. The text is the package's name and whole description in lower case.
-    packages: Vec<(Platform, String, PackageSummary)>,
+    pub(crate) packages: Vec<(Platform, String, PackageSummary)>,
     /// An estimate of the memory that `packages` takes.
     pub(crate) byte_count: usize,
 }
@@ -114,9 +114,11 @@ impl Snapshot {
         sequence: Option<u64>,
     ) -> Result<Arc<Listing>, ReadError> {
         let root = self.read_release(channel, sequence)?.1.root;
-        if let Some(listing) = self.cache.find_listing(root) {
-            return Ok(listing);
-        }
+        let cache = self.cache.clone();
+        cache.get_or_read_listing(channel, root, || self.create_listing(root))
+    }
+
+    fn create_listing(&mut self, root: TrieLink) -> Result<Listing, ReadError> {
         let mut packages = Vec::new();
         let mut byte_count = 0;
         self.visit_packages(root, |package| {
@@ -130,12 +132,10 @@ impl Snapshot {
             packages.push((recipe.platform.clone(), text, summary));
         })?;
         packages.sort_unstable_by(|(.., left), (.., right)| left.name.cmp(&right.name));
-        let listing = Arc::new(Listing {
+        Ok(Listing {
             root,
             packages,
             byte_count,
-        });
-        self.cache.insert_listing(channel, listing.clone());
-        Ok(listing)
+        })
     }
 }

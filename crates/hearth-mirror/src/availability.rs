@@ -10,102 +10,183 @@ use futures::StreamExt;
 use hearth_api::mirror::{
     AvailabilityQuery, BlobState, MAX_UNAVAILABLE_NAME_COUNT, ReleaseAvailability,
 };
-use hearth_core::{BlobId, ChannelName, DependencyKind, DerivationId};
+use hearth_core::{
+    BlobId, ChannelName, DependencyKind, DerivationId, PackageName, Platform, Release,
+};
 use hearth_io::{Borsh, HttpError};
-use hearth_state::{Conditions, Derivation, LoggedRelease, PackageStatus, Progress, YankFinder};
+use hearth_state::{
+    Conditions, Derivation, GraphReader, LoggedRelease, PackageStatus, Phase, Progress, YankFinder,
+    YankIndex,
+};
 use rayon::prelude::*;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use crate::Mirror;
 use crate::eviction::Requester;
 use crate::follower::list_members;
 use crate::repair::MAX_QUERY_LENGTH;
+use crate::shared_reports::SharedReports;
 
-/// Each request holds the derivations of one release in memory.
+/// Each running report holds the derivations of one release in memory.
 pub(crate) const MAX_CONCURRENT_REQUEST_COUNT: usize = 2;
-/// How long a request waits for the log entries that the client has seen, and then for a permit.
-const WAIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a request waits for the log entries that the client has seen.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a report waits for a permit. It is below the client's timeout.
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(8);
 
-type Derivations = HashMap<DerivationId, Arc<Derivation>>;
+pub(crate) type Derivations = HashMap<DerivationId, Arc<Derivation>>;
+/// A channel, a release's sequence, and the package and platform of an [`AvailabilityQuery`].
+type ReportKey = (ChannelName, u64, Option<PackageName>, Option<Platform>);
+pub(crate) type ReleaseReports<T> = SharedReports<ReportKey, ReleaseReport<T>>;
+
+pub(crate) struct ReleaseReport<T> {
+    value: T,
+    /// `value` reflects at least this many entries.
+    log_size: u64,
+    /// The channel's yanks, if every derivation was final. No other entry changes a status then.
+    final_yanks: Option<Arc<YankIndex>>,
+}
+
+/// What a report is computed from.
+pub(crate) struct ReleaseRows {
+    pub(crate) logged: LoggedRelease,
+    pub(crate) derivations: Derivations,
+    yanks: Arc<YankIndex>,
+    query: AvailabilityQuery,
+}
 
 pub(crate) async fn get_availability(
     State(mirror): State<Arc<Mirror>>,
-    Path((channel, sequence)): Path<(ChannelName, u64)>,
+    Path(release): Path<(ChannelName, u64)>,
     Query(query): Query<AvailabilityQuery>,
 ) -> Result<Borsh<ReleaseAvailability>, HttpError> {
-    let permit = mirror.admit_release_query(query.min_size).await?;
+    let reports = &mirror.availability_reports;
+    let report = mirror.share_report(reports, release, query, compute_availability);
+    report.await.map(Borsh)
+}
+
+async fn compute_availability(
+    mirror: Arc<Mirror>,
+    rows: ReleaseRows,
+) -> io::Result<ReleaseAvailability> {
     let check_locally = move |mirror: &Mirror| {
-        let find_release = |sequence| {
-            mirror
-                .state
-                .read(|state| state.get_release(&channel, sequence))
-        };
-        let Some(release) = find_release(Some(sequence))? else {
-            return io::Result::Ok(None);
-        };
-        let derivations = mirror.load_derivations(&release, &query)?;
-        let is_latest = find_release(None)?.as_ref() == Some(&release);
-        Ok(Some((
-            mirror.list_missing_outputs(&derivations, is_latest)?,
-            mirror.list_yanked(&channel, &derivations)?,
-            derivations,
-            query,
-            permit,
-        )))
+        let channel = &rows.logged.release.channel;
+        let latest = mirror
+            .state
+            .read(|state| state.get_release(channel, None))?;
+        let is_latest = latest.as_ref() == Some(&rows.logged);
+        io::Result::Ok((
+            mirror.list_missing_outputs(&rows.derivations, is_latest)?,
+            rows,
+        ))
     };
-    let (mut missing_ids, yanked_ids, derivations, query, permit) = mirror
-        .run_blocking(check_locally)
-        .await
-        .map_err(HttpError::unavailable)?
-        .ok_or_else(|| {
-            HttpError::not_found(format!("the mirror has not seen release {sequence}"))
-        })?;
+    let (mut missing_ids, rows) = mirror.run_blocking(check_locally).await?;
     mirror.remove_ids_stored_by_peers(&mut missing_ids).await;
     let summarize = move |mirror: &Mirror| {
-        (
-            mirror.summarize_availability(&derivations, &missing_ids, &yanked_ids, &query),
-            permit,
-        )
-            .0
+        let yanked_ids = mirror.list_yanked(&rows)?;
+        mirror.summarize_availability(&rows.derivations, &missing_ids, &yanked_ids, &rows.query)
     };
-    mirror
-        .run_blocking(summarize)
-        .await
-        .map(Borsh)
-        .map_err(HttpError::unavailable)
+    mirror.run_blocking(summarize).await
 }
 
 impl Mirror {
-    /// Waits until `min_size` log entries are applied, and then for a permit.
-    pub(crate) async fn admit_release_query(
-        &self,
-        min_size: u64,
-    ) -> Result<OwnedSemaphorePermit, HttpError> {
-        let mut log_sizes = self.log_size.subscribe();
-        if timeout(WAIT_TIMEOUT, log_sizes.wait_for(|size| *size >= min_size))
+    /// Returns a recent result of `compute` for a release, as of `query.min_size` entries or more.
+    pub(crate) async fn share_report<
+        T: Clone + Send + Sync + 'static,
+        F: Future<Output = io::Result<T>> + Send,
+    >(
+        self: &Arc<Self>,
+        reports: &ReleaseReports<T>,
+        (channel, sequence): (ChannelName, u64),
+        query: AvailabilityQuery,
+        compute: impl FnOnce(Arc<Self>, ReleaseRows) -> F + Send + 'static,
+    ) -> Result<T, HttpError> {
+        let min_size = query.min_size;
+        self.wait_for_entries(min_size).await?;
+        let owned_channel = channel.clone();
+        let yanks = self
+            .run_blocking(move |mirror| {
+                mirror
+                    .state
+                    .read(|state| Ok(state.get_yanks(&owned_channel)))
+            })
             .await
-            .is_err()
-        {
-            let message = format!(
-                "the mirror has applied {} of {} log entries",
-                *self.log_size.borrow(),
-                min_size
-            );
-            return Err(HttpError::unavailable(message));
-        }
-        let permit = timeout(
-            WAIT_TIMEOUT,
-            self.availability_permits.clone().acquire_owned(),
+            .map_err(HttpError::unavailable)?;
+        let is_usable = |report: &ReleaseReport<T>| {
+            report.log_size >= min_size || report.final_yanks.as_ref() == Some(&yanks)
+        };
+        let platform = query.platform.clone().filter(|_| query.package.is_some());
+        let key = (channel.clone(), sequence, query.package.clone(), platform);
+        let mirror = self.clone();
+        let create_report = async move {
+            let _permit = timeout(PERMIT_TIMEOUT, mirror.availability_permits.acquire())
+                .await
+                .map_err(|_| HttpError::unavailable("too many requests about whole releases"))?;
+            let log_size = *mirror.log_size.borrow();
+            let rows = mirror
+                .run_blocking(move |mirror| mirror.load_rows(&channel, sequence, query))
+                .await
+                .map_err(HttpError::unavailable)?
+                .ok_or_else(|| {
+                    HttpError::not_found(format!("the mirror has not seen release {sequence}"))
+                })?;
+            let is_final = rows.logged.is_applied
+                && rows
+                    .derivations
+                    .values()
+                    .all(|derivation| derivation.phase == Phase::Final);
+            Ok(ReleaseReport {
+                log_size,
+                final_yanks: is_final.then(|| rows.yanks.clone()),
+                value: compute(mirror.clone(), rows)
+                    .await
+                    .map_err(HttpError::unavailable)?,
+            })
+        };
+        let report = reports.get_report(key, is_usable, create_report).await?;
+        Ok(report.value.clone())
+    }
+
+    async fn wait_for_entries(&self, min_size: u64) -> Result<(), HttpError> {
+        let mut log_sizes = self.log_size.subscribe();
+        let result = timeout(
+            CATCH_UP_TIMEOUT,
+            log_sizes.wait_for(|size| *size >= min_size),
         )
         .await;
-        permit
-            .map_err(|_| HttpError::unavailable("too many requests about whole releases"))?
-            .map_err(HttpError::unavailable)
+        result.map(drop).map_err(|_| {
+            HttpError::unavailable(format!(
+                "the mirror has applied {} of {min_size} log entries",
+                *self.log_size.borrow()
+            ))
+        })
+    }
+
+    fn load_rows(
+        &self,
+        channel: &ChannelName,
+        sequence: u64,
+        query: AvailabilityQuery,
+    ) -> io::Result<Option<ReleaseRows>> {
+        let (logged, yanks) = self.state.read(|state| {
+            Ok((
+                state.get_release(channel, Some(sequence))?,
+                state.get_yanks(channel),
+            ))
+        })?;
+        let Some(logged) = logged else {
+            return Ok(None);
+        };
+        Ok(Some(ReleaseRows {
+            derivations: self.load_derivations(&logged, &query)?,
+            logged,
+            yanks,
+            query,
+        }))
     }
 
     /// Returns the derivations of `release`, or of the build graph of the package of `query`.
-    pub(crate) fn load_derivations(
+    fn load_derivations(
         &self,
         logged: &LoggedRelease,
         query: &AvailabilityQuery,
@@ -163,19 +244,62 @@ impl Mirror {
         Ok(ids)
     }
 
-    /// Returns the derivations whose runtime closure holds a version that is yanked from `channel`.
-    fn list_yanked(
-        &self,
-        channel: &ChannelName,
-        derivations: &Derivations,
-    ) -> io::Result<HashSet<DerivationId>> {
-        let mut finder = self.state.read(|state| YankFinder::new(state, channel))?;
+    /// Returns the derivations whose runtime closure holds a yanked version. Each has a yanked name or
+    /// a yanked dependency, so only the former and the dependents of the latter are read.
+    fn list_yanked(&self, rows: &ReleaseRows) -> io::Result<HashSet<DerivationId>> {
+        let ReleaseRows { derivations, .. } = rows;
+        let mut finder = YankFinder::from_index(&rows.yanks);
+        let names = Vec::from_iter(finder.list_names());
+        let mut stack = if derivations.len() <= names.len() {
+            Vec::from_iter(derivations.keys())
+        } else {
+            self.list_named_derivations(&rows.logged.release, derivations, &names)?
+        };
+        let mut dependents = HashMap::<_, Vec<_>>::new();
+        for (id, derivation) in derivations.iter().filter(|_| !stack.is_empty()) {
+            for dependency in &derivation.dependencies {
+                dependents.entry(dependency).or_default().push(id);
+            }
+        }
         let mut yanked_ids = HashSet::new();
-        for id in derivations.keys() {
-            let yank = self.state.read(|state| finder.find_yank(|| state, *id))?;
-            yanked_ids.extend(yank.map(|_| *id));
+        while let Some(id) = stack.pop() {
+            if !yanked_ids.contains(id)
+                && self
+                    .state
+                    .read(|state| finder.find_yank(|| state, *id))?
+                    .is_some()
+            {
+                yanked_ids.insert(*id);
+                stack.extend(dependents.remove(id).into_iter().flatten());
+            }
         }
         Ok(yanked_ids)
+    }
+
+    /// Returns those of `derivations` that have one of `names`, and a platform that an operator has had.
+    /// No other has an accepted output.
+    fn list_named_derivations<'a>(
+        &self,
+        release: &Release,
+        derivations: &'a Derivations,
+        names: &[&PackageName],
+    ) -> io::Result<Vec<&'a DerivationId>> {
+        let platforms = self
+            .state
+            .read(|state| Ok(state.get_registry().get_roster_history().list_platforms()))?;
+        let mut recipe_ids = HashSet::new();
+        for name in names {
+            for platform in &platforms {
+                let package = self.state.read(|state| {
+                    GraphReader::new(|| state).find_package(release, name, platform)
+                })?;
+                recipe_ids.extend(package.map(|package| package.recipe.compute_id()));
+            }
+        }
+        let named = derivations
+            .iter()
+            .filter(|(_, derivation)| recipe_ids.contains(&derivation.recipe));
+        Ok(named.map(|(id, _)| id).collect())
     }
 
     async fn remove_ids_stored_by_peers(&self, missing_ids: &mut HashSet<BlobId>) {

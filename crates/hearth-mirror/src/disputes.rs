@@ -1,6 +1,7 @@
 //! Ranks the disputes of a release by the local builds that they cause.
 
 use std::cmp::Reverse;
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
@@ -11,36 +12,35 @@ use hearth_api::mirror::AvailabilityQuery;
 use hearth_api::report_package;
 use hearth_api::status::{
     Dispute, DisputeCost, MAX_LISTED_PACKAGE_COUNT, ReleaseDisputes, describe_dispute,
+    find_dispute_stage,
 };
 use hearth_core::{
-    ChannelName, DependencyKind, Object, ObjectId, ObjectSource, OutputName, list_packages,
+    ChannelName, DependencyKind, DerivationId, Object, ObjectId, ObjectSource, OutputName,
+    list_packages,
 };
 use hearth_io::HttpError;
 use hearth_state::{Derivation, LoggedRelease, PackageGraph, PackageIndex};
+use rayon::prelude::*;
 
 use crate::Mirror;
+use crate::availability::{Derivations, ReleaseRows};
 
 pub(crate) async fn get_disputes(
     State(mirror): State<Arc<Mirror>>,
-    Path((channel, sequence)): Path<(ChannelName, u64)>,
+    Path(release): Path<(ChannelName, u64)>,
     Query(query): Query<AvailabilityQuery>,
 ) -> Result<Json<ReleaseDisputes>, HttpError> {
-    let permit = mirror.admit_release_query(query.min_size).await?;
-    let rank = move |mirror: &Mirror| {
-        let _permit = permit;
-        let logged = mirror
-            .state
-            .read(|state| state.get_release(&channel, Some(sequence)))?;
-        logged
-            .map(|logged| mirror.rank_disputes(&logged))
-            .transpose()
+    let query = AvailabilityQuery {
+        min_size: query.min_size,
+        ..AvailabilityQuery::default()
     };
-    mirror
-        .run_blocking(rank)
-        .await
-        .map_err(HttpError::unavailable)?
-        .map(Json)
-        .ok_or_else(|| HttpError::not_found(format!("the mirror has not seen release {sequence}")))
+    let rank = async |mirror: Arc<Mirror>, rows: ReleaseRows| {
+        mirror
+            .run_blocking(move |mirror| mirror.rank_disputes(&rows.logged, &rows.derivations))
+            .await
+    };
+    let report = mirror.share_report(&mirror.dispute_reports, release, query, rank);
+    report.await.map(Json)
 }
 
 /// Locks the state for each object, so that reading a whole release does not stop the follower.
@@ -54,16 +54,39 @@ impl ObjectSource for Objects<'_> {
 
 impl Mirror {
     /// Call it on a blocking thread of the runtime.
-    fn rank_disputes(&self, logged: &LoggedRelease) -> io::Result<ReleaseDisputes> {
-        if logged.error.is_some() {
+    fn rank_disputes(
+        &self,
+        logged: &LoggedRelease,
+        rows: &Derivations,
+    ) -> io::Result<ReleaseDisputes> {
+        let read_cost = |(id, derivation): (&DerivationId, &Arc<Derivation>)| {
+            self.state
+                .read(|state| {
+                    let action = derivation.action.map(|id| state.get_action(&id));
+                    let Some(action) = action
+                        .transpose()?
+                        .flatten()
+                        .filter(|action| find_dispute_stage(action).is_some())
+                    else {
+                        return Ok(None);
+                    };
+                    let recipe = &state.get_package(&derivation.package)?.recipe;
+                    Ok(describe_dispute(recipe, &action).map(|cost| (*id, cost)))
+                })
+                .transpose()
+        };
+        let mut costs: HashMap<_, _> = rows
+            .par_iter()
+            .filter_map(read_cost)
+            .collect::<io::Result<_>>()?;
+        if costs.is_empty() {
             return Ok(ReleaseDisputes::default());
         }
-        let rows = self.load_derivations(logged, &AvailabilityQuery::default())?;
         let packages =
             list_packages(&Objects(self), logged.release.root).map_err(io::Error::other)?;
         let graph = PackageGraph::new(packages).map_err(io::Error::other)?;
-        let derivations: Vec<_> = graph
-            .compute_derivation_ids()
+        let ids = graph.compute_derivation_ids();
+        let derivations: Vec<_> = ids
             .iter()
             .map(|id| {
                 rows.get(id)
@@ -71,17 +94,11 @@ impl Mirror {
                     .ok_or_else(|| io::Error::other(format!("derivation {id} is missing")))
             })
             .collect::<Result<_, _>>()?;
-        let mut disputes = Vec::new();
-        for (index, derivation) in (0..).zip(&derivations) {
-            let action = derivation
-                .action
-                .map(|id| self.state.read(|state| state.get_action(&id)));
-            let cost = action
-                .transpose()?
-                .flatten()
-                .and_then(|action| describe_dispute(&graph.get_package(index).recipe, &action));
-            disputes.extend(cost.map(|cost| (index, cost)));
-        }
+        let mut disputes = Vec::from_iter(
+            (0..)
+                .zip(&ids)
+                .filter_map(|(index, id)| Some((index, costs.remove(id)?))),
+        );
         let mut local_costs = Vec::from_iter(
             disputes
                 .iter_mut()

@@ -22,6 +22,7 @@ mod rebuilds;
 mod repair;
 mod routes;
 mod run_logs;
+mod shared_reports;
 mod store;
 mod upload;
 

@@ -70,6 +70,9 @@ pub struct Mirror {
     pub(crate) state: StateFile,
     pub(crate) evidence: EvidenceService,
     pub(crate) availability_permits: Arc<Semaphore>,
+    pub(crate) availability_reports:
+        availability::ReleaseReports<hearth_api::mirror::ReleaseAvailability>,
+    pub(crate) dispute_reports: availability::ReleaseReports<hearth_api::status::ReleaseDisputes>,
     pub(crate) restore_limiter: governor::DefaultDirectRateLimiter,
     pub(crate) server: Arc<BlobServer>,
     pub(crate) uploads: Uploads,
@@ -163,6 +166,8 @@ impl Mirror {
             availability_permits: Arc::new(Semaphore::new(
                 availability::MAX_CONCURRENT_REQUEST_COUNT,
             )),
+            availability_reports: Default::default(),
+            dispute_reports: Default::default(),
             restore_limiter: eviction::create_restore_limiter(),
             repairs_changed: Notify::new(),
             sweep_requested: Notify::new(),

@@ -1,9 +1,12 @@
 //! Each channel's current yanks, as a circular doubly linked list of rows in log order. An advisory
-//! changes a constant number of rows.
+//! changes a constant number of rows. Readers use an index of them in memory.
+
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::{Advisory, ChannelName, Signed, hash_in_domain};
 use hearth_store::{Key, Store, StoreError};
+use hearth_verify::YankIndex;
 
 use crate::State;
 use crate::tables::AdvisoryKey;
@@ -23,20 +26,23 @@ fn compute_sentinel_id(channel: &ChannelName) -> NodeId {
 }
 
 impl<S: Store> State<S> {
-    /// Returns the yanks of `channel` that are not withdrawn, with their leaf indexes, in log order.
-    pub fn list_advisories(
-        &self,
-        channel: &ChannelName,
-    ) -> Result<Vec<(u64, Signed<Advisory>)>, StoreError> {
-        let sentinel = AdvisoryKey(compute_sentinel_id(channel)).read_row(&self.store)?;
-        let mut next_id = sentinel.map(|node| node.next_id);
-        let mut yanks = Vec::new();
-        while let Some(id) = next_id {
-            let node = AdvisoryKey(id).require_row(&self.store)?;
-            next_id = node.yank.is_some().then_some(node.next_id);
-            yanks.extend(node.yank);
+    /// Returns the yanks of `channel` that are not withdrawn, in constant time. Later entries do not
+    /// change the result, so it is read without the state's lock.
+    pub fn get_yanks(&self, channel: &ChannelName) -> Arc<YankIndex> {
+        self.yanks.get(channel).cloned().unwrap_or_default()
+    }
+
+    fn get_yanks_mut(&mut self, channel: &ChannelName) -> &mut YankIndex {
+        Arc::make_mut(self.yanks.entry(channel.clone()).or_default())
+    }
+
+    pub(crate) fn load_yanks(&mut self) -> Result<(), StoreError> {
+        for key in AdvisoryKey::list_keys(&self.store)? {
+            if let Some((index, Signed { body, .. })) = key.require_row(&self.store)?.yank {
+                self.get_yanks_mut(&body.channel).insert_yank(index, body);
+            }
         }
-        Ok(yanks)
+        Ok(())
     }
 
     pub(crate) fn apply_advisory(&mut self, signed: &Signed<Advisory>) -> Result<(), StoreError> {
@@ -49,10 +55,17 @@ impl<S: Store> State<S> {
             self.update_advisory_node(old.previous_id, |node| node.next_id = old.next_id)?;
             self.update_advisory_node(old.next_id, |node| node.previous_id = old.previous_id)?;
             AdvisoryKey(id).delete_row(&mut self.store);
+            if let Some((index, _)) = old.yank {
+                self.get_yanks_mut(&advisory.channel)
+                    .remove_yank(index, &advisory.package);
+            }
         }
         if !advisory.is_yanked {
             return Ok(());
         }
+        let index = self.get_size();
+        self.get_yanks_mut(&advisory.channel)
+            .insert_yank(index, advisory.clone());
         let sentinel_id = compute_sentinel_id(&advisory.channel);
         let mut sentinel =
             AdvisoryKey(sentinel_id)
@@ -65,7 +78,7 @@ impl<S: Store> State<S> {
         let last = AdvisoryNode {
             previous_id: std::mem::replace(&mut sentinel.previous_id, id),
             next_id: sentinel_id,
-            yank: Some((self.get_size(), signed.clone())),
+            yank: Some((index, signed.clone())),
         };
         AdvisoryKey(sentinel_id).write_row(&mut self.store, &sentinel);
         AdvisoryKey(id).write_row(&mut self.store, &last);

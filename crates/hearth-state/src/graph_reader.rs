@@ -61,6 +61,12 @@ impl<S: Store, G: Deref<Target = State<S>>, F: Fn() -> G> GraphReader<F> {
         name: &PackageName,
         platform: &Platform,
     ) -> Result<Option<Arc<Package>>, StoreError> {
+        let state = self.lock_state();
+        if state.has_member_index(release) {
+            let member = state.find_member(&release.channel, name, platform)?;
+            return member.map(|(id, _)| state.get_package(&id)).transpose();
+        }
+        drop(state);
         self.read_trie(|| {
             Some(
                 find_package(self, release.get_trie(), name, platform)

@@ -46,6 +46,7 @@ pub use event::Event;
 pub use graph::{GraphError, GraphPackage, PackageGraph, PackageIndex};
 pub use graph_reader::GraphReader;
 pub use hearth_store::{Key, MemoryStore, Store, StoreError};
+pub use hearth_verify::YankIndex;
 pub use progress::{Conditions, PackageStatus, Progress};
 pub use propagations::Propagation;
 pub use registry::{BuilderKey, Registry};

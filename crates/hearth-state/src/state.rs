@@ -1,9 +1,11 @@
 //! The state after a prefix of the log.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use hearth_core::{ActionId, ChannelName, Charter, Entry, NetworkId};
 use hearth_store::{Key, Store, StoreError};
+use hearth_verify::YankIndex;
 
 use crate::action_cache::ActionCache;
 use crate::derivation::{FinalRowCache, create_final_row_cache};
@@ -23,6 +25,7 @@ pub struct State<S> {
     saved_size: u64,
     pub(crate) registry: Registry,
     pub(crate) channels: BTreeMap<ChannelName, Channel>,
+    pub(crate) yanks: BTreeMap<ChannelName, Arc<YankIndex>>,
     /// The plan of each release that is partly applied.
     pub(crate) plans: BTreeMap<ChannelName, ReleasePlan>,
     pub(crate) tracker: Tracker,
@@ -74,6 +77,7 @@ impl<S: Store> State<S> {
             saved_size: size,
             registry,
             channels,
+            yanks: BTreeMap::new(),
             plans: BTreeMap::new(),
             deferred_range: DeferredRangeKey().read_row(&store)?.unwrap_or_default(),
             slice_budget: SliceBudget::LIMITED,
@@ -86,6 +90,7 @@ impl<S: Store> State<S> {
             events: Vec::new(),
             store,
         };
+        state.load_yanks()?;
         state.plans = state
             .list_pending_channels()
             .map(|(name, _)| Ok((name.clone(), state.restore_plan(name)?)))

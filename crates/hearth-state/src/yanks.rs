@@ -9,6 +9,7 @@ use hearth_core::{
     Release, YankScope,
 };
 use hearth_store::{Store, StoreError};
+use hearth_verify::YankIndex;
 
 use crate::{GraphReader, State};
 
@@ -27,13 +28,21 @@ pub struct YankFinder {
 }
 
 impl YankFinder {
-    pub fn new(state: &State<impl Store>, channel: &ChannelName) -> Result<Self, StoreError> {
+    pub fn new<S: Store, G: Deref<Target = State<S>>>(
+        lock_state: impl FnOnce() -> G,
+        channel: &ChannelName,
+    ) -> Self {
+        let index = lock_state().get_yanks(channel);
+        Self::from_index(&index)
+    }
+
+    pub fn from_index(index: &YankIndex) -> Self {
         let mut finder = Self::default();
-        for (_, signed) in state.list_advisories(channel)? {
-            let yanks = finder.yanks.entry(signed.body.package.clone()).or_default();
-            yanks.push(Arc::new(signed.body));
+        for (_, yank) in index.list_yanks() {
+            let yanks = finder.yanks.entry(yank.package.clone()).or_default();
+            yanks.push(yank.clone());
         }
-        Ok(finder)
+        finder
     }
 
     /// Returns a finder of the yanks for whose package and version `other` has none.
@@ -55,7 +64,7 @@ impl YankFinder {
         self.yanks.is_empty()
     }
 
-    pub(crate) fn list_names(&self) -> impl Iterator<Item = &PackageName> {
+    pub fn list_names(&self) -> impl Iterator<Item = &PackageName> {
         self.yanks.keys()
     }
 

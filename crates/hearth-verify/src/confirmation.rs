@@ -13,12 +13,20 @@ use hearth_core::{
 };
 use hearth_tlog::Hash;
 
-use crate::{EvidenceError, PackageReport, VerifiedGraph, Vote};
+use crate::yank_filter::{compute_package_fingerprint, compute_yank_digest};
+use crate::{
+    EvidenceError, MAX_FILTER_PACKAGE_COUNT, PackageReport, VerifiedGraph, Vote, YankFilter,
+};
 
 /// The maximum length of [`ConfirmationRequest::actions`].
 pub const MAX_CONFIRMED_ACTION_COUNT: usize = 1024;
 /// The maximum length of [`ConfirmationRequest::packages`].
 pub const MAX_CONFIRMED_PACKAGE_COUNT: usize = 16;
+/// The first request accepts this many yanks, or as many as take the bytes of the fingerprints.
+const MIN_FIRST_YANK_LIMIT: usize = 64;
+const FINGERPRINTS_PER_YANK: usize = 8;
+/// The first request for more packages omits their fingerprints, since most channels have few yanks.
+const MAX_FIRST_FINGERPRINT_COUNT: usize = 256;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ConfirmationRequest {
@@ -75,7 +83,7 @@ pub struct Confirmation {
     pub latest_sequence: u64,
     /// Why the requested release cannot be built, such as a dependency cycle.
     pub release_error: Option<String>,
-    /// The package of each current yank of the channel, by leaf index.
+    /// The package of each current yank of the channel, or of a [`YankFilter`]'s selection, by leaf index.
     pub yanks: BTreeMap<u64, PackageName>,
     /// The requested packages that the requested release lacks.
     pub missing_packages: BTreeSet<PackageName>,
@@ -136,10 +144,92 @@ impl ActionSummary {
     }
 }
 
-/// The verified responses to one request.
+/// The leaf indexes of the yanks that the log has reported and no source has shown, by package.
+pub type UnseenYanks = BTreeMap<PackageName, BTreeSet<u64>>;
+
+/// The packages whose yanks a client asks about, and the yanks that it knows.
+#[derive(Debug, Clone)]
+pub struct YankQuery {
+    /// `None` stands for the whole channel.
+    fingerprints: Option<BTreeSet<u32>>,
+    known_size: u64,
+    known_yanks: BTreeMap<u64, PackageName>,
+}
+
+impl Default for YankQuery {
+    /// Has no package.
+    fn default() -> Self {
+        Self {
+            fingerprints: Some(BTreeSet::new()),
+            known_size: 0,
+            known_yanks: BTreeMap::new(),
+        }
+    }
+}
+
+impl YankQuery {
+    /// Adds the packages of `graph`, and takes its yanks as the known ones.
+    #[must_use]
+    pub fn with_graph(self, graph: &VerifiedGraph) -> Self {
+        let known_size = graph.checkpoint.checkpoint.size;
+        let fingerprints = self
+            .fingerprints
+            .map(|earlier| {
+                list_fingerprints(graph)
+                    .chain(earlier)
+                    .collect::<BTreeSet<_>>()
+            })
+            .filter(|all| !graph.packages.is_empty() && all.len() <= MAX_FILTER_PACKAGE_COUNT);
+        Self {
+            fingerprints,
+            known_size,
+            known_yanks: graph
+                .advisories
+                .range(..known_size)
+                .map(|(index, yank)| (*index, yank.package.clone()))
+                .collect(),
+        }
+    }
+
+    fn covers_graph(&self, graph: &VerifiedGraph) -> bool {
+        self.fingerprints.as_ref().is_none_or(|fingerprints| {
+            !graph.packages.is_empty()
+                && list_fingerprints(graph).all(|each| fingerprints.contains(&each))
+        })
+    }
+
+    /// Returns a filter whose request and response are both short, and one that no replica refuses.
+    pub fn create_filters(&self) -> [YankFilter; 2] {
+        let unlimited = YankFilter {
+            fingerprints: self.fingerprints.clone(),
+            known_size: self.known_size,
+            known_count: self.known_yanks.len() as u32,
+            known_digest: compute_yank_digest(self.known_yanks.keys()),
+            max_listed_count: u32::MAX,
+        };
+        let package_count = self.fingerprints.as_ref().map_or(0, BTreeSet::len);
+        let mut limited = unlimited.clone();
+        limited
+            .fingerprints
+            .take_if(|_| package_count > MAX_FIRST_FINGERPRINT_COUNT);
+        limited.max_listed_count =
+            MIN_FIRST_YANK_LIMIT.max(package_count / FINGERPRINTS_PER_YANK) as u32;
+        [limited, unlimited]
+    }
+}
+
+fn list_fingerprints(graph: &VerifiedGraph) -> impl Iterator<Item = u32> {
+    let packages = graph.packages.iter();
+    packages.map(|package| compute_package_fingerprint(&package.recipe.name))
+}
+
+/// The verified responses to one request. Each has at least all of its replica's yanks in `yank_query`.
 #[derive(Debug, Clone)]
 pub struct Confirmations {
     request: ConfirmationRequest,
+    yank_query: YankQuery,
+    /// The hash of the request with each filter and with none, and whether it omits the known yanks.
+    request_hashes: BTreeMap<[u8; 32], bool>,
     network: NetworkId,
     replica_keys: BTreeSet<PublicKey>,
     majority: usize,
@@ -147,9 +237,25 @@ pub struct Confirmations {
 }
 
 impl Confirmations {
-    pub fn new(request: ConfirmationRequest, network: NetworkId, charter: &Charter) -> Self {
+    pub fn new(
+        request: ConfirmationRequest,
+        yank_query: YankQuery,
+        network: NetworkId,
+        charter: &Charter,
+    ) -> Self {
+        let mut request_hashes = BTreeMap::from([(request.compute_hash(), false)]);
+        for filter in yank_query.create_filters() {
+            request_hashes.extend([false, true].map(|omits_known| {
+                (
+                    filter.compute_request_hash(&request, omits_known),
+                    omits_known,
+                )
+            }));
+        }
         Self {
             request,
+            yank_query,
+            request_hashes,
             network,
             replica_keys: charter.replicas.iter().map(|replica| replica.key).collect(),
             majority: charter.get_majority(),
@@ -157,15 +263,25 @@ impl Confirmations {
         }
     }
 
-    pub fn add_response(&mut self, signed: Signed<Confirmation>) -> Result<(), EvidenceError> {
-        if !self.replica_keys.contains(&signed.signer)
-            || signed.body.request_hash != self.request.compute_hash()
-        {
-            return Err(EvidenceError::UnrelatedConfirmation(signed.signer));
-        }
+    pub fn add_response(&mut self, mut signed: Signed<Confirmation>) -> Result<(), EvidenceError> {
+        let omits_known = *self
+            .request_hashes
+            .get(&signed.body.request_hash)
+            .filter(|_| self.replica_keys.contains(&signed.signer))
+            .ok_or(EvidenceError::UnrelatedConfirmation(signed.signer))?;
         signed.verify(&self.network)?;
+        if omits_known {
+            signed
+                .body
+                .yanks
+                .extend(self.yank_query.known_yanks.clone());
+        }
         self.responses.insert(signed.signer, signed.body);
         Ok(())
+    }
+
+    pub fn get_yank_query(&self) -> &YankQuery {
+        &self.yank_query
     }
 
     /// Whether the responses of a majority of the replicas satisfy `predicate`.
@@ -191,11 +307,32 @@ impl Confirmations {
 
     /// Whether `graph` has the release, the charter, the roster and the yanks that the log had, or later ones.
     pub fn confirms_release(&self, graph: &VerifiedGraph) -> bool {
-        let is_relevant =
-            |name: &PackageName| graph.packages.is_empty() || graph.get_package(name).is_some();
-        self.has_majority(|response| {
+        !self.contradicts_release(graph) && self.covers_packages(graph)
+    }
+
+    /// Whether the request asked about the yanks of every package of `graph`.
+    pub fn covers_packages(&self, graph: &VerifiedGraph) -> bool {
+        self.yank_query.covers_graph(graph)
+    }
+
+    /// Whether the responses show an entry that `graph` lacks. They say nothing of yanks outside `yank_query`.
+    pub fn contradicts_release(&self, graph: &VerifiedGraph) -> bool {
+        let is_relevant = |name: &PackageName| {
+            (graph.packages.is_empty() || graph.get_package(name).is_some())
+                && self
+                    .yank_query
+                    .fingerprints
+                    .as_ref()
+                    .is_none_or(|fingerprints| {
+                        fingerprints.contains(&compute_package_fingerprint(name))
+                    })
+        };
+        !self.has_majority(|response| {
             let yanks = response.yanks.iter().filter(|(_, name)| is_relevant(name));
-            let shown_yanks = graph.advisories.range(..response.log_size);
+            let shown_yanks = graph
+                .advisories
+                .range(..response.log_size)
+                .filter(|(_, yank)| is_relevant(&yank.package));
             yanks
                 .map(|(index, _)| index)
                 .eq(shown_yanks.map(|(index, _)| index))
@@ -208,22 +345,23 @@ impl Confirmations {
 
     /// The value of [`VerifiedGraph::unseen_yanks`]: each reported package, unless a majority confirms
     /// that `graph` has all of its yanks.
-    pub fn list_unseen_yanks(&self, graph: &VerifiedGraph) -> BTreeSet<PackageName> {
-        let mut report_counts = BTreeMap::<_, usize>::new();
-        for response in self.responses.values() {
-            let unseen = response
-                .yanks
-                .iter()
-                .filter(|(index, _)| !graph.advisories.contains_key(index));
-            for name in BTreeSet::from_iter(unseen.map(|(_, name)| name)) {
-                *report_counts.entry(name).or_default() += 1;
+    pub fn list_unseen_yanks(&self, graph: &VerifiedGraph) -> UnseenYanks {
+        let mut reports = BTreeMap::<_, (BTreeSet<_>, BTreeSet<_>)>::new();
+        for (replica_key, response) in &self.responses {
+            for (index, name) in &response.yanks {
+                if !graph.advisories.contains_key(index)
+                    && (graph.packages.is_empty() || graph.get_package(name).is_some())
+                {
+                    let (replica_keys, indexes) = reports.entry(name).or_default();
+                    replica_keys.insert(replica_key);
+                    indexes.insert(*index);
+                }
             }
         }
-        report_counts
+        reports
             .into_iter()
-            .filter(|(_, count)| self.responses.len() - count < self.majority)
-            .filter(|(name, _)| graph.packages.is_empty() || graph.get_package(name).is_some())
-            .map(|(name, _)| name.clone())
+            .filter(|(_, (keys, _))| self.responses.len() - keys.len() < self.majority)
+            .map(|(name, (_, indexes))| (name.clone(), indexes))
             .collect()
     }
 

@@ -54,7 +54,7 @@ pub struct VerifiedGraph {
     /// there is no package. It includes those that the client saw in earlier bundles.
     pub advisories: BTreeMap<u64, Advisory>,
     /// The packages for which the log reports a yank that `advisories` lacks. It names no version.
-    pub unseen_yanks: BTreeSet<PackageName>,
+    pub unseen_yanks: crate::UnseenYanks,
     /// The latest release that the log reports, if the query is for the latest and `release` is older.
     pub newer_sequence: Option<u64>,
     /// Each operator's latest subscription, for a detailed query.

@@ -28,6 +28,7 @@ mod status;
 mod verifier;
 mod walk;
 pub mod weights;
+mod yank_filter;
 
 pub use advisories::KnownAdvisories;
 pub use bundle::{
@@ -38,7 +39,7 @@ pub use checkpoint::{ForkProof, verify_checkpoint, verify_cosigned_time};
 pub use client_state::ClientState;
 pub use confirmation::{
     ActionSummary, Confirmation, ConfirmationRequest, Confirmations, MAX_CONFIRMED_ACTION_COUNT,
-    MAX_CONFIRMED_PACKAGE_COUNT,
+    MAX_CONFIRMED_PACKAGE_COUNT, UnseenYanks, YankQuery,
 };
 pub use decision::{ActionVotes, Decision};
 pub use draw::{DrawOrder, DrawTable};
@@ -59,3 +60,6 @@ pub use rule::{DrawRule, Passage, format_odds};
 pub use status::{Refusal, Status};
 pub use verifier::{Query, Verifier};
 pub use walk::{Magnitude, Walk};
+pub use yank_filter::{
+    MAX_FILTER_PACKAGE_COUNT, YankFilter, YankIndex, YankSelection, decode_confirmation_request,
+};

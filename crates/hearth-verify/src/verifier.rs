@@ -224,7 +224,7 @@ impl Verifier {
             freshness: Freshness::AsOf,
             has_all_votes: true,
             advisories: Default::default(),
-            unseen_yanks: BTreeSet::new(),
+            unseen_yanks: BTreeMap::new(),
             newer_sequence: None,
             known_advisories: view.advisories,
             charter: view.charter,

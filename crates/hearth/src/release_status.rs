@@ -266,10 +266,13 @@ async fn wait_for_release(
                 (has_ended && (availability.is_none() || status.is_superseded)).then(|| {
                     let packages =
                         format_count(status.progress.accepted_count as usize, "accepted package");
-                    ExitStatus::Unavailable.wrap_with_hint(
-                        anyhow!("no mirror serves {packages}"),
-                        "check that a mirror is running",
-                    )
+                    let error = match availability {
+                        Some(_) => anyhow!("no mirror serves {packages}"),
+                        None => anyhow!(
+                            "no mirror answered, so it is not known whether one serves {packages}"
+                        ),
+                    };
+                    ExitStatus::Unavailable.wrap_with_hint(error, "check that a mirror is running")
                 })
             }
         };
@@ -307,7 +310,7 @@ fn draw_progress(bar: &mut ProgressBar, status: &ReleaseStatus, import_count: u3
     let mut message = format_progress(
         status,
         match open_count {
-            0 => PackageStatus::Installable,
+            0 if !status.is_availability_unknown => PackageStatus::Installable,
             _ => PackageStatus::Accepted,
         },
     );
@@ -388,10 +391,14 @@ pub(crate) fn format_status(status: &ReleaseStatus) -> String {
     } else {
         ""
     };
-    let summary = status
-        .error
-        .clone()
-        .unwrap_or_else(|| format_progress(status, PackageStatus::Installable));
+    let summary = match &status.error {
+        Some(cause) => cause.clone(),
+        None if status.is_availability_unknown => format!(
+            "{}; no mirror answered, so it is not known which are installable",
+            format_progress(status, PackageStatus::Accepted)
+        ),
+        None => format_progress(status, PackageStatus::Installable),
+    };
     let mut text = format!(
         "{} release {}{superseded}: {summary}\n",
         status.channel, status.sequence

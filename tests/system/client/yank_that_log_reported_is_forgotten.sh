@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C8; docs/developers.md: "The client remembers every yank that it has seen [...], so a source cannot hide it later."
 # Trigger: the mirrors are down, and the only source was copied before a yank. An install exits 4, because a majority of the
 #   replicas reports the yank. The user retries, as the manual advises, while the replicas are paused.

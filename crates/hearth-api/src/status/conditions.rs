@@ -53,6 +53,7 @@ impl ReleaseStatus {
         availability
             .unwrap_or(&ReleaseAvailability::default())
             .refine_progress(&mut self.progress);
+        self.is_availability_unknown = availability.is_none() && self.progress.accepted_count > 0;
         if let Some(package) = &mut self.package {
             // The mirror lists the package of the query first.
             let is_unserved =
@@ -62,7 +63,11 @@ impl ReleaseStatus {
                 ..Conditions::default()
             });
             if package.status == PackageStatus::Accepted {
-                package.detail = Some("no mirror serves its whole closure now".to_owned());
+                let detail = match availability {
+                    Some(_) => "no mirror serves its whole closure now",
+                    None => "no mirror answered, so it is not known whether one serves it",
+                };
+                package.detail = Some(detail.to_owned());
             }
         }
     }

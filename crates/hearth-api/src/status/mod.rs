@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use client::StatusClient;
 pub use conditions::format_yank;
-pub use disputes::describe_dispute;
+pub use disputes::{describe_dispute, find_dispute_stage};
 use hearth_core::{
     ActionId, Advisory, BlobRef, ChannelName, OperatorName, OutputName, PackageName, Platform,
     Signable,
@@ -147,6 +147,9 @@ pub struct ReleaseStatus {
     /// The log has the release and is still applying it. Until then all its packages count as waiting.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_pending: bool,
+    /// No mirror has answered, so the `accepted` packages may be installable, yanked or not served.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_availability_unknown: bool,
     /// Why the release cannot be built, such as a dependency cycle.
     pub error: Option<String>,
     pub progress: Progress,

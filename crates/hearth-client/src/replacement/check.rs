@@ -204,7 +204,7 @@ impl Client {
             {
                 Some(found) if graph.freshness.is_conclusive() => yank = Some(found),
                 Some(found) => return Err(ClientError::UnconfirmedYank(Box::new(found))),
-                None if graph.unseen_yanks.contains(&recipe.name) => {
+                None if graph.unseen_yanks.contains_key(&recipe.name) => {
                     return Err(ClientError::UnseenYank(recipe.name.clone()));
                 }
                 None => {}

@@ -122,20 +122,18 @@ impl ReplacementView {
             .and_then(|recipe| CheckScope::from_recipe(recipe))
             .unwrap_or_default()
             .libraries;
-        let advisories = [
-            state.list_advisories(channel)?,
-            state.list_advisories(&logged.release.channel)?,
-        ];
+        let advisories = [channel, &logged.release.channel].map(|name| state.get_yanks(name));
         let yank = advisories
-            .into_iter()
-            .flatten()
-            .map(|(_, signed)| signed.body)
+            .iter()
+            .flat_map(|index| index.list_yanks())
+            .map(|(_, yank)| &**yank)
             .filter(|yank| {
                 (yank.package == *get_check_name() || libraries.contains(&yank.package))
                     && recipes()
                         .any(|recipe| yank.covers_output(&recipe.name, &recipe.version, None, &[]))
             })
-            .max_by_key(|yank| yank.package == *get_check_name());
+            .max_by_key(|yank| yank.package == *get_check_name())
+            .cloned();
         Ok(Some(Self {
             trailer,
             check_release,

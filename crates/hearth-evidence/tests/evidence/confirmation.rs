@@ -1,5 +1,6 @@
 //! Answers that depend on the absence of entries, from sources that lag or withhold.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -12,7 +13,9 @@ use hearth_core::{Charter, Entry, KeyIndex, OperatorId, Signed, VoteStatus, deco
 use hearth_evidence::fixture::derive_key;
 use hearth_evidence::{BUNDLE_PATH, FetchError, GraphFetcher, LookupError, Recency};
 use hearth_io::{Borsh, SourceLocation};
-use hearth_verify::{BundleRequest, ConfirmationRequest, CosignedTime, Freshness};
+use hearth_verify::{
+    BundleRequest, ConfirmationRequest, CosignedTime, Freshness, decode_confirmation_request,
+};
 use parking_lot::Mutex;
 
 use crate::policies::{create_waiver, format_root_key, parse_policy};
@@ -32,12 +35,20 @@ enum Behavior {
     Duplicated,
     /// Claims entries that do not exist.
     Inflated,
+    /// Knows no filter, like an earlier release.
+    Unfiltered,
+    /// Lists no yank.
+    Concealing,
+    /// Has no leader for the first requests, whose retries take over 1 s.
+    Electing,
 }
 
 struct Replicas {
     log: TestLog,
     behaviors: Mutex<[Behavior; 5]>,
     request_count: AtomicUsize,
+    /// The most yanks that one response has listed.
+    max_yank_count: AtomicUsize,
 }
 
 /// Five replicas that confirm queries on `log`, and a client of them.
@@ -53,20 +64,36 @@ impl Network {
             log: log.clone(),
             behaviors: Mutex::new([Behavior::Honest; 5]),
             request_count: AtomicUsize::new(0),
+            max_yank_count: AtomicUsize::new(0),
         });
         let confirm = async |State(replicas): State<Arc<Replicas>>,
                              Path(id): Path<usize>,
-                             Borsh(mut request): Borsh<ConfirmationRequest>| {
-            replicas.request_count.fetch_add(1, Relaxed);
+                             body: bytes::Bytes| {
+            let (filter, mut request) = decode_confirmation_request(&body).unwrap();
+            let request_index = replicas.request_count.fetch_add(1, Relaxed);
             let behavior = replicas.behaviors.lock()[id - 1];
             request.nonce[0] ^= u8::from(behavior == Behavior::Replayed);
-            let mut body = replicas.log.create_confirmation(&request);
+            if behavior == Behavior::Unfiltered {
+                borsh::from_slice::<ConfirmationRequest>(&body)
+                    .map_err(|_| StatusCode::BAD_REQUEST)?;
+            }
+            let mut body = replicas
+                .log
+                .create_confirmation(&request, filter.as_ref())
+                .ok_or(StatusCode::UNPROCESSABLE_ENTITY)?;
+            replicas.max_yank_count.fetch_max(body.yanks.len(), Relaxed);
+            if behavior == Behavior::Concealing {
+                body.yanks.clear();
+            }
             if behavior == Behavior::Inflated {
                 body.log_size = u64::MAX;
                 body.latest_sequence = u64::MAX;
             }
             let label = match behavior {
                 Behavior::Down => return Err(StatusCode::NOT_FOUND),
+                Behavior::Electing if request_index < 40 => {
+                    return Err(StatusCode::SERVICE_UNAVAILABLE);
+                }
                 Behavior::Forged => format!("stranger-{id}"),
                 Behavior::Duplicated => "replica-1".to_owned(),
                 _ => format!("replica-{id}"),
@@ -615,7 +642,8 @@ fn a_confirmation_as_of_a_checkpoint_ignores_later_entries() {
     let mut request = verifier.create_confirmation_request([0; 16], [action]);
     let summarize = |request: &ConfirmationRequest| {
         let received = decode(&encode(request)).unwrap();
-        log.create_confirmation(&received)
+        log.create_confirmation(&received, None)
+            .unwrap()
             .actions
             .remove(&action)
             .unwrap()
@@ -699,4 +727,158 @@ async fn a_release_that_the_log_requires_is_awaited_from_a_busy_source() {
         .fetch_graph(&sources, create_query("app"), Recency::RequireConfirmed)
         .await;
     assert_eq!(graph.unwrap().release.sequence, 2);
+}
+
+/// A log whose package `app` needs `library_count` libraries. Nothing is scheduled.
+fn publish_libraries(library_count: usize) -> (TestLog, Vec<String>, Vec<Recipe>) {
+    let mut log = TestLog::new(4, DrawPolicy::DEFAULT);
+    log.cosigned_at = Some(get_unix_seconds());
+    let names = Vec::from_iter((0..library_count).map(|index| format!("lib-{index}")));
+    let mut recipes = Vec::from_iter(names.iter().map(|name| create_recipe(name, &[])));
+    recipes.push(create_recipe(
+        "app",
+        &Vec::from_iter(names.iter().map(String::as_str)),
+    ));
+    log.publish_release(&recipes);
+    (log, names, recipes)
+}
+
+#[tokio::test]
+async fn a_confirmation_lists_only_the_yanks_that_the_graph_lacks() {
+    for library_count in [100, 300] {
+        let (mut log, names, _) = publish_libraries(library_count);
+        for index in 0..200 {
+            log.publish_advisory(&format!("other-{index}"), true);
+        }
+        for name in &names {
+            log.publish_advisory(name, true);
+        }
+        let sources = [serve_source(&log).await];
+        log.publish_advisory("app", true);
+        let network = Network::start(&log).await;
+        let graph = network.fetch_graph(&sources, create_query("app"), Recency::RequireConfirmed);
+        assert!(
+            graph
+                .await
+                .unwrap()
+                .unseen_yanks
+                .keys()
+                .eq([&parse_name::<hearth_core::PackageName>("app")])
+        );
+        assert_eq!(network.replicas.max_yank_count.load(Relaxed), 1);
+    }
+}
+
+#[tokio::test]
+async fn no_source_or_minority_hides_a_yank_from_any_form_of_request() {
+    use Behavior::*;
+    use rand::{RngExt, SeedableRng, seq::SliceRandom};
+    for seed in 0..12 {
+        let mut rng = rand::rngs::StdRng::seed_from_u64(seed);
+        let (mut log, names, _) = publish_libraries([3, 100, 300][seed as usize % 3]);
+        let mut is_yanked = BTreeMap::new();
+        for _ in 0..[5, 400][seed as usize % 2] {
+            let index = rng.random_range(0..2 * names.len());
+            let name = format!("lib-{index}");
+            is_yanked.insert(index, rng.random_bool(0.8));
+            log.publish_advisory(&name, is_yanked[&index]);
+        }
+        let network = Network::start(&log).await;
+        let is_hidden = |entry: &Entry| match entry {
+            Entry::Advisory(Signed { body, .. }) => body.is_yanked && body.issued_at_ms % 3 == 0,
+            _ => false,
+        };
+        let sources = [
+            serve_withholding(&log, is_hidden).await,
+            serve_source(&log).await,
+        ];
+        let expected = BTreeSet::from_iter(
+            is_yanked
+                .range(..names.len())
+                .filter(|(_, is_yanked)| **is_yanked)
+                .map(|(index, _)| parse_name(&names[*index])),
+        );
+        for (source, is_complete) in sources.chunks(1).zip([false, true]) {
+            let first = if is_complete { Honest } else { Concealing };
+            let mut behaviors = [first, Honest, Honest, Unfiltered, Unfiltered];
+            behaviors.shuffle(&mut rng);
+            network.set_behaviors(behaviors);
+            let graph = network.fetch_graph(source, create_query("app"), Recency::RequireConfirmed);
+            let graph = graph.await.unwrap();
+            let shown = graph.advisories.values().map(|yank| yank.package.clone());
+            let found = BTreeSet::from_iter(shown.chain(graph.unseen_yanks.keys().cloned()));
+            assert_eq!(found, expected, "seed {seed}");
+            let is_confirmed = graph.freshness == Freshness::Confirmed;
+            assert!(
+                !is_confirmed || graph.unseen_yanks.is_empty(),
+                "seed {seed}"
+            );
+            assert!(is_confirmed || !is_complete, "seed {seed}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_log_is_asked_again_about_the_packages_that_a_newer_release_adds() {
+    let (mut log, [lib, _]) = build_pair(4);
+    log.cosigned_at = Some(get_unix_seconds());
+    let old_source = serve_source(&log).await;
+    let recipes = [
+        lib,
+        create_recipe("added", &[]),
+        create_recipe("app", &["lib", "added"]),
+    ];
+    log.publish_release(&recipes);
+    for recipe in &recipes[1..] {
+        log.build_recipe(recipe);
+    }
+    log.publish_advisory("added", true);
+    let sources = [
+        old_source,
+        serve_withholding(&log, |entry| matches!(entry, Entry::Advisory(_))).await,
+    ];
+    let network = Network::start(&log).await;
+    let graph = network.fetch_graph(&sources, create_query("app"), Recency::RequireConfirmed);
+    let graph = graph.await.unwrap();
+    assert_eq!(graph.release.sequence, 2);
+    assert!(graph.unseen_yanks.contains_key(&recipes[1].name));
+}
+
+#[tokio::test]
+async fn every_root_is_decided_although_one_request_cannot_name_all_actions() {
+    let (mut log, names, mut recipes) =
+        publish_libraries(hearth_verify::MAX_CONFIRMED_ACTION_COUNT + 500);
+    let tools = Vec::from_iter(
+        names
+            .iter()
+            .step_by(50)
+            .map(|name| create_recipe(&format!("{name}-tool"), &[name])),
+    );
+    let root_names = tools.iter().map(|tool| tool.name.clone());
+    let query = Query::new(get_channel(), root_names.chain([parse_name("app")]));
+    recipes.extend(tools);
+    log.publish_release(&recipes);
+    let network = Network::start(&log).await;
+    let sources = [serve_source(&log).await];
+    let graph = network
+        .fetch_graph(&sources, query, Recency::Current)
+        .await
+        .unwrap();
+    assert!(
+        graph
+            .list_roots()
+            .all(|root| root.status.is_known_refusal())
+    );
+}
+
+#[tokio::test]
+async fn the_refusal_of_a_yank_waits_for_an_election() {
+    let (mut log, _) = build_pair(4);
+    log.cosigned_at = Some(get_unix_seconds());
+    log.publish_advisory("app", true);
+    let network = Network::start(&log).await;
+    network.set_behaviors([Behavior::Electing; 5]);
+    let sources = [serve_source(&log).await];
+    let graph = network.fetch_graph(&sources, create_query("app"), Recency::PreferConfirmed);
+    assert_eq!(graph.await.unwrap().freshness, Freshness::Confirmed);
 }

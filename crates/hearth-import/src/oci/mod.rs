@@ -128,7 +128,7 @@ fn list_outputs(graph: &VerifiedGraph) -> anyhow::Result<Vec<ClosurePackage>> {
         {
             bail!(ExportRefusal(Yank::from(advisory).to_string()));
         }
-        if graph.unseen_yanks.contains(&output.name) {
+        if graph.unseen_yanks.contains_key(&output.name) {
             bail!(ClientError::UnseenYank(output.name.clone()));
         }
         if output.is_built_locally || output.waived_by.is_some() {

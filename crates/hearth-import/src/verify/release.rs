@@ -57,7 +57,7 @@ fn find_accepted_blob(
     name: &PackageName,
 ) -> Result<Result<BlobRef, String>, ClientError> {
     let output = OutputRef::from(name.clone());
-    if graph.unseen_yanks.contains(name) {
+    if graph.unseen_yanks.contains_key(name) {
         return Err(ClientError::UnseenYank(name.clone()));
     }
     if let Some(refusal) = graph

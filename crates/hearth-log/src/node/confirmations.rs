@@ -7,11 +7,15 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use bytes::Bytes;
 use hearth_api::attestation::ATTEST_PATH;
 use hearth_api::create_confirmation;
 use hearth_api::log::{CONFIRM_PATH, SIZE_PATH};
 use hearth_io::{Borsh, HttpError};
-use hearth_verify::{ConfirmationRequest, MAX_CONFIRMED_ACTION_COUNT, MAX_CONFIRMED_PACKAGE_COUNT};
+use hearth_verify::{
+    MAX_CONFIRMED_ACTION_COUNT, MAX_CONFIRMED_PACKAGE_COUNT, MAX_FILTER_PACKAGE_COUNT,
+    decode_confirmation_request,
+};
 
 use super::{Node, NodeError};
 
@@ -33,13 +37,17 @@ async fn get_size(State(node): NodeState) -> Result<Response, NodeError> {
 
 pub(super) async fn confirm_query(
     State(node): NodeState,
-    Borsh(request): Borsh<ConfirmationRequest>,
+    body: Bytes,
 ) -> Result<Response, NodeError> {
+    let (filter, request) = decode_confirmation_request(&body)
+        .map_err(|error| HttpError::bad_request(format!("malformed request body: {error}")))?;
+    let fingerprints = filter.as_ref().and_then(|each| each.fingerprints.as_ref());
     if request.actions.len() > MAX_CONFIRMED_ACTION_COUNT
         || request.packages.len() > MAX_CONFIRMED_PACKAGE_COUNT
+        || fingerprints.is_some_and(|each| each.len() > MAX_FILTER_PACKAGE_COUNT)
     {
         return Err(HttpError::bad_request(format!(
-            "a request names at most {MAX_CONFIRMED_ACTION_COUNT} actions and {MAX_CONFIRMED_PACKAGE_COUNT} packages"
+            "a request names at most {MAX_CONFIRMED_ACTION_COUNT} actions, {MAX_CONFIRMED_PACKAGE_COUNT} packages and {MAX_FILTER_PACKAGE_COUNT} fingerprints"
         ))
         .into());
     }
@@ -52,7 +60,12 @@ pub(super) async fn confirm_query(
             let message = format!("the log does not extend the client's checkpoint of size {size}");
             return Ok(HttpError::new(StatusCode::CONFLICT, message).into_response());
         }
-        let confirmation = create_confirmation(|| node.lock_state(), &request)?;
+        let Some(confirmation) =
+            create_confirmation(|| node.lock_state(), &request, filter.as_ref())?
+        else {
+            let message = "the filter selects more yanks than its max_listed_count";
+            return Ok(HttpError::new(StatusCode::UNPROCESSABLE_ENTITY, message).into_response());
+        };
         Ok(Borsh(node.keys.sign_response(&node.network, confirmation)).into_response())
     };
     node.run_read(&node.reads.confirmations, confirm).await

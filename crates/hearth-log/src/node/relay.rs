@@ -67,7 +67,7 @@ fn decode_query<T: BorshDeserialize>(body: &[u8]) -> Result<Borsh<T>, HttpError>
 async fn dispatch_query(node: &Arc<Node>, path: &str, body: &[u8]) -> Result<Response, NodeError> {
     let state = State(node.clone());
     match path {
-        CONFIRM_PATH => confirm_query(state, decode_query(body)?).await,
+        CONFIRM_PATH => confirm_query(state, Bytes::copy_from_slice(body)).await,
         RECORDS_PATH => list_records(state, decode_query(body)?).await,
         REVOKED_KEYS_PATH => list_revoked_keys(state, decode_query(body)?).await,
         BUILD_COUNTS_PATH => list_build_counts(state, decode_query(body)?).await,

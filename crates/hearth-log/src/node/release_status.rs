@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use super::{Node, NodeError};
 use crate::StoreError;
 
-/// The reports on one channel take at most a fifth of a thread.
+/// The reports on one channel take at most a fifth of a thread, and those on its packages another.
 const REPORT_CHARGE_FACTOR: u32 = 5;
 /// The watchers of one channel are told to poll this far apart from each other.
 const POLL_SPACING: Duration = Duration::from_millis(30);
@@ -35,6 +35,8 @@ struct EncodedStatus {
 
 struct ChannelReports {
     cache: Arc<ReportCache<EncodedStatus>>,
+    /// For reports on one package, so that a large build graph delays no report on a release.
+    package_cache: Arc<ReportCache<EncodedStatus>>,
     last_poll_at: Instant,
 }
 
@@ -111,6 +113,7 @@ impl Node {
                 .entry(key)
                 .or_insert_with(|| ChannelReports {
                     cache: ReportCache::new(REPORT_CHARGE_FACTOR),
+                    package_cache: ReportCache::new(REPORT_CHARGE_FACTOR),
                     last_poll_at: Instant::now(),
                 }),
         )
@@ -124,7 +127,10 @@ impl Node {
     ) -> Result<String, NodeError> {
         self.check_recovered()?;
         let key = hearth_core::encode(&subject);
-        let cache = self.with_channel_reports(&subject.0, |reports| reports.cache.clone());
+        let cache = self.with_channel_reports(&subject.0, |reports| match subject.1.package {
+            Some(_) => reports.package_cache.clone(),
+            None => reports.cache.clone(),
+        });
         if let Some(report) = cache.find_report(&key, may_lag) {
             return Ok(report.value.json.clone());
         }
@@ -186,6 +192,7 @@ mod tests {
             let cache = ReportCache::new(1);
             let mut reports = ChannelReports {
                 cache,
+                package_cache: ReportCache::new(1),
                 last_poll_at: start,
             };
             let mut poll_times = VecDeque::from(vec![start; watcher_count]);

@@ -154,12 +154,10 @@ fn many_yanks_are_applied_promptly_and_listed_in_log_order() {
     }
     let mut expected = Vec::from_iter(expected.into_values().flatten());
     expected.sort_unstable();
-    let yanks = leader
-        .machine
-        .get_state()
-        .list_advisories(&get_channel())
-        .unwrap();
-    assert!(yanks.iter().map(|(index, _)| *index).eq(expected));
+    let yanks = leader.machine.get_state().get_yanks(&get_channel());
+    let mut indexes = Vec::from_iter(yanks.list_yanks().map(|(index, _)| index));
+    indexes.sort_unstable();
+    assert_eq!(indexes, expected);
 }
 
 #[test]

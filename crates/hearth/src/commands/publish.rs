@@ -451,6 +451,10 @@ pub(crate) fn convert_publish_error(error: PublishError) -> anyhow::Error {
                 "pass --allow-removals to remove them; `hearth publish DIRECTORY NAME...` changes only the named packages",
             );
         }
+        PublishError::UnknownAvailability(_) => (
+            ExitStatus::Unavailable,
+            "check that a mirror is running, or pass --allow-regressions",
+        ),
         PublishError::OldFormat(_) => (ExitStatus::Refused, "publish its collection again first"),
         PublishError::OtherDomain { .. } => (
             ExitStatus::Refused,

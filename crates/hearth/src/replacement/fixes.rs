@@ -144,7 +144,9 @@ fn find_yank(
             .find_yank(name, version)
             .or_else(|| head.find_yank(name, version))
     });
-    if yank.is_none() && (graph.unseen_yanks.contains(name) || head.unseen_yanks.contains(name)) {
+    if yank.is_none()
+        && (graph.unseen_yanks.contains_key(name) || head.unseen_yanks.contains_key(name))
+    {
         return Err(convert_client_error(ClientError::UnseenYank(name.clone())));
     }
     Ok(yank.map(Yank::from))

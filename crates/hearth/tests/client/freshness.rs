@@ -178,7 +178,7 @@ fn install_never_ignores_a_yank_or_a_release_that_the_log_reports() {
     network.copy_mirror("old");
     network.run("yank libc 2.36 --channel stable --message CVE");
     network.publish(&list_sample_recipes("2.37"));
-    for home in ["first", "second", "home"] {
+    for home in ["first", "second", "third", "home"] {
         network.run(&format!(
             "--home {home} init --trust-file network/trust.toml --source old"
         ));
@@ -197,7 +197,9 @@ fn install_never_ignores_a_yank_or_a_release_that_the_log_reports() {
     network.run("install lua --release 1 --allow-yanked");
 
     stop_role(&mut network, Role::Log);
-    let output = network.create_command("install zlib").output().unwrap();
+    network.assert_failure("install zlib", 4, "a yanked version of libc");
+    let mut command = network.create_command("--home third install zlib");
+    let output = command.output().unwrap();
     let stderr = String::from_utf8_lossy(&output.stderr);
     assert!(
         output.status.success() && stderr.contains("the log did not answer"),

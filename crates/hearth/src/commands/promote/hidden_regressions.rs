@@ -5,11 +5,13 @@ use std::time::{Duration, Instant};
 
 use hearth_api::status::{PackageStatus, Regressions, ReleaseQuery};
 use hearth_client::{Client, ClientError};
+use hearth_collection::PublishError;
 use hearth_core::{PackageName, Platform, Recipe, Release};
 use hearth_verify::{Query, VerifiedGraph, get_check_name};
 
 use super::replacement::ReplacementPromotion;
 use crate::client::convert_client_error;
+use crate::commands::publish::convert_publish_error;
 use crate::network::convert_log_error;
 use crate::replacement::{ChannelFixes, ListedCheck};
 
@@ -80,15 +82,19 @@ impl ReplacementPromotion<'_> {
             let logged = logged
                 .map_err(convert_log_error)?
                 .map_err(anyhow::Error::msg)?;
-            while self
-                .status
-                .fetch_availability(&logged, &query)
-                .await
-                .and_then(|report| report.is_served(library))
-                != Some(true)
-            {
-                if Instant::now() >= deadline {
-                    return Ok(Err(format!("no mirror serves {library} for {platform}")));
+            loop {
+                let availability = self.status.fetch_availability(&logged, &query).await;
+                match availability.map(|report| report.is_served(library)) {
+                    Some(Some(true)) => break,
+                    _ if Instant::now() < deadline => {}
+                    Some(_) => {
+                        return Ok(Err(format!("no mirror serves {library} for {platform}")));
+                    }
+                    None => {
+                        return Err(convert_publish_error(PublishError::UnknownAvailability(
+                            check.release.channel.clone(),
+                        )));
+                    }
                 }
                 tokio::time::sleep(AVAILABILITY_POLL_INTERVAL).await;
             }
