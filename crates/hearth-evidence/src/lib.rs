@@ -5,6 +5,7 @@
 //! web server or a directory ([`GraphFetcher`]). Nothing here is trusted: `hearth-verify` judges
 //! every bundle.
 
+mod answer;
 mod assemble;
 mod cache;
 mod check;

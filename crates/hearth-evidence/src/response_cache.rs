@@ -6,8 +6,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-
+use crate::answer::Answer;
 use crate::layout::Head;
 
 const MAX_TOTAL_BYTES: usize = 256 << 20;
@@ -18,7 +17,7 @@ const MAX_AGE: Duration = Duration::from_secs(5);
 pub(crate) type RequestHash = [u8; 32];
 
 struct Response {
-    body: Bytes,
+    body: Answer,
     log_size: u64,
     /// `Some` for a final bundle: it is reused until a release, a revocation or any other control
     /// entry is logged.
@@ -39,7 +38,7 @@ impl ResponseCache {
         self.total_bytes
     }
 
-    pub(crate) fn get_body(&self, request: &RequestHash, head: &Head) -> Option<Bytes> {
+    pub(crate) fn get_body(&self, request: &RequestHash, head: &Head) -> Option<Answer> {
         let response = self.responses.get(request)?;
         let is_current = response.log_size == head.get_size()
             || response.control_entry_count == Some(head.count_control_entries());
@@ -50,12 +49,13 @@ impl ResponseCache {
         &mut self,
         request: RequestHash,
         head: &Head,
-        body: Bytes,
+        body: Answer,
         is_final: bool,
     ) {
         let created_at = Instant::now();
-        self.total_bytes += body.len();
-        self.insertions.push_back((created_at, request, body.len()));
+        self.total_bytes += body.get_size();
+        self.insertions
+            .push_back((created_at, request, body.get_size()));
         let control_entry_count = is_final.then(|| head.count_control_entries());
         self.responses.insert(
             request,

@@ -16,14 +16,15 @@ use bytes::Bytes;
 use hearth_api::log::{CheckpointQuery, MAX_WAIT_MS};
 use hearth_core::{ChannelName, Charter, decode, encode};
 use hearth_io::load::RequestQueue;
-use hearth_io::{HttpClient, HttpError, RequestError};
+use hearth_io::{HttpClient, HttpError, RequestError, ResponseBudget};
 use hearth_tlog::SignedCheckpoint;
 use hearth_verify::{BundleRequest, MAX_BUNDLE_BYTES};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tower_http::services::ServeDir;
 
+use crate::answer::Answer;
 use crate::cache::Cache;
 use crate::files::DirectoryFiles;
 use crate::layout::{EVIDENCE_DIRECTORY, Head, RUN_DIRECTORY};
@@ -47,10 +48,8 @@ pub(crate) const MAX_REQUEST_BYTES: usize = 4 << 20;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a request waits for a core before the mirror answers 503.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The answers that are cached or wait for their readers. Small ones are not counted, so slow readers
-/// of large ones block none of them.
-const MAX_UNSENT_BYTES: usize = 512 << 20;
-const MAX_UNCHARGED_BYTES: usize = 64 << 10;
+/// The answers that are cached or wait for their readers. Slow readers can hold seven eighths of it.
+const MAX_UNSENT_BYTES: u64 = 640 << 20;
 
 /// A mirror's evidence files with their follower and their routes. Clones share everything.
 #[derive(Clone)]
@@ -76,34 +75,7 @@ pub(crate) struct ServiceState {
     pub(crate) head: watch::Sender<Option<Arc<Head>>>,
     /// One request for each core bounds the CPU and the memory that requests take.
     queue: RequestQueue,
-    /// One permit for each of [`MAX_UNSENT_BYTES`].
-    answer_memory: Arc<Semaphore>,
-}
-
-struct ChargedAnswer {
-    body: Bytes,
-    _permit: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for ChargedAnswer {
-    fn as_ref(&self) -> &[u8] {
-        &self.body
-    }
-}
-
-/// Charges `body` to `memory` until its last clone is dropped.
-fn charge_answer(memory: &Arc<Semaphore>, body: Bytes) -> Result<Bytes, ReadError> {
-    if body.len() <= MAX_UNCHARGED_BYTES {
-        return Ok(body);
-    }
-    let _permit = memory
-        .clone()
-        .try_acquire_many_owned(body.len() as u32)
-        .map_err(|_| {
-            let message = format!("unsent answers hold {MAX_UNSENT_BYTES} bytes");
-            RequestError::Status(HttpError::unavailable(message))
-        })?;
-    Ok(Bytes::from_owner(ChargedAnswer { body, _permit }))
+    response_budget: ResponseBudget,
 }
 
 impl EvidenceService {
@@ -129,7 +101,7 @@ impl EvidenceService {
             latest_checkpoint: Mutex::new((Instant::now(), None)),
             cache: Arc::default(),
             responses: Mutex::default(),
-            answer_memory: Arc::new(Semaphore::new(MAX_UNSENT_BYTES)),
+            response_budget: ResponseBudget::new(MAX_UNSENT_BYTES),
             has_caught_up: AtomicBool::new(false),
             needs_check: AtomicBool::new(false),
             queue: RequestQueue::with_max_delay(
@@ -216,10 +188,10 @@ impl EvidenceService {
     }
 
     /// Runs `read` on the newest snapshot, once a core is free.
-    pub(crate) async fn read_snapshot(
+    pub(crate) async fn read_snapshot<T: From<Bytes> + Send + 'static>(
         &self,
-        read: impl FnOnce(&mut Snapshot) -> Result<Bytes, ReadError> + Send + 'static,
-    ) -> Result<Bytes, HttpError> {
+        read: impl FnOnce(&mut Snapshot) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, HttpError> {
         // Clients ask again after 503, and not after 429.
         let permit = self
             .0
@@ -235,7 +207,7 @@ impl EvidenceService {
         });
         match task.await.map_err(HttpError::internal)? {
             Ok(body) => Ok(body),
-            Err(ReadError::Lookup(error)) => Ok(encode(&Err::<(), _>(error)).into()),
+            Err(ReadError::Lookup(error)) => Ok(Bytes::from(encode(&Err::<(), _>(error))).into()),
             Err(ReadError::Request(RequestError::Status(error))) => Err(error),
             Err(error @ ReadError::Behind { .. }) => Err(HttpError::unavailable(error)),
             Err(error) => {
@@ -272,7 +244,7 @@ pub(crate) fn encode_answer(value: &impl BorshSerialize) -> Result<Bytes, Lookup
 async fn serve_bundle(
     State(service): State<EvidenceService>,
     body: Bytes,
-) -> Result<Bytes, HttpError> {
+) -> Result<Response, HttpError> {
     let request: BundleRequest = decode(&body).map_err(HttpError::bad_request)?;
     service
         .wait_for_size(request.get_required_size().max(1), CATCH_UP_TIMEOUT)
@@ -280,8 +252,9 @@ async fn serve_bundle(
     let state = service.0.clone();
     let hash = blake3::hash(&body).into();
     let head = service.get_head()?;
-    if let Some(body) = state.responses.lock().get_body(&hash, &head) {
-        return Ok(body);
+    let cached_answer = state.responses.lock().get_body(&hash, &head);
+    if let Some(answer) = cached_answer {
+        return answer.create_response(&state.response_budget);
     }
     let assemble = move |snapshot: &mut Snapshot| {
         // An equal request may have been answered while this one waited for a core.
@@ -289,44 +262,36 @@ async fn serve_bundle(
             return Ok(body);
         }
         let (bundle, is_final) = snapshot.assemble_with_finality(&request)?;
-        let body = charge_answer(&state.answer_memory, encode_answer(&bundle)?)?;
+        let body = Answer::from(encode_answer(&bundle)?).charge_memory(&state.response_budget);
         state
             .responses
             .lock()
             .insert_body(hash, &snapshot.head, body.clone(), is_final);
         Ok(body)
     };
-    service.read_snapshot(assemble).await
+    let answer = service.read_snapshot(assemble).await?;
+    answer.create_response(&service.0.response_budget)
 }
 
 async fn serve_search(
     State(service): State<EvidenceService>,
     body: Bytes,
-) -> Result<Bytes, HttpError> {
+) -> Result<Response, HttpError> {
     let request: SearchRequest = decode(&body).map_err(HttpError::bad_request)?;
     service.wait_for_size(1, CATCH_UP_TIMEOUT).await;
-    let memory = service.0.answer_memory.clone();
-    service
-        .read_snapshot(move |snapshot| {
-            charge_answer(
-                &memory,
-                encode_answer(&snapshot.search_packages(&request)?)?,
-            )
-        })
-        .await
+    let search =
+        move |snapshot: &mut Snapshot| Ok(encode_answer(&snapshot.search_packages(&request)?)?);
+    Answer::from(service.read_snapshot(search).await?).create_response(&service.0.response_budget)
 }
 
 async fn serve_packages(
     State(service): State<EvidenceService>,
     body: Bytes,
-) -> Result<Bytes, HttpError> {
+) -> Result<Response, HttpError> {
     let request = decode(&body).map_err(HttpError::bad_request)?;
-    let memory = service.0.answer_memory.clone();
-    service
-        .read_snapshot(move |snapshot| {
-            charge_answer(&memory, encode_answer(&snapshot.read_packages(&request)?)?)
-        })
-        .await
+    let read =
+        move |snapshot: &mut Snapshot| Ok(encode_answer(&snapshot.read_packages(&request)?)?);
+    Answer::from(service.read_snapshot(read).await?).create_response(&service.0.response_budget)
 }
 
 async fn serve_size(
@@ -357,26 +322,4 @@ pub async fn fetch_served_size(
     String::from_utf8_lossy(&body)
         .parse()
         .map_err(ReadError::corrupt)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn large_answers_are_refused_until_the_readers_of_earlier_ones_finish() {
-        let memory = Arc::new(Semaphore::new(1 << 20));
-        let charge_size = |size| charge_answer(&memory, vec![0; size].into());
-        let first = charge_size(1 << 20).unwrap();
-        let shared = first.clone();
-        drop(first);
-        assert!(
-            charge_size(MAX_UNCHARGED_BYTES + 1)
-                .unwrap_err()
-                .is_unavailable()
-        );
-        assert!(charge_size(MAX_UNCHARGED_BYTES).is_ok());
-        drop(shared);
-        assert!(charge_size(1 << 20).is_ok());
-    }
 }

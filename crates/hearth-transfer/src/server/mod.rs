@@ -24,11 +24,11 @@ use futures::future::{BoxFuture, join_all};
 use futures::{StreamExt, TryStreamExt};
 use hearth_blob::{BlobDirectory, BlobError, ReadFailure};
 use hearth_core::{BlobId, BlobRef};
-use hearth_io::{HttpError, Registry};
+use hearth_io::{HttpError, Registry, ResponseBudget};
 use prometheus_client::metrics::counter::Counter;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::tasks::Workload;
 use crate::{BATCH_PATH, PlacementKey};
@@ -51,8 +51,6 @@ const MAX_RESPONSE_MEMORY_BYTES: u64 = 4 << 30;
 /// Responses take at most one part in this many of the machine's memory, and of the descriptors.
 const MEMORY_DIVISOR: u64 = 4;
 const DESCRIPTOR_DIVISOR: u64 = 8;
-/// Streamed responses leave one part in this many to the small ones, which end quickly.
-const SMALL_RESPONSE_DIVISOR: u64 = 8;
 /// The memory that one cache entry takes besides its bytes.
 const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 128;
 
@@ -144,9 +142,8 @@ pub struct BlobServer {
     directory: BlobDirectory,
     hooks: Arc<dyn ServerHooks>,
     cache: Cache<CacheKey, Bytes, StoredSizeWeighter>,
-    /// One permit for each byte of the responses that are being assembled or sent.
-    response_memory: Arc<Semaphore>,
-    max_response_bytes: u64,
+    /// The responses that are being assembled or sent.
+    response_budget: ResponseBudget,
     deltas: Option<Arc<DeltaEncoder>>,
     delta_saved_bytes: Counter,
     served_count: Counter,
@@ -184,13 +181,11 @@ impl BlobServer {
         deltas: Option<Arc<DeltaEncoder>>,
     ) -> Arc<Self> {
         let estimated_count = (cache_bytes / (32 << 10)) as usize + 1;
-        let max_response_bytes = compute_response_limit();
         Arc::new(Self {
             directory,
             hooks,
             cache: Cache::with_weighter(estimated_count, cache_bytes, StoredSizeWeighter),
-            response_memory: Arc::new(Semaphore::new(max_response_bytes as usize)),
-            max_response_bytes,
+            response_budget: ResponseBudget::new(compute_response_limit()),
             deltas,
             delta_saved_bytes: Counter::default(),
             served_count: Counter::default(),
@@ -280,18 +275,11 @@ impl BlobServer {
         size: u64,
         is_streamed: bool,
     ) -> Result<OwnedSemaphorePermit, HttpError> {
-        let small_bytes = self.max_response_bytes / SMALL_RESPONSE_DIVISOR;
-        self.response_memory
-            .clone()
-            .try_acquire_many_owned(size as u32)
-            .ok()
-            .filter(|_| {
-                !is_streamed || self.response_memory.available_permits() as u64 >= small_bytes
-            })
-            .ok_or_else(|| {
-                let message = format!("unsent responses hold {} bytes", self.max_response_bytes);
-                HttpError::new(StatusCode::TOO_MANY_REQUESTS, message)
-            })
+        let budget = &self.response_budget;
+        budget.reserve_bytes(size, is_streamed).ok_or_else(|| {
+            let message = format!("unsent responses hold {} bytes", budget.get_max_bytes());
+            HttpError::new(StatusCode::TOO_MANY_REQUESTS, message)
+        })
     }
 
     /// Opens the blob, and lets the hooks supply it if it is missing or damaged.
