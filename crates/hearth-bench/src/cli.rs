@@ -32,6 +32,8 @@ pub enum Command {
     SingleFaults(crate::progress::SingleFaultsCommand),
     /// Time a rebuild and small releases beside watchers and floods of queries.
     Overload(crate::progress::OverloadCommand),
+    /// Offer one kind of load above the capacity of its servers, and measure throughput and recovery.
+    Saturation(crate::saturation::SaturationCommand),
     /// Publish thousands of releases, and measure what grows with history.
     Age(crate::age::AgeCommand),
     /// Run many cold installs a second.
@@ -67,6 +69,7 @@ impl Command {
             Self::Faults(command) => command.run(),
             Self::SingleFaults(command) => command.run(),
             Self::Overload(command) => command.run(),
+            Self::Saturation(command) => command.run(),
             Self::Age(command) => command.run(),
             Self::Crowd(command) => command.run(),
             Self::Fetch(command) => command.run(),

@@ -27,6 +27,7 @@ pub mod report;
 pub mod rollout;
 pub mod roster;
 pub mod run;
+mod saturation;
 pub mod serve;
 pub mod simulate;
 pub mod source;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use hearth_api::scheduler::Poll;
 use hearth_api::status::{MAX_STATUS_BYTES, ReleaseQuery, StatusClient};
 use hearth_api::{LogClient, UrlOverrides};
 use hearth_builder::{Builder, BuilderOptions};
@@ -74,6 +75,21 @@ pub(crate) fn create_builder(
         traffic_shaper: None,
     };
     Builder::new(options, cache_proxy)
+}
+
+/// Returns the poll of a machine that accepts no run.
+pub(crate) fn create_idle_poll(sequence: u64) -> Poll {
+    Poll {
+        sequence,
+        platform: Platform::get_host(),
+        profiles: Vec::new(),
+        slot_count: 0,
+        capacity: Default::default(),
+        is_accepting_runs: false,
+        closure_decoder_id: 0,
+        active_runs: Vec::new(),
+        finished_runs: Vec::new(),
+    }
 }
 
 /// Returns the record that `action` gave `output`.

@@ -89,6 +89,29 @@ impl ServerProcess {
         );
         Ok(process)
     }
+
+    /// Starts a cache of the mirrors in the trust file at `trust_path`, with its files in `directory`.
+    pub(crate) fn start_cache(directory: &Path, trust_path: &Path) -> Result<Self> {
+        let (address, _reservation) = hearth_devnet::reserve_address()?;
+        let listen = address.to_string();
+        let data_directory = directory.join("cache").display().to_string();
+        let trust_file = trust_path.display().to_string();
+        let config = toml::toml! {
+            listen = listen
+            data_directory = data_directory
+            trust_file = trust_file
+        };
+        let config_path = directory.join("cache.toml");
+        fs_err::write(&config_path, config.to_string())?;
+        let child = Command::new(std::env::current_exe()?)
+            .args(["hearth", "node", "cache", "--exit-with-stdin", "--config"])
+            .arg(config_path)
+            .stdin(Stdio::piped())
+            .stderr(fs_err::File::create(directory.join("cache.log"))?.into_file())
+            .spawn()?;
+        let url = format!("http://{address}");
+        Ok(Self { url, child })
+    }
 }
 
 impl Drop for ServerProcess {

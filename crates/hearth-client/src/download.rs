@@ -59,7 +59,7 @@ impl Client {
         }
     }
 
-    pub(crate) fn create_fetcher(&self, sources: Vec<Source>) -> Fetcher {
+    pub fn create_fetcher(&self, sources: Vec<Source>) -> Fetcher {
         let options = FetchOptions {
             pending_window: RESTORE_TIMEOUT,
             ..self.create_fetch_options()

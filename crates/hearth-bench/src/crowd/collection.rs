@@ -15,9 +15,9 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::LogNormal;
 use serde::{Deserialize, Serialize};
 
+use super::live::LiveNetwork;
 use crate::behaviour::OutputVariant;
 use crate::install::closure::{DISPUTED_PACKAGE, Output, Package};
-use crate::install::network::Witnesses;
 use crate::network::CHANNEL;
 use crate::outputs::create_package_nars;
 use crate::recipes::create_recipe;
@@ -38,7 +38,7 @@ const MAX_BYTES: f64 = 210e6;
 const CONTENT_MASK: u8 = 0x07;
 
 #[derive(Debug, Clone, clap::Args, Serialize, Deserialize)]
-pub(super) struct CollectionShape {
+pub(crate) struct CollectionShape {
     /// The blobs in each closure.
     #[arg(long, default_value_t = 1500, value_parser = clap::value_parser!(u16).range(2..=4000))]
     closure_length: u16,
@@ -49,45 +49,50 @@ pub(super) struct CollectionShape {
     #[arg(long, default_value_t = 0.01)]
     size_factor: f64,
     #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u16).range(5..))]
-    operator_count: u16,
+    pub(super) operator_count: u16,
     #[arg(long, default_value_t = 1)]
-    seed: u64,
+    pub(crate) seed: u64,
 }
 
 /// A root package with the outputs that its install must fetch.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Profile {
+pub(crate) struct Profile {
     pub(super) root: PackageName,
-    pub(super) outputs: BTreeSet<BlobRef>,
+    pub(crate) outputs: BTreeSet<BlobRef>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Manifest {
+pub(crate) struct Manifest {
     pub(super) shape: CollectionShape,
     pub(super) channel: ChannelName,
     /// The profile of rank `k`, from 1, is installed in proportion to `1 / k`.
-    pub(super) profiles: Vec<Profile>,
+    pub(crate) profiles: Vec<Profile>,
+}
+
+impl Manifest {
+    /// For `packages` on [`CHANNEL`], with the outputs that they state.
+    pub(super) fn from_packages(shape: &CollectionShape, packages: &[Package]) -> Result<Self> {
+        let outputs = packages
+            .iter()
+            .map(|package| (&package.recipe.name, package.blob));
+        create_manifest(shape, CHANNEL, packages, &outputs.collect())
+    }
 }
 
 /// Publishes the collection on a real network, and keeps one mirror's files in `directory`.
 pub(super) async fn prepare_directory(directory: &Path, shape: &CollectionShape) -> Result<()> {
     fs_err::create_dir_all(directory)?;
     let scratch = tempfile::tempdir_in(directory)?;
-    let packages = generate_packages(shape)?;
-    let witnesses = Witnesses::start(scratch.path(), shape.operator_count.into(), 1).await?;
-    witnesses.publish_packages(&packages).await?;
-    witnesses.wait_for_mirrors(&packages).await?;
-    let devnet = witnesses.devnet;
+    let network = LiveNetwork::start(scratch.path(), shape, 1).await?;
+    let devnet = network.get_devnet();
     fs_err::copy(devnet.get_trust_path(), directory.join(TRUST_FILE_NAME))?;
     let mirror_directory = devnet.nodes[devnet.list_indexes(Role::Mirror)[0]].get_data_directory();
-    drop(devnet);
+    let manifest = network.manifest.clone();
+    drop(network);
     for name in ["blobs", hearth_evidence::EVIDENCE_DIRECTORY] {
         fs_err::rename(mirror_directory.join(name), directory.join(name))?;
     }
-    let outputs = packages
-        .iter()
-        .map(|package| (&package.recipe.name, package.blob));
-    write_manifest(directory, shape, CHANNEL, &packages, &outputs.collect())
+    write_json(&directory.join(MANIFEST_FILE_NAME), &manifest)
 }
 
 /// Adds the collection to the workload in `workload_directory`. Its `run` builds the collection
@@ -156,17 +161,17 @@ pub(super) fn extend_workload(
     )?;
     workload.save(workload_directory, &workload.metadata)?;
     fs_err::create_dir_all(directory)?;
-    write_manifest(directory, shape, BASE_CHANNEL, &packages, &outputs)
+    let manifest = create_manifest(shape, BASE_CHANNEL, &packages, &outputs)?;
+    write_json(&directory.join(MANIFEST_FILE_NAME), &manifest)
 }
 
 /// Each of `packages` that has dependencies is the root of a profile.
-fn write_manifest(
-    directory: &Path,
+fn create_manifest(
     shape: &CollectionShape,
     channel: &str,
     packages: &[Package],
     outputs: &HashMap<&PackageName, BlobRef>,
-) -> Result<()> {
+) -> Result<Manifest> {
     let profiles = packages
         .iter()
         .map(|package| &package.recipe)
@@ -181,12 +186,34 @@ fn write_manifest(
                 .map(|name| outputs[name])
                 .collect(),
         });
-    let manifest = Manifest {
+    Ok(Manifest {
         shape: shape.clone(),
         channel: channel.parse()?,
         profiles: profiles.collect(),
-    };
-    write_json(&directory.join(MANIFEST_FILE_NAME), &manifest)
+    })
+}
+
+/// Gives the library that most closures have a new version and output, which changes their roots' actions.
+pub(super) fn change_first_library(packages: &mut [Package]) -> Result<()> {
+    let name = packages[0].recipe.name.clone();
+    packages[0] = create_file_package(name.as_str(), BTreeMap::new(), b"changed".to_vec())?;
+    packages[0].recipe.version += ".1";
+    Ok(())
+}
+
+fn create_file_package(
+    name: &str,
+    dependencies: BTreeMap<PackageName, DependencyKind>,
+    contents: Vec<u8>,
+) -> Result<Package> {
+    let nar = Tree::from_entries([(name, Tree::from_contents(contents))]).to_nar();
+    let blob = BlobRef::from_nar(&nar);
+    Package::new(
+        name,
+        dependencies,
+        blob,
+        Output::Ready(Content::Nar(nar.into())),
+    )
 }
 
 fn format_root_name(profile_index: u16) -> String {
@@ -194,7 +221,7 @@ fn format_root_name(profile_index: u16) -> String {
 }
 
 /// The library of rank `k` joins a closure with weight `1 / k`.
-fn generate_packages(shape: &CollectionShape) -> Result<Vec<Package>> {
+pub(super) fn generate_packages(shape: &CollectionShape) -> Result<Vec<Package>> {
     let mut random = StdRng::seed_from_u64(shape.seed);
     let sizes = LogNormal::new(MEDIAN_BYTES.ln(), SIZE_SIGMA)?;
     let create_package = |name: &str, dependencies, random: &mut StdRng| {
@@ -202,13 +229,7 @@ fn generate_packages(shape: &CollectionShape) -> Result<Vec<Package>> {
             vec![0u8; (random.sample(sizes).min(MAX_BYTES) * shape.size_factor) as usize];
         random.fill(&mut contents[..]);
         contents.iter_mut().for_each(|byte| *byte &= CONTENT_MASK);
-        let nar = Tree::from_entries([(name, Tree::from_contents(contents))]).to_nar();
-        Package::new(
-            name,
-            dependencies,
-            BlobRef::from_nar(&nar),
-            Output::Ready(Content::Nar(nar.into())),
-        )
+        create_file_package(name, dependencies, contents)
     };
     let dependency_count = usize::from(shape.closure_length) - 1;
     let library_count = LIBRARIES_PER_CLOSURE_ENTRY * usize::from(shape.closure_length);

@@ -4,18 +4,17 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use hearth_blob::{BlobDirectory, Durability};
-use hearth_core::{BlobRef, ChannelName, Charter};
-use hearth_evidence::{Preview, fetch_graph};
+use hearth_client::{Client, Directories, Settings};
+use hearth_core::{BlobRef, ChannelName, Charter, PackageName};
+use hearth_evidence::{GraphFetcher, Preview, Recency};
 use hearth_io::{CancellationToken, ClientOptions, Listener, SourceLocation, build_client};
 use hearth_transfer::peers::{ANNOUNCEMENT_LIFETIME, announce_peer, fetch_peer_hints};
 use hearth_transfer::server::BlobServer;
-use hearth_transfer::{Destination, Fetcher, Source, SourceRole, run_blocking};
-use hearth_verify::{ClientState, Policy, Query, Verifier};
+use hearth_transfer::{Destination, Source, run_blocking};
+use hearth_verify::{ClientState, Freshness, Query, Verifier};
 use rand::seq::IteratorRandom;
-
-use super::collection::Profile;
 
 /// The memory cache of each sharing client.
 const PEER_CACHE_BYTES: u64 = 16 << 20;
@@ -23,7 +22,9 @@ const PEER_CACHE_BYTES: u64 = 16 << 20;
 pub(super) struct InstallPlan<'a> {
     pub(super) genesis: &'a Charter,
     pub(super) channel: &'a ChannelName,
-    pub(super) profile: &'a Profile,
+    pub(super) root: &'a PackageName,
+    /// Whether the replicas of `genesis` run, and confirm the evidence.
+    pub(super) has_log: bool,
     /// In the order in which the client lists them.
     pub(super) source_urls: Vec<String>,
     pub(super) uses_hints: bool,
@@ -31,20 +32,31 @@ pub(super) struct InstallPlan<'a> {
     pub(super) directory: Option<BlobDirectory>,
 }
 
-pub(super) struct InstallResult {
-    pub(super) is_correct: bool,
+#[derive(Default)]
+pub(super) struct Installation {
+    pub(super) release_sequence: u64,
+    /// `None` if the root is yanked, so that nothing was fetched.
+    pub(super) outputs: Option<BTreeSet<BlobRef>>,
+    /// Whether every output was fetched, and the sample has its hash.
+    pub(super) is_intact: bool,
     pub(super) stored_bytes: u64,
     pub(super) peer_bytes: u64,
 }
 
 /// Verifies the evidence under `default`, and then fetches and verifies the closure.
-pub(super) async fn install_profile(plan: InstallPlan<'_>) -> Result<InstallResult> {
-    let http = build_client(&ClientOptions::default())?;
-    let policy = Policy::get_builtin("default").context("there is no default policy")?;
-    let query = Query::new(plan.channel.clone(), [plan.profile.root.clone()]);
+pub(super) async fn install_profile(plan: InstallPlan<'_>) -> Result<Installation> {
+    let temporary_directory = tempfile::tempdir()?;
+    let directories = Directories::under(temporary_directory.path());
+    let client = Client::new(
+        &directories,
+        plan.genesis.clone(),
+        Settings::new(plan.channel.clone()),
+    )?;
+    let http = client.get_http();
+    let query = Query::new(plan.channel.clone(), [plan.root.clone()]);
     let verifier = Arc::new(Verifier::new(
         plan.genesis.clone(),
-        policy,
+        client.get_policy().clone(),
         ClientState::default(),
         query,
     ));
@@ -55,7 +67,7 @@ pub(super) async fn install_profile(plan: InstallPlan<'_>) -> Result<InstallResu
         .collect();
     let fetch_hints = async {
         for url in plan.source_urls.iter().filter(|_| plan.uses_hints) {
-            if let Ok(peers) = fetch_peer_hints(&http, url).await {
+            if let Ok(peers) = fetch_peer_hints(http, url).await {
                 return peers;
             }
         }
@@ -63,23 +75,47 @@ pub(super) async fn install_profile(plan: InstallPlan<'_>) -> Result<InstallResu
     };
     let (sender, slow_sources) = std::sync::mpsc::channel();
     let on_preview = move |preview: Preview| drop(sender.send(preview.slow_sources));
+    let (log_charter, recency) = if plan.has_log {
+        (Some(plan.genesis.clone()), Recency::PreferConfirmed)
+    } else {
+        (None, Recency::Current)
+    };
+    let mut graph_fetcher = GraphFetcher::new(http, verifier, log_charter);
     let (graph, mut sources) = tokio::join!(
-        fetch_graph(&http, &evidence_sources, verifier, on_preview),
+        graph_fetcher.fetch_graph(&evidence_sources, |_| recency, on_preview),
         fetch_hints
     );
-    let outputs: BTreeSet<_> = graph?
+    let graph = graph?;
+    ensure!(
+        graph.freshness != Freshness::Outdated,
+        "every source lacks the latest release"
+    );
+    let release_sequence = graph.release.sequence;
+    let root = graph.get_package(plan.root).context("the root is absent")?;
+    if graph.unseen_yanks.contains_key(plan.root)
+        || graph.find_yank(plan.root, &root.recipe.version).is_some()
+    {
+        return Ok(Installation {
+            release_sequence,
+            ..Installation::default()
+        });
+    }
+    let outputs: BTreeSet<_> = graph
         .to_closure()?
         .iter()
         .filter_map(|package| package.output)
         .collect();
 
     let peer_count = sources.len();
-    sources.extend(
-        plan.source_urls
+    let mirrors = Source::list_mirrors(plan.genesis, str::to_owned);
+    sources.extend(plan.source_urls.iter().map(|url| {
+        let source = Source::parse(url);
+        let mirror = mirrors
             .iter()
-            .map(|url| Source::new(url, SourceRole::General)),
-    );
-    let fetcher = Fetcher::new(http, sources);
+            .find(|mirror| mirror.location == source.location);
+        mirror.cloned().unwrap_or(source)
+    }));
+    let fetcher = client.create_fetcher(sources);
     for source in slow_sources.try_iter().flatten() {
         fetcher.demote_source(&source);
     }
@@ -88,7 +124,6 @@ pub(super) async fn install_profile(plan: InstallPlan<'_>) -> Result<InstallResu
         .iter()
         .choose(&mut rand::rng())
         .context("the closure is empty")?;
-    let temporary_directory = tempfile::tempdir()?;
     let sample_directory = match &plan.directory {
         Some(directory) => directory.clone(),
         None => BlobDirectory::open(temporary_directory.path(), Durability::Unsynced)?,
@@ -121,10 +156,10 @@ pub(super) async fn install_profile(plan: InstallPlan<'_>) -> Result<InstallResu
         zstd::decode_all(sample_file).is_ok_and(|nar| BlobRef::from_nar(&nar) == sample)
     })
     .await;
-    Ok(InstallResult {
-        is_correct: is_sample_correct
-            && outputs == plan.profile.outputs
-            && finished_indexes.len() == outputs.len(),
+    Ok(Installation {
+        release_sequence,
+        is_intact: is_sample_correct && finished_indexes.len() == outputs.len(),
+        outputs: Some(outputs),
         stored_bytes: byte_counts.iter().sum(),
         peer_bytes: byte_counts[..peer_count].iter().sum(),
     })

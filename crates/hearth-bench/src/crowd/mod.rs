@@ -5,6 +5,7 @@
 
 mod collection;
 mod install;
+mod live;
 mod report;
 
 use std::collections::BTreeMap;
@@ -26,10 +27,11 @@ use serde::Serialize;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use self::collection::{
-    CollectionShape, MANIFEST_FILE_NAME, Manifest, extend_workload, prepare_directory,
-};
-use self::install::{InstallPlan, InstallResult, install_profile, start_sharing};
+pub(crate) use self::collection::{CollectionShape, Manifest};
+use self::collection::{MANIFEST_FILE_NAME, extend_workload, prepare_directory};
+use self::install::{InstallPlan, Installation, install_profile, start_sharing};
+use self::live::Changes;
+pub(crate) use self::live::LiveNetwork;
 use self::report::{Sample, ScenarioReport, summarize_results};
 use crate::process::read_cpu_seconds;
 use crate::report::{ReportOptions, Violations};
@@ -103,6 +105,9 @@ enum Scenario {
     Faulty,
     /// Clients ask for peer hints, and some share what they installed.
     Sharing,
+    /// As `faulty`, on a new network whose log confirms each install. A release and a yank precede
+    /// the loss of a mirror. It ignores `--mirror` and a prepared collection.
+    Live,
 }
 
 #[derive(Serialize)]
@@ -115,22 +120,45 @@ struct CrowdReport {
 }
 
 /// What the clients of one scenario share.
-struct Crowd {
+pub(crate) struct Crowd {
     genesis: Charter,
     manifest: Arc<Manifest>,
+    changes: Arc<Changes>,
     scenario: Scenario,
     mirror_urls: Vec<String>,
     bad_sources: Vec<ScriptedSource>,
     shutdown: CancellationToken,
 }
 
+pub(crate) struct InstallResult {
+    installation: Installation,
+    pub(crate) violation: Option<&'static str>,
+}
+
 impl Crowd {
+    /// Returns clients of `network` whose only sources are `mirror_urls`.
+    pub(crate) fn from_network(network: &LiveNetwork, mirror_urls: Vec<String>) -> Self {
+        Self {
+            genesis: network.get_devnet().genesis.clone(),
+            manifest: network.manifest.clone(),
+            changes: network.changes.clone(),
+            scenario: Scenario::Live,
+            mirror_urls,
+            bad_sources: Vec::new(),
+            shutdown: CancellationToken::new(),
+        }
+    }
+
     /// A client with a `peer` directory and address shares after its install.
-    async fn run_client(&self, peer: Option<(BlobDirectory, SocketAddr)>) -> Result<InstallResult> {
+    pub(crate) async fn run_client(
+        &self,
+        peer: Option<(BlobDirectory, SocketAddr)>,
+    ) -> Result<InstallResult> {
+        let started_at = Instant::now();
+        let profiles = &self.manifest.profiles;
+        let index = rand::rng().sample(Zipf::new(profiles.len() as f64, 1.0)?) as usize - 1;
         let plan = {
             let mut random = rand::rng();
-            let profiles = &self.manifest.profiles;
-            let rank = random.sample(Zipf::new(profiles.len() as f64, 1.0)?) as usize;
             let bad_count = self.mirror_urls.len().div_ceil(MIRRORS_PER_BAD_SOURCE);
             let bad_urls = self
                 .bad_sources
@@ -141,13 +169,14 @@ impl Crowd {
             InstallPlan {
                 genesis: &self.genesis,
                 channel: &self.manifest.channel,
-                profile: &profiles[rank - 1],
+                root: &profiles[index].root,
+                has_log: self.scenario == Scenario::Live,
                 source_urls: bad_urls.chain(mirror_urls).collect(),
                 uses_hints: self.scenario == Scenario::Sharing,
                 directory: peer.as_ref().map(|(directory, _)| directory.clone()),
             }
         };
-        let result = install_profile(plan).await?;
+        let installation = install_profile(plan).await?;
         if let Some((directory, address)) = peer {
             start_sharing(
                 directory,
@@ -156,7 +185,13 @@ impl Crowd {
                 self.shutdown.clone(),
             )?;
         }
-        Ok(result)
+        let violation =
+            self.changes
+                .find_violation(&self.manifest, index, started_at, &installation);
+        Ok(InstallResult {
+            installation,
+            violation,
+        })
     }
 }
 
@@ -168,29 +203,52 @@ impl CrowdCommand {
             return Ok(ExitCode::SUCCESS);
         }
         let manifest_path = self.directory.join(MANIFEST_FILE_NAME);
-        if !manifest_path.exists() {
+        let needs_files = self
+            .scenarios
+            .iter()
+            .any(|scenario| *scenario != Scenario::Live);
+        if needs_files && !manifest_path.exists() {
             tracing::info!("publishing the collection");
             prepare_directory(&self.directory, &self.shape).await?;
         }
         if self.prepare_only {
             return Ok(ExitCode::SUCCESS);
         }
-        let manifest: Arc<Manifest> = serde_json::from_slice(&fs_err::read(manifest_path)?)?;
         let mut report = CrowdReport {
-            shape: manifest.shape.clone(),
+            shape: self.shape.clone(),
             duration_seconds: self.duration_seconds,
             scenarios: BTreeMap::new(),
             violations: Violations::default(),
         };
         for &scenario in &self.scenarios {
             tracing::info!(?scenario, "starting");
-            let figures = self
-                .run_scenario(scenario, manifest.clone(), &mut report.violations)
-                .await?;
+            let figures = if scenario == Scenario::Live {
+                self.run_live_scenario(&mut report.violations).await?
+            } else {
+                let manifest: Arc<Manifest> =
+                    serde_json::from_slice(&fs_err::read(&manifest_path)?)?;
+                report.shape = manifest.shape.clone();
+                self.run_scenario(scenario, manifest, &mut report.violations)
+                    .await?
+            };
             report.scenarios.insert(scenario, figures);
         }
         self.report
             .write_report(&report, report.violations.violation_count)
+    }
+
+    async fn run_live_scenario(&self, violations: &mut Violations) -> Result<ScenarioReport> {
+        fs_err::create_dir_all(&self.directory)?;
+        let directory = tempfile::tempdir_in(&self.directory)?;
+        let mut network =
+            LiveNetwork::start(directory.path(), &self.shape, MIRRORS_PER_BAD_SOURCE).await?;
+        let mirror_urls = network.get_devnet().genesis.services.mirror_urls.clone();
+        let crowd = Crowd {
+            bad_sources: start_bad_sources(Scenario::Faulty, &mirror_urls)?,
+            ..Crowd::from_network(&network, mirror_urls)
+        };
+        let changes = network.make_changes(Duration::from_secs(self.duration_seconds));
+        self.measure_crowd(crowd, changes, violations).await
     }
 
     async fn run_scenario(
@@ -209,45 +267,56 @@ impl CrowdCommand {
             .collect::<Result<Vec<_>>>()?;
         let mut mirror_urls = self.mirror_urls.clone();
         mirror_urls.extend(local_mirrors.iter().map(|mirror| mirror.url.clone()));
-        let crowd = Arc::new(Crowd {
+        let crowd = Crowd {
             genesis: hearth_api::read_trust_file(&self.directory.join(TRUST_FILE_NAME))?,
             manifest,
+            changes: Arc::default(),
             scenario,
             bad_sources: start_bad_sources(scenario, &mirror_urls)?,
             mirror_urls,
             shutdown: CancellationToken::new(),
-        });
-        let _guard = crowd.shutdown.clone().drop_guard();
-        let read_cpu_seconds = |pid| read_cpu_seconds(pid).unwrap_or(0.0);
-        let start_cpu_seconds = read_cpu_seconds(std::process::id());
-        let peers_directory = tempfile::tempdir()?;
-        let started_at = Instant::now();
+        };
         let kill_mirror = async {
             tokio::time::sleep(Duration::from_secs(self.duration_seconds) / 2).await;
             match local_mirrors.last_mut() {
-                Some(mirror) if scenario == Scenario::Faulty => mirror.child.kill(),
+                Some(mirror) if scenario == Scenario::Faulty => Ok(mirror.child.kill()?),
                 _ => Ok(()),
             }
         };
-        let (results, killed) = tokio::join!(
-            self.run_clients(&crowd, peers_directory.path()),
-            kill_mirror
-        );
-        killed?;
+        let report = self.measure_crowd(crowd, kill_mirror, violations).await?;
+        Ok(ScenarioReport {
+            mirror_cpu_seconds: (local_count > 0).then(|| {
+                local_mirrors
+                    .iter()
+                    .map(|mirror| read_cpu_seconds(mirror.child.id()).unwrap_or(0.0))
+                    .sum()
+            }),
+            ..report
+        })
+    }
+
+    /// Runs the clients of `crowd` beside `events`.
+    async fn measure_crowd(
+        &self,
+        crowd: Crowd,
+        events: impl Future<Output = Result<()>>,
+        violations: &mut Violations,
+    ) -> Result<ScenarioReport> {
+        let crowd = Arc::new(crowd);
+        let _guard = crowd.shutdown.clone().drop_guard();
+        let start_cpu_seconds = read_cpu_seconds(std::process::id())?;
+        let peers_directory = tempfile::tempdir()?;
+        let started_at = Instant::now();
+        let clients = self.run_clients(&crowd, peers_directory.path());
+        let (results, ()) = tokio::try_join!(clients, events)?;
         Ok(ScenarioReport {
             fault_count: crowd
                 .bad_sources
                 .iter()
                 .map(ScriptedSource::get_fault_count)
                 .sum(),
-            cpu_seconds: read_cpu_seconds(std::process::id()) - start_cpu_seconds,
-            mirror_cpu_seconds: (local_count > 0).then(|| {
-                local_mirrors
-                    .iter()
-                    .map(|mirror| read_cpu_seconds(mirror.child.id()))
-                    .sum()
-            }),
-            ..summarize_results(results?, started_at, violations)
+            cpu_seconds: read_cpu_seconds(std::process::id())? - start_cpu_seconds,
+            ..summarize_results(results, started_at, violations)
         })
     }
 

@@ -6,13 +6,16 @@ use anyhow::Result;
 use serde::Serialize;
 use tokio::time::Instant;
 
-use super::install::InstallResult;
+use super::InstallResult;
 use crate::report::{Violations, select_quantile};
 
 #[derive(Default, Serialize)]
 pub(super) struct ScenarioReport {
     pub(super) install_count: usize,
     pub(super) failed_count: usize,
+    /// The installs that were refused for a yank.
+    pub(super) yanked_count: usize,
+    pub(super) counts_by_release: BTreeMap<u64, usize>,
     pub(super) installs_per_second: f64,
     pub(super) p50_ms: Option<f64>,
     pub(super) p99_ms: Option<f64>,
@@ -53,10 +56,18 @@ pub(super) fn summarize_results(
     } in results
     {
         match result {
-            Ok(install) => {
-                if !install.is_correct {
-                    violations.add("P1: an install has other outputs than its profile");
+            Ok(InstallResult {
+                installation: install,
+                violation,
+            }) => {
+                if let Some(violation) = violation {
+                    violations.add(violation);
                 }
+                report.yanked_count += usize::from(install.outputs.is_none());
+                *report
+                    .counts_by_release
+                    .entry(install.release_sequence)
+                    .or_default() += 1;
                 report.stored_bytes += install.stored_bytes;
                 report.peer_bytes += install.peer_bytes;
                 let minute = minutes

@@ -3,7 +3,7 @@
 //! This process holds the keys of the scheduler and of every operator. It builds nothing: it signs
 //! the known outputs, in the order of the log's real draws.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -23,6 +23,7 @@ use hearth_io::HttpClient;
 use hearth_io::wire::{encode, fetch_borsh};
 use hearth_transfer::{UploadAuthorization, Uploader};
 use hearth_verify::DrawRule;
+use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::closure::Package;
@@ -54,6 +55,7 @@ pub(crate) struct Witnesses {
     root_keys: Vec<PublicKey>,
     builder_keys: Vec<Vec<SecretKey>>,
     rule: DrawRule,
+    built_actions: Mutex<HashSet<ActionId>>,
 }
 
 struct PackageAction<'a> {
@@ -158,25 +160,38 @@ impl Witnesses {
             root_keys,
             builder_keys,
             rule,
+            built_actions: Mutex::default(),
         })
     }
 
     /// Returns the operator whose variant of the disputed package is stored.
     pub(crate) async fn publish_packages(&self, packages: &[Package]) -> Result<OperatorId> {
+        self.publish_release(packages, CHANNEL).await?;
+        let operator = self.build_packages(packages).await?;
+        operator.context("no package is disputed")
+    }
+
+    pub(crate) async fn publish_release(&self, packages: &[Package], channel: &str) -> Result<()> {
         let leaves = packages
             .iter()
             .map(|each| hearth_core::Package::from(each.recipe.clone()));
         create_publisher(&self.devnet, &self.http)
             .publish_collection(
                 &Collection::from_packages(leaves)?,
-                &PublishOptions::new(CHANNEL.parse()?),
+                &PublishOptions::new(channel.parse()?),
             )
             .await?;
         let genesis = &self.devnet.genesis;
         let status = StatusClient::new(self.http.clone(), genesis, genesis);
-        wait_until_applied(&status, &CHANNEL.parse()?).await?;
+        wait_until_applied(&status, &channel.parse()?).await
+    }
+
+    /// Binds and uploads the published `packages` that no earlier call did. If one of those is disputed,
+    /// returns the operator whose variant is stored.
+    pub(crate) async fn build_packages(&self, packages: &[Package]) -> Result<Option<OperatorId>> {
         // The replicas schedule an action only once its inputs are bound.
         let mut actions = resolve_packages(packages)?;
+        actions.retain(|action| self.built_actions.lock().insert(action.id));
         actions.sort_by_key(|action| action.depth);
         let levels = actions.chunk_by(|left, right| left.depth == right.depth);
         let mut first_operators = Vec::new();
@@ -184,7 +199,7 @@ impl Witnesses {
             first_operators.extend(self.bind_actions(batch).await?);
         }
 
-        let uploader = &Uploader::new(self.http.clone(), genesis, str::to_owned);
+        let uploader = &Uploader::new(self.http.clone(), &self.devnet.genesis, str::to_owned);
         let upload_output = async |(action, operator): (&PackageAction<'_>, &OperatorId)| {
             let key = &self.builder_keys[operator.0 as usize][0];
             let output = action.package.output.clone();
@@ -206,7 +221,7 @@ impl Witnesses {
         let disputed_index = actions
             .iter()
             .position(|action| action.package.is_disputed());
-        Ok(first_operators[disputed_index.context("no package is disputed")?])
+        Ok(disputed_index.map(|index| first_operators[index]))
     }
 
     /// Schedules `actions` and appends their records. Returns the first operator of each.

@@ -161,13 +161,13 @@ impl Drop for Process {
     }
 }
 
-pub(super) struct Cluster {
+pub(crate) struct Cluster {
     pub genesis: Charter,
     pub log: LogClient,
     /// One client for each replica, which dials no other.
     pub replicas: Vec<LogClient>,
     /// Empty if the replicas run elsewhere.
-    pub processes: Vec<Process>,
+    pub(super) processes: Vec<Process>,
     _port_reservations: Vec<UdpSocket>,
 }
 
@@ -186,7 +186,7 @@ impl Cluster {
 
     /// Starts `local_count` replicas, unless `remote_addresses` names running ones. The charter
     /// lists addresses that are `round_trip` away, and the cluster's own clients bypass that delay.
-    pub(super) fn start(
+    pub(crate) fn start(
         directory: &Path,
         seed: u64,
         local_count: usize,
@@ -231,11 +231,13 @@ impl Cluster {
         })
     }
 
+    pub(crate) fn list_pids(&self) -> Vec<u32> {
+        let processes = self.processes.iter();
+        processes.map(|process| process.child.id()).collect()
+    }
+
     pub(super) fn read_cpu_seconds(&self) -> Result<Vec<f64>> {
-        self.processes
-            .iter()
-            .map(|process| read_cpu_seconds(process.child.id()))
-            .collect()
+        self.list_pids().into_iter().map(read_cpu_seconds).collect()
     }
 
     /// Waits until every replica serves a checkpoint of `size`.

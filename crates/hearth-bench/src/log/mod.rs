@@ -17,9 +17,9 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::report::{ReportOptions, Violations, select_quantile};
-use cluster::Cluster;
+pub(crate) use cluster::Cluster;
 use load::Tally;
-use records::RecordGenerator;
+pub(crate) use records::RecordGenerator;
 
 /// Records that are signed ahead of one timed round.
 const ROUND_RECORD_COUNT: usize = 1_000_000;

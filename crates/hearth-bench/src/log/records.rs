@@ -26,7 +26,7 @@ const SPARE_RECORD_COUNT: usize = 2;
 /// Records are shuffled within this many, about one for each builder slot in flight.
 const SHUFFLE_WINDOW: usize = 50_000;
 
-pub(super) struct RecordGenerator {
+pub(crate) struct RecordGenerator {
     log: LogClient,
     status: StatusClient,
     publisher: Publisher,
@@ -43,7 +43,7 @@ fn create_action_recipe(index: u64) -> Result<Recipe> {
 }
 
 impl RecordGenerator {
-    pub(super) async fn admit(cluster: &Cluster, seed: u64) -> Result<Self> {
+    pub(crate) async fn admit(cluster: &Cluster, seed: u64) -> Result<Self> {
         let network = cluster.genesis.compute_network_id();
         let mut update = RosterUpdate {
             previous: Roster::default().hash,
@@ -179,7 +179,7 @@ impl RecordGenerator {
     }
 
     /// Schedules new actions and returns at least `record_count` records, which accept them all.
-    pub(super) async fn create_records(
+    pub(crate) async fn create_records(
         &mut self,
         record_count: usize,
     ) -> Result<Vec<Signed<Record>>> {

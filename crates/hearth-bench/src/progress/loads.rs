@@ -12,7 +12,7 @@ use hearth_api::caches::{
     CACHE_LIST_PATH, CacheEntry, CacheList, CacheListRequest, MAX_CACHE_LIST_BYTES,
 };
 use hearth_api::log::{CONFIRM_PATH, ENTRIES_PATH, RELEASE_STATUS_PATH};
-use hearth_api::scheduler::{POLL_PATH, Poll};
+use hearth_api::scheduler::POLL_PATH;
 use hearth_api::status::{RELEASES_PATH, StatusClient, StatusRequest};
 use hearth_blob::get_blob_path;
 use hearth_core::{
@@ -30,6 +30,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::{ELECTION_TIMEOUT, create_query};
+use crate::network::create_idle_poll;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -231,17 +232,7 @@ impl Clients {
                 create_post(CONFIRM_PATH, encode(&request))
             }
             Load::Polls => {
-                let poll = Poll {
-                    sequence: SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64,
-                    platform: Platform::get_host(),
-                    profiles: Vec::new(),
-                    slot_count: 0,
-                    capacity: Default::default(),
-                    is_accepting_runs: false,
-                    closure_decoder_id: 0,
-                    active_runs: Vec::new(),
-                    finished_runs: Vec::new(),
-                };
+                let poll = create_idle_poll(SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64);
                 let key =
                     &targets.machine_keys[self.request_count.fetch_add(1, Relaxed) % MACHINE_COUNT];
                 create_post(POLL_PATH, encode(&Signed::new(&targets.network, key, poll)))
