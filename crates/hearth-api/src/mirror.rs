@@ -6,7 +6,14 @@ use hearth_core::{
     ActionId, BlobId, BlobRef, NetworkId, PackageName, Platform, PublicKey, SecretKey, Signable,
     Signed, decode, encode, hash_in_domain,
 };
+use reqwest::StatusCode;
 use serde::{Deserialize, Serialize};
+
+/// Marks a request for a bundle whose client accepts [`DEFERRED_STATUS`].
+pub const DEFERRABLE_HEADER: &str = "hearth-deferrable";
+/// Other installs fill the link, and the client is to ask again after `Retry-After`. Unlike 429, which
+/// any proxy may send, it is no failure.
+pub const DEFERRED_STATUS: StatusCode = StatusCode::TOO_EARLY;
 
 /// `POST`: at most [`MAX_QUERIED_BLOB_COUNT`] `BlobId`s to one [`BlobState`] each.
 pub const BLOB_STATES_PATH: &str = "/v1/blob-states";

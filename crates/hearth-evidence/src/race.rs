@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use hearth_api::mirror::DEFERRED_STATUS;
 use hearth_io::{HttpClient, RequestError, Retry, RetryPolicy, SourceLocation};
 use tokio::time::{Instant, sleep_until};
 
@@ -42,6 +43,12 @@ const RETRY_POLICY: RetryPolicy = RetryPolicy {
 };
 /// Without a network timeout, only a source that answers is asked again, and only this often.
 const MAX_RETRY_COUNT: usize = 4;
+/// For how long mirrors may defer a request, unless the user has set a network timeout. The attempts after
+/// it cannot be deferred, so a deferral costs only time.
+const DEFERRAL_TIMEOUT: Duration = Duration::from_secs(120);
+const MIN_DEFERRAL_DELAY: Duration = Duration::from_secs(1);
+/// The user learns of a deferral once it has lasted this long.
+const DEFERRAL_WARNING_DELAY: Duration = Duration::from_secs(5);
 /// The most sources that are asked at once.
 const MAX_ACTIVE_SOURCE_COUNT: usize = 32;
 /// A source is slow if its unfinished request is this many times as old as one that has finished.
@@ -61,6 +68,7 @@ struct Attempt {
     sampled_byte_count: u64,
     comparison_start_byte_count: u64,
     is_cancelled: bool,
+    is_deferrable: bool,
     abort: futures::future::AbortHandle,
 }
 
@@ -105,6 +113,12 @@ pub(crate) struct Race<'a, R: Request> {
     request: Arc<R>,
     /// The sources that have not been asked, or whose responses were cancelled.
     waiting_indexes: VecDeque<usize>,
+    /// The sources that have deferred the request, each with the time of its next attempt.
+    deferrals: Vec<(usize, Instant)>,
+    /// No attempt is deferrable from this time on.
+    deferral_deadline: Instant,
+    /// `None` once the user has been warned.
+    warning_time: Option<Instant>,
     cancellation_counts: Vec<u32>,
     hedges_resume_at: Instant,
     /// Whether the caller compares the responses, so that none is a duplicate.
@@ -131,8 +145,16 @@ impl<'a, R: Request> Race<'a, R> {
             timeout: http.get_network_timeout().unwrap_or(RETRY_POLICY.timeout),
             ..RETRY_POLICY
         };
+        let deferral_timeout = if request.is_deferrable() {
+            http.get_network_timeout().unwrap_or(DEFERRAL_TIMEOUT)
+        } else {
+            Duration::ZERO
+        };
         Self {
             http,
+            deferrals: Vec::new(),
+            deferral_deadline: Instant::now() + deferral_timeout,
+            warning_time: Some(Instant::now() + DEFERRAL_WARNING_DELAY),
             retries: sources.iter().map(|_| (policy.start(), 0)).collect(),
             waiting_indexes: (0..sources.len()).collect(),
             cancellation_counts: vec![0; sources.len()],
@@ -161,10 +183,15 @@ impl<'a, R: Request> Race<'a, R> {
             attempt.rate.exclude_time(self.returned_at.elapsed());
         }
         loop {
+            self.resume_deferred_sources();
             while self.attempts.len() < self.concurrency
                 && let Some(source_index) = self.waiting_indexes.pop_front()
             {
                 self.start_attempt(source_index, Duration::ZERO);
+            }
+            if self.attempts.is_empty() && !self.deferrals.is_empty() {
+                self.wait_for_deferrals().await;
+                continue;
             }
             let (source_index, result) = tokio::select! {
                 biased;
@@ -174,11 +201,16 @@ impl<'a, R: Request> Race<'a, R> {
                     continue;
                 }
             };
-            if self
-                .finish_attempt(source_index, result.is_ok())
-                .is_some_and(|attempt| attempt.is_cancelled)
-            {
+            let attempt = self.finish_attempt(source_index, result.is_ok());
+            if attempt.as_ref().is_some_and(|attempt| attempt.is_cancelled) {
                 self.waiting_indexes.push_back(source_index);
+                continue;
+            }
+            if let Err(ReadError::Request(RequestError::Status(error))) = &result
+                && error.status == DEFERRED_STATUS
+                && attempt.is_some_and(|attempt| attempt.is_deferrable)
+            {
+                self.defer_source(source_index, error.retry_after.unwrap_or_default());
                 continue;
             }
             self.hedges_resume_at = Instant::now();
@@ -187,6 +219,7 @@ impl<'a, R: Request> Race<'a, R> {
             match &result {
                 Err(ReadError::Lookup(_)) => {
                     self.retries.clear();
+                    self.deferral_deadline = Instant::now();
                     self.concurrency = MAX_ACTIVE_SOURCE_COUNT;
                 }
                 // A single failure is not reported.
@@ -195,6 +228,42 @@ impl<'a, R: Request> Race<'a, R> {
             }
             return Some((source, result));
         }
+    }
+
+    fn defer_source(&mut self, source_index: usize, delay: Duration) {
+        // Clients that were deferred together do not return together.
+        let delay = delay
+            .max(MIN_DEFERRAL_DELAY)
+            .mul_f64(rand::random_range(1.0..1.25));
+        self.deferrals.push((source_index, Instant::now() + delay));
+    }
+
+    /// Asks the deferring sources that are due. While a response arrives, they wait for a hedge.
+    fn resume_deferred_sources(&mut self) {
+        let now = Instant::now();
+        let is_due = |(_, time): &mut (usize, Instant)| self.deferral_deadline.min(*time) <= now;
+        for (source_index, _) in self.deferrals.extract_if(.., is_due) {
+            self.waiting_indexes.push_back(source_index);
+            if let Some((retry, _)) = self.retries.get_mut(source_index) {
+                retry.record_progress();
+            }
+        }
+    }
+
+    /// Sleeps until the first of `deferrals` is due.
+    async fn wait_for_deferrals(&mut self) {
+        let times = self.deferrals.iter().map(|(_, time)| *time);
+        let resume_time = times.fold(self.deferral_deadline, Instant::min);
+        if self
+            .warning_time
+            .take_if(|time| *time <= resume_time)
+            .is_some()
+        {
+            tracing::warn!("other installs fill the link of every source; waiting");
+        }
+        sleep_until(resume_time).await;
+        self.concurrency = 1;
+        self.start_hedge_interval();
     }
 
     /// Asks the source again if `error` justifies that, and then returns the number of that retry.
@@ -219,13 +288,15 @@ impl<'a, R: Request> Race<'a, R> {
 
     fn start_attempt(&mut self, source_index: usize, delay: Duration) {
         let received_bytes = self.buffers.create_counter();
+        let started_at = Instant::now() + delay;
+        let is_deferrable = started_at < self.deferral_deadline;
         let response = send_request(
             self.sources[source_index],
             self.http,
             self.request.clone(),
             received_bytes.clone(),
+            is_deferrable,
         );
-        let started_at = Instant::now() + delay;
         let (response, abort) = futures::future::abortable(async move {
             if !delay.is_zero() {
                 sleep_until(started_at).await;
@@ -245,6 +316,7 @@ impl<'a, R: Request> Race<'a, R> {
             sampled_byte_count: 0,
             comparison_start_byte_count: 0,
             is_cancelled: false,
+            is_deferrable,
             abort,
         });
     }
@@ -355,6 +427,7 @@ impl<'a, R: Request> Race<'a, R> {
         self.concurrency = MAX_ACTIVE_SOURCE_COUNT;
         if !is_required {
             self.retries.clear();
+            self.deferral_deadline = Instant::now();
             self.base_timeout = SHORT_TIMEOUT;
             self.needs_all_responses = true;
         }

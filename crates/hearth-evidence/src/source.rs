@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_api::mirror::{DEFERRABLE_HEADER, DEFERRED_STATUS};
 use hearth_core::{decode, encode};
 use hearth_io::{CancellationToken, HttpClient, HttpUrl, SourceLocation};
 use hearth_verify::{Bundle, BundleRequest, MAX_BUNDLE_BYTES};
@@ -29,6 +30,11 @@ pub(crate) trait Request: BorshSerialize + Send + Sync + 'static {
     const MAX_RESPONSE_BYTES: usize;
 
     fn read_response(&self, snapshot: &mut Snapshot) -> Result<Self::Response, ReadError>;
+
+    /// Returns whether downloads may follow the response, so that a full mirror may defer it.
+    fn is_deferrable(&self) -> bool {
+        false
+    }
 }
 
 impl Request for BundleRequest {
@@ -38,6 +44,10 @@ impl Request for BundleRequest {
 
     fn read_response(&self, snapshot: &mut Snapshot) -> Result<Bundle, ReadError> {
         snapshot.assemble_bundle(self)
+    }
+
+    fn is_deferrable(&self) -> bool {
+        !self.packages.is_empty()
     }
 }
 
@@ -86,6 +96,7 @@ pub(crate) async fn send_request<R: Request>(
     http: &HttpClient,
     request: Arc<R>,
     received_bytes: ByteCounter,
+    is_deferrable: bool,
 ) -> Result<R::Response, ReadError> {
     let url = match source {
         SourceLocation::Directory(path) => {
@@ -96,7 +107,10 @@ pub(crate) async fn send_request<R: Request>(
             return Err(std::io::Error::other("no request was sent").into());
         }
     };
-    let post = http.post(url.join(R::PATH)).body(encode(&*request));
+    let mut post = http.post(url.join(R::PATH)).body(encode(&*request));
+    if is_deferrable {
+        post = post.header(DEFERRABLE_HEADER, "1");
+    }
     let needs_more = is_truncated::<Result<R::Response, LookupError>>;
     let result = tokio::select! {
         result = received_bytes.read_response(post, |_| R::MAX_RESPONSE_BYTES, needs_more) => result,
@@ -111,7 +125,11 @@ pub(crate) async fn send_request<R: Request>(
         Err(error)
             if matches!(
                 error.get_status(),
-                Some(StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS)
+                Some(
+                    StatusCode::SERVICE_UNAVAILABLE
+                        | StatusCode::TOO_MANY_REQUESTS
+                        | DEFERRED_STATUS
+                )
             ) =>
         {
             return Err(error.into());

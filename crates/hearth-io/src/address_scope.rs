@@ -73,6 +73,14 @@ pub async fn resolve_url(url: &reqwest::Url) -> Vec<SocketAddr> {
         .collect()
 }
 
+/// Returns the part of `address` that identifies one host, which commonly owns a whole IPv6 /64.
+pub fn get_host_prefix(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => IpAddr::V6((address.to_bits() >> 64 << 64).into()),
+        address => address,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::AddressScope::{self, Loopback, Private, Public};

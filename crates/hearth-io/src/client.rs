@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::fmt;
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,6 +38,8 @@ pub struct ClientOptions {
     pub netrc: Netrc,
     /// The first rule that matches a request takes precedence over the environment's proxies.
     pub proxy_rules: Vec<ProxyRule>,
+    /// The source address of every connection.
+    pub local_address: Option<IpAddr>,
     pub connect_timeout: Duration,
     /// Longest silence in a response; above the longest long poll. Set a total timeout per request.
     /// It also runs while the request body is sent, so large bodies are sent in chunks.
@@ -61,6 +64,7 @@ impl Default for ClientOptions {
             host_ca_files: Vec::new(),
             netrc: Netrc::read_default(),
             proxy_rules: Vec::new(),
+            local_address: None,
             connect_timeout: Duration::from_secs(5),
             read_timeout: Duration::from_secs(90),
             network_timeout: None,
@@ -132,6 +136,7 @@ fn create_pool(
         .tls_backend_preconfigured(tls.clone())
         .user_agent(concat!("hearth/", env!("CARGO_PKG_VERSION")))
         .dns_resolver(Arc::new(crate::resolver::SharedResolver))
+        .local_address(options.local_address)
         .connect_timeout(options.connect_timeout)
         .read_timeout(
             options

@@ -37,7 +37,7 @@ mod tls;
 mod traffic;
 mod user_path;
 
-pub use address_scope::{AddressScope, MIN_PEER_PORT, resolve_url};
+pub use address_scope::{AddressScope, MIN_PEER_PORT, get_host_prefix, resolve_url};
 pub use backoff::Backoff;
 pub use certificate::TlsConfig;
 pub use client::{ClientOptions, HttpClient, build_client};

@@ -16,7 +16,7 @@ use hearth_io::{
     CancellationToken, ClientOptions, HttpClient, Listener, Registry, build_client,
     create_monitoring_router,
 };
-use hearth_transfer::server::{BLOB_ROUTE, BlobServer, limit_downloads};
+use hearth_transfer::server::{BLOB_ROUTE, BlobServer, defer_installs, limit_downloads};
 use hearth_transfer::{FetchOptions, Fetcher, Source, SourceRole, WaitCounter};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore, broadcast, watch};
@@ -211,6 +211,8 @@ impl Mirror {
         let get_amendments = axum::routing::get(async move || log.encode_amendments());
         let uploads =
             create_upload_route().route_layer(from_fn_with_state(self.clone(), admit_upload));
+        let downloads = limit_downloads(self.server.create_router(), &mut registry)
+            .merge(self.evidence.create_router());
         routes::create_query_router()
             .merge(run_logs::create_router())
             .route_layer(from_fn_with_state(self.clone(), admit_query))
@@ -218,9 +220,8 @@ impl Mirror {
             .route(BLOB_ROUTE, uploads)
             .route(hearth_api::log::KNOWN_AMENDMENTS_PATH, get_amendments)
             .with_state(self.clone())
-            .merge(limit_downloads(self.server.create_router(), &mut registry))
+            .merge(defer_installs(downloads, &mut registry))
             .merge(crate::peers::create_router())
-            .merge(self.evidence.create_router())
             .merge(create_monitoring_router(registry, move || {
                 mirror.check_health()
             }))

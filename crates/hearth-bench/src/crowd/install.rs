@@ -1,7 +1,7 @@
 //! One member of the crowd: a cold client with its own connections and state.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -25,6 +25,7 @@ pub(super) struct InstallPlan<'a> {
     pub(super) root: &'a PackageName,
     /// Whether the replicas of `genesis` run, and confirm the evidence.
     pub(super) has_log: bool,
+    pub(super) local_address: Option<IpAddr>,
     /// In the order in which the client lists them.
     pub(super) source_urls: Vec<String>,
     pub(super) uses_hints: bool,
@@ -52,6 +53,10 @@ pub(super) async fn install_profile(plan: InstallPlan<'_>) -> Result<Installatio
         plan.genesis.clone(),
         Settings::new(plan.channel.clone()),
     )?;
+    let client = client.with_http(build_client(&ClientOptions {
+        local_address: plan.local_address,
+        ..ClientOptions::default()
+    })?);
     let http = client.get_http();
     let query = Query::new(plan.channel.clone(), [plan.root.clone()]);
     let verifier = Arc::new(Verifier::new(

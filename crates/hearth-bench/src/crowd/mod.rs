@@ -127,6 +127,8 @@ pub(crate) struct Crowd {
     scenario: Scenario,
     mirror_urls: Vec<String>,
     bad_sources: Vec<ScriptedSource>,
+    /// Whether each client has its own loopback address.
+    has_distinct_addresses: bool,
     shutdown: CancellationToken,
 }
 
@@ -137,7 +139,11 @@ pub(crate) struct InstallResult {
 
 impl Crowd {
     /// Returns clients of `network` whose only sources are `mirror_urls`.
-    pub(crate) fn from_network(network: &LiveNetwork, mirror_urls: Vec<String>) -> Self {
+    pub(crate) fn from_network(
+        network: &LiveNetwork,
+        mirror_urls: Vec<String>,
+        has_distinct_addresses: bool,
+    ) -> Self {
         Self {
             genesis: network.get_devnet().genesis.clone(),
             manifest: network.manifest.clone(),
@@ -145,6 +151,7 @@ impl Crowd {
             scenario: Scenario::Live,
             mirror_urls,
             bad_sources: Vec::new(),
+            has_distinct_addresses,
             shutdown: CancellationToken::new(),
         }
     }
@@ -170,6 +177,9 @@ impl Crowd {
                 genesis: &self.genesis,
                 channel: &self.manifest.channel,
                 root: &profiles[index].root,
+                local_address: self
+                    .has_distinct_addresses
+                    .then(|| [127, 1, random.random(), random.random()].into()),
                 has_log: self.scenario == Scenario::Live,
                 source_urls: bad_urls.chain(mirror_urls).collect(),
                 uses_hints: self.scenario == Scenario::Sharing,
@@ -245,7 +255,7 @@ impl CrowdCommand {
         let mirror_urls = network.get_devnet().genesis.services.mirror_urls.clone();
         let crowd = Crowd {
             bad_sources: start_bad_sources(Scenario::Faulty, &mirror_urls)?,
-            ..Crowd::from_network(&network, mirror_urls)
+            ..Crowd::from_network(&network, mirror_urls, true)
         };
         let changes = network.make_changes(Duration::from_secs(self.duration_seconds));
         self.measure_crowd(crowd, changes, violations).await
@@ -271,6 +281,7 @@ impl CrowdCommand {
             genesis: hearth_api::read_trust_file(&self.directory.join(TRUST_FILE_NAME))?,
             manifest,
             changes: Arc::default(),
+            has_distinct_addresses: local_count > 0,
             scenario,
             bad_sources: start_bad_sources(scenario, &mirror_urls)?,
             mirror_urls,

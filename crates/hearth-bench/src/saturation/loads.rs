@@ -63,6 +63,9 @@ pub(super) struct LoadOptions {
     /// The records that are signed ahead of `appends`. It fails once they are used up.
     #[arg(long, default_value_t = 600_000)]
     record_count: usize,
+    /// All installs come from one address, as behind a reverse proxy.
+    #[arg(long)]
+    one_address: bool,
     #[command(flatten)]
     shape: CollectionShape,
 }
@@ -254,7 +257,7 @@ impl LoadOptions {
                 let clients = if self.load == Load::Downloads {
                     Clients::Downloads(create_machines(&genesis)?, network.manifest.clone())
                 } else {
-                    Clients::Installs(Crowd::from_network(&network, urls))
+                    Clients::Installs(Crowd::from_network(&network, urls, !self.one_address))
                 };
                 Ok((
                     Servers::new(&genesis, pids, None, (cache, network))?,

@@ -395,6 +395,51 @@ async fn an_overloaded_source_is_asked_four_more_times() {
 }
 
 #[tokio::test]
+async fn deferring_source_costs_only_time_and_delays_no_other_answer() {
+    use axum::response::IntoResponse;
+    use hearth_api::mirror::{DEFERRABLE_HEADER, DEFERRED_STATUS};
+
+    let (log, _) = build_pair(4);
+    let directory = write_mirror(&log);
+    let service = EvidenceService::open(directory.path(), log.genesis.clone()).unwrap();
+    let deferral_count = Arc::new(AtomicUsize::new(0));
+    let counter = deferral_count.clone();
+    let defer_all = move |request: axum::extract::Request, next: axum::middleware::Next| {
+        let is_deferrable = request.headers().contains_key(DEFERRABLE_HEADER);
+        counter.fetch_add(is_deferrable.into(), Relaxed);
+        async move {
+            if is_deferrable {
+                return (DEFERRED_STATUS, [("retry-after", "3600")]).into_response();
+            }
+            next.run(request).await
+        }
+    };
+    let router = service.create_router();
+    let deferring_router = router.clone().layer(axum::middleware::from_fn(defer_all));
+    let sources = [
+        serve_router(deferring_router).await,
+        serve_router(router).await,
+    ];
+    let options = ClientOptions {
+        network_timeout: Some("2s".parse().unwrap()),
+        ..ClientOptions::default()
+    };
+    let http = build_client(&options).unwrap();
+    let verifier = Arc::new(create_default_verifier(&log, "app"));
+    fetch_graph(&http, &sources[..1], verifier, |_| {})
+        .await
+        .unwrap();
+    assert_eq!(deferral_count.load(Relaxed), 1);
+
+    let fetch_both = async {
+        fetch_package(&log, &sources, "app").await.unwrap();
+        fetch_package(&log, &sources, "absent").await
+    };
+    let result = tokio::time::timeout(Duration::from_secs(100), fetch_both).await;
+    assert!(matches!(result, Ok(Err(FetchError::NotFound { .. }))));
+}
+
+#[tokio::test]
 async fn a_source_cannot_hide_all_matches_of_a_search() {
     let (log, _) = build_pair(4);
     let directory = write_mirror(&log);

@@ -91,11 +91,7 @@ pub(super) struct SemaphoreTable<const PERMIT_COUNT: u32>(
 
 impl<const PERMIT_COUNT: u32> SemaphoreTable<PERMIT_COUNT> {
     pub(super) fn get_semaphore(&self, address: IpAddr) -> Arc<Semaphore> {
-        let address = match address.to_canonical() {
-            // One host commonly owns a whole /64.
-            IpAddr::V6(address) => IpAddr::V6((address.to_bits() >> 64 << 64).into()),
-            address => address,
-        };
+        let address = hearth_io::get_host_prefix(address);
         let (semaphores, active_count) = &mut *self.0.lock();
         if semaphores.len() >= MIN_SWEEP_LENGTH.max(2 * *active_count) {
             semaphores.retain(|_, semaphore| semaphore.strong_count() > 0);

@@ -28,7 +28,9 @@ use hearth_io::{
     CancellationToken, ClientOptions, Listener, Registry, SourceLocation, TlsConfig, WithHint,
     build_client, create_monitoring_router,
 };
-use hearth_transfer::server::{BlobServer, limit_downloads, retry_unreadable_blobs};
+use hearth_transfer::server::{
+    BlobServer, defer_installs, limit_downloads, retry_unreadable_blobs,
+};
 use hearth_transfer::{Fetcher, Source, SourceRole, VolunteerFetcher};
 use serde::{Deserialize, Serialize};
 use tower_http::services::ServeDir;
@@ -163,8 +165,8 @@ pub async fn serve(
     store.register_metrics(&mut registry);
     register_host_metrics(&mut registry, &config.data_directory, config.tls.as_ref());
     let monitored_upstream = upstream.clone();
-    let router = limit_downloads(server.create_router(), &mut registry)
-        .merge(evidence_router)
+    let downloads = limit_downloads(server.create_router(), &mut registry).merge(evidence_router);
+    let router = defer_installs(downloads, &mut registry)
         .layer(from_fn_with_state(
             rand::random::<u64>(),
             cycles::refuse_cycles,

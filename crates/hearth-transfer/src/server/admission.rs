@@ -14,13 +14,13 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::time::Instant;
 
-use super::response_limit::{ResponseLimit, Sample, TARGET_BYTES_PER_SECOND};
+use super::response_limit::{ResponseLimit, Sample};
 use crate::congestion::{BACKGROUND_PRIORITY, FILL_PRIORITY, PRIORITY_HEADER};
 use crate::ranking::{BUSY_PAUSE, MAX_BUSY_PAUSE};
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// While the limit is reached, finished responses are noticed this often.
-const SCAN_INTERVAL: Duration = Duration::from_millis(50);
+pub(super) const SCAN_INTERVAL: Duration = Duration::from_millis(50);
 /// A connection with this many requests in one sample gets quick responses, whatever its rate.
 const MIN_QUICK_REQUEST_COUNT: u32 = 3;
 /// Foreground responses may reach this multiple of the limit, and each other class keeps this part of it.
@@ -40,8 +40,8 @@ enum Priority {
 
 /// The responses of one priority.
 #[derive(Debug)]
-struct Class {
-    response_count: usize,
+pub(super) struct Class {
+    pub(super) response_count: usize,
     admitted_at: Instant,
     /// One request is admitted after this long, so that readers who are slow on purpose block nobody.
     max_admission_gap: Duration,
@@ -49,13 +49,32 @@ struct Class {
 }
 
 impl Class {
-    fn new(max_admission_gap: Duration) -> Self {
+    pub(super) fn new(max_admission_gap: Duration) -> Self {
         Self {
             response_count: 0,
             admitted_at: Instant::now(),
             max_admission_gap,
             next_retry_at: Instant::now(),
         }
+    }
+
+    /// Counts a response, or returns the delay for `Retry-After`.
+    pub(super) fn admit_request(
+        &mut self,
+        has_capacity: bool,
+        limit: &ResponseLimit,
+        now: Instant,
+    ) -> Result<(), Duration> {
+        if !has_capacity && now - self.admitted_at < self.max_admission_gap {
+            let link_rate = limit.get_bytes_per_second().max(BYTES_PER_RETRY);
+            let spacing = Duration::from_secs_f64(BYTES_PER_RETRY / link_rate);
+            self.next_retry_at =
+                (self.next_retry_at + spacing).clamp(now + BUSY_PAUSE, now + MAX_BUSY_PAUSE);
+            return Err(self.next_retry_at - now);
+        }
+        self.response_count += 1;
+        self.admitted_at = now;
+        Ok(())
     }
 }
 
@@ -82,13 +101,9 @@ impl Reader {
         let counts = self.queue.read_counts();
         let byte_count = counts.acknowledged_bytes - self.sampled_bytes;
         let is_sending = counts.queued_bytes > 0;
-        sample.acknowledged_bytes += byte_count;
-        if byte_count as f64 >= TARGET_BYTES_PER_SECOND * sample.duration.as_secs_f64() {
-            sample.fast_bytes += byte_count;
-        } else if (self.was_sending || is_sending) && self.request_count < MIN_QUICK_REQUEST_COUNT {
-            sample.slow_bytes += byte_count;
-            sample.slow_count += 1;
-        }
+        let has_waited =
+            (self.was_sending || is_sending) && self.request_count < MIN_QUICK_REQUEST_COUNT;
+        sample.add_reader(byte_count, has_waited);
         self.sampled_bytes = counts.acknowledged_bytes;
         self.was_sending = is_sending;
         self.request_count = 0;
@@ -156,12 +171,9 @@ impl Admission {
         self.count_responses(now);
         let mut sample = Sample {
             duration: now - std::mem::replace(&mut self.sampled_at, now),
-            acknowledged_bytes: 0,
-            fast_bytes: 0,
-            slow_bytes: 0,
-            slow_count: 0,
             response_count: self.count_responses_up_to(Priority::Background),
             has_refusals: std::mem::take(&mut self.has_refusals),
+            ..Sample::default()
         };
         self.readers
             .retain(|_, reader| reader.add_to_sample(&mut sample));
@@ -177,18 +189,9 @@ impl Admission {
             self.count_responses(now);
         }
         let has_capacity = self.has_capacity(priority);
-        let link_rate = self.limit.get_bytes_per_second().max(BYTES_PER_RETRY);
-        let class = &mut self.classes[priority as usize];
-        if !has_capacity && now - class.admitted_at < class.max_admission_gap {
-            let spacing = Duration::from_secs_f64(BYTES_PER_RETRY / link_rate);
-            class.next_retry_at =
-                (class.next_retry_at + spacing).clamp(now + BUSY_PAUSE, now + MAX_BUSY_PAUSE);
-            let delay = class.next_retry_at - now;
-            self.has_refusals = true;
-            return Err(delay);
-        }
-        class.response_count += 1;
-        class.admitted_at = now;
+        let result = self.classes[priority as usize].admit_request(has_capacity, &self.limit, now);
+        self.has_refusals |= result.is_err();
+        result?;
         let reader = self
             .readers
             .entry(queue.get_id())

@@ -2,6 +2,7 @@
 
 mod admission;
 mod assignment;
+mod deferral;
 mod deltas;
 mod local_copy;
 mod receiver;
@@ -33,6 +34,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::tasks::Workload;
 use crate::{BATCH_PATH, PlacementKey};
 pub use admission::limit_downloads;
+pub use deferral::defer_installs;
 use deltas::DeltaEncoder;
 use local_copy::{LocalCopy, Part, ReadMode};
 pub use receiver::{BlobReceiver, ChunkedUpload};

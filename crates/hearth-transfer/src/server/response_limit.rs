@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 /// The limit leaves each response about this rate.
-pub(super) const TARGET_BYTES_PER_SECOND: f64 = 256.0 * 1024.0;
+const TARGET_BYTES_PER_SECOND: f64 = 256.0 * 1024.0;
 /// Enough to cover the gaps between responses on a slow link.
 const MIN_RESPONSE_COUNT: usize = 4;
 /// Rates that differ by less than this share count as equal.
@@ -24,7 +24,7 @@ const REDUCTION_FACTOR: f64 = 0.85;
 const PROBE_PAUSE_COUNT: u32 = 2;
 
 /// The traffic of one interval.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Sample {
     pub(super) duration: Duration,
     pub(super) acknowledged_bytes: u64,
@@ -36,6 +36,19 @@ pub(super) struct Sample {
     /// The responses that were unfinished at its end.
     pub(super) response_count: usize,
     pub(super) has_refusals: bool,
+}
+
+impl Sample {
+    /// Adds a reader that acknowledged `byte_count` bytes. It can be slow only if it `has_waited` for some.
+    pub(super) fn add_reader(&mut self, byte_count: u64, has_waited: bool) {
+        self.acknowledged_bytes += byte_count;
+        if byte_count as f64 >= TARGET_BYTES_PER_SECOND * self.duration.as_secs_f64() {
+            self.fast_bytes += byte_count;
+        } else if has_waited {
+            self.slow_bytes += byte_count;
+            self.slow_count += 1;
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy, Default)]
