@@ -199,7 +199,7 @@ impl LoadOptions {
             Load::CacheInstalls => 3,
             Load::Downloads | Load::Installs => 8,
             Load::Uploads => 24,
-            Load::Appends | Load::Polls => 64,
+            Load::Appends | Load::Polls => self.machine_count.into(),
         }
     }
 

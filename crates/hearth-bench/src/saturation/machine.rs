@@ -20,6 +20,7 @@ use crate::network::create_idle_poll;
 
 const OUTPUT_BYTES: usize = 200_000;
 const MAX_MIRROR_CONCURRENCY: usize = 8;
+const INPUT_UPLOAD_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_TIMEOUT: Duration = Duration::from_millis(POLL_WAIT_MS + 2_000);
 
 fn create_publisher_backoff() -> Backoff {
@@ -45,6 +46,7 @@ impl Machine {
         let options = FetchOptions {
             is_background: true,
             max_concurrency: MAX_MIRROR_CONCURRENCY,
+            pending_window: INPUT_UPLOAD_TIMEOUT,
             ..FetchOptions::default()
         };
         let sources = Source::list_mirrors(&genesis, str::to_owned);

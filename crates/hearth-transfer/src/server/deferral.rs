@@ -24,6 +24,11 @@ use crate::congestion::PRIORITY_HEADER;
 
 /// One install starts after this long, whatever the limit.
 const MAX_ADMISSION_GAP: Duration = Duration::from_secs(2);
+/// A link that has carried less than this share of its peak rate for this long is not full, however slow
+/// its clients are.
+const MIN_PEAK_SHARE: f64 = 0.5;
+const LOW_RATE_TIMEOUT: Duration = Duration::from_secs(10);
+const PEAK_LIFETIME: Duration = Duration::from_secs(3600);
 
 /// The connections of one address.
 struct Client {
@@ -63,6 +68,11 @@ struct Installs {
     /// Here and in `limit`, all responses to one address count as one.
     class: Class,
     limit: ResponseLimit,
+    /// In bytes per second.
+    peak_rate: f64,
+    peak_time: Instant,
+    /// When the rate last reached [`MIN_PEAK_SHARE`].
+    high_rate_time: Instant,
     scanned_at: Instant,
     sampled_at: Instant,
     has_refusals: bool,
@@ -74,6 +84,9 @@ impl Installs {
             clients: foldhash::HashMap::default(),
             class: Class::new(MAX_ADMISSION_GAP),
             limit: ResponseLimit::default(),
+            peak_rate: 0.0,
+            peak_time: Instant::now(),
+            high_rate_time: Instant::now(),
             scanned_at: Instant::now(),
             sampled_at: Instant::now(),
             has_refusals: false,
@@ -83,6 +96,7 @@ impl Installs {
     fn has_capacity(&self) -> bool {
         let max_count = self.limit.get_max_count();
         max_count.is_none_or(|max_count| self.class.response_count < max_count)
+            || self.high_rate_time.elapsed() > LOW_RATE_TIMEOUT
     }
 
     fn count_clients(&mut self, now: Instant) {
@@ -103,6 +117,14 @@ impl Installs {
         self.clients
             .retain(|_, client| client.add_to_sample(&mut sample));
         self.limit.record_sample(sample);
+        let rate = sample.acknowledged_bytes as f64 / sample.duration.as_secs_f64();
+        if rate >= self.peak_rate || now - self.peak_time > PEAK_LIFETIME {
+            self.peak_rate = rate;
+            self.peak_time = now;
+        }
+        if rate >= MIN_PEAK_SHARE * self.peak_rate {
+            self.high_rate_time = now;
+        }
     }
 
     /// Returns the delay for `Retry-After` if the request is deferred.
@@ -221,7 +243,11 @@ mod tests {
     }
 
     /// Returns the statuses of a deferrable and an ordinary request beside slow readers at `address_count` addresses.
-    async fn list_statuses(address_count: u8, reader_header: &str) -> [u16; 2] {
+    async fn list_statuses(
+        address_count: u8,
+        reader_header: &str,
+        round_seconds: [u32; 3],
+    ) -> [u16; 2] {
         let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
         let server = listener.get_address();
         let router = Router::new()
@@ -233,8 +259,8 @@ mod tests {
         let (_sender, receiver) = std::sync::mpsc::channel::<()>();
         tokio::task::spawn_blocking(move || receiver.recv());
         let mut readers = Vec::new();
-        // Each round is twice as long as the previous one, so its rate is lower.
-        for seconds in [1, 2, 4] {
+        // Each round sends about as many bytes.
+        for seconds in round_seconds {
             for index in 0..READER_COUNT {
                 let host = 2 + index % address_count;
                 readers.push(send_request(server, host, "GET /large", reader_header).await);
@@ -250,12 +276,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_installs_at_many_addresses_defer_and_only_a_deferrable_request() {
-        assert_eq!(list_statuses(READER_COUNT, "other").await, [425, 200]);
-        assert_eq!(list_statuses(1, "other").await, [200, 200]);
-        assert_eq!(
-            list_statuses(READER_COUNT, PRIORITY_HEADER).await,
-            [200, 200]
-        );
+    async fn only_many_addresses_near_the_peak_rate_defer_and_only_a_deferrable_request() {
+        for (address_count, header, round_seconds, expected) in [
+            (READER_COUNT, "other", [8, 9, 10], [425, 200]),
+            (READER_COUNT, "other", [1, 9, 10], [200, 200]),
+            (1, "other", [8, 9, 10], [200, 200]),
+            (READER_COUNT, PRIORITY_HEADER, [8, 9, 10], [200, 200]),
+        ] {
+            let statuses = list_statuses(address_count, header, round_seconds).await;
+            assert_eq!(
+                statuses, expected,
+                "{address_count}, {header}, {round_seconds:?}"
+            );
+        }
     }
 }
