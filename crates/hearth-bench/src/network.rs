@@ -1,5 +1,6 @@
 //! What the benchmarks on real processes share: a devnet whose operators run inside the benchmark.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -75,6 +76,11 @@ pub(crate) fn create_builder(
         traffic_shaper: None,
     };
     Builder::new(options, cache_proxy)
+}
+
+/// Returns one of 65,536 loopback addresses, so that servers tell the clients of one process apart.
+pub(crate) fn draw_client_address() -> IpAddr {
+    [127, 1, rand::random(), rand::random()].into()
 }
 
 /// Returns the poll of a machine that accepts no run.

@@ -23,6 +23,7 @@ pub struct SendQueue(Arc<Shared>);
 struct Shared {
     socket: RawFd,
     written_bytes: AtomicU64,
+    received_bytes: AtomicU64,
     /// Held while `socket` is used, which is open until `is_closed` is set.
     counts: Mutex<SendCounts>,
 }
@@ -33,6 +34,7 @@ impl SendQueue {
         Self(Arc::new(Shared {
             socket: stream.as_raw_fd(),
             written_bytes: AtomicU64::new(0),
+            received_bytes: AtomicU64::new(0),
             counts: Mutex::default(),
         }))
     }
@@ -56,6 +58,15 @@ impl SendQueue {
                 .max(counts.acknowledged_bytes);
         }
         *counts
+    }
+
+    /// Returns the bytes that the server has read from the connection.
+    pub fn get_received_bytes(&self) -> u64 {
+        self.0.received_bytes.load(Relaxed)
+    }
+
+    pub(crate) fn record_read(&self, byte_count: usize) {
+        self.0.received_bytes.fetch_add(byte_count as u64, Relaxed);
     }
 
     pub(crate) fn record_write(&self, byte_count: usize) {

@@ -123,7 +123,11 @@ impl AsyncRead for TimedStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        let earlier_count = buffer.filled().len();
+        let result = ready!(Pin::new(&mut self.stream).poll_read(context, buffer));
+        self.send_queue
+            .record_read(buffer.filled().len() - earlier_count);
+        Poll::Ready(result)
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{Extensions, HeaderMap, StatusCode};
 use axum::routing::{MethodRouter, put};
 use futures::StreamExt;
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
@@ -15,11 +15,12 @@ use hearth_blob::{BlobDirectory, FRAME_BYTES};
 use hearth_core::{BlobId, BlobRef, OperatorId};
 use hearth_io::{Borsh, CancellationToken, HttpError};
 use hearth_transfer::server::{
-    BlobPath, BlobReceiver, ChunkedUpload, check_stored_size, convert_upload_error, discard_body,
-    receive_blob,
+    BlobPath, BlobReceiver, ChunkedUpload, ClientLimit, Direction, RequestGuard, check_stored_size,
+    convert_upload_error, discard_body, receive_blob,
 };
 use hearth_transfer::{ChunkRequest, ChunkResponse, UploadAuthorization, run_disk_step};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::Mirror;
 use crate::store::Insertion;
@@ -36,6 +37,11 @@ const MAX_BUFFERED_BODY_BYTES: u64 = 16 << 10;
 /// When an unfinished upload checks whether the blob arrived just before it began. A later arrival
 /// cancels it, so an idle upload takes no further step (journal/upload-overload.md).
 const REDUNDANCY_CHECK_DELAY: Duration = Duration::from_secs(2);
+/// On a full link, an upload of a needed blob starts up to this multiple of the limit of clients.
+const NEEDED_LIMIT_FACTOR: usize = 4;
+/// An operator that has been refused for this long starts one upload whatever the limit, so that others
+/// cannot keep it out by being slow on purpose.
+const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(120);
 
 struct OperatorUploads {
     active_ids: HashSet<BlobId>,
@@ -46,6 +52,9 @@ struct OperatorUploads {
 pub(crate) struct Uploads {
     operators: Mutex<HashMap<OperatorId, OperatorUploads>>,
     pub(crate) receiver: BlobReceiver,
+    client_limit: ClientLimit,
+    /// When each operator was first refused for a full link, since its last new upload.
+    refusal_times: Mutex<HashMap<OperatorId, Instant>>,
 }
 
 impl Uploads {
@@ -53,6 +62,8 @@ impl Uploads {
         Self {
             operators: Mutex::default(),
             receiver: BlobReceiver::with_saved_uploads(directory),
+            client_limit: ClientLimit::new(Direction::Upload),
+            refusal_times: Mutex::default(),
         }
     }
 
@@ -154,6 +165,7 @@ async fn patch_blob(
     State(mirror): State<Arc<Mirror>>,
     BlobPath(id): BlobPath,
     headers: HeaderMap,
+    extensions: Extensions,
     body: Body,
 ) -> Result<Borsh<ChunkResponse>, HttpError> {
     run_to_completion(mirror, async move |mirror| {
@@ -162,6 +174,7 @@ async fn patch_blob(
             return Ok(Borsh(ChunkResponse::Stored));
         };
         let request = ChunkRequest::from_headers(&headers)?;
+        let _guard = mirror.admit_chunk(operator, id, &extensions)?;
         let receiver = &mirror.uploads.receiver;
         if let Some(upload) = receiver.begin_upload(blob, request.encoding)? {
             let eviction = mirror
@@ -207,6 +220,36 @@ impl Mirror {
     /// Returns whether an upload of `id` is in progress, or queued at a builder.
     pub(crate) fn is_receiving(&self, id: BlobId) -> bool {
         self.uploads.receiver.is_receiving(id)
+    }
+
+    /// Refuses to start an upload while the started ones fill the link. If it were divided further, they
+    /// would all time out, and each begin again at another mirror.
+    fn admit_chunk(
+        &self,
+        operator: OperatorId,
+        id: BlobId,
+        extensions: &Extensions,
+    ) -> Result<RequestGuard, HttpError> {
+        let uploads = &self.uploads;
+        let is_new = !uploads.receiver.has_upload(id);
+        let refused_at = uploads.refusal_times.lock().get(&operator).copied();
+        let is_overdue = refused_at.is_some_and(|time| time.elapsed() >= MAX_REFUSAL_DURATION);
+        let limit_factor = (is_new && !is_overdue).then(|| {
+            let is_needed = self.repairs.lock().is_needed(id);
+            if is_needed { NEEDED_LIMIT_FACTOR } else { 1 }
+        });
+        let Ok(guard) = uploads.client_limit.admit_request(extensions, limit_factor) else {
+            let now = Instant::now();
+            uploads.refusal_times.lock().entry(operator).or_insert(now);
+            self.repairs.lock().record_overload(now.into_std(), id);
+            return Err(HttpError::overloaded(
+                "other uploads fill the mirror's link",
+            ));
+        };
+        if is_new {
+            uploads.refusal_times.lock().remove(&operator);
+        }
+        Ok(guard)
     }
 
     /// A partial file is deleted after its failed write, so the disk may no longer look full.

@@ -86,3 +86,73 @@ async fn the_last_chunk_fails_if_its_file_is_deleted_before_it_is_recorded() {
     let error = send_chunk(Body::from(stored)).await.unwrap_err();
     assert!(error.to_string().contains("evicted"), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn slow_uploaders_keep_out_no_needed_blob_and_no_operator_for_long() {
+    use std::io::{Read, Write};
+
+    use axum::extract::ConnectInfo;
+
+    let (_root, mirror) = open_mirror();
+    let (needed_blob, _) = queue_output(&mirror);
+    let listener = hearth_io::Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+    let address = listener.get_address();
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    let report_request = async move |extensions: Extensions| sender.send(extensions).unwrap();
+    let router = axum::Router::new().fallback(report_request);
+    let limits = hearth_io::ServerLimits {
+        header_timeout: 10 * MAX_REFUSAL_DURATION,
+        ..Default::default()
+    };
+    tokio::spawn(
+        listener
+            .with_limits(limits)
+            .serve(router, Default::default()),
+    );
+    let stream = Arc::new(std::net::TcpStream::connect(address).unwrap());
+    // The paused clock does not advance during a blocking task.
+    let mut send_request = async || {
+        let stream = stream.clone();
+        let exchange = move || {
+            (&*stream).write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+            assert!((&*stream).read(&mut [0; 1024]).unwrap() > 0);
+        };
+        tokio::task::spawn_blocking(exchange).await.unwrap();
+        receiver.recv().await.unwrap()
+    };
+    let optional_id = BlobId([1; 32]);
+    let mut extensions = send_request().await;
+    // Eight addresses share the connection, so each seems to send its bytes.
+    let _guards = Vec::from_iter((1..=8).map(|host| {
+        extensions.insert(ConnectInfo(std::net::SocketAddr::from((
+            [10, 0, 0, host],
+            1,
+        ))));
+        mirror
+            .admit_chunk(OPERATOR, optional_id, &extensions)
+            .unwrap()
+    }));
+    let mut admitted_seconds = Vec::new();
+    for second in 1..=150 {
+        send_request().await;
+        tokio::time::advance(Duration::from_secs(1)).await;
+        // This takes the admission that follows each gap.
+        drop(mirror.admit_chunk(OPERATOR, optional_id, &extensions));
+        if mirror
+            .admit_chunk(OperatorId(1), optional_id, &extensions)
+            .is_ok()
+            && second > 5
+        {
+            admitted_seconds.push(second);
+        }
+    }
+    assert!(
+        matches!(admitted_seconds[..], [120..=126]),
+        "{admitted_seconds:?}"
+    );
+    assert!(
+        mirror
+            .admit_chunk(OperatorId(1), needed_blob.id, &extensions)
+            .is_ok()
+    );
+}

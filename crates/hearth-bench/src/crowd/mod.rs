@@ -33,6 +33,7 @@ use self::install::{InstallPlan, Installation, install_profile, start_sharing};
 use self::live::Changes;
 pub(crate) use self::live::LiveNetwork;
 use self::report::{Sample, ScenarioReport, summarize_results};
+use crate::network::draw_client_address;
 use crate::process::read_cpu_seconds;
 use crate::report::{ReportOptions, Violations};
 use crate::source::ScriptedSource;
@@ -177,9 +178,7 @@ impl Crowd {
                 genesis: &self.genesis,
                 channel: &self.manifest.channel,
                 root: &profiles[index].root,
-                local_address: self
-                    .has_distinct_addresses
-                    .then(|| [127, 1, random.random(), random.random()].into()),
+                local_address: self.has_distinct_addresses.then(draw_client_address),
                 has_log: self.scenario == Scenario::Live,
                 source_urls: bad_urls.chain(mirror_urls).collect(),
                 uses_hints: self.scenario == Scenario::Sharing,

@@ -20,7 +20,7 @@ use super::machine::Machine;
 use crate::crowd::{CollectionShape, Crowd, LiveNetwork, Manifest};
 use crate::link::Direction;
 use crate::log::{Cluster, RecordGenerator};
-use crate::network::{create_devnet_options, create_operator, fetch_status};
+use crate::network::{create_devnet_options, create_operator, draw_client_address, fetch_status};
 use crate::process::read_peak_memory_bytes;
 use crate::static_mirror::ServerProcess;
 
@@ -63,7 +63,7 @@ pub(super) struct LoadOptions {
     /// The records that are signed ahead of `appends`. It fails once they are used up.
     #[arg(long, default_value_t = 600_000)]
     record_count: usize,
-    /// All installs come from one address, as behind a reverse proxy.
+    /// All clients come from one address, as behind a reverse proxy.
     #[arg(long)]
     one_address: bool,
     #[command(flatten)]
@@ -208,7 +208,10 @@ impl LoadOptions {
         let keys = Vec::from_iter((0..self.machine_count).map(|_| SecretKey::generate()));
         let create_machines = |genesis: &Charter| {
             let genesis = Arc::new(genesis.clone());
-            let create_machine = |key: &SecretKey| Machine::new(genesis.clone(), key.clone());
+            let create_machine = |key: &SecretKey| {
+                let address = (!self.one_address).then(draw_client_address);
+                Machine::new(genesis.clone(), key.clone(), address)
+            };
             keys.iter().map(create_machine).collect::<Result<Vec<_>>>()
         };
         let core_share = Some(f64::from(self.cpu_percent) / 100.0);

@@ -1,5 +1,6 @@
 //! The network traffic of one builder, without its builds. The delays and limits are the builder's.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -10,7 +11,7 @@ use hearth_api::scheduler::{MAX_POLL_RESPONSE_BYTES, POLL_PATH, POLL_WAIT_MS, Po
 use hearth_blob::Tree;
 use hearth_core::{BlobRef, Charter, NetworkId, Record, SecretKey, Signed, Submission};
 use hearth_io::wire::{encode, read_compressed};
-use hearth_io::{Backoff, HttpClient, build_client};
+use hearth_io::{Backoff, ClientOptions, HttpClient, build_client};
 use hearth_transfer::{
     Content, Destination, FetchOptions, Fetcher, Source, UploadAuthorization, Uploader,
 };
@@ -41,8 +42,15 @@ pub(super) struct Machine {
 }
 
 impl Machine {
-    pub(super) fn new(genesis: Arc<Charter>, key: SecretKey) -> Result<Self> {
-        let http = build_client(&Default::default())?;
+    pub(super) fn new(
+        genesis: Arc<Charter>,
+        key: SecretKey,
+        local_address: Option<IpAddr>,
+    ) -> Result<Self> {
+        let http = build_client(&ClientOptions {
+            local_address,
+            ..ClientOptions::default()
+        })?;
         let options = FetchOptions {
             is_background: true,
             max_concurrency: MAX_MIRROR_CONCURRENCY,

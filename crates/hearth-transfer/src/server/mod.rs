@@ -2,6 +2,7 @@
 
 mod admission;
 mod assignment;
+mod client_limit;
 mod deferral;
 mod deltas;
 mod local_copy;
@@ -34,6 +35,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::tasks::Workload;
 use crate::{BATCH_PATH, PlacementKey};
 pub use admission::limit_downloads;
+pub use client_limit::{ClientLimit, Direction, RequestGuard};
 pub use deferral::defer_installs;
 use deltas::DeltaEncoder;
 use local_copy::{LocalCopy, Part, ReadMode};

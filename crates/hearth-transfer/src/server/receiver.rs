@@ -232,6 +232,11 @@ impl BlobReceiver {
         })
     }
 
+    /// Returns whether an upload of `id` has begun and can be resumed, however slow it is.
+    pub fn has_upload(&self, id: BlobId) -> bool {
+        self.uploads.lock().contains_key(&id)
+    }
+
     /// Ends the unfinished uploads of `id`, which has been stored in another way.
     pub fn cancel_uploads(&self, id: BlobId) {
         if let Some(uploads) = self.uploads.lock().get(&id) {

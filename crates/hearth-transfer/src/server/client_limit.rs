@@ -1,0 +1,212 @@
+//! Finds how many clients one direction of a server's link carries at once.
+//!
+//! It counts addresses and not connections, so that no single client can make others wait.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::ConnectInfo;
+use axum::http::Extensions;
+use hearth_io::{SendQueue, get_host_prefix};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::admission::{Class, SAMPLE_INTERVAL, SCAN_INTERVAL};
+use super::response_limit::{ResponseLimit, Sample};
+
+/// One transfer starts after this long, whatever the limit.
+const MAX_ADMISSION_GAP: Duration = Duration::from_secs(2);
+/// A link that has carried less than this share of its peak rate for this long is not full, however slow
+/// its clients are.
+const MIN_PEAK_SHARE: f64 = 0.5;
+const LOW_RATE_TIMEOUT: Duration = Duration::from_secs(10);
+const PEAK_LIFETIME: Duration = Duration::from_secs(86_400);
+
+#[derive(Debug, Clone, Copy)]
+pub enum Direction {
+    Download,
+    Upload,
+}
+
+impl Direction {
+    /// Returns the bytes that have arrived so far in this direction.
+    fn count_bytes(self, queue: &SendQueue) -> u64 {
+        match self {
+            Self::Download => queue.read_counts().acknowledged_bytes,
+            Self::Upload => queue.get_received_bytes(),
+        }
+    }
+}
+
+/// The connections of one address.
+struct Client {
+    /// By [`SendQueue::get_id`], each with its byte count at the start of the current sample.
+    queues: foldhash::HashMap<usize, (SendQueue, u64)>,
+    requested_at: Instant,
+    /// Each [`RequestGuard`] holds a clone.
+    token: Arc<()>,
+    /// Whether it was transferring at the start of the current sample.
+    was_transferring: bool,
+}
+
+impl Client {
+    fn is_transferring(&self, direction: Direction) -> bool {
+        let mut queues = self.queues.values();
+        match direction {
+            Direction::Download => queues.any(|(queue, _)| queue.read_counts().queued_bytes > 0),
+            Direction::Upload => Arc::strong_count(&self.token) > 1,
+        }
+    }
+
+    /// Adds the traffic since the previous call to `sample`, and returns whether a connection is open.
+    fn add_to_sample(&mut self, direction: Direction, sample: &mut Sample) -> bool {
+        let mut byte_count = 0;
+        self.queues.retain(|_, (queue, sampled_bytes)| {
+            let total_bytes = direction.count_bytes(queue);
+            byte_count += total_bytes - std::mem::replace(sampled_bytes, total_bytes);
+            !queue.read_counts().is_closed
+        });
+        let is_transferring = self.is_transferring(direction);
+        sample.add_reader(byte_count, self.was_transferring || is_transferring);
+        self.was_transferring = is_transferring;
+        !self.queues.is_empty()
+    }
+}
+
+struct Clients {
+    direction: Direction,
+    /// By [`get_host_prefix`].
+    clients: foldhash::HashMap<IpAddr, Client>,
+    /// Here and in `limit`, all transfers of one address count as one.
+    class: Class,
+    limit: ResponseLimit,
+    /// In bytes per second.
+    peak_rate: f64,
+    peak_time: Instant,
+    /// When the rate last reached [`MIN_PEAK_SHARE`].
+    high_rate_time: Instant,
+    scanned_at: Instant,
+    sampled_at: Instant,
+    has_refusals: bool,
+}
+
+impl Clients {
+    fn new(direction: Direction) -> Self {
+        Self {
+            direction,
+            clients: foldhash::HashMap::default(),
+            class: Class::new(MAX_ADMISSION_GAP),
+            limit: ResponseLimit::default(),
+            peak_rate: 0.0,
+            peak_time: Instant::now(),
+            high_rate_time: Instant::now(),
+            scanned_at: Instant::now(),
+            sampled_at: Instant::now(),
+            has_refusals: false,
+        }
+    }
+
+    fn has_capacity(&self, limit_factor: usize) -> bool {
+        let max_count = self.limit.get_max_count();
+        max_count.is_none_or(|max_count| self.class.response_count < max_count * limit_factor)
+            || self.high_rate_time.elapsed() > LOW_RATE_TIMEOUT
+    }
+
+    fn count_clients(&mut self, now: Instant) {
+        self.scanned_at = now;
+        let is_active = |client: &&Client| {
+            now - client.requested_at < SCAN_INTERVAL || client.is_transferring(self.direction)
+        };
+        self.class.response_count = self.clients.values().filter(is_active).count();
+    }
+
+    fn update_limit(&mut self, now: Instant) {
+        self.count_clients(now);
+        let mut sample = Sample {
+            duration: now - std::mem::replace(&mut self.sampled_at, now),
+            response_count: self.class.response_count,
+            has_refusals: std::mem::take(&mut self.has_refusals),
+            ..Sample::default()
+        };
+        self.clients
+            .retain(|_, client| client.add_to_sample(self.direction, &mut sample));
+        self.limit.record_sample(sample);
+        let rate = sample.acknowledged_bytes as f64 / sample.duration.as_secs_f64();
+        if rate >= self.peak_rate || now - self.peak_time > PEAK_LIFETIME {
+            self.peak_rate = rate;
+            self.peak_time = now;
+        }
+        if rate >= MIN_PEAK_SHARE * self.peak_rate {
+            self.high_rate_time = now;
+        }
+    }
+
+    /// Returns the client's token, or the delay for `Retry-After`.
+    fn admit_request(
+        &mut self,
+        address: IpAddr,
+        queue: &SendQueue,
+        limit_factor: Option<usize>,
+    ) -> Result<Arc<()>, Duration> {
+        let now = Instant::now();
+        if now - self.sampled_at >= SAMPLE_INTERVAL {
+            self.update_limit(now);
+        }
+        if let Some(limit_factor) = limit_factor {
+            if self.limit.get_max_count().is_some() && now - self.scanned_at >= SCAN_INTERVAL {
+                self.count_clients(now);
+            }
+            let has_capacity = self.has_capacity(limit_factor);
+            let result = self.class.admit_request(has_capacity, &self.limit, now);
+            self.has_refusals |= result.is_err();
+            result?;
+        }
+        let client = self
+            .clients
+            .entry(get_host_prefix(address))
+            .or_insert_with(|| Client {
+                queues: foldhash::HashMap::default(),
+                requested_at: now,
+                token: Arc::default(),
+                was_transferring: false,
+            });
+        client.requested_at = now;
+        client
+            .queues
+            .entry(queue.get_id())
+            .or_insert_with(|| (queue.clone(), self.direction.count_bytes(queue)));
+        Ok(client.token.clone())
+    }
+}
+
+/// Admits new transfers while the started ones leave space on the link.
+pub struct ClientLimit(Mutex<Clients>);
+
+/// Counts a client as uploading until it is dropped.
+pub struct RequestGuard {
+    _token: Option<Arc<()>>,
+}
+
+impl ClientLimit {
+    pub fn new(direction: Direction) -> Self {
+        Self(Mutex::new(Clients::new(direction)))
+    }
+
+    /// Measures the connection of the request that has `extensions`. With a `limit_factor`, it fails with
+    /// the delay for `Retry-After` while that multiple of the limit is reached.
+    pub fn admit_request(
+        &self,
+        extensions: &Extensions,
+        limit_factor: Option<usize>,
+    ) -> Result<RequestGuard, Duration> {
+        let connection = extensions
+            .get::<SendQueue>()
+            .zip(extensions.get::<ConnectInfo<SocketAddr>>());
+        let admit_connection = |(queue, peer): (_, &ConnectInfo<SocketAddr>)| {
+            self.0.lock().admit_request(peer.ip(), queue, limit_factor)
+        };
+        let _token = connection.map(admit_connection).transpose()?;
+        Ok(RequestGuard { _token })
+    }
+}
