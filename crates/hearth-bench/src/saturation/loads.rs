@@ -55,13 +55,13 @@ pub(super) struct LoadOptions {
     #[arg(long, default_value_t = 1_000_000)]
     link_bytes_per_second: u32,
     /// The share of a core for each replica or scheduler, in percent.
-    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u16).range(1..))]
     cpu_percent: u16,
     /// The builders, each of its own operator.
     #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u16).range(1..))]
     machine_count: u16,
     /// The records that are signed ahead of `appends`. It fails once they are used up.
-    #[arg(long, default_value_t = 600_000)]
+    #[arg(long, default_value_t = 1_000_000)]
     record_count: usize,
     /// All clients come from one address, as behind a reverse proxy.
     #[arg(long)]

@@ -130,7 +130,7 @@ impl Driver {
         name: String,
         arrivals: Arrivals,
         duration: Duration,
-        is_finished: impl Fn(&BTreeSet<usize>) -> bool,
+        mut is_finished: impl FnMut(&BTreeSet<usize>) -> bool,
     ) -> Result<&PhaseReport> {
         let started_at = Instant::now();
         let deadline = started_at + duration;
@@ -278,10 +278,13 @@ impl SaturationCommand {
             driver.check_target(is_pause || has_throughput, "throughput");
             driver.check_target(is_pause || !has_election, "no election");
 
-            let first_later_index = driver.operation_count;
+            // The last operations that arrived during the backlog must finish too.
+            let mut end_index = None;
             let is_drained = |indexes: &BTreeSet<usize>| {
-                indexes.len() <= max_drained_count
-                    && indexes.range(..first_later_index).next().is_none()
+                if indexes.len() <= max_drained_count {
+                    end_index.get_or_insert(indexes.last().map_or(0, |index| index + 1));
+                }
+                end_index.is_some_and(|index| indexes.range(..index).next().is_none())
             };
             let phase = driver
                 .run_phase(
