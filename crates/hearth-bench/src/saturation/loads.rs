@@ -73,7 +73,7 @@ pub(super) struct LoadOptions {
 pub(super) enum Clients {
     Downloads(Vec<Machine>, Arc<Manifest>),
     Uploads(Vec<Machine>),
-    Installs(Crowd),
+    Installs(Box<Crowd>),
     Appends(Vec<Machine>, Vec<Signed<Record>>),
     Polls(Vec<Machine>),
 }
@@ -260,7 +260,7 @@ impl LoadOptions {
                 let clients = if self.load == Load::Downloads {
                     Clients::Downloads(create_machines(&genesis)?, network.manifest.clone())
                 } else {
-                    Clients::Installs(Crowd::from_network(&network, urls, !self.one_address))
+                    Clients::Installs(Crowd::from_network(&network, urls, !self.one_address).into())
                 };
                 Ok((
                     Servers::new(&genesis, pids, None, (cache, network))?,
