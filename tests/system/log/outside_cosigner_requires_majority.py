@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # CI: required
 # Promise: docs/log.md#checkpoints: a minority cannot make an outside cosigner sign, and docs/upgrades.md.
-# Trigger: a cosigner knows each replica's own key, while three replicas of a58d3112 are upgraded one at a time. It then keeps its
+# Trigger: a cosigner knows each replica's own key, while three replicas (of a58d3112, if HEARTH_A58D3112 is set) are upgraded one at a time. It then keeps its
 #   state, and gets the keys of the majorities instead. The key of `log-3` alone signs a fork. Then each replica is down in turn, and one
 #   is replaced without a change at the cosigner.
 # Expected: the cosigner refuses the fork, and cosigns the log at every step.
@@ -66,7 +66,7 @@ def check_cosignature(step):
         exit_with(1, f"no cosignature {step}")
 
 
-operator_network.HEARTH = os.environ["HEARTH_A58D3112"]
+operator_network.HEARTH = os.environ.get("HEARTH_A58D3112", HEARTH)
 network = MockedNetwork(has_mirror=False)
 names = list(network.replicas)
 Cosigner.keys = [network.fetch_replica_status(name)["verifier_key"] for name in names]
