@@ -34,6 +34,7 @@ const TOKENS_PER_SECOND: NonZeroU32 = NonZeroU32::new(200_000).unwrap();
 const MAX_TOKEN_COUNT: NonZeroU32 = NonZeroU32::new(60 * TOKENS_PER_SECOND.get()).unwrap();
 /// A body up to this size is read into memory first, so its upload needs no reservation.
 const MAX_BUFFERED_BODY_BYTES: u64 = 16 << 10;
+const QUOTA_ERROR_SUFFIX: &str = "bytes exceed the operator's share of the space for unbound blobs";
 /// When an unfinished upload checks whether the blob arrived just before it began. A later arrival
 /// cancels it, so an idle upload takes no further step (journal/upload-overload.md).
 const REDUNDANCY_CHECK_DELAY: Duration = Duration::from_secs(2);
@@ -211,8 +212,7 @@ where
 }
 
 fn create_quota_error(stored_size: u64) -> HttpError {
-    let message =
-        format!("{stored_size} bytes exceed the operator's share of the space for unbound blobs");
+    let message = format!("{stored_size} {QUOTA_ERROR_SUFFIX}");
     HttpError::new(StatusCode::INSUFFICIENT_STORAGE, message)
 }
 
@@ -252,9 +252,12 @@ impl Mirror {
         Ok(guard)
     }
 
-    /// A partial file is deleted after its failed write, so the disk may no longer look full.
+    /// A partial file is deleted after its failed write, so the disk may no longer look full. The last
+    /// chunk of an upload that the quota evicts fails with the same status, and is no fault of the disk.
     fn report_write_error(&self, error: &HttpError) {
-        if error.status == StatusCode::INSUFFICIENT_STORAGE {
+        if error.status == StatusCode::INSUFFICIENT_STORAGE
+            && !error.message.ends_with(QUOTA_ERROR_SUFFIX)
+        {
             self.report_disk_error(&std::io::ErrorKind::StorageFull.into());
         }
     }

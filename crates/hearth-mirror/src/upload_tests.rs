@@ -42,6 +42,16 @@ async fn a_file_that_is_evicted_before_it_is_recorded_is_no_disk_error() {
     assert_eq!(mirror.check_health(), Ok(()));
 }
 
+#[tokio::test]
+async fn an_exceeded_quota_is_no_disk_error_but_a_failed_write_is() {
+    let (_root, mirror) = open_mirror();
+    mirror.report_write_error(&mirror.confirm_upload(Insertion::Evicted, 100).unwrap_err());
+    assert_eq!(mirror.check_health(), Ok(()));
+    let write_error = std::io::Error::from(std::io::ErrorKind::StorageFull);
+    mirror.report_write_error(&convert_upload_error(write_error.into()));
+    assert!(mirror.check_health().is_err());
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_last_chunk_fails_if_its_file_is_deleted_before_it_is_recorded() {
     let (_root, mirror) = open_mirror();
