@@ -32,6 +32,8 @@ pub(crate) const RETRY_HEADER: &str = "hearth-retry";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a driver thread that computes may delay one command. Beyond it, an endless loop is likelier than load.
 const MAX_BUSY_DURATION: Duration = Duration::from_secs(60);
+/// The share of a core from which that thread counts as computing. Between reads of a slow disk it uses less.
+const MIN_BUSY_SHARE: f64 = 0.01;
 const RESIGNATION_TIMEOUT: Duration = Duration::from_secs(1);
 const RESIGNATION_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_RESPONSE_BYTES: usize = 1 << 20;
@@ -159,7 +161,8 @@ impl Node {
             while Instant::now() < deadline {
                 let cpu_time = self.driver.read_cpu_time();
                 sleep(PROBE_INTERVAL).await;
-                if self.driver.read_cpu_time() > cpu_time {
+                if self.driver.read_cpu_time() >= cpu_time + PROBE_INTERVAL.mul_f64(MIN_BUSY_SHARE)
+                {
                     self.election.record_progress(Duty::ReadLog);
                 }
             }

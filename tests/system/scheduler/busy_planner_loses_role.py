@@ -2,7 +2,7 @@
 # CI: required
 # Promises: S14 (a planner hands over only to a node that can do better), docs/scheduler-rules.md#failures.
 # Trigger: for 12 s the planner's thread uses CPU time and completes no batch, as under the load of a very large release. The script
-#   holds that thread with ptrace, and wakes it every 50 ms. It then stops waking it, so the thread is blocked as on a hung disk.
+#   holds that thread with ptrace, and makes it run an endless loop. It then stops it, so the thread is blocked as on a hung disk.
 # Expected: the busy planner keeps its role, the blocked one is replaced, and a release is then installable.
 # Got: the busy planner was replaced after 6 s, because it "cannot follow the log".
 # CONTROL=1 omits the first 12 s.
@@ -12,13 +12,15 @@ from harness import require
 from partitioned_cluster import IS_CONTROL, format_synthetic_package, publish_packages, require_status_zero, run_case, wait_until
 
 PTRACE_CONT, PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 7, 17, 0x4206, 0x4207
+PTRACE_GETREGS, PTRACE_SETREGS = 12, 13
+ORIG_RAX_INDEX, RIP_INDEX = 15, 16
 WAIT_FOR_THREADS = 0x40000000
 FUTEX_SYSCALL_NUMBER = "202"
 LIBC = ctypes.CDLL(None, use_errno=True)
 
 
-def call_ptrace(request, thread_id):
-    require(LIBC.ptrace(request, thread_id, None, None) == 0, f"ptrace request {request} failed: {os.strerror(ctypes.get_errno())}")
+def call_ptrace(request, thread_id, data=None):
+    require(LIBC.ptrace(request, thread_id, None, data) == 0, f"ptrace request {request} failed: {os.strerror(ctypes.get_errno())}")
 
 
 def stop_idle_thread(task_directory):
@@ -35,11 +37,27 @@ def stop_idle_thread(task_directory):
     require(False, "the planner's thread is never idle")
 
 
-def wake_thread(thread_id):
-    """The pending interrupt stops the thread again before it leaves the kernel."""
-    call_ptrace(PTRACE_INTERRUPT, thread_id)
+def find_endless_loop(process_id):
+    """Returns the address of the x86-64 instruction `jmp .` in the program's code."""
+    mapping = next(line for line in Path(f"/proc/{process_id}/maps").read_text().splitlines() if " r-xp " in line)
+    start, end = (int(text, 16) for text in mapping.split()[0].split("-"))
+    with open(f"/proc/{process_id}/mem", "rb") as memory:
+        memory.seek(start)
+        return start + memory.read(end - start).index(b"\xeb\xfe")
+
+
+def spin_thread(thread_id, loop_address, duration):
+    """Lets the stopped thread compute for `duration` seconds, and then restores its registers."""
+    saved_registers = (ctypes.c_ulong * 27)()
+    call_ptrace(PTRACE_GETREGS, thread_id, saved_registers)
+    registers = type(saved_registers)(*saved_registers)
+    registers[ORIG_RAX_INDEX], registers[RIP_INDEX] = -1, loop_address
+    call_ptrace(PTRACE_SETREGS, thread_id, registers)
     call_ptrace(PTRACE_CONT, thread_id)
+    time.sleep(duration)
+    call_ptrace(PTRACE_INTERRUPT, thread_id)
     os.waitpid(thread_id, WAIT_FOR_THREADS)
+    call_ptrace(PTRACE_SETREGS, thread_id, saved_registers)
 
 
 def check_busy_planner(cluster):
@@ -49,10 +67,7 @@ def check_busy_planner(cluster):
     tasks = Path(f"/proc/{planner.process.pid}/task").iterdir()
     thread_id = stop_idle_thread(next(path for path in tasks if (path / "comm").read_text() == "scheduler\n"))
     try:
-        end_time = time.time() + (0 if IS_CONTROL else 12)
-        while time.time() < end_time:
-            wake_thread(thread_id)
-            time.sleep(0.05)
+        spin_thread(thread_id, find_endless_loop(planner.process.pid), 0 if IS_CONTROL else 12)
         if standby.get_status().get("is_planner"):
             return False, "the busy planner was replaced"
         start_time = time.time()
