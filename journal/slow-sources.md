@@ -52,6 +52,14 @@ fast mirrors were cancelled for it. That was found by reading. Such responses ar
 ## Not done
 
 - Mirrors do not refuse bundles or uploads on a full link. The duplicates are gone, so a backlog drains, but a lasting overload still divides the link until requests time out.
-- A volunteer's cache gives other caches' fills no priority over builders.
-- The simulator still sends a builder to the mirrors after six answers of 429.
-- `blob_served_bytes` counted the whole range of a request. It now counts each frame that is passed to the connection, and still all of a blob of up to 1 MiB. No page of the journal names it.
+
+[Overload of the caches](cache-overload.md) later changed the rows of a builder's inputs and of fills.
+
+## The metric `blob_served_bytes`
+
+It counted the whole range of a request. It now counts each frame that is passed to the connection, and still all of a blob of up to 1 MiB.
+
+The journal's figures of a rebuild's egress did not use it. `mirror_egress_bytes` and `cache_egress_bytes` are counted by the benchmark's proxies as they forward the bytes, and by
+the links of the simulator. No commit of crates/hearth-bench or benchmarks/ has named the metric. Its only reader is tests/system/mirror/full_mirror_downloads_without_end.py, so
+the 1,193 to 2,820 MB that this script reported on a58d3112 are requested bytes, and too high for downloads that were abandoned. Figures that were sampled by hand during a run, such as the
+megabytes a second of one mirror in [Where the time goes](where-time-goes.md), have no record of their source.

@@ -35,6 +35,10 @@ impl Link {
         self.reserve_scaled_bytes(now_ms, byte_count, 1.0)
     }
 
+    pub(crate) fn compute_transmission_ms(&self, byte_count: u64) -> f64 {
+        byte_count as f64 / self.bytes_per_ms
+    }
+
     pub(crate) fn count_queued_bytes(&self, now_ms: f64) -> u64 {
         ((self.idle_at_ms - now_ms) * self.bytes_per_ms) as u64
     }

@@ -142,6 +142,17 @@ impl Builder {
         self.http.post(url).body(body)
     }
 
+    /// Call it before the runs of the same response start.
+    pub(crate) fn record_list_offer(&self, offer: Option<ListOffer>) {
+        self.list_offer.send_if_modified(|old| {
+            let is_new = std::mem::replace(old, offer) != offer;
+            if is_new && offer.is_some_and(|offer| offer.version != EMPTY_LIST_VERSION) {
+                self.volunteers.expect_entries();
+            }
+            is_new
+        });
+    }
+
     /// Fetches the list whenever a poll's response states another version. It never returns.
     pub(crate) async fn follow_cache_list(&self) {
         let mut offers = self.list_offer.subscribe();

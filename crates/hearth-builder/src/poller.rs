@@ -373,9 +373,7 @@ impl<E: Executor> Poller<E> {
             scheduler_index: self.scheduler_index,
             version,
         });
-        self.builder
-            .list_offer
-            .send_if_modified(|old| std::mem::replace(old, offer) != offer);
+        self.builder.record_list_offer(offer);
         if !response.assignments.is_empty() {
             let tasks = response.assignments.iter_mut().map(|each| &mut each.task);
             let decoder = &mut self.closure_decoder;

@@ -11,6 +11,20 @@ pub const MAX_CACHE_REQUEST_COUNT: usize = 32;
 pub(crate) const PLACEMENT_HEADER: &str = "hearth-placement";
 /// How many caches share the first requests for a blob.
 const FIRST_WINDOW_LENGTH: usize = 2;
+/// After this many answers of 429 in one round, a builder asks further caches for stored copies.
+const MAX_BUSY_COUNT: usize = 2;
+/// When this many caches answer 202 or 429 in one round, the cause is congestion and not a liar.
+pub(crate) const CONGESTED_CACHE_COUNT: usize = 3;
+const FIRST_FILL_PROBABILITY: f64 = 1.0 / 16.0;
+
+/// Returns the probability that a builder's next request may start a fill, after those answers of 429
+/// and 202 in its round. So a popular blob gains copies, and an overload of all caches copies few others.
+pub fn compute_fill_probability(busy_count: usize, pending_count: usize, round_index: u32) -> f64 {
+    if busy_count < MAX_BUSY_COUNT && busy_count + pending_count < CONGESTED_CACHE_COUNT {
+        return 1.0;
+    }
+    (FIRST_FILL_PROBABILITY * f64::from(round_index).exp2()).min(1.0)
+}
 
 fn hash_bytes(bytes: &[u8]) -> u64 {
     let hash = blake3::hash(bytes);

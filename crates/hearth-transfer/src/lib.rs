@@ -36,6 +36,7 @@ pub use authorization::UploadAuthorization;
 pub use batch::{BATCH_PATH, MAX_BATCH_LENGTH, format_batch_query};
 pub use cache_order::{
     CacheIdentity, CacheOrder, MAX_CACHE_ATTEMPT_COUNT, MAX_CACHE_REQUEST_COUNT, PlacementKey,
+    compute_fill_probability,
 };
 pub use chunk::{ChunkRequest, ChunkResponse, Encoding};
 pub use delta::{BASE_HEADER, DeltaBase, MIN_DELTA_BLOB_BYTES};

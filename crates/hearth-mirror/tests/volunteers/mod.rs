@@ -538,6 +538,49 @@ async fn a_pause_of_all_caches_sends_no_reader_to_the_mirror() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_first_download_waits_for_an_offered_list() {
+    let fleet = Fleet::start(&[0]);
+    let [first_blob, second_blob] = [100, 200].map(|size| fleet.insert_blob(size));
+    let reader = fleet.create_fetcher(ReaderRole::Builder);
+    reader.list.expect_entries();
+    fleet.fetch_blob(&reader, first_blob).await;
+    assert_eq!(fleet.list_request_counts(), [0]);
+
+    reader.list.expect_entries();
+    let operator = OperatorId(9);
+    let set_entries = async {
+        let entries = fleet.list_entries(operator);
+        reader
+            .list
+            .set_entries(&entries, &PublicKey([255; 32]), operator);
+    };
+    tokio::join!(biased; fleet.fetch_blob(&reader, second_blob), set_entries);
+    assert!(fleet.caches[0].sent_bytes.load(Relaxed) > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cache_that_defers_the_whole_wait_is_checked_behind_a_slow_mirror() {
+    let fleet = Fleet::start(&[0]);
+    let blob = fleet.insert_blob(100);
+    fleet.set_cache_faults(Fault::Answers(StatusCode::TOO_MANY_REQUESTS));
+    *fleet.mirror.fault.lock() = Fault::Delays;
+    let reader = fleet.create_reader(9);
+    // Once the download has moved to the mirror, only a check sends requests to the cache.
+    let wait_for_check = async {
+        while fleet.mirror.request_count.load(Relaxed) == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let request_count = fleet.list_request_counts()[0];
+        while fleet.list_request_counts()[0] == request_count {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let wait_for_check = tokio::time::timeout(TEST_TIMEOUT, wait_for_check);
+    let (result, ()) = tokio::join!(wait_for_check, fleet.fetch_blob(&reader, blob));
+    result.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_refused_batch_is_repeated_as_a_batch() {
     let fleet = Fleet::start(&[0]);
     let blobs = Vec::from_iter((100..160).map(|size| (fleet.insert_blob(size), PLACEMENT)));

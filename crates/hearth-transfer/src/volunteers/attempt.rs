@@ -8,9 +8,8 @@ use hearth_io::HttpClient;
 use tokio::time::Instant;
 
 use super::health::{ProbeTarget, VolunteerState};
-use super::{
-    CACHE_HOLD_DURATION, CacheRequestKind, Download, LastAttempt, ReaderRole, compute_fill_timeout,
-};
+use super::session::{Download, LastAttempt};
+use super::{CACHE_HOLD_DURATION, CacheRequestKind, ReaderRole, compute_fill_timeout};
 use crate::batch::fetch_batch;
 use crate::fetcher::Engine;
 use crate::frame_reader::BlobContext;

@@ -1,0 +1,59 @@
+# Overload of the volunteers' caches
+
+**Problem.** After [Slow sources](slow-sources.md) the miniatures with six honest caches passed, but `large --scale 0.1` with a tenth of the mirrors' links still filled them.
+Each mirror sent 7.3 GB, with the setup, for under 1 GB of distinct blobs, and most requests there were builders'. That run had churn, faulty caches, eviction, and hosts short of CPU.
+
+## Causes
+
+They were found by reading, unless a figure is given.
+
+| Cause | Change |
+|---|---|
+| A batch that got 429 was repeated as up to 96 single requests to the same cache | It is one answer of 429 for each blob, and they stay in batches |
+| A cache started the fill before it took a slot, so a refused request still made a copy. Each 429 or 202 then sent the blob to a further cache, up to six | The slot comes first. After two answers of 429 or three deferrals, 1 request in 16 may fill |
+| 429 came at once, so a full cache was asked again within a round trip | Requests queue for 250 ms, and each 429 halves a download's concurrency |
+| A fill competed with the builders that waited for it | Fills have 8 more slots |
+| After 24 s of 202 all builders went to the mirrors, whose queue was the cause | 124 s if three caches defer, and for fills |
+| A cache that returned, or was missing from its own list, filled from the mirrors | It computes its own rank, and asks its successor first |
+| Copies for a cache's own readers evicted the blobs for which it is first | Copies go first. This is 8ca03683 again, whose gain the builders' overflow had hidden |
+| An offline cache stayed listed for 10 minutes, so 38 of 100 entries cost each machine 1 s and then probes | It is omitted after 15 s |
+| A stall of 1 s demoted a cache for up to 512 s, however much it had delivered | Deliveries erase failures, and a builder gives one such cache 8 s before it asks a mirror |
+| A builder that had just started had runs before it had the list | It waits up to 2 s |
+| Connections closed after 3 s, or beyond 512, and each probe of a silent cache discarded all of a builder's | 20 s, 8,192, and only a timeout on a used connection discards them |
+
+The limit of 512 was meant to spare a home router's table. But a router also keeps a closed connection for minutes, so more handshakes make that table larger.
+
+## Measurements
+
+Real processes on 32 shared cores, at a load average of 100 to 340, one run each. So the times are rough, and the changes were measured only together.
+
+| `large --scale 0.04 --seed 7701 --cache-share 0.24`: 400 machines, 32 caches, mirrors of 8 Mbit/s | 5a778f0b | With the first four rows, the successor, the list and the connections |
+|---|---|---|
+| Packages installable after 240 s, of about 8,050 | 5,300 | 6,400 |
+| Time until 7,980 were (the simulator's p99 is 397 s) | 622 s | under 440 s |
+| Connections opened for each run, to any node. The benchmark's proxies count each twice | 12.8 | 3.3 |
+| Attempts of blobs that ended in a stall | 24,700 in the first 270 s | 11,200 in all |
+
+With the eviction order and the longer wait too (d0d15eed), `large --scale 0.1` finished, and each mirror had sent 0.4 GB after 400 s.
+
+The downloads of a simulated `large --scale 0.1 --seed 270110201` were also replayed through a model of its 8 honest caches, with their churn and their space. It has no links and no timeouts.
+
+REPLAY
+
+## Wrong guesses
+
+- **Eviction.** All caches were full, so it looked like the cause. In the replay it leaves the mirrors at a seventh of their links at most.
+- **A low rate of runs with every slot occupied is no proof of a collapse.** The simulator, which has no timeouts, falls from 400 to 50 runs a second at the same point of that workload. Long builds come late.
+- **The check of a refusing cache was enough for [its script](bugs/mirror/refusing_cache_delays_every_run.md).** One builder had no list during its first runs, and so waited after the others.
+
+## Costs
+
+- Three dishonest operators whose keys rank first for a blob can delay it by 124 s instead of 24 s, and are then checked and skipped.
+- A machine that loses all its caches waits 8 s once. So does each stall of a cache that is the only usable one and delivers between its stalls.
+- The first fill of a blob takes one more round trip, or 250 ms if the successor is of an earlier release.
+- A request to a full cache is refused after 250 to 500 ms instead of at once.
+
+## Not done
+
+- **The first stall of a listed cache still costs each machine 1 s.** A shorter timeout cannot tell silence from a hold of 250 to 500 ms. A hedge needs two attempts with one destination.
+- **A cold closure still makes about one request for each cache.** They now reuse connections. Whether the setup of `large` still needs `--share-setup-inputs` was not measured.
