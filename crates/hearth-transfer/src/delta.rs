@@ -14,7 +14,7 @@ use bytes::Bytes;
 use hearth_blob::{
     BlobError, FRAME_BYTES, FrameIndex, NarReader, PartialNar, TreeReader, VerifiedFrame, hash_path,
 };
-use hearth_core::{BlobId, BlobRef};
+use hearth_core::BlobRef;
 use hearth_io::RequestBuilder;
 use tokio::time::Instant;
 
@@ -24,6 +24,8 @@ use crate::progress::ByteCounts;
 use crate::segments::SEGMENT_FRAME_COUNT;
 
 pub const BASE_HEADER: &str = "hearth-delta-base";
+/// The NAR size of that base, with which a volunteer's cache can fetch it.
+pub(crate) const BASE_SIZE_HEADER: &str = "hearth-delta-base-size";
 /// Repeats the `Range` header, which caching proxies remove.
 pub(crate) const DELTA_RANGE_HEADER: &str = "hearth-delta-range";
 /// The header of RFC 7240, and its value that asks only for deltas that are already computed.
@@ -50,7 +52,7 @@ pub struct DeltaBase {
 /// What one request says about deltas.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct DeltaRequest {
-    base_id: BlobId,
+    base: BlobRef,
     /// Whether the server should wait for deltas that it has yet to compute.
     allows_wait: bool,
 }
@@ -67,7 +69,9 @@ impl DeltaRequest {
         if !self.allows_wait {
             request = request.header(PREFER_HEADER, NO_WAIT_PREFERENCE);
         }
-        request.header(BASE_HEADER, self.base_id.to_string())
+        request
+            .header(BASE_HEADER, self.base.id.to_string())
+            .header(BASE_SIZE_HEADER, self.base.size)
     }
 }
 
@@ -183,7 +187,7 @@ impl BaseState {
             }
         };
         (!self.is_disabled.load(Relaxed)).then(|| DeltaRequest {
-            base_id: self.blob.id,
+            base: self.blob,
             // After a longer request there may be no other in which to correct the choice.
             allows_wait: frames.len() > SEGMENT_FRAME_COUNT || is_slower_than_encoder,
         })
@@ -255,7 +259,7 @@ mod tests {
     async fn large_blob_waits_for_deltas_only_while_it_is_slower_than_the_encoder() {
         let create_state = |size| {
             let blob = BlobRef {
-                id: BlobId([0; 32]),
+                id: hearth_core::BlobId([0; 32]),
                 size,
             };
             BaseState::from_tree(

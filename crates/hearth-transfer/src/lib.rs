@@ -51,5 +51,5 @@ pub use tasks::{DISK_QUEUE, WaitCounter, run_blocking, run_disk_step};
 pub use upload::{Content, UploadError, Uploader};
 pub use volunteers::{
     CACHE_DECLINE_DURATION, CACHE_HOLD_DURATION, CacheRequestKind, PlacedJob, ReaderRole,
-    VolunteerFetcher, VolunteerList,
+    VolunteerFetcher, VolunteerList, parse_delta_base,
 };

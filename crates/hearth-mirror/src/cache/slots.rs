@@ -18,6 +18,9 @@ const MAX_OPERATOR_RESPONSE_COUNT: usize = MAX_CACHE_REQUEST_COUNT * 3 / 4;
 /// Further slots that only other caches' fills take.
 const FILL_SLOT_COUNT: usize = 8;
 
+/// A link with this many responses at once is taken to be full.
+const FULL_LINK_RESPONSE_COUNT: usize = 8;
+
 /// The operator's permit, and the cache's.
 pub(super) type ResponseSlot = [OwnedSemaphorePermit; 2];
 
@@ -35,6 +38,10 @@ impl ResponseSlots {
             fill_slots: Arc::new(Semaphore::new(FILL_SLOT_COUNT)),
             operator_slots: Mutex::default(),
         }
+    }
+
+    pub(super) fn is_link_full(&self) -> bool {
+        MAX_CACHE_REQUEST_COUNT - self.shared_slots.available_permits() >= FULL_LINK_RESPONSE_COUNT
     }
 
     /// Fails with 429 at `deadline`.

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, select_ok};
 use hearth_blob::{BlobDirectory, BlobError, get_max_stored_size};
 use hearth_core::{BlobId, BlobRef};
-use hearth_io::Registry;
+use hearth_io::{Registry, SizedLru};
 use hearth_transfer::server::{Fill, ServerHooks};
 use hearth_transfer::{
     Destination, FetchError, PlacedJob, PlacementKey, VolunteerFetcher, run_blocking,
@@ -37,6 +37,11 @@ const MIN_SMALL_DOWNLOAD_COUNT: u32 = 4;
 /// For each [`DownloadQueue`].
 const MAX_ACTIVE_DOWNLOAD_COUNT: usize = 128;
 const MAX_QUEUED_DOWNLOAD_COUNT: usize = 20_000;
+/// A delta base is fetched when this many responses have lacked it, among the latest bases of the second number.
+const MIN_BASE_MISS_COUNT: u32 = 3;
+const MAX_MISSED_BASE_COUNT: u64 = 1024;
+/// With this many downloads, their sources are congested, and no base is fetched.
+const CONGESTED_DOWNLOAD_COUNT: usize = 32;
 /// For how long after a failed write the cache reports itself unhealthy.
 const WRITE_ERROR_LIFETIME: Duration = Duration::from_secs(30);
 
@@ -73,6 +78,8 @@ pub(super) struct CacheStore {
     usage: Mutex<EvictionOrder>,
     /// Keyed by size too, so that a client with a wrong size fails only its own request.
     downloads: Mutex<HashMap<BlobRef, Download>>,
+    /// The number of responses that have lacked each delta base. Every entry has the size 1.
+    base_miss_counts: Mutex<SizedLru<BlobRef, u32>>,
     small_queue: DownloadQueue,
     large_queue: DownloadQueue,
     download_count: Counter,
@@ -102,6 +109,7 @@ impl CacheStore {
             max_stored_bytes: max_bytes - download_bytes - small_download_bytes,
             usage: Mutex::default(),
             downloads: Mutex::default(),
+            base_miss_counts: Mutex::default(),
             small_queue: DownloadQueue::new(small_download_bytes),
             large_queue: DownloadQueue::new(download_bytes),
             download_count: Counter::default(),
@@ -236,6 +244,21 @@ impl CacheStore {
             .entry(blob)
             .or_insert(download.boxed().shared())
             .clone())
+    }
+
+    /// Starts one download of a delta `base` that several readers have, so that later ones get deltas.
+    pub(super) fn record_base_miss(self: &Arc<Self>, base: BlobRef, placement: PlacementKey) {
+        if self.downloads.lock().len() >= CONGESTED_DOWNLOAD_COUNT {
+            return;
+        }
+        let mut counts = self.base_miss_counts.lock();
+        let miss_count = counts.remove(&base).unwrap_or(0).saturating_add(1);
+        counts.insert(base, miss_count, 1);
+        counts.evict_entries(MAX_MISSED_BASE_COUNT, |_| true);
+        drop(counts);
+        if miss_count == MIN_BASE_MISS_COUNT {
+            drop(self.join_download(base, placement));
+        }
     }
 
     async fn wait_for_download(self: &Arc<Self>, blob: BlobRef, placement: PlacementKey) -> Fill {

@@ -26,6 +26,7 @@ use hearth_io::{HttpError, Listener, Registry, ServerLimits};
 use hearth_transfer::server::BlobServer;
 use hearth_transfer::{
     CACHE_DECLINE_DURATION, CACHE_HOLD_DURATION, CacheRequestKind, VolunteerFetcher,
+    parse_delta_base,
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -169,6 +170,7 @@ async fn limit_response(
 ) -> Result<Response, HttpError> {
     let operator = cache.admit_reader(request.headers())?;
     let kind = CacheRequestKind::from_headers(request.headers());
+    let base = parse_delta_base(request.headers());
     let started_at = Instant::now();
     let acquire_slot = |timeout| {
         cache
@@ -205,6 +207,13 @@ async fn limit_response(
         None if kind.may_fill => acquire_slot(2 * CACHE_HOLD_DURATION).await?,
         None => acquire_slot(CACHE_HOLD_DURATION).await?,
     });
+    // A base costs the mirrors' links, so it is fetched only when this cache's own link is the limit.
+    if let Some((base, placement)) = base
+        && response.status() != StatusCode::IM_USED
+        && cache.slots.is_link_full()
+    {
+        READER.sync_scope(operator, || cache.store.record_base_miss(base, placement));
+    }
     let charge_chunk = move |bytes: Result<Bytes, axum::Error>| {
         let bytes = bytes?;
         let _slot = slot.clone();

@@ -636,6 +636,42 @@ async fn a_busy_cache_fills_and_responds_only_for_other_caches() {
     }
 }
 
+#[tokio::test]
+async fn a_cache_with_a_full_link_fetches_a_popular_delta_base_once() {
+    let fleet = Fleet::start(&[]);
+    let [base, target] = [100_000, 101_000].map(|size| fleet.insert_blob(size));
+    let fetcher = fleet.create_fetcher(ReaderRole::Cache);
+    let key = SecretKey::from_seed([0; 32]);
+    let cache = VolunteerCache::open(&fleet.root.path().join("cache"), &key, fetcher, LIMITS);
+    let cache = cache.unwrap();
+    let request_target = async |base: BlobRef| {
+        let [id, size] = [base.id.to_string(), base.size.to_string()];
+        let headers = [
+            (BASE_HEADER, id.as_str()),
+            ("hearth-delta-base-size", size.as_str()),
+            ("hearth-placement", "7"),
+        ];
+        send_request_with_headers(&cache, target, &format_authorization(0), &headers).await
+    };
+    let mut unread_responses = Vec::new();
+    for _ in 0..10 {
+        while request_target(base).await.status() != StatusCode::OK {}
+    }
+    assert_eq!(fleet.mirror.request_count.load(Relaxed), 1);
+    for _ in 0..10 {
+        unread_responses.push(request_target(base).await);
+    }
+    let wait_for_delta = async {
+        while request_target(base).await.status() != StatusCode::IM_USED {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(TEST_TIMEOUT, wait_for_delta)
+        .await
+        .unwrap();
+    assert_eq!(fleet.mirror.request_count.load(Relaxed), 2);
+}
+
 /// Returns the header of `operator` for the cache whose key has a seed of zeros.
 fn format_authorization(operator: u32) -> String {
     let secret = AccessKey::derive_secret(&SecretKey::from_seed([0; 32]));

@@ -24,7 +24,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::{CacheIdentity, CacheOrder, DeltaBase, Destination, FetchError, Fetcher, PlacementKey};
 pub(crate) use attempt::CacheRequestOptions;
 use health::VolunteerState;
-pub use request_kind::CacheRequestKind;
+pub use request_kind::{CacheRequestKind, parse_delta_base};
 use session::Session;
 
 /// How long a volunteer's cache holds a request for a blob that it is fetching, or for a response

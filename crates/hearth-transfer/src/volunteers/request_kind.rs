@@ -1,13 +1,30 @@
 //! What a request tells a volunteer's cache besides its blobs. Caches of earlier releases ignore it.
 
+use hearth_core::BlobRef;
 use hearth_io::RequestBuilder;
 use reqwest::header::{CACHE_CONTROL, HeaderMap};
 
 use super::ReaderRole;
+use crate::cache_order::PLACEMENT_HEADER;
 use crate::congestion::{FILL_PRIORITY, PRIORITY_HEADER};
+use crate::delta::BASE_SIZE_HEADER;
+use crate::{BASE_HEADER, PlacementKey};
 
 /// The directive of RFC 9111.
 const ONLY_IF_CACHED: &str = "only-if-cached";
+
+/// Returns the delta base that a request offers, and the placement that it shares with the target.
+pub fn parse_delta_base(headers: &HeaderMap) -> Option<(BlobRef, PlacementKey)> {
+    let get_text = |name: &str| headers.get(name)?.to_str().ok();
+    let base = BlobRef {
+        id: get_text(BASE_HEADER)?.parse().ok()?,
+        size: get_text(BASE_SIZE_HEADER)?.parse().ok()?,
+    };
+    Some((
+        base,
+        PlacementKey::parse_header(get_text(PLACEMENT_HEADER)?, 0)?,
+    ))
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct CacheRequestKind {
