@@ -12,9 +12,9 @@ use std::task::Poll;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::header::{AUTHORIZATION, RETRY_AFTER};
+use axum::http::header::{AUTHORIZATION, CONTENT_LENGTH, RETRY_AFTER};
 use axum::http::{HeaderMap, StatusCode};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::middleware::{Next, from_fn_with_state, map_response};
 use axum::response::Response;
 use axum::routing::get;
 use bytes::Bytes;
@@ -113,6 +113,7 @@ impl VolunteerCache {
         self.server
             .create_router()
             .layer(from_fn_with_state(self.clone(), limit_response))
+            .layer(map_response(remove_deferral_body))
             .route(CACHE_PROBE_PATH, get(get_probe))
     }
 
@@ -161,6 +162,15 @@ impl AsRef<[u8]> for Chunk {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
+}
+
+/// Readers do not read the body of a 202 or a 429, and an unread body closes their connection.
+async fn remove_deferral_body(mut response: Response) -> Response {
+    if [StatusCode::ACCEPTED, StatusCode::TOO_MANY_REQUESTS].contains(&response.status()) {
+        *response.body_mut() = Body::empty();
+        response.headers_mut().insert(CONTENT_LENGTH, 0.into());
+    }
+    response
 }
 
 async fn limit_response(

@@ -633,6 +633,8 @@ async fn a_busy_cache_fills_and_responds_only_for_other_caches() {
         assert_eq!(response.status(), expected_status, "{headers:?}");
         let mirror_count = fleet.mirror.request_count.load(Relaxed);
         assert_eq!(mirror_count, expected_mirror_count, "{headers:?}");
+        let body = axum::body::to_bytes(response.into_body(), usize::MAX).await;
+        assert_eq!(body.unwrap().is_empty(), expected_status == 429);
     }
 }
 
