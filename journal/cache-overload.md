@@ -38,7 +38,28 @@ With the eviction order and the longer wait too (d0d15eed), `large --scale 0.1` 
 
 The downloads of a simulated `large --scale 0.1 --seed 270110201` were also replayed through a model of its 8 honest caches, with their churn and their space. It has no links and no timeouts.
 
-REPLAY
+| Replay, for 199 MB of distinct inputs | From the mirrors | Between caches | To builders |
+|---|---|---|---|
+| Before | 285 MB | 754 MB | 23.4 GB |
+| The successor alone | 217 MB | 825 MB | 23.4 GB |
+| The eviction order alone | 278 MB | 756 MB | 23.4 GB |
+| Both | 205 MB | 830 MB | 23.4 GB |
+| Both, without the preference for the operator's own cache (not taken: 3% more requests) | 203 MB | 442 MB | 23.4 GB |
+| Both, and a cache fetches each delta base that a reader offers | 401 MB | 1,592 MB | 14.4 GB |
+| Every possible delta, as the simulator assumes | | | 12.5 GB |
+
+The replay's caches start without bases, so its rows are the extremes. `--share-setup-inputs` and eviction leave real caches near that start.
+
+## At full size the caches' links are the limit
+
+With e42d8f8a, `large` at scale 1 kept the mirrors at 4 of their 25 MB/s. From 300 s the honest caches' links were full: 1.1 GB/s, or 1.1 MB and 50 new connections for each run.
+
+The simulator has no figure for that scale, because its setup did not end within 8 minutes. At scales 0.04 and 0.1 it needs 70 and 65 kB for each run. At 0.1 the caches send 114 kB if they
+lack the bases, and under 1% of the bytes are blobs that the machine had downloaded earlier in the rebuild. So at that scale 46% is missing deltas, and the rest is inputs that a machine needs for the first time. How the
+1.1 MB divide was not measured. Two changes follow from this and from reading:
+
+- A cache that is sending 8 responses fetches a base after three responses have lacked it. Builders now state the base's size. An idle cache does not, because a base costs the mirrors' links.
+- 202 and 429 have no body. Readers left it unread, which closed the connection.
 
 ## Wrong guesses
 
