@@ -55,11 +55,23 @@ The replay's caches start without bases, so its rows are the extremes. `--share-
 With e42d8f8a, `large` at scale 1 kept the mirrors at 4 of their 25 MB/s. From 300 s the honest caches' links were full: 1.1 GB/s, or 1.1 MB and 50 new connections for each run.
 
 The simulator has no figure for that scale, because its setup did not end within 8 minutes. At scales 0.04 and 0.1 it needs 70 and 65 kB for each run. At 0.1 the caches send 114 kB if they
-lack the bases, and under 1% of the bytes are blobs that the machine had downloaded earlier in the rebuild. So at that scale 46% is missing deltas, and the rest is inputs that a machine needs for the first time. How the
-1.1 MB divide was not measured. Two changes follow from this and from reading:
+lack the bases, and under 1% of the bytes are blobs that the machine had downloaded earlier in the rebuild. So at that scale 46% is missing deltas, and the rest is inputs that a machine needs for the first time. At scale 1, a count for
+random placement gives about 100 MB of changed inputs for each machine, which is 790 s of the honest caches' links, and under 1% of the real responses were deltas. Half of all responses were 429. Two changes follow:
 
 - A cache that is sending 8 responses fetches a base after three responses have lacked it. Builders now state the base's size. An idle cache does not, because a base costs the mirrors' links.
 - 202 and 429 have no body. Readers left it unread, which closed the connection.
+
+They were measured together on 80 machines that held the previous versions of 48 changed libraries of 500 kB, with two empty caches of 200 Mbit/s. Both versions ran at once, twice, at a load average of 330.
+
+| | Before | After |
+|---|---|---|
+| From the caches | 1,784 and 1,741 MB | 1,208 and 1,325 MB |
+| From the mirrors | 44 and 72 MB | 102 and 92 MB |
+| Connections | 15,800 and 18,200 | 11,100 and 14,100 |
+| The rebuild | 106 and 108 s | 90 and 102 s |
+| CPU time | 52 and 48 s | 49 and 53 s |
+
+A miss of `only-if-cached` is a 429 with `Retry-After: 60`, like a refusal for lack of credit. Only the metric `refused_downloads` tells them apart.
 
 ## Wrong guesses
 
@@ -77,4 +89,5 @@ lack the bases, and under 1% of the bytes are blobs that the machine had downloa
 ## Not done
 
 - **The first stall of a listed cache still costs each machine 1 s.** A shorter timeout cannot tell silence from a hold of 250 to 500 ms. A hedge needs two attempts with one destination.
+- **A full cache below 160 Mbit/s looks slow.** Its 40 responses then get under 512 kB/s each, which is the minimum for a builder with one request. That is computed. In an earlier form of the miniature above, with caches of 100 Mbit/s, 766 downloads went to the mirrors.
 - **A cold closure still makes about one request for each cache.** They now reuse connections. Whether the setup of `large` still needs `--share-setup-inputs` was not measured.

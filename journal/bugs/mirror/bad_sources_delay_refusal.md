@@ -26,3 +26,4 @@ Over a link that has become slow the probe fails, so that install continues. The
 **Still open.** Sources that are slow from the start, or answer the probe slowly too, send exactly what honest ones behind a slow link would, until the frame ends.
 
 **Test.** tests/system/mirror/bad_sources_delay_refusal.py, and in CI `install_leaves_a_source_that_trickles_one_frame_but_not_a_link_that_became_slow`.
+The script passed 20 times in a row, in about 14 s, at a load average near 150. At 330 it took 24.5 s against its bound of 20 s, for a reason that was not found, so CI still skips it.
