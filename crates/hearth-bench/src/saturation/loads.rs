@@ -79,19 +79,22 @@ pub(super) enum Clients {
 }
 
 impl Clients {
-    /// Returns whether the answer was right.
+    /// Returns whether the answer was right. Large futures are boxed, because a backlog holds 500,000 of these.
     pub(super) async fn run_operation(&self, index: usize) -> Result<bool> {
         match self {
             Self::Downloads(machines, manifest) => {
                 let profile = manifest.profiles.choose(&mut rand::rng());
                 let outputs = profile.iter().flat_map(|profile| &profile.outputs);
                 let blobs = outputs.copied().sample(&mut rand::rng(), INPUT_COUNT);
-                machines[index % machines.len()]
-                    .download_inputs(blobs)
-                    .await?;
+                let machine = &machines[index % machines.len()];
+                Box::pin(machine.download_inputs(blobs)).await?;
             }
-            Self::Uploads(machines) => machines[index % machines.len()].upload_output().await,
-            Self::Installs(crowd) => return Ok(crowd.run_client(None).await?.violation.is_none()),
+            Self::Uploads(machines) => {
+                Box::pin(machines[index % machines.len()].upload_output()).await
+            }
+            Self::Installs(crowd) => {
+                return Ok(Box::pin(crowd.run_client(None)).await?.violation.is_none());
+            }
             Self::Appends(machines, records) => {
                 let record = records.get(index).context("--record-count is too small")?;
                 machines[index % machines.len()]

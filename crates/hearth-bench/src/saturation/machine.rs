@@ -98,7 +98,7 @@ impl Machine {
         let submissions = [Submission::Record(record)];
         let mut backoff = create_publisher_backoff();
         loop {
-            match log.append_batch(&submissions).await {
+            match Box::pin(log.append_batch(&submissions)).await {
                 Ok(results) => {
                     return Ok(results
                         .into_iter()

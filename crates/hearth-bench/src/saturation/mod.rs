@@ -149,7 +149,7 @@ impl Driver {
                     deadline
                 }
                 Arrivals::Factor(factor) => {
-                    while next_arrival <= Instant::now() {
+                    while next_arrival <= Instant::now().min(deadline) {
                         self.start_operation(next_arrival);
                         next_arrival += Duration::from_secs_f64(1.0 / (factor * capacity));
                     }
