@@ -49,6 +49,8 @@ Each fetch here took an exponential time with a mean of 300 ms, which a prefetch
 So p99 is **0.94 times** as long, and the last row was dropped. At scale 1, where fetches are a third of that share, it was not measured.
 
 **Cost.** Of about 100,000 runs, 16,000 had a prefetch on a machine that did not run them. That is up to 16% more downloads, less the inputs that a later run uses. Each prefetch also sends one more task.
+`large` at full size then proved to be bound by the caches' links, with half of all responses being 429. So a run prefetches nothing if a cache answered 429 during its own download.
+The figures above do not include that rule, and its effect on real processes was not measured. With its own downloads, the simulator needs 274 kB for each run of seed 1101.
 
 The committed simulator has the dispatcher's part, and does not start the download early. So it shows only what the other order costs. At scale 0.15, the variants of `benchmarks/derive_workload.py`
 took these multiples of the mean times of 5a778f0b. Single seeds ranged from 0.69 to 1.22 at p99.
@@ -60,9 +62,11 @@ took these multiples of the mean times of 5a778f0b. Single seeds ranged from 0.6
 | `dominant` | 3 | 1.00 | 0.99 | 1.01 |
 | `largest-abstain` | 3 | 1.00 | 0.97 | 0.97 |
 | `largest-forge` | 3 | 0.88 | 0.93 | 1.02 |
-| `late-colluders` | 3 | 1.05 | 0.96 | 1.03 |
+| `late-colluders` | 6 | 1.03 | 1.01 | 1.04 |
 | `overlapping` | 3 | 1.00 | 1.02 | 1.02 |
-| `returning` | 3 | 1.03 | 1.14 | 0.97 |
+| `returning` | 6 | 1.02 | 0.95 | 1.01 |
+
+Two rows got three more seeds because of their first three: `late-colluders` had 1.05 at p99, and `returning` 1.14 at p100. The 1.16 of `both-leaders` was not repeated.
 
 ## What failed
 

@@ -270,9 +270,12 @@ impl Run {
         let Some(task) = &self.next_task else {
             return;
         };
+        let caches = &self.builder.fetcher.list;
+        let busy_count = caches.get_busy_count();
         let _ = self.clock.0.subscribe().wait_for(Option::is_some).await;
-        // Under a rate limit, every download delays the others.
-        if self.builder.http.get_max_download_rate().is_some()
+        // With busy caches or under a rate limit, an unused download delays the others.
+        if caches.get_busy_count() != busy_count
+            || self.builder.http.get_max_download_rate().is_some()
             || *self.builder.suspension.borrow() != Suspension::default()
         {
             return;
@@ -516,6 +519,21 @@ mod tests {
             };
             let run = run.complete(&executor, slots.clone());
             assert_eq!(tokio::join!(run, other_run, time_prefetch).2, expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_run_that_has_met_a_busy_cache_prefetches_nothing() {
+        let builder = create_builder("", None);
+        for (is_busy, expected_count) in [(true, 0), (false, 1)] {
+            let executor = PrefetchingExecutor::default();
+            let mut run = Run::new(builder.clone(), create_assignment(5));
+            run.next_task = Some(create_assignment(0).task);
+            let respond = tokio::time::sleep(Duration::from_secs(1))
+                .map(|()| is_busy.then(|| builder.fetcher.list.record_busy_response()));
+            let slots = Arc::new(Semaphore::new(1));
+            tokio::join!(run.complete(&executor, slots), respond);
+            assert_eq!(executor.0.lock().len(), expected_count);
         }
     }
 
