@@ -23,7 +23,7 @@ use crate::worker::{Clock, MAX_BATCH_DURATION, StateMachine, Worker};
 /// The least time for which a computed [`NodeStatus`] is reused.
 const STATUS_LIFETIME_MS: Millis = 50;
 /// A status lasts one millisecond for this many open actions, so counting them takes about 1% of a core.
-const ACTIONS_PER_STATUS_MS: u64 = 200;
+const ACTIONS_PER_STATUS_MS: u64 = 50;
 const GAUGE_INTERVAL_MS: Millis = 1_000;
 /// The state counts as outdated this long after it last reached the end of the log.
 const STATE_LIFETIME_MS: Millis = 4_000;
@@ -59,6 +59,7 @@ pub(crate) struct Driver {
     standby: Option<Standby>,
     /// What the next standby on this node starts from.
     pub estimates: Estimates,
+    /// Whether `estimates` have come from a planner, on this node or another.
     has_copied_estimates: bool,
     pub log_sizes: LogSizes,
     /// The other nodes' sessions with this node's planner.
@@ -210,8 +211,12 @@ impl Driver {
     }
 
     pub(crate) fn stop_planner(&mut self) {
-        if let Some(planner) = self.planner.take() {
+        if let Some(mut planner) = self.planner.take() {
             self.estimates = planner.get_estimates().clone();
+            self.standby = Some(planner.take_standby());
+            self.has_copied_estimates = true;
+            // A large release has many jobs to free. If `spawn` fails, this thread frees them.
+            let _ = std::thread::Builder::new().spawn(move || drop(planner));
         }
         self.sessions = Sessions::default();
         self.own_reports.clear();

@@ -281,7 +281,9 @@ impl Admission {
         let is_in_progress = job.has_run(Run::is_started) || job.reservation.is_granted();
         match job.stage {
             // Only the background's own admissions count its runs toward the limit of the queues.
-            Stage::Admitted if job.share.is_admission_outdated && !is_in_progress => {
+            Stage::Admitted
+                if job.share.is_admission_outdated && priority.is_superseded && !is_in_progress =>
+            {
                 job.stop_runs(fleet, Run::is_queued);
                 job.payload.task = None;
                 job.stage = Stage::Waiting;

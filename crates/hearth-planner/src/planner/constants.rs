@@ -42,8 +42,8 @@ pub(super) const HALF_SLACK_DEMAND_SHARE: f32 = 0.001;
 /// An action is urgent once it is due within this multiple of its chain's duration: there is no
 /// time left to wait in a queue or to repeat a lost run.
 pub(super) const URGENCY_FACTOR: f32 = 1.4;
-/// A forecast is repeated after one millisecond for this many open derivations, which keeps it to
-/// about 1% of the planner's time.
+/// A forecast is repeated after one millisecond for this many open derivations and jobs, which keeps
+/// it to a few percent of a core.
 pub(super) const VERTICES_PER_FORECAST_MS: usize = 50;
 
 // Selection

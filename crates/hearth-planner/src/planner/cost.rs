@@ -6,9 +6,9 @@ use hearth_core::OperatorId;
 use hearth_state::Draw;
 
 use super::constants::{
-    ABSENT_RUN_COST, CONGESTION_COST, CONGESTION_SMOOTHING, HEDGES_PER_DOUBLING, OVERDUE_FACTOR,
-    PROBE_SPARE_COUNT, QUEUE_DELAY_PER_FAILURE_MS, QUEUED_RUNS_PER_SLOT, SPARE_DELAY_WEIGHT,
-    URGENCY_FACTOR, VOTES_PER_LOST_RUN,
+    ABSENT_RUN_COST, CONGESTION_COST, CONGESTION_SMOOTHING, DRAW_WINDOW_FACTOR,
+    HEDGES_PER_DOUBLING, OVERDUE_FACTOR, PROBE_SPARE_COUNT, QUEUE_DELAY_PER_FAILURE_MS,
+    QUEUED_RUNS_PER_SLOT, SPARE_DELAY_WEIGHT, URGENCY_FACTOR, VOTES_PER_LOST_RUN,
 };
 use super::demand::Purpose;
 use super::estimates::Estimates;
@@ -251,8 +251,14 @@ impl<'a> CostModel<'a> {
         choose_spare_count(VOTES_PER_LOST_RUN * loss_count, delay_cost / run_cost)
     }
 
-    /// Returns the cheapest quorum, or without `tally` the cheapest few operators.
-    pub(super) fn choose_quorum(&self, draw: &Draw, tally: Option<&Tally>) -> Quorum {
+    /// Returns the cheapest quorum, or without `tally` the cheapest few operators. With
+    /// `keeps_queued_runs`, a run that is in time does not move to a shorter queue.
+    pub(super) fn choose_quorum(
+        &self,
+        draw: &Draw,
+        tally: Option<&Tally>,
+        keeps_queued_runs: bool,
+    ) -> Quorum {
         let Self { job, priority, .. } = *self;
         let get_candidate = |operator| {
             let candidate = match tally.and_then(|tally| tally.classify_vote(operator)) {
@@ -285,7 +291,28 @@ impl<'a> CostModel<'a> {
             due_ms: priority.due_ms,
             lateness_cost: self.get_lateness_cost(),
         };
-        let mut quorum = select_quorum(list_candidates(), &goal);
+        // Most selections confirm the last one. If the job's own runs suffice in time, no other
+        // operator is priced.
+        let is_kept = |run: &Run| run.is_started() || (keeps_queued_runs && run.is_queued());
+        let select_own_quorum = || {
+            let candidates = list_operators(draw).map(|operator| {
+                let has_voted = tally.is_some_and(|tally| tally.classify_vote(operator).is_some());
+                if has_voted || job.find_run(operator).is_some_and(is_kept) {
+                    get_candidate(operator)
+                } else {
+                    (operator, Candidate::Unusable)
+                }
+            });
+            select_quorum(
+                candidates.take((DRAW_WINDOW_FACTOR + 1) * quorum_size),
+                &goal,
+            )
+        };
+        let mut quorum = job
+            .has_run(is_kept)
+            .then(select_own_quorum)
+            .filter(|quorum| quorum.is_sufficient && goal.compute_lateness_cost(quorum) == 0.0)
+            .unwrap_or_else(|| select_quorum(list_candidates(), &goal));
         let spare_count = self.count_spare_votes(&quorum, build_ms).min(quorum_size);
         // Without time for another round, the expected dissenters are replaced in advance.
         let dissent_share = tally.filter(|_| is_critical).map_or(0.0, |tally| {

@@ -75,7 +75,8 @@ impl Planner {
         Ok(())
     }
 
-    fn join_release(
+    /// Returns the open release that first had `usage`, and adds it if it is new.
+    fn open_release(
         &mut self,
         now: Millis,
         state: &State<impl Store>,
@@ -83,15 +84,22 @@ impl Planner {
     ) -> Result<ReleaseIndex> {
         let channel = &usage.channel;
         let sequence = usage.first_sequence;
+        // Consecutive derivations are usually of one release, whose row may be on the disk.
+        if let Some(release) = self.graph.releases.get(&self.last_opened_release)
+            && (&release.channel, release.sequence) == (channel, sequence)
+        {
+            return Ok(self.last_opened_release);
+        }
         let logged = state.get_release(channel, Some(sequence))?.ok_or_else(|| {
             StoreError::Corrupt(format!("release {sequence} of {channel} is missing"))
         })?;
-        let release = self
-            .graph
+        self.graph
             .releases
             .entry(logged.leaf_index)
             .or_insert_with(|| OpenRelease {
                 channel: channel.clone(),
+                sequence,
+                domain: logged.release.domain.unwrap_or_default(),
                 reference_operator: logged.release.reference_operator,
                 opened_at: now,
                 package_count: 0,
@@ -101,14 +109,27 @@ impl Planner {
                 slowdown: Default::default(),
                 first_builds: Default::default(),
             });
-        release.package_count += 1;
-        release.demand += state.get_package(&usage.package)?.metadata.demand as f32;
-        self.storage.latest_release = self.storage.latest_release.max(logged.leaf_index);
-        if !release.is_small() {
-            self.estimates
-                .reset_scale_weight(logged.release.domain.unwrap_or_default());
-        }
+        self.last_opened_release = logged.leaf_index;
         Ok(logged.leaf_index)
+    }
+
+    fn join_release(
+        &mut self,
+        now: Millis,
+        state: &State<impl Store>,
+        usage: &DerivationUse,
+        demand: f32,
+    ) -> Result<ReleaseIndex> {
+        let index = self.open_release(now, state, usage)?;
+        self.storage.latest_release = self.storage.latest_release.max(index);
+        if let Some(release) = self.graph.releases.get_mut(&index) {
+            release.package_count += 1;
+            release.demand += demand;
+            if !release.is_small() {
+                self.estimates.reset_scale_weight(release.domain);
+            }
+        }
+        Ok(index)
     }
 
     fn update_uses(&mut self, now: Millis, state: &State<impl Store>, id: DerivationId) -> Result {
@@ -119,8 +140,10 @@ impl Planner {
                 let mut indexes = vertex.releases.iter().copied();
                 indexes.find(|index| self.graph.releases[index].channel == usage.channel)
             });
-            releases.push(joined.map_or_else(|| self.join_release(now, state, usage), Ok)?);
-            demand = demand.max(state.get_package(&usage.package)?.metadata.demand as f32);
+            let own_demand = state.get_package(&usage.package)?.metadata.demand as f32;
+            releases
+                .push(joined.map_or_else(|| self.join_release(now, state, usage, own_demand), Ok)?);
+            demand = demand.max(own_demand);
         }
         if let Some(vertex) = self.graph.get_vertex_mut(&id) {
             vertex.releases = releases;

@@ -110,6 +110,17 @@ impl Fleet {
         self.platforms.len() - 1
     }
 
+    /// Returns a fleet without machines, whose platforms have the same indexes.
+    pub(super) fn copy_platforms(&self) -> Self {
+        let mut platforms = Vec::from_iter(&self.platform_indexes);
+        platforms.sort_by_key(|(_, index)| **index);
+        let mut fleet = Self::default();
+        for (platform, _) in platforms {
+            fleet.add_platform(platform);
+        }
+        fleet
+    }
+
     pub(super) fn get_machine(&self, key: KeyIndex) -> Option<&Machine> {
         self.machines.get(key.0 as usize)?.as_ref()
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use hearth_core::{ActionId, ChannelName, DerivationId, OperatorId};
+use hearth_core::{ActionId, ChannelName, DerivationId, OperatorId, TrustDomain};
 
 use super::constants::MAX_EXPRESS_PACKAGE_COUNT;
 use super::estimates::{FirstBuilds, Prior, Slowdown};
@@ -19,6 +19,8 @@ pub(super) type ReleaseIndex = u64;
 #[derive(Debug)]
 pub(super) struct OpenRelease {
     pub channel: ChannelName,
+    pub sequence: u64,
+    pub domain: TrustDomain,
     pub reference_operator: Option<OperatorId>,
     pub opened_at: Millis,
     /// The number of derivations that it opened, including those that have finished since.

@@ -49,6 +49,10 @@ impl JobTable {
         jobs.find(|job| job.stage != Stage::Decided)
     }
 
+    pub(super) fn count_jobs(&self) -> usize {
+        self.jobs.len()
+    }
+
     /// The order is arbitrary, so it must not reach an effect.
     pub(super) fn list_jobs(&self) -> impl Iterator<Item = &Job> {
         self.jobs.values().map(Box::as_ref)

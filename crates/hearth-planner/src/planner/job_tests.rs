@@ -272,7 +272,7 @@ fn a_saturated_fleet_waits_for_an_absent_operator_even_if_the_action_is_due_earl
             lateness_cost: 1.0,
             ..Priority::default()
         };
-        let quorum = CostModel::new(selector, 0, &job, &priority).choose_quorum(&draw, None);
+        let quorum = CostModel::new(selector, 0, &job, &priority).choose_quorum(&draw, None, false);
         assert!(
             quorum.contains(absent_operator),
             "due_ms {due_ms}: {quorum:?}"
@@ -303,7 +303,7 @@ fn a_late_replacement_of_a_long_build_gets_spare_runs_if_machines_are_lost() {
             estimates: &estimates,
         };
         let costs = CostModel::new(selector, HOUR_MS, &job, &priority);
-        let quorum = costs.choose_quorum(&create_draw(&job, 400), Some(&Tally::default()));
+        let quorum = costs.choose_quorum(&create_draw(&job, 400), Some(&Tally::default()), false);
         quorum.members.len()
     };
     let needed_count = count_members(300_000.0, false);

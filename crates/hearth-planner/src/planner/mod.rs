@@ -44,7 +44,7 @@ mod victim;
 
 use std::collections::BTreeSet;
 
-use hearth_core::{BlobId, BlobRef, DerivationId, Level, Schedule};
+use hearth_core::{ActionId, BlobId, BlobRef, DerivationId, Level, Schedule};
 use hearth_state::{ActionStatus, Event, Registry, State, Store, StoreError};
 
 use self::admission::Admission;
@@ -57,7 +57,7 @@ use self::constants::{
 use self::cost::Selector;
 pub use self::estimates::Estimates;
 use self::fleet::Fleet;
-use self::graph::Graph;
+use self::graph::{Graph, ReleaseIndex};
 use self::job::{Job, Stage};
 use self::job_table::JobTable;
 use self::log_times::LogTimes;
@@ -101,9 +101,12 @@ pub struct Planner {
     warm_up_deadline: Option<Millis>,
 
     graph: Graph,
+    last_opened_release: ReleaseIndex,
     /// The vertices that may have a new action.
     dirty_derivations: BTreeSet<DerivationId>,
     jobs: JobTable,
+    /// The actions that were open at the takeover, and that may still lack their jobs.
+    inherited_actions: std::vec::IntoIter<ActionId>,
     forecaster: Forecaster,
     admission: Admission,
     budget: PropagationBudget,
@@ -258,10 +261,10 @@ impl Planner {
         node: NodeIndex,
         report: Report,
     ) -> Result {
-        // An earlier planner may have started the serial level.
+        // An earlier planner may have started the serial level, or an action that is not read yet.
         if let Report::Machine(_, machine) = &report {
             for id in machine.runs.iter().map(|run| run.job) {
-                if id.level == Level::Serial
+                if (id.level == Level::Serial || self.inherited_actions.len() > 0)
                     && self.jobs.get_job(&id).is_none()
                     && state
                         .get_action(&id.action)?
@@ -360,7 +363,9 @@ impl Planner {
         let operator_count = state.get_registry().get_roster().operators.len();
         let is_fleet_known = self.fleet.has_majority(operator_count)
             && now >= self.fleet.last_arrival_at + REVIEW_INTERVAL_MS;
-        let is_over = |deadline: &mut Millis| now >= *deadline || is_fleet_known;
+        let is_over = |deadline: &mut Millis| {
+            self.inherited_actions.len() == 0 && (now >= *deadline || is_fleet_known)
+        };
         if self.warm_up_deadline.take_if(is_over).is_some() {
             self.forecaster.next_update_at = now;
         }
@@ -452,7 +457,7 @@ impl Planner {
         self.jobs.withdraw_stranded_runs(now, &mut self.fleet);
         let is_full =
             |count| count >= MAX_BATCH_LENGTH || (count >= MIN_BATCH_LENGTH && is_overdue());
-        let mut step_count = 0;
+        let mut step_count = self.open_inherited_jobs(state, is_full)?;
         while !is_full(step_count)
             && let Some(id) = self.dirty_derivations.pop_first()
         {

@@ -280,7 +280,8 @@ impl Planner {
             Demand::Probes { tally, run_count } => costs.choose_probes(draw, tally, *run_count),
             _ => None,
         };
-        let mut quorum = probes.unwrap_or_else(|| costs.choose_quorum(draw, demand.get_tally()));
+        let mut quorum = probes
+            .unwrap_or_else(|| costs.choose_quorum(draw, demand.get_tally(), self.has_backlog));
         match *demand {
             Demand::Votes { max_run_count, .. } if max_run_count < quorum.members.len() => {
                 quorum
@@ -438,8 +439,12 @@ impl Planner {
             job.payload.local_inputs = inputs.into_iter().take(CONSIDERED_INPUT_COUNT).collect();
             job.hedging
                 .set_fetch_allowance(&task, job.payload.local_work_ms);
+            // The request for the draw has usually confirmed the whole closure.
+            let is_confirmed = |id| self.storage.has_closure(id, job.release.unwrap_or(0));
+            let has_confirmed_inputs = task.build.inputs.iter().all(is_confirmed);
             if self.storage.require_blobs(
-                task.list_input_blobs(),
+                task.list_input_blobs()
+                    .take_while(|_| !has_confirmed_inputs),
                 Replication::Available,
                 Waiter::Job(job.id),
             ) {

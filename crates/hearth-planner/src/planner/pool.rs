@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hearth_api::scheduler::{POLL_WAIT_MS, RunPhase};
+use hearth_api::scheduler::{LeaseId, POLL_WAIT_MS, RunPhase};
 use hearth_core::{KeyIndex, OperatorId};
 
 use super::constants::{MAX_BACKOFF_MS, MAX_SCANNED_MACHINE_COUNT};
 use super::victim::{Rank, Tenure, Victim};
 use crate::Millis;
 use crate::protocol::{
-    CLASS_COUNT, Class, JobId, NodeIndex, Offer, Requirements, estimate_remaining_ms,
+    CLASS_COUNT, Class, JobId, ListedRun, NodeIndex, Offer, Requirements, estimate_remaining_ms,
 };
 
 /// When a run got its slot, and when its inputs were ready.
@@ -51,6 +51,7 @@ impl StartTimes {
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Occupant {
     pub job: JobId,
+    pub lease: LeaseId,
     pub class: Class,
     pub times: StartTimes,
     pub expected_ms: f32,
@@ -73,6 +74,15 @@ pub(super) struct Machine {
 }
 
 impl Machine {
+    /// Whether `listed` says what an occupant does. Most listings do, and their jobs need not be read.
+    pub(super) fn has_same_occupant(&self, listed: &ListedRun) -> bool {
+        listed.result.is_none()
+            && self.occupants.iter().any(|each| {
+                (each.lease, each.job) == (listed.lease, listed.job)
+                    && each.times.build_started_at.is_some() == listed.build_ms.is_some()
+            })
+    }
+
     pub(super) fn find_waiting_phase(&self, job: JobId) -> Option<RunPhase> {
         self.waiting_runs.get(&job).copied()
     }

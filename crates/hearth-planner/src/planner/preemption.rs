@@ -322,7 +322,7 @@ impl Job {
 
     /// Tells `fleet` how the operator's run occupies its slot, if it is running.
     pub(super) fn update_occupant(&self, run: &Run, fleet: &mut Fleet) {
-        if let Some(machine) = run.get_machine().filter(|_| run.is_running()) {
+        if let Some((machine, lease)) = run.get_lease().filter(|_| run.is_running()) {
             let is_overdue = run.is_overdue || self.is_stalled();
             // The release for which the attempt was protected may have been superseded since.
             let protected_ms =
@@ -337,6 +337,7 @@ impl Job {
             };
             let occupant = Occupant {
                 job: self.id,
+                lease,
                 class: run.class,
                 times: run.times,
                 expected_ms: (self.work_ms / run.speed).max(min_duration_ms as f32),

@@ -48,6 +48,8 @@ pub(super) struct Priority {
     pub is_small: bool,
     pub is_expedited: bool,
     pub is_urgent: bool,
+    /// Whether no open derivation resolves to the job's action.
+    pub is_superseded: bool,
     /// When it becomes urgent.
     pub latest_start_at: Millis,
     /// The demand that waits for it over its work. It is 0 below [`MIN_DEMAND_RATE_SHARE`].
@@ -149,7 +151,8 @@ impl Forecaster {
         fleet: &Fleet,
         estimates: &Estimates,
     ) {
-        let interval_ms = (graph.count_vertices() / VERTICES_PER_FORECAST_MS) as Millis;
+        let interval_ms =
+            ((graph.count_vertices() + jobs.count_jobs()) / VERTICES_PER_FORECAST_MS) as Millis;
         self.next_update_at = now + REVIEW_INTERVAL_MS.max(interval_ms);
         graph.compact();
         graph.added_count = 0;
@@ -289,6 +292,7 @@ impl Priority {
         };
         let build_ms = work_ms / fleet.quorum_speed;
         let releases = graph.list_releases(&job.releases);
+        let is_superseded = owner.is_none();
         let owner = owner.zip(releases.clone().min_by_key(|each| each.due_at));
         let Some((vertex, release)) = owner.filter(|_| job.stage != Stage::Decided) else {
             // Mirrors list the outputs that readers wait for first.
@@ -298,6 +302,7 @@ impl Priority {
                     .rebuild_index
                     .map_or(Millis::MAX, |index| index as Millis),
                 due_ms: URGENCY_FACTOR * build_ms,
+                is_superseded,
                 ..Priority::default()
             };
         };
@@ -343,6 +348,7 @@ impl Priority {
             is_small: forecast.is_expedited || releases.clone().any(OpenRelease::is_small),
             is_expedited: forecast.is_expedited,
             is_urgent: latest_start_at <= now,
+            is_superseded,
             latest_start_at,
             demand_per_ms: demand_per_ms
                 * f32::from(demand_per_ms >= MIN_DEMAND_RATE_SHARE * mean_demand_per_ms),

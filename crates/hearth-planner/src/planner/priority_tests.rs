@@ -34,6 +34,8 @@ impl Fixture {
     fn add_release(&mut self, index: ReleaseIndex, package_count: usize) {
         let release = OpenRelease {
             channel: format!("channel-{index}").parse().unwrap(),
+            sequence: 1,
+            domain: Default::default(),
             reference_operator: None,
             opened_at: NOW,
             package_count,

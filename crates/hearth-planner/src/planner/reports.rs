@@ -203,7 +203,19 @@ impl Reconciler<'_> {
             .machines
             .insert(key, report)
             .unwrap_or_default();
+        let is_unchanged = |fleet: &Fleet, listed: &ListedRun| {
+            fleet
+                .get_machine(key)
+                .is_some_and(|machine| machine.has_same_occupant(listed))
+        };
         for id in previous.jobs {
+            if reported
+                .runs
+                .iter()
+                .any(|each| each.job == id && is_unchanged(self.fleet, each))
+            {
+                continue;
+            }
             let is_listed = |run: &Run| reported.runs.iter().any(|each| run.is_attempt(each));
             let job = self.jobs.get_job(&id);
             if job
@@ -215,6 +227,9 @@ impl Reconciler<'_> {
             }
         }
         for listed in &reported.runs {
+            if is_unchanged(self.fleet, listed) {
+                continue;
+            }
             let listing = self.jobs.get_job(&listed.job).map(|job| {
                 job.find_run(operator).map_or(Listing::Changed, |run| {
                     // A machine that cannot publish its records keeps listing the attempts that timed out.

@@ -178,6 +178,10 @@ impl Run {
         self.is_demoted || (self.is_started() && self.is_overdue && self.build_ms.is_none())
     }
 
+    pub(super) fn get_lease(&self) -> Option<(KeyIndex, LeaseId)> {
+        self.lease
+    }
+
     pub(super) fn get_machine(&self) -> Option<KeyIndex> {
         Some(self.lease?.0)
     }

@@ -30,7 +30,7 @@ pub(super) struct Goal<'a> {
 }
 
 impl Goal<'_> {
-    fn compute_lateness_cost(&self, quorum: &Quorum) -> f32 {
+    pub(super) fn compute_lateness_cost(&self, quorum: &Quorum) -> f32 {
         self.lateness_cost * (quorum.finish_ms - self.due_ms).max(0.0)
     }
 }

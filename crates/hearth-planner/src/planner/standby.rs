@@ -97,9 +97,109 @@ impl Standby {
                 .is_some_and(|derivation| derivation.get_current_action().is_some())
         };
         planner.dirty_derivations = ids.filter(has_action).collect();
-        for &action in state.list_open_actions() {
-            planner.open_job(state, JobId::new(action, Level::Base))?;
-        }
+        planner.inherited_actions = Vec::from_iter(state.list_open_actions().copied()).into_iter();
+        planner.open_inherited_jobs(state, |count| count >= MAX_BATCH_LENGTH)?;
         Ok(planner)
+    }
+}
+
+impl Planner {
+    /// Reads inherited actions until `is_full` holds for their number, which it returns.
+    pub(super) fn open_inherited_jobs(
+        &mut self,
+        state: &State<impl Store>,
+        is_full: impl Fn(usize) -> bool,
+    ) -> Result<usize> {
+        let mut count = 0;
+        while !is_full(count)
+            && let Some(action) = self.inherited_actions.next()
+        {
+            self.open_job(state, JobId::new(action, Level::Base))?;
+            count += 1;
+        }
+        Ok(count)
+    }
+
+    /// Moves the graph to a standby, which can then take over again without reading it. Only
+    /// dropping the planner may follow.
+    pub fn take_standby(&mut self) -> Standby {
+        let mut planner = Planner {
+            limits: self.limits,
+            estimates: std::mem::take(&mut self.estimates),
+            budget: PropagationBudget::new(self.limits.min_propagation_budget),
+            graph: std::mem::take(&mut self.graph),
+            fleet: self.fleet.copy_platforms(),
+            ..Planner::default()
+        };
+        planner.storage.latest_release = self.storage.latest_release;
+        for vertex in planner.graph.vertices.iter_mut().flatten() {
+            vertex.action = None;
+            vertex.requested_action = None;
+            vertex.has_output = false;
+            vertex.contested_action = None;
+            vertex.has_doubtful_output = false;
+            vertex.has_doubtful_input = false;
+            vertex.forecast = Default::default();
+        }
+        Standby {
+            planner,
+            unread_ids: Default::default(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use hearth_core::{DrawPolicy, Job, Recipe, SyntheticJob};
+    use hearth_state::fixture::UnsignedLog;
+
+    use super::*;
+
+    #[test]
+    fn a_former_planner_takes_over_in_batches_and_keeps_its_graph() {
+        let mut log = UnsignedLog::new(&[1; 3], [], DrawPolicy::DEFAULT).unwrap();
+        let mut planner =
+            Planner::new(0, &log.state, Limits::default(), Estimates::default()).unwrap();
+        let packages = Vec::from_iter((0..3 * MAX_BATCH_LENGTH).map(|index| {
+            let name = format!("package-{index}").parse().unwrap();
+            Arc::new(Recipe::new(name, "1", Job::Synthetic(SyntheticJob::default())).into())
+        }));
+        for event in log
+            .append_release(&"stable".parse().unwrap(), &packages, true)
+            .unwrap()
+        {
+            planner.handle_event(0, &log.state, &event).unwrap();
+        }
+        // The draws of the last batch are requested and lost.
+        for _ in 0..2 {
+            log.append_schedule(planner.flush(0, &log.state).unwrap().schedule)
+                .unwrap();
+        }
+        planner.flush(0, &log.state).unwrap();
+
+        let mut standby = planner.take_standby();
+        assert!(!standby.read_batch(0, &log.state).unwrap());
+        let mut planner = standby.into_planner(0, &log.state).unwrap();
+        assert_eq!(planner.jobs.count_jobs(), MAX_BATCH_LENGTH);
+        planner.handle_tick(GRACE_MS, &log.state).unwrap();
+        assert!(planner.warm_up_deadline.is_some());
+        let request_counts = (0..5).map(|_| {
+            planner
+                .flush(GRACE_MS, &log.state)
+                .unwrap()
+                .schedule
+                .actions
+                .len()
+        });
+        assert_eq!(request_counts.sum::<usize>(), MAX_BATCH_LENGTH);
+        assert_eq!(planner.jobs.count_jobs(), 2 * MAX_BATCH_LENGTH);
+        assert!(
+            planner
+                .jobs
+                .list_jobs()
+                .all(|job| job.inheritance.is_inherited)
+        );
     }
 }

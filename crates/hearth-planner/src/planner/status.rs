@@ -142,7 +142,8 @@ impl Planner {
     pub fn count_work(&self, state: &State<impl Store>) -> PlannerCounts {
         let mut counts = PlannerCounts {
             operator_count: self.fleet.list_operators().count() as u64,
-            open_action_count: self.subscriptions.count_busy(state) as u64,
+            open_action_count: (self.subscriptions.count_busy(state) + self.inherited_actions.len())
+                as u64,
             ..PlannerCounts::default()
         };
         for machine in self.fleet.machines.iter().flatten() {

@@ -31,6 +31,8 @@ pub(super) struct Storage {
     confirmed_blobs: HashMap<BlobId, (Replication, ReleaseIndex)>,
     /// The closures whose blobs were all confirmed after that release.
     confirmed_closures: HashMap<ClosureId, ReleaseIndex>,
+    /// Whether those may have a blob that `confirmed_blobs` has dropped for its age.
+    has_expired_blobs: bool,
     awaited_blobs: BTreeMap<(BlobRef, Replication), BTreeSet<Waiter>>,
     /// The awaited blobs that the mirrors have not been asked about.
     pub new_queries: Vec<(BlobRef, Replication)>,
@@ -90,6 +92,7 @@ impl Storage {
                 .is_some_and(|each| each.1 < min_release)
             {
                 self.confirmed_blobs.remove(&blob.id);
+                self.has_expired_blobs = true;
             }
         }
         let is_stored = self.require_blobs(blobs, Replication::Available, waiter);
@@ -122,7 +125,7 @@ impl Storage {
     }
 
     pub(super) fn forget_blob(&mut self, id: &BlobId) {
-        if self.confirmed_blobs.remove(id).is_some() {
+        if self.confirmed_blobs.remove(id).is_some() | std::mem::take(&mut self.has_expired_blobs) {
             self.confirmed_closures.clear();
         }
     }
@@ -145,5 +148,23 @@ impl Storage {
         {
             (self.confirmed_blobs, self.confirmed_closures) = Default::default();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_closure_is_unconfirmed_once_its_expired_blob_is_lost() {
+        let mut storage = Storage::default();
+        let blob = BlobRef::from_nar(b"input");
+        let nodes = [(ClosureId([1; 32]), Content::Blob(blob))];
+        let waiter = Waiter::Derivation(DerivationId([2; 32]));
+        storage.confirm_blob(blob, Replication::Available);
+        assert!(storage.require_closures(&nodes, 0, waiter));
+        assert!(!storage.require_closures(&nodes, 1, waiter));
+        storage.forget_blob(&blob.id);
+        assert!(!storage.has_closure(&nodes[0].0, 0));
     }
 }

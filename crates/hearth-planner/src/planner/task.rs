@@ -259,7 +259,7 @@ impl TaskFactory {
         needs: Needs,
     ) -> Result<Task> {
         let build = create_build(state, id, action, needs)?;
-        let mut closure = Vec::new();
+        let mut indexes = Vec::new();
         let mut local_builds = Vec::new();
         let mut stack = self.load_closures(state, &build.inputs)?;
         self.task_count += 1;
@@ -269,15 +269,16 @@ impl TaskFactory {
             if std::mem::replace(&mut cached.last_task_number, self.task_count) == self.task_count {
                 continue;
             }
-            let node = cached.node.clone();
+            let content = cached.node.content;
             if let Some(dependencies) = &cached.dependencies {
                 stack.extend(dependencies);
             } else {
+                let node = cached.node.clone();
                 let dependencies = self.load_closures(state, &node.runtime_dependencies)?;
                 stack.extend(&dependencies);
                 self.closures[index as usize].dependencies = Some(dependencies.into());
             }
-            if let Content::Local(action) = node.content
+            if let Content::Local(action) = content
                 && visited_actions.insert(action)
             {
                 let (schedule_index, mut local) = self.get_local_build(state, action)?;
@@ -287,9 +288,15 @@ impl TaskFactory {
                 stack.extend(self.load_closures(state, &local.build.inputs)?);
                 local_builds.push((schedule_index, local));
             }
-            closure.push(node);
+            indexes.push(index as usize);
         }
-        self.visited_node_count += closure.len();
+        self.visited_node_count += indexes.len();
+        // An atomic increment would make the traversal wait for each cache miss.
+        let closure = Vec::from_iter(
+            indexes
+                .iter()
+                .map(|&index| self.closures[index].node.clone()),
+        );
         // An action is scheduled after each action that it names as local.
         local_builds.sort_by_key(|(schedule_index, _)| *schedule_index);
         Ok(Task {

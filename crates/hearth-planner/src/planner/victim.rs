@@ -173,6 +173,7 @@ impl Preemptor {
 
 #[cfg(test)]
 mod tests {
+    use hearth_api::scheduler::LeaseId;
     use hearth_core::{ActionId, KeyIndex, Level, OperatorId, Platform};
 
     use super::*;
@@ -184,6 +185,7 @@ mod tests {
             .zip(occupants)
             .map(|(index, &(rank, release))| Occupant {
                 job: JobId::new(ActionId([index; 32]), Level::Base),
+                lease: LeaseId(0),
                 class: Class::Bulk,
                 times: Default::default(),
                 expected_ms: 1.0,

@@ -194,3 +194,21 @@ fn machines_that_leave_together_are_an_outage_and_steady_churn_is_not() {
         "{outage_run_count} and {churn_run_count} runs"
     );
 }
+
+#[test]
+fn a_planner_that_has_not_read_every_open_action_cancels_no_run() {
+    let mut network = Network::new(30, |_, _| Script::with_build_ms(60_000));
+    network.publish(
+        "stable",
+        (0..3_000).map(|index| create_package(&format!("package-{index}"), &[])),
+    );
+    network.advance(10_000);
+    assert_eq!(network.count_running("package"), 30);
+    network.restart_scheduler();
+    // The warm-up, in which the planner reads the open actions.
+    network.advance(2_000);
+    assert_eq!(
+        (network.started_runs.len(), network.cancelled_build_ms),
+        (30, 0)
+    );
+}
