@@ -1,7 +1,7 @@
 # The fleet's retries overloaded the log
 
 **Found** in the setup of [`large` at full size](../../large-rollout.md), with 10,000 builders and 5,700 runs a second. The log went through 17 elections in 13 minutes without a fault.
-Each replica accepted up to 8,100 connections a second, and the planner changed about ten times because it could not follow the log.
+Each replica accepted up to 8,100 connections a second, and the planner changed 14 times, mostly because it could not follow the log.
 
 **Cause.** A leader that took over 500 ms made every builder multiply its traffic, which kept the leader slow. By reading, one slow append caused:
 
