@@ -51,7 +51,7 @@ fast mirrors were cancelled for it. That was found by reading. Such responses ar
 
 ## Not done
 
-- Mirrors do not refuse bundles or uploads on a full link. The duplicates are gone, so a backlog drains, but a lasting overload still divides the link until requests time out.
+- Mirrors did not yet refuse bundles or uploads on a full link. [Saturation](saturation.md) adds that.
 
 [Overload of the caches](cache-overload.md) later changed the rows of a builder's inputs and of fills.
 
