@@ -11,6 +11,7 @@ use rustix::io::Errno;
 use serde::Serialize;
 
 use crate::directories::list_parsed_names;
+use crate::saved_yanks::SavedYanks;
 use crate::state::{get_networks_directory, get_state_directory, read_state};
 use crate::store::StoreWriter;
 use crate::{ClientError, Directories, Profile, Store, TreeId};
@@ -32,7 +33,8 @@ impl StoreReport {
 }
 
 /// Hashes every tree, and checks every generation and the verified state. With
-/// `removes_corrupt_trees`, the next install or upgrade restores those trees.
+/// `removes_corrupt_trees`, the next install or upgrade restores those trees, and a damaged file of
+/// reported yanks is removed.
 pub fn check_store(
     directories: &Directories,
     removes_corrupt_trees: bool,
@@ -123,7 +125,9 @@ pub fn check_store(
     }
     findings.add_results(check_trees(&checkable_ids));
     for network in list_parsed_names::<NetworkId>(&get_networks_directory(directories))? {
-        report.record_error(read_state(&get_state_directory(directories, &network)));
+        let directory = get_state_directory(directories, &network);
+        report.record_error(read_state(&directory));
+        report.record_error(SavedYanks::check_file(&directory, removes_corrupt_trees));
     }
     if removes_corrupt_trees {
         // The unions go first, because one whose part is missing cannot be checked.

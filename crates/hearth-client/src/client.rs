@@ -251,12 +251,23 @@ impl Client {
     ) -> Result<VerifiedGraph, ClientError> {
         let directories = self.directories.clone();
         let network = self.genesis.compute_network_id();
-        let (directory, state) = run_blocking(move || {
+        let (state, saved_yanks, directory) = run_blocking(move || {
             migrate_profile_yanks(&directories, |trusted| *trusted == network)?;
             let directory = StateDirectory::lock(get_state_directory(&directories, &network))?;
-            directory.read_state().map(|state| (directory, state))
+            Ok::<_, ClientError>((
+                directory.read_state()?,
+                directory.read_saved_yanks()?,
+                directory,
+            ))
         })
         .await?;
+        let get_recency = |graph: &VerifiedGraph| {
+            if saved_yanks.has_uncovered_yank(graph) {
+                Recency::RequireConfirmed
+            } else {
+                get_recency(graph)
+            }
+        };
         let log = self.create_log_client();
         let charter = state.get_charter(&log);
         // Retired replicas must not sign the evidence. A source may lag behind any other amendment
@@ -320,7 +331,11 @@ impl Client {
         };
         run_blocking(move || {
             if let Ok(graph) = &mut result {
-                directory.merge_unseen_yanks(graph)?;
+                let mut next_yanks = saved_yanks.clone();
+                next_yanks.merge_graph(graph);
+                if next_yanks != saved_yanks {
+                    directory.write_saved_yanks(&next_yanks)?;
+                }
                 if graph.charter.sequence > log.get_charter().sequence {
                     log.adopt_amendments(graph.amendments.clone())?;
                     directory.write_amendments(&log)?;

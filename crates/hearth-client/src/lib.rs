@@ -27,6 +27,7 @@ mod removal;
 mod replacement;
 mod report;
 mod restore;
+mod saved_yanks;
 mod settings;
 mod share;
 mod shared_evidence;

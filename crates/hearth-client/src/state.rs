@@ -3,21 +3,20 @@
 //! The state is saved durably before any result that depends on it is shown, and a lock spans each
 //! read, query and write. So no later query, in any process, starts from an older state.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_api::LogClient;
-use hearth_core::{ChannelName, Charter, NetworkId};
+use hearth_core::{Charter, NetworkId};
 use hearth_io::HttpClient;
 use hearth_io::fs::{DirectoryLock, ignore_not_found, write_durable};
-use hearth_verify::{ClientState, ForkProof, Freshness, UnseenYanks, VerifiedGraph};
+use hearth_verify::{ClientState, ForkProof};
 
+use crate::saved_yanks::SavedYanks;
 use crate::{ClientError, Directories};
 
 const STATE_FILE_NAME: &str = "state";
-const UNSEEN_YANKS_FILE_NAME: &str = "unseen-yanks.json";
 const FORK_FILE_NAME: &str = "inconsistent-checkpoints.json";
 
 #[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -92,36 +91,12 @@ impl StateDirectory {
         write_durable(&self.directory.join(STATE_FILE_NAME), &bytes)
     }
 
-    /// Saves [`VerifiedGraph::unseen_yanks`], and adds those of earlier queries to it. Each is kept until
-    /// a source shows it, or the log confirms a graph with its package.
-    pub(crate) fn merge_unseen_yanks(&self, graph: &mut VerifiedGraph) -> Result<(), ClientError> {
-        let path = self.directory.join(UNSEEN_YANKS_FILE_NAME);
-        let mut channels: BTreeMap<ChannelName, UnseenYanks> =
-            match ignore_not_found(fs_err::read(&path))? {
-                Some(bytes) => serde_json::from_slice(&bytes)
-                    .map_err(|error| ClientError::damaged(&path, error))?,
-                None => BTreeMap::new(),
-            };
-        let saved = channels.entry(graph.release.channel.clone()).or_default();
-        let previous = saved.clone();
-        let is_relevant = |name: &_| graph.packages.is_empty() || graph.get_package(name).is_some();
-        for (name, indexes) in &graph.unseen_yanks {
-            saved.entry(name.clone()).or_default().extend(indexes);
-        }
-        saved.retain(|name, indexes| {
-            indexes.retain(|index| !graph.advisories.contains_key(index));
-            !(indexes.is_empty() || graph.freshness == Freshness::Confirmed && is_relevant(name))
-        });
-        let mut unseen_yanks = saved.clone();
-        unseen_yanks.retain(|name, _| is_relevant(name));
-        graph.unseen_yanks = unseen_yanks;
-        if *saved != previous {
-            write_durable(
-                &path,
-                &serde_json::to_vec(&channels).map_err(io::Error::other)?,
-            )?;
-        }
-        Ok(())
+    pub(crate) fn read_saved_yanks(&self) -> Result<SavedYanks, ClientError> {
+        SavedYanks::read(&self.directory)
+    }
+
+    pub(crate) fn write_saved_yanks(&self, yanks: &SavedYanks) -> io::Result<()> {
+        yanks.write(&self.directory)
     }
 
     pub(crate) fn write_amendments(&self, log: &LogClient) -> io::Result<()> {

@@ -431,7 +431,7 @@ mod tests {
         let mut graph = verifier.verify_bundle(&bundle.unwrap()).unwrap();
         find_blob_to_install(&graph, &output).unwrap();
 
-        graph.unseen_yanks.insert(recipe.name, [1].into());
+        graph.unseen_yanks.insert(recipe.name, [(1, 2)].into());
         let error = find_blob_to_install(&graph, &output).unwrap_err();
         assert!(matches!(error.downcast(), Ok(ClientError::UnseenYank(_))));
     }

@@ -118,6 +118,15 @@ impl RequestForm {
             _ => None,
         }
     }
+
+    /// Returns how long the whole confirmation may take if this form is sent after `elapsed`.
+    /// A refused request does not count against the caller's `timeout`.
+    fn compute_total_timeout(self, elapsed: Duration, timeout: Duration) -> Duration {
+        match self {
+            Self::Unlimited => SECOND_FILTER_TIMEOUT,
+            Self::Limited | Self::Unfiltered => elapsed + timeout,
+        }
+    }
 }
 
 /// Collects responses until `is_sufficient` holds. Returns `None` unless a majority of the replicas
@@ -182,10 +191,11 @@ pub(crate) async fn fetch_confirmations(
             Ok(signed) => signed,
             Err(status) => {
                 let successor = status.and_then(|status| form.find_successor(status));
-                if successor == Some(RequestForm::Unlimited)
+                if let Some(successor) = successor
                     && !confirmations.has_majority(|_| true)
                 {
-                    deadline = deadline.max(started_at + SECOND_FILTER_TIMEOUT);
+                    let total = successor.compute_total_timeout(started_at.elapsed(), timeout);
+                    deadline = deadline.max(started_at + total);
                 }
                 responses.extend(successor.map(|form| ask_directly(index, form).left_future()));
                 continue;
@@ -251,6 +261,14 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
+
+    #[test]
+    fn request_without_a_filter_gets_the_whole_timeout() {
+        let form = RequestForm::Limited.find_successor(StatusCode::BAD_REQUEST);
+        let [elapsed, timeout, expected] = [800, 1000, 1800].map(Duration::from_millis);
+        let total = form.unwrap().compute_total_timeout(elapsed, timeout);
+        assert_eq!(total, expected);
+    }
 
     #[tokio::test]
     async fn replica_is_asked_again_while_it_sheds_load_or_has_no_leader() {

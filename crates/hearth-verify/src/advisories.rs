@@ -45,6 +45,17 @@ impl KnownAdvisories {
 }
 
 impl VerifiedGraph {
+    /// Whether a verified advisory of `package` is the yank at `leaf_index`, which was current at
+    /// `log_size`, or is late enough to have replaced it. A later checkpoint alone proves neither.
+    pub fn covers_yank(&self, package: &PackageName, leaf_index: u64, log_size: u64) -> bool {
+        let first_key = (self.release.channel.clone(), package.clone(), String::new());
+        let advisories = self.known_advisories.0.range(&first_key..);
+        advisories
+            .take_while(|((channel, name, _), _)| *channel == first_key.0 && name == package)
+            .filter_map(|(_, (index, _))| *index)
+            .any(|index| index == leaf_index || index >= log_size.max(leaf_index))
+    }
+
     /// Adds `known` to the advisories of the bundle, and recomputes [`Self::advisories`].
     pub fn merge_advisories(&mut self, known: &KnownAdvisories) {
         self.known_advisories.add_all(known);

@@ -144,8 +144,9 @@ impl ActionSummary {
     }
 }
 
-/// The leaf indexes of the yanks that the log has reported and no source has shown, by package.
-pub type UnseenYanks = BTreeMap<PackageName, BTreeSet<u64>>;
+/// The packages with a yank that the log has reported and no source has shown. Each has the leaf indexes
+/// that a majority reported, which may be none, with a log size at which that yank was still current.
+pub type UnseenYanks = BTreeMap<PackageName, BTreeMap<u64, u64>>;
 
 /// The packages whose yanks a client asks about, and the yanks that it knows.
 #[derive(Debug, Clone)]
@@ -346,22 +347,28 @@ impl Confirmations {
     /// The value of [`VerifiedGraph::unseen_yanks`]: each reported package, unless a majority confirms
     /// that `graph` has all of its yanks.
     pub fn list_unseen_yanks(&self, graph: &VerifiedGraph) -> UnseenYanks {
-        let mut reports = BTreeMap::<_, (BTreeSet<_>, BTreeSet<_>)>::new();
+        let mut reports = BTreeMap::<_, (BTreeSet<_>, BTreeMap<_, Vec<_>>)>::new();
         for (replica_key, response) in &self.responses {
             for (index, name) in &response.yanks {
                 if !graph.advisories.contains_key(index)
                     && (graph.packages.is_empty() || graph.get_package(name).is_some())
                 {
-                    let (replica_keys, indexes) = reports.entry(name).or_default();
+                    let (replica_keys, log_sizes) = reports.entry(name).or_default();
                     replica_keys.insert(replica_key);
-                    indexes.insert(*index);
+                    log_sizes.entry(*index).or_default().push(response.log_size);
                 }
             }
         }
         reports
             .into_iter()
             .filter(|(_, (keys, _))| self.responses.len() - keys.len() < self.majority)
-            .map(|(name, (_, indexes))| (name.clone(), indexes))
+            .map(|(name, (_, log_sizes))| {
+                let yanks = log_sizes.into_iter().filter_map(|(index, mut sizes)| {
+                    sizes.sort_unstable();
+                    Some((index, sizes.into_iter().nth_back(self.majority - 1)?))
+                });
+                (name.clone(), yanks.collect())
+            })
             .collect()
     }
 

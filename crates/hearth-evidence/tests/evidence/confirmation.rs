@@ -845,6 +845,42 @@ async fn the_log_is_asked_again_about_the_packages_that_a_newer_release_adds() {
 }
 
 #[tokio::test]
+async fn only_an_advisory_of_the_package_covers_a_reported_yank() {
+    let (mut log, [lib, _]) = build_pair(4);
+    let old_sources = [serve_source(&log).await];
+    log.publish_advisory("lib", true);
+    let network = Network::start(&log).await;
+    let fetch_graph = async |sources: &[_]| {
+        let graph = network.fetch_graph(sources, create_query("app"), Recency::RequireConfirmed);
+        graph.await.unwrap()
+    };
+    let graph = fetch_graph(&old_sources).await;
+    let (&index, &log_size) = graph.unseen_yanks[&lib.name].first_key_value().unwrap();
+    assert!(!graph.covers_yank(&lib.name, index, log_size));
+    log.publish_advisory("app", false);
+    let is_yank = |entry: &Entry| matches!(entry, Entry::Advisory(each) if each.body.is_yanked);
+    let graph = fetch_graph(&[serve_withholding(&log, is_yank).await]).await;
+    assert!(!graph.covers_yank(&lib.name, index, log_size));
+    for is_yanked in [true, false] {
+        log.publish_advisory("lib", is_yanked);
+        let graph = fetch_graph(&[serve_source(&log).await]).await;
+        assert!(graph.covers_yank(&lib.name, index, log_size));
+    }
+}
+
+#[tokio::test]
+async fn the_yank_of_a_minority_has_no_leaf_index() {
+    use Behavior::*;
+    let (mut log, [lib, _]) = build_pair(4);
+    let sources = [serve_source(&log).await];
+    log.publish_advisory("lib", true);
+    let network = Network::start(&log).await;
+    network.set_behaviors([Honest, Honest, Concealing, Down, Down]);
+    let graph = network.fetch_graph(&sources, create_query("app"), Recency::RequireConfirmed);
+    assert!(graph.await.unwrap().unseen_yanks[&lib.name].is_empty());
+}
+
+#[tokio::test]
 async fn every_root_is_decided_although_one_request_cannot_name_all_actions() {
     let (mut log, names, mut recipes) =
         publish_libraries(hearth_verify::MAX_CONFIRMED_ACTION_COUNT + 500);

@@ -1,0 +1,80 @@
+//! The yanks that a majority of the log's replicas has reported and no source has shown.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+
+use hearth_core::{ChannelName, PackageName};
+use hearth_io::fs::{ignore_not_found, write_durable};
+use hearth_verify::{Freshness, UnseenYanks, VerifiedGraph};
+
+use crate::ClientError;
+
+const FILE_NAME: &str = "unseen-yanks.json";
+
+#[derive(Debug, Clone, Default, PartialEq)]
+pub(crate) struct SavedYanks(BTreeMap<ChannelName, UnseenYanks>);
+
+impl SavedYanks {
+    pub(crate) fn read(directory: &Path) -> Result<Self, ClientError> {
+        let path = directory.join(FILE_NAME);
+        let Some(bytes) = ignore_not_found(fs_err::read(&path))? else {
+            return Ok(Self::default());
+        };
+        serde_json::from_slice(&bytes)
+            .map(Self)
+            .map_err(|error| ClientError::damaged(&path, error))
+    }
+
+    pub(crate) fn write(&self, directory: &Path) -> io::Result<()> {
+        write_durable(&directory.join(FILE_NAME), &serde_json::to_vec(&self.0)?)
+    }
+
+    /// Fails if the file in `directory` is damaged, after removing it if `removes_damaged_file`.
+    /// That needs no lock, because no query writes a file that it could not read.
+    pub(crate) fn check_file(
+        directory: &Path,
+        removes_damaged_file: bool,
+    ) -> Result<(), ClientError> {
+        let result = Self::read(directory);
+        if removes_damaged_file && matches!(result, Err(ClientError::DamagedFile { .. })) {
+            fs_err::remove_file(directory.join(FILE_NAME))?;
+        }
+        result.map(drop)
+    }
+
+    /// Whether a package of `graph` has a saved yank that the advisories of `graph` do not cover.
+    pub(crate) fn has_uncovered_yank(&self, graph: &VerifiedGraph) -> bool {
+        let mut packages = self.0.get(&graph.release.channel).into_iter().flatten();
+        packages.any(|(name, yanks)| {
+            is_relevant(graph, name)
+                && yanks
+                    .iter()
+                    .any(|(index, log_size)| !graph.covers_yank(name, *index, *log_size))
+        })
+    }
+
+    /// Saves [`VerifiedGraph::unseen_yanks`], and adds those of earlier queries to it. Each is kept until
+    /// an advisory covers it, or the log confirms a graph with its package.
+    pub(crate) fn merge_graph(&mut self, graph: &mut VerifiedGraph) {
+        let saved = self.0.entry(graph.release.channel.clone()).or_default();
+        for (name, yanks) in &graph.unseen_yanks {
+            saved.entry(name.clone()).or_default().extend(yanks);
+        }
+        saved.retain(|name, yanks| {
+            yanks.retain(|index, log_size| !graph.covers_yank(name, *index, *log_size));
+            !(yanks.is_empty()
+                || graph.freshness == Freshness::Confirmed && is_relevant(graph, name))
+        });
+        for (name, yanks) in saved {
+            if is_relevant(graph, name) {
+                graph.unseen_yanks.insert(name.clone(), yanks.clone());
+            }
+        }
+        self.0.retain(|_, packages| !packages.is_empty());
+    }
+}
+
+fn is_relevant(graph: &VerifiedGraph, name: &PackageName) -> bool {
+    graph.packages.is_empty() || graph.get_package(name).is_some()
+}
