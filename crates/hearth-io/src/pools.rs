@@ -120,7 +120,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn lasting_congestion_discards_few_pools_and_is_then_forgotten() {
-        let (origin, mut pools) = (Origin::new_opaque(), Pools::new());
+        let origin = Origin::new_opaque();
+        let mut pools = Pools::new();
         let mut stall_after = async |duration| {
             let id = select_id(&mut pools, &origin);
             pools.record_response(&origin, id);
