@@ -43,6 +43,14 @@ Appends and polls are **not shown** to meet the targets. A CPU quota is no fixed
 `crowd --scenario live` ran at 2 installs a second for 80 s, with 1,500 blobs: of 173 installs none failed and none was wrong, and 8 were refused for the yank. The median took 0.9 s and
 the slowest 4.9 s. The clients and bad sources took 0.28 s of CPU time for each install, so 56 a second need about 16 idle cores besides the nodes.
 
+Later runs, at a load average of about 30:
+
+| | |
+|---|---|
+| `crowd --scenario live` at 56 installs a second for 120 s | Of 6,842 installs none failed and none was wrong, and 364 were refused for the yank. p50 was 0.37 s, p99 2.9 s and the slowest 4.0 s |
+| Polls, 20% | 0.90 at 2x, with no election. The backlog had not drained when the run was ended, 160 s later |
+| Appends, 20% | **0.51** while 0.6 was offered, and **0.72** at 2x, with no election. The backlog had not drained 140 s later. The quota makes heartbeats miss their 100 ms |
+
 ## The limit of clients
 
 Equal transfers that share a link all finish late: at four times the capacity, 8% of it completes even if no byte is lost. Then they fall below their minimum rate, and are lost too.

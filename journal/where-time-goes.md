@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+[Later runs](large-rollout.md), in which `large` finished, follow from these.
+
 ## Questions, written before the runs
 
 One machine of 32 cores cannot hold these: `large` has 10,000 builders of 9 MB or more each, and `deep` at scale 1 needs about 36 cores for its hosts.
