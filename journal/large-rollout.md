@@ -63,7 +63,21 @@ had filled in the setup, so they evict inputs that they need again. Under 1% of 
 
 The leads are, in order: place a run where its closure is, among its operator's machines; an eviction order that keeps inputs which many closures share; and deltas. None was measured at this size.
 
-FAULTS
+### With faults
+
+This run had 8c8a3c86, so it differs from the first in its code too. **It was stopped after 560 s, before its checker, so it has no p99**, and the target of 1.15 times the first run is not shown.
+The mirror's directory was on an ext4 image that was shut down without a flush.
+
+| Time | Fault | What followed |
+|---|---|---|
+| 180 s | The operators of a third of the machines left, and returned at once 20 s later | Runs a second fell from 2,700 to 1,700, and were at about 2,000 after the return. No election, and no change of the planner |
+| 219 to 222 s | A mirror, the log's leader and the planner lost power for 23 to 25 s | One election, within 1.5 s, and one new planner, within 2 s. No interval of 5 s had under 1,400 runs a second. The replica and the scheduler were healthy a minute after their restart |
+
+After 560 s it had 113,400 installable packages, against 111,800 in the first run, with 23,700 open actions against 45,500. Hosts opened about a third as many connections.
+
+**The mirrors' copies nearly stopped, from before the faults.** One mirror had 46% of steal time, applied under 4,000 of the log's 10,000 entries a second, and fell 3.9 million behind. From about 65 s the others copied little,
+also from each other: one stored 119,000 uploads and 9,400 copies. All three failed `/health` from 100 s on, so they did not claim to tolerate a lost disk. The restarted one took over a minute to catch up with the log,
+and after five minutes was still checking its files, with 4,000 to repair. The cause was not found, and it is not known whether a change between the two builds contributes. A miniature with one mirror under a CPU quota comes next.
 
 ## `deep`
 
@@ -83,8 +97,6 @@ Both runs had 28 machines with 104 cores and the same saved setup, and no violat
 
 **The changes gained nothing here.** The prefetch removed the typical fetch, but slots spend their time in the slow ones, which grew. Their cause was not measured. The earlier run of `deep` received for only 6.7% of the time,
 on another seed and other machines. [Prefetching](prefetch.md#what-stands-in-the-way) shows that even no fetch and no lost run would leave about 460 s.
-
-QUARTER
 
 ## The variants
 
