@@ -98,6 +98,20 @@ Both runs had 28 machines with 104 cores and the same saved setup, and no violat
 **The changes gained nothing here.** The prefetch removed the typical fetch, but slots spend their time in the slow ones, which grew. Their cause was not measured. The earlier run of `deep` received for only 6.7% of the time,
 on another seed and other machines. [Prefetching](prefetch.md#what-stands-in-the-way) shows that even no fetch and no lost run would leave about 460 s.
 
+## `deep` at a quarter of the scale
+
+`deep --scale 0.25 --time-factor 0.01 --seed 270110204` ran alternately on 32 idle cores, each build from its own saved setup, with no violation.
+
+| | a58d3112 | 8c8a3c86 |
+|---|---|---|
+| p99, s | 87.2, 86.3, 87.7 | **138.7, 91.7, 93.1** |
+| p100, s | 126, 117, 118 | 165, 133, 125 |
+| CPU time for each run, ms | 13.2, 13.2, 13.9 | 18.8, 14.4, 14.6 |
+| Slot time in fetches | 16, 15, 16% | 32, 15, 17% |
+
+The host withheld 1,336 s of CPU time from the first run of 8c8a3c86, and under 20 s from the others. **The other two are 5 to 7% slower than a58d3112, where the target is 0.8 times.**
+So the prefetch's simulated gain does not show on real processes. No change was measured alone; the next measurement is this one without the prefetch.
+
 ## The variants
 
 These are simulated means of p99 at 8c8a3c86 over those of a58d3112, on `deep --scale 0.04`. The first eight seeds gave 1.06 to 1.10 for three variants, so those got 32 more. `debian` was not run.

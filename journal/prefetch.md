@@ -13,6 +13,8 @@ hearth-bench simulate full --replica-count 5 --input-cache-gib 60 --setup-file s
 
 Uncommitted builds had each change behind a variable, and replaced each fetch with a delay. The machine's load was 100 to 380 on 32 cores, so nothing was timed on real processes.
 
+[Later runs on real processes](large-rollout.md#deep) showed no gain.
+
 ## What fetches cost
 
 | `quarter`, seeds 1111 and 1112 | p99 | Slot time in fetches |
