@@ -47,6 +47,29 @@ tests:
         eval_time: 6m
         exp_samples:
           - {labels: '{alertname="HearthLogHasNoLeader"}', value: 1}
+  - name: a role is critical only while all of its nodes are down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="hearth", instance="log-1"}', values: 1x4 0x20}
+      - {series: 'hearth_log_is_leader{job="hearth", instance="log-1"}', values: 1x4 stale}
+      - {series: 'up{job="hearth", instance="scheduler-1"}', values: 1x4 0x20}
+      - {series: 'hearth_scheduler_is_healthy{job="hearth", instance="scheduler-1"}', values: 1x4 stale}
+      - {series: 'up{job="hearth", instance="mirror-1"}', values: 1x4 0x20}
+      - {series: 'hearth_mirror_is_healthy{job="hearth", instance="mirror-1"}', values: 1x4 stale}
+      - {series: 'up{job="hearth", instance="mirror-2"}', values: 1x14 0x10}
+      - {series: 'hearth_mirror_is_healthy{job="hearth", instance="mirror-2"}', values: 1x14 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="HearthLogHasNoLeader"}', value: 1}
+          - {labels: '{alertname="HearthAllSchedulersDown"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="HearthLogHasNoLeader"}', value: 1}
+          - {labels: '{alertname="HearthAllSchedulersDown"}', value: 1}
+          - {labels: '{alertname="HearthAllMirrorsDown"}', value: 1}
   - name: an unhealthy mirror with lost outputs
     interval: 1m
     input_series:

@@ -21,11 +21,26 @@ groups:
         annotations:
           summary: "The log does not recover by itself. `hearth replica status` gives the next step."
       - alert: HearthLogHasNoLeader
-        expr: max by (job) (hearth_log_is_leader) == 0 unless max by (job) (hearth_log_waits_for_operator) == 1
+        # A node that is down has no metrics, so its earlier ones tell its role.
+        expr: >-
+          (max by (job) (hearth_log_is_leader) or max by (job) (up == 0 and last_over_time(hearth_log_is_leader[15d]))) == 0
+          unless max by (job) (hearth_log_waits_for_operator) == 1
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "The log accepts no entry. Start a majority of its replicas."
+      - alert: HearthAllMirrorsDown
+        expr: max by (job) (up == 0 and last_over_time(hearth_mirror_is_healthy[15d])) unless max by (job) (hearth_mirror_is_healthy)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No mirror answers, so nothing can be built or installed. Start one."
+      - alert: HearthAllSchedulersDown
+        expr: max by (job) (up == 0 and last_over_time(hearth_scheduler_is_healthy[15d])) unless max by (job) (hearth_scheduler_is_healthy)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No scheduler answers, so nothing can be built. Start one."
       - alert: HearthDiskAlmostFull
         expr: '{__name__=~"hearth_.+_disk_free_bytes"} / {__name__=~"hearth_.+_disk_size_bytes"} < 0.1'
         for: 10m

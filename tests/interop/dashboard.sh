@@ -145,8 +145,19 @@ load_page watch '/channels/stable/watch?packages=broken,c*,%3Cimg%3E'
 expect_text watch "error: $escaped"
 wait_until has_text /channels/stable/packages/core/history '>2.0<'
 load_page changes /channels/stable/packages/core/history
-load_page trends /trends
-expect_text trends '<rect'
+curl -sf "$url/channels/stable/feed?packages=broken,core" >feed.xml
+python3 -c '
+import feedparser
+feed = feedparser.parse("feed.xml")
+assert feed.version == "rss20" and not feed.bozo, feed
+assert len({entry.id for entry in feed.entries}) == len(feed.entries), feed.entries
+assert any(entry.title.startswith("core 2.0: ") for entry in feed.entries), feed.entries
+assert any("error: &lt;" in entry.summary for entry in feed.entries), feed.entries
+' || report_failure "a feed parser does not read the expected items"
+for period in hour day month year; do
+  load_page trends "/trends?period=$period"
+  expect_text trends '<rect'
+done
 load_page disputes /channels/stable/disputes
 load_page disputed "$(find_link disputes /packages/time)"
 expect_text disputed '<h1>timestamped</h1>'

@@ -11,7 +11,7 @@ install_dependencies() {
     fuse3 git gnupg golang-go golang-golang-x-mod-dev gpgv iproute2 jq libarchive-tools mercurial nftables nginx-light nix-bin openssh-client openssl \
     pkgconf shellcheck skopeo socat strace systemd tinyproxy-bin umoci xfsprogs xz-utils zstd >/dev/null
   python3 -m venv "$python_directory"
-  "$python_directory/bin/pip" install --quiet blake3 cryptography mypy pynacl ruff uv zstandard
+  "$python_directory/bin/pip" install --quiet blake3 cryptography feedparser mypy pynacl ruff uv zstandard
   # An S3 server, for the tests of backups and of the blob store.
   [ -d target/seaweedfs ] || micromamba create --quiet --yes --no-deps --prefix "$PWD/target/seaweedfs" --channel conda-forge seaweedfs >/dev/null
   ln -sf "$PWD/target/seaweedfs/bin/weed" "$python_directory/bin/weed"

@@ -96,6 +96,7 @@ pub fn report_release<S: Store, G: Deref<Target = State<S>>>(
         )?,
         lost: Vec::new(),
         unbuildable_actions: Default::default(),
+        lacks_operators: false,
         yanks,
         estimated_remaining_ms: None,
         is_availability_unknown: false,

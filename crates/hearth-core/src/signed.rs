@@ -115,6 +115,11 @@ impl<T: Signable> MultiSigned<T> {
                 threshold,
             });
         }
+        self.verify_signatures(network)
+    }
+
+    /// Checks that every signature is valid, whoever made it.
+    pub fn verify_signatures(&self, network: &NetworkId) -> Result<(), QuorumError> {
         let message = self.body.to_message(network);
         for (key, signature) in &self.signatures {
             key.verify(&message, signature)?;

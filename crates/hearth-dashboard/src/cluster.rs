@@ -52,12 +52,17 @@ pub(crate) async fn poll_nodes(dashboard: &Dashboard) -> std::convert::Infallibl
                     .map(|url| (Role::Mirror, url)),
             );
         let checks = nodes.map(|(role, url)| async move {
-            let result = describe_node(&dashboard.http, role, &url).await;
+            // A planner without a mirror is unhealthy, and still knows who is online.
+            let (health, result) = tokio::join!(
+                fetch_path(&dashboard.http, &url, "/health"),
+                describe_node(&dashboard.http, role, &url)
+            );
             NodeHealth {
                 role,
                 url,
                 online_operator_count: result.as_ref().ok().and_then(|(_, count)| *count),
-                detail: result
+                detail: health
+                    .and(result)
                     .map(|(detail, _)| detail)
                     .map_err(|error| error.root_cause().to_string()),
             }
@@ -68,29 +73,30 @@ pub(crate) async fn poll_nodes(dashboard: &Dashboard) -> std::convert::Infallibl
     }
 }
 
+async fn fetch_path(http: &HttpClient, url: &str, path: &str) -> anyhow::Result<Vec<u8>> {
+    let request = http.get(format!("{url}{path}")).timeout(POLL_INTERVAL);
+    Ok(fetch_bytes(request, MAX_RESPONSE_BYTES).await?.into())
+}
+
 /// Also returns the number of online operators, if the node is the planner.
 async fn describe_node(
     http: &HttpClient,
     role: Role,
     url: &str,
 ) -> anyhow::Result<(String, Option<u64>)> {
-    let fetch_path = |path| {
-        fetch_bytes(
-            http.get(format!("{url}{path}")).timeout(POLL_INTERVAL),
-            MAX_RESPONSE_BYTES,
-        )
-    };
-    fetch_path("/health").await?;
     Ok(match role {
         Role::Log => {
-            let status: ReplicaStatus = serde_json::from_slice(&fetch_path(STATUS_PATH).await?)?;
+            let status: ReplicaStatus =
+                serde_json::from_slice(&fetch_path(http, url, STATUS_PATH).await?)?;
             (
                 format!("{}, {} entries", status.role, status.log_size),
                 None,
             )
         }
         Role::Scheduler => {
-            match serde_json::from_slice::<NodeStatus>(&fetch_path(NODE_STATUS_PATH).await?)? {
+            match serde_json::from_slice::<NodeStatus>(
+                &fetch_path(http, url, NODE_STATUS_PATH).await?,
+            )? {
                 status if status.is_planner => (
                     format!(
                         "planner; {} operators and {} machines online; {} runs in progress, {} queued",

@@ -1,12 +1,12 @@
 //! The error line of each failed action. It is stored with the log's state, so each log is downloaded once.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
-use hearth_core::{ActionId, BlobRef, Outcome, PackageName};
-use hearth_inspect::{extract_error_line, fetch_log, normalize_error_line};
+use hearth_core::{ActionId, BlobRef, Outcome};
+use hearth_inspect::{extract_error_line, fetch_log};
 use hearth_store::{Key, StoreError};
 use tokio::task::block_in_place;
 use tokio::time::timeout;
@@ -22,14 +22,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 
-/// The failed actions whose error line is requested and not stored yet, each with its package's name.
-pub(crate) type FailedActions = HashMap<ActionId, PackageName>;
+/// The failed actions whose error line is requested and not stored yet.
+pub(crate) type FailedActions = HashSet<ActionId>;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct ErrorLine {
     pub(crate) text: String,
-    /// Equal for two packages that fail with the same error.
-    pub(crate) cause: String,
+    /// Part of the stored format. It is written empty, and never read.
+    unused: String,
 }
 
 #[derive(BorshSerialize)]
@@ -49,17 +49,16 @@ pub(crate) fn read_error_line(
     })
 }
 
-/// Has the log of `action`, the build of the package `name`, downloaded unless its line is stored.
+/// Has the log of `action` downloaded unless its line is stored.
 pub(crate) fn request_error_line(
     dashboard: &Dashboard,
     state: &LogState,
     action: Option<ActionId>,
-    name: &PackageName,
 ) -> Result<(), StoreError> {
     if let Some(action) = action
         && !list_unread_logs(state, action)?.is_empty()
     {
-        dashboard.failed_actions.lock().insert(action, name.clone());
+        dashboard.failed_actions.lock().insert(action);
     }
     Ok(())
 }
@@ -80,17 +79,12 @@ fn list_unread_logs(state: &LogState, action: ActionId) -> Result<Vec<BlobRef>, 
     Ok(logs.take(MAX_ATTEMPT_COUNT).collect())
 }
 
-async fn store_error_line(
-    dashboard: &Dashboard,
-    action: ActionId,
-    name: PackageName,
-) -> Result<(), StoreError> {
+async fn store_error_line(dashboard: &Dashboard, action: ActionId) -> Result<(), StoreError> {
     for log in dashboard.read_state(|state| list_unread_logs(state, action))? {
         if let Ok(Ok(log)) = timeout(DOWNLOAD_TIMEOUT, fetch_log(&dashboard.fetcher, log)).await {
-            let text = extract_error_line(&log);
             let row = ErrorLine {
-                cause: normalize_error_line(&text, &name),
-                text,
+                text: extract_error_line(&log),
+                unused: String::new(),
             };
             block_in_place(|| {
                 ErrorLineKey(action).write_row(dashboard.state.write().get_store_mut(), &row)
@@ -116,13 +110,13 @@ pub(crate) async fn download_error_lines(dashboard: &Dashboard) -> Result<(), St
         let mut due_actions = Vec::new();
         {
             let actions = dashboard.failed_actions.lock();
-            attempts.retain(|action, _| actions.contains_key(action));
-            for (action, name) in actions.iter() {
+            attempts.retain(|action, _| actions.contains(action));
+            for action in actions.iter() {
                 let (time, delay) = attempts.entry(*action).or_insert((now, MIN_RETRY_DELAY));
                 if *time <= now {
                     *time = now + *delay;
                     *delay = MAX_RETRY_DELAY.min(*delay * 2);
-                    due_actions.push(store_error_line(dashboard, *action, name.clone()));
+                    due_actions.push(store_error_line(dashboard, *action));
                 }
             }
         }

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use hearth_api::status::ReleaseStatus;
 use hearth_core::{ChannelName, DerivationId, ObjectId, PackageName, Platform, hash_in_domain};
 use hearth_state::{Conditions, PackageStatus};
 use hearth_store::{Key, StoreError};
@@ -15,6 +16,16 @@ use crate::error_lines::request_error_line;
 use crate::server::Dashboard;
 
 const MEMBERS_PER_LOCK: usize = 256;
+/// The number of a package's latest changes in which its last result is searched.
+const MAX_SEARCHED_CHANGE_COUNT: usize = 64;
+
+/// Whether `status` says how the package's build went.
+pub(crate) fn is_result(status: PackageStatus) -> bool {
+    !matches!(
+        status,
+        PackageStatus::Waiting | PackageStatus::Building | PackageStatus::Abandoned
+    )
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Change {
@@ -26,12 +37,18 @@ pub(crate) struct Change {
 
 impl Change {
     /// Returns the status of `out` without yanks. No mirror is asked, so it is never `Installable`.
+    /// Only `planned`, the planner's report on the latest release, can make it `Unbuildable`.
     pub(crate) fn read_status(
         state: &LogState,
         id: &DerivationId,
+        planned: Option<&ReleaseStatus>,
     ) -> Result<PackageStatus, StoreError> {
-        let status = state.get_derivation(id)?.get_default_output_status();
+        let derivation = state.get_derivation(id)?;
+        let status = derivation.get_default_output_status();
         Ok(status.refine(Conditions {
+            is_unbuildable: planned
+                .zip(derivation.action)
+                .is_some_and(|(planned, action)| planned.unbuildable_actions.contains(&action)),
             is_abandoned: state.get_open_derivation(id).is_none(),
             is_unserved: status == PackageStatus::Installable,
             ..Conditions::default()
@@ -39,16 +56,15 @@ impl Change {
     }
 }
 
-/// Requests the error line of each failed build among the `changes` of the package `name`.
+/// Requests the error line of each failed build among `changes`.
 pub(crate) fn request_error_lines(
     dashboard: &Dashboard,
     state: &LogState,
-    name: &PackageName,
     changes: &[Change],
 ) -> Result<(), StoreError> {
     for (_, id) in changes.iter().filter_map(|change| change.ids) {
-        if Change::read_status(state, &id)?.is_blocker() {
-            request_error_line(dashboard, state, state.get_derivation(&id)?.action, name)?;
+        if Change::read_status(state, &id, None)?.is_blocker() {
+            request_error_line(dashboard, state, state.get_derivation(&id)?.action)?;
         }
     }
     Ok(())
@@ -169,6 +185,23 @@ impl PackageHistory<'_> {
             changes.push(change);
         }
         Ok(changes)
+    }
+
+    /// Returns the last result up to release `sequence`, unless the package was removed after it.
+    pub(crate) fn find_last_result(
+        self,
+        state: &LogState,
+        sequence: u64,
+    ) -> Result<Option<PackageStatus>, StoreError> {
+        let changes = self.list_changes(state, None, MAX_SEARCHED_CHANGE_COUNT)?;
+        let changes = changes.iter().filter(|change| change.sequence <= sequence);
+        for (_, id) in changes.map_while(|change| change.ids) {
+            let status = Change::read_status(state, &id, None)?;
+            if is_result(status) {
+                return Ok(Some(status));
+            }
+        }
+        Ok(None)
     }
 
     /// Does nothing if an interrupted run has added the change.

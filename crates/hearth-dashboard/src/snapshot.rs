@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use hearth_api::mirror::ReleaseAvailability;
 use hearth_api::status::{DisputeCost, LoggedStatus, PackageReport, ReleaseQuery, ReleaseStatus};
 use hearth_core::{ActionId, Advisory, DerivationId, PackageName, Platform};
 use hearth_state::{Conditions, LoggedRelease, PackageStatus, Progress, ReleaseView, YankFinder};
@@ -33,6 +34,8 @@ pub(crate) struct Snapshot {
     undisputed_actions: Arc<UndisputedActions>,
     /// `None` if no mirror was asked, or none answered.
     pub(crate) mirror_report: Option<Arc<MirrorReport>>,
+    /// The accepted packages that a yank affects. They are counted only if no mirror has answered.
+    yanked_count: u32,
     /// `None` if no planner was asked, or none had anything to add.
     pub(crate) planned: Option<Arc<ReleaseStatus>>,
 }
@@ -109,6 +112,7 @@ impl Snapshot {
             unfinished: Arc::new(statuses.collect()),
             undisputed_actions: dashboard.undisputed_actions.clone(),
             mirror_report: None,
+            yanked_count: 0,
             planned: None,
             log_size: state.get_size(),
             logged,
@@ -145,6 +149,7 @@ impl Snapshot {
             building: Vec::new(),
             lost: Vec::new(),
             unbuildable_actions: Default::default(),
+            lacks_operators: false,
             yanks: Vec::new(),
             estimated_remaining_ms: None,
             is_availability_unknown: false,
@@ -170,6 +175,24 @@ impl Snapshot {
         }
     }
 
+    /// [`Self::fetch_reports`] for a page that shows [`Self::get_progress`].
+    pub(crate) async fn fetch_counts(&mut self, dashboard: &Arc<Dashboard>) -> anyhow::Result<()> {
+        self.fetch_reports(dashboard).await;
+        if self.mirror_report.is_none()
+            && !self.key.yank_indexes.is_empty()
+            && self.logged.has_derivations()
+        {
+            let catalog = dashboard.get_catalog(&self.logged)?;
+            self.yanked_count = block_in_place(|| {
+                catalog.members.iter().try_fold(0, |count, member| {
+                    let status = self.get_status(&dashboard.state.read(), member)?;
+                    anyhow::Ok(count + u32::from(status == PackageStatus::Yanked))
+                })
+            })?;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn fetch_planned(&self, dashboard: &Dashboard) -> Option<Arc<ReleaseStatus>> {
         if self.view.progress.is_settled() {
             None
@@ -186,7 +209,10 @@ impl Snapshot {
             .as_ref()
             .map(|report| &report.availability);
         availability
-            .unwrap_or(&Default::default())
+            .unwrap_or(&ReleaseAvailability {
+                yanked_count: self.yanked_count,
+                ..ReleaseAvailability::default()
+            })
             .refine_progress(&mut progress);
         if let Some(planned) = &self.planned {
             progress.set_unbuildable_count(planned.progress.unbuildable_count);
@@ -328,12 +354,7 @@ impl Snapshot {
                     let derivation = {
                         let state = dashboard.state.read();
                         let derivation = state.get_derivation(&member.derivation)?;
-                        request_error_line(
-                            dashboard,
-                            &state,
-                            derivation.action,
-                            &member.entry.name,
-                        )?;
+                        request_error_line(dashboard, &state, derivation.action)?;
                         derivation
                     };
                     let blocked_count = if derivation.outputs.is_empty() {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// A timeline is thinned to half when it reaches this length.
 const MAX_SAMPLE_COUNT: usize = 512;
 
-/// Each change of the progress. Releases that overlap share one timeline.
+/// Each change of the progress of one release.
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(crate) struct Timeline {
     /// That of the release of the last sample.
@@ -40,7 +40,7 @@ impl Timeline {
         let is_same_release = std::mem::replace(&mut self.sequence, sequence) == sequence;
         match self.samples.last() {
             Some((_, last)) if *last == progress && is_same_release => return false,
-            Some((_, last)) if !last.is_settled() && (is_continuous || is_same_release) => {}
+            Some((_, last)) if !last.is_settled() && is_same_release => {}
             _ => {
                 self.samples.clear();
                 self.is_start_known = is_continuous;
@@ -109,6 +109,17 @@ mod tests {
         assert_eq!(timeline.list_samples(9, 2, settled), []);
         timeline.add_sample(9, 2, settled, true);
         assert_eq!(timeline.find_completion(2, settled), None);
+    }
+
+    #[test]
+    fn a_release_has_its_own_duration_while_an_earlier_one_is_open() {
+        let mut timeline = Timeline::default();
+        let [open, settled] = get_progresses();
+        timeline.add_sample(0, 1, open, true);
+        timeline.add_sample(1000, 2, open, true);
+        timeline.add_sample(1007, 2, settled, true);
+        let completion = timeline.find_completion(2, settled).unwrap();
+        assert_eq!(completion.duration_ms, Some(7));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Groups failed packages by the error in their logs.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -46,9 +46,11 @@ static ERROR_LINE: LazyLock<Regex> = LazyLock::new(|| {
 });
 static ESCAPE_SEQUENCE: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"\x1b\[[0-9;]*[mK]"));
 /// Matches what differs between two occurrences of one error: a source location, a path in the build's
-/// own directories, or a number.
+/// own directories, or a number. The group `kept` is a number that names the cause.
 static VARIABLE_TEXT: LazyLock<Regex> = LazyLock::new(|| {
-    compile_pattern(r"^\S+:\d+(:\d+)?: ?|\S+ line \d+|/(build|tmp)/\S*|\b(0x[0-9a-f]+|\d+)\b")
+    compile_pattern(
+        r"(?<kept>\b(code|status|signal) \d+\b)|^\S+:\d+(:\d+)?: ?|\S+ line \d+|/(build|tmp)/\S*|\b(0x[0-9a-f]+|\d+)\b",
+    )
 });
 
 /// Packages that fail with the same error.
@@ -79,23 +81,40 @@ pub fn extract_error_line(log: &str) -> String {
     line.cloned().unwrap_or_default()
 }
 
-/// Returns a key that is equal for the lines of two packages that fail with the same error.
-pub fn normalize_error_line(line: &str, package: &PackageName) -> String {
-    let line = VARIABLE_TEXT.replace_all(line, "*");
+/// Returns the words of `line` that are equal in two occurrences of one error.
+pub fn normalize_error_line(line: &str) -> String {
+    let line = VARIABLE_TEXT.replace_all(line, " $kept ");
     let is_name_character = |character: char| character.is_alphanumeric() || character == '-';
     let words = line.split(|character| !is_name_character(character));
-    let words = words.filter(|word| !word.is_empty() && *word != package.as_str());
-    Vec::from_iter(words).join(" ")
+    Vec::from_iter(words.filter(|word| !word.is_empty())).join(" ")
+}
+
+/// Returns for each package a key that is equal for those that fail with the same error. A package's
+/// own name is part of its error only if another package reports that error with the same name.
+pub fn list_cause_keys<'a>(
+    lines: impl Iterator<Item = (&'a PackageName, Option<&'a str>)>,
+) -> Vec<Option<String>> {
+    let lines = Vec::from_iter(lines.map(|(name, line)| (name, line.map(normalize_error_line))));
+    let mut foreign_lines = HashSet::new();
+    for (name, line) in &lines {
+        let lacks_name = |line: &&String| line.split(' ').all(|word| word != name.as_str());
+        foreign_lines.extend(line.as_ref().filter(lacks_name));
+    }
+    let create_key = |(name, line): &(&PackageName, Option<String>)| {
+        let line = line.as_ref()?;
+        let keeps_name = foreign_lines.contains(line);
+        let words = line.split(' ');
+        Some(Vec::from_iter(words.filter(|word| keeps_name || *word != name.as_str())).join(" "))
+    };
+    lines.iter().map(create_key).collect()
 }
 
 /// Returns the largest group first.
 fn group_lines(lines: Vec<(PackageName, Option<String>)>) -> Vec<FailureGroup> {
     let mut groups = Vec::new();
     let mut group_indexes = HashMap::new();
-    for (package, error_line) in lines {
-        let key = error_line
-            .as_ref()
-            .map(|line| normalize_error_line(line, &package));
+    let keys = list_cause_keys(lines.iter().map(|(name, line)| (name, line.as_deref())));
+    for ((package, error_line), key) in lines.into_iter().zip(keys) {
         let index = *group_indexes.entry(key).or_insert(groups.len());
         if index == groups.len() {
             groups.push(FailureGroup {

@@ -12,7 +12,9 @@ pub use explain::{
     Answer, DrawExplanation, DrawStep, Explanation, ResultGroup, explain_output, group_outputs,
     group_outputs_at,
 };
-pub use failure_causes::{FailureCauses, FailureGroup, extract_error_line, normalize_error_line};
+pub use failure_causes::{
+    FailureCauses, FailureGroup, extract_error_line, list_cause_keys, normalize_error_line,
+};
 pub use finding::{Finding, LogCheck, list_findings, list_outputs_of_unknown_level};
 pub use provenance::{add_replacement, export_provenance};
 

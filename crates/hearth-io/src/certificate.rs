@@ -42,12 +42,15 @@ impl TlsConfig {
             .with_context(|| format!("cannot use certificate {}", self.certificate_file.display()))
     }
 
-    /// Returns the Unix time at which the certificate expires, if the files hold a valid pair.
+    /// Returns the Unix time at which the chain expires, if the files hold a valid pair.
     pub(crate) fn read_expiry(&self) -> Option<i64> {
         let key = self.read_key().ok()?;
-        let certificate = x509_cert::Certificate::from_der(key.cert.first()?).ok()?;
-        let expiry = certificate.tbs_certificate().validity().not_after;
-        expiry.to_unix_duration().as_secs().try_into().ok()
+        let expiries = key.cert.iter().filter_map(|bytes| {
+            let certificate = x509_cert::Certificate::from_der(bytes).ok()?;
+            let expiry = certificate.tbs_certificate().validity().not_after;
+            expiry.to_unix_duration().as_secs().try_into().ok()
+        });
+        expiries.min()
     }
 
     pub(crate) fn create_acceptor(&self) -> anyhow::Result<TlsAcceptor> {

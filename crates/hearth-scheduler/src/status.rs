@@ -7,6 +7,7 @@ use hearth_api::status::{
 };
 use hearth_api::{UnknownName, report_lost, report_package};
 use hearth_core::{ChannelName, Platform};
+use hearth_planner::WaitKind;
 use hearth_state::StoreError;
 
 use crate::driver::Driver;
@@ -48,14 +49,21 @@ impl Driver {
             .as_ref()
             .map(|_| HashSet::<_>::from_iter(&ids));
         let mut unbuildable = HashMap::new();
+        let mut lacks_operators = false;
+        let mut is_building = false;
         for (id, derivation) in &view.unfinished {
             if graph_ids.as_ref().is_none_or(|ids| ids.contains(id))
                 && let Some(action) = derivation.action
-                && find_reason(action).is_some_and(|reason| reason.kind.is_unbuildable())
+                && let Some(reason) = find_reason(action)
             {
-                unbuildable.insert(*id, action);
+                lacks_operators |= reason.kind == WaitKind::TooFewOperators;
+                is_building |= matches!(reason.kind, WaitKind::Building | WaitKind::Overdue);
+                if reason.kind.is_unbuildable() {
+                    unbuildable.insert(*id, action);
+                }
             }
         }
+        status.lacks_operators = lacks_operators && !is_building;
         status
             .progress
             .set_unbuildable_count(unbuildable.len() as u32);

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promise: S17 (`add-builder` adds a machine); bad input gets a clear error.
 
 Trigger: `operator add-builder` names a directory that holds a builder of another network. `operator apply` refuses that.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promise: L23 (the leader refuses amendments that repeat a URL).
 
 Trigger: an amendment adds a mirror at the URL of a replica, as after a typo in the port. `network create` refuses that.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promise: O32 (metrics give the certificate's expiry, and an alert covers certificates with under 14 days left).
 
 Trigger: `tls.crt` holds a leaf that is valid for 90 days, and its intermediate, which is valid for 2 days. No client accepts the chain afterwards.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it is slow
+# CI: required
 """Promise: O32 (a log that has no leader or waits for an operator is critical; HearthLogHasNoLeader says "The log accepts no entry").
 
 Trigger: both followers of three replicas crash, and the leader keeps running. The log accepts no entry.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promise: O2 (curators review and sign offline), docs/commands.md (`proposal show` prints what a proposal changes and who signed it).
 
 Trigger: after curator 1 has signed the admission of an operator, the file's root key is replaced by another party's.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it depends on timing
+# CI: required
 """Promise: O29 (`roster measure` proposes the delivered capacity); an ordinary fault may cost only time.
 
 Trigger: 2 of 3 replicas are paused from the last second of a measurement for 45 s. The default measurement takes 24 hours.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it depends on timing
+# CI: required
 """Promise: O30 (`watch` reports each failure), O31 (failed deliveries are retried).
 
 Trigger: the file system of the watcher's data directory is full, and then a mirror crashes.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it is slow
+# CI: required
 """Promise: O30 (`watch` reports `builders` when no machine can build the rest of a channel's latest release).
 
 Trigger: every builder of the network is stopped, and a release is published.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# CI: skipped, it is slow
+# CI: required
 """Promise: O30 (`watch` checks every 15 s, and reports a node after three consecutive checks).
 
 Trigger: all three mirrors stop answering but keep their connections open (SIGSTOP), so that no client can install.

@@ -34,6 +34,7 @@ fn has_same_verdict(left: &LoggedStatus, right: &LoggedStatus) -> bool {
             (
                 &status.lost,
                 &status.unbuildable_actions,
+                status.lacks_operators,
                 status.estimated_remaining_ms,
             ),
         )

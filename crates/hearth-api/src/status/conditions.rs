@@ -76,6 +76,7 @@ impl ReleaseStatus {
     /// [`Self::apply_availability`], because a package that a mirror serves is not lost.
     pub fn add_planner_details(&mut self, planned: &Self) {
         self.estimated_remaining_ms = planned.estimated_remaining_ms;
+        self.lacks_operators = planned.lacks_operators;
         self.progress.set_lost_count(planned.lost.len() as u32);
         if self.progress.lost_count > 0 {
             self.lost.clone_from(&planned.lost);

@@ -165,6 +165,9 @@ pub struct ReleaseStatus {
     /// In the planner's report, up to [`MAX_UNBUILDABLE_COUNT`] actions that no machine can finish.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unbuildable_actions: BTreeSet<ActionId>,
+    /// In the planner's report: an action waits for operators to come online, and none is being built.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_operators: bool,
     /// The yanks of the report's packages on the platform of the query.
     #[serde(default)]
     pub yanks: Vec<Advisory>,

@@ -15,6 +15,7 @@ use super::widgets::{
 };
 use crate::LogState;
 use crate::catalog::{Catalog, Member, pair_members};
+use crate::package_history::PackageHistory;
 use crate::server::Dashboard;
 use crate::snapshot::Snapshot;
 
@@ -66,7 +67,22 @@ fn find_dispute(state: &LogState, side: Option<Side>) -> PageResult<Option<Dispu
 }
 
 fn classify_change(state: &LogState, sides: &[Option<Side>; 2]) -> PageResult<Effect> {
-    let effect = compare_statuses(sides);
+    let mut statuses = sides.map(|side| side.map(|side| side.status));
+    // A package that the base abandoned is compared with its last result.
+    if let [Some(before), Some(after)] = sides
+        && before.status == PackageStatus::Abandoned
+        && is_adverse(after.status)
+    {
+        let release = &before.snapshot.logged.release;
+        let (name, platform) = before.member.entry.get_key();
+        let history = PackageHistory {
+            channel: &release.channel,
+            name,
+            platform,
+        };
+        statuses[0] = history.find_last_result(state, release.sequence)?;
+    }
+    let effect = compare_statuses(statuses);
     if effect > Effect::Blocked
         && let Some(after) = find_dispute(state, sides[1])?
         && find_dispute(state, sides[0])?.is_none_or(|before| {
@@ -81,8 +97,8 @@ fn classify_change(state: &LogState, sides: &[Option<Side>; 2]) -> PageResult<Ef
     Ok(effect)
 }
 
-fn compare_statuses(sides: &[Option<Side>; 2]) -> Effect {
-    match sides.map(|side| side.map(|side| side.status)) {
+fn compare_statuses(statuses: [Option<PackageStatus>; 2]) -> Effect {
+    match statuses {
         [before, after] if before == after => Effect::None,
         [_, Some(PackageStatus::Blocked)] => Effect::Blocked,
         [Some(before), Some(PackageStatus::Installable)] if is_adverse(before) => Effect::Recovery,
@@ -202,7 +218,7 @@ pub(super) async fn show_release(
             base.planned = base.fetch_planned(&dashboard).await;
         }
     };
-    tokio::join!(snapshot.fetch_reports(&dashboard), plan_base);
+    tokio::join!(snapshot.fetch_counts(&dashboard), plan_base).0?;
     let base_catalog = base
         .as_ref()
         .map(|base| dashboard.get_catalog(&base.logged))

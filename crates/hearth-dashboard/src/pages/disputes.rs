@@ -1,7 +1,7 @@
 //! The packages of a channel's latest release that do not reproduce.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use axum::extract::{Path, Query};
 use hearth_api::status::{DisputeCost, DisputeStage};
@@ -9,6 +9,7 @@ use hearth_core::{ChannelName, DerivationId};
 use maud::{Markup, html};
 
 use super::frame::{Page, PageResult};
+use super::package::list_local_builds;
 use super::table::{Pager, render_table};
 use super::widgets::{load_snapshot, render_member_link, render_package_link};
 use super::{PageQuery, State};
@@ -26,18 +27,13 @@ pub(super) fn explain_dispute(
 ) -> PageResult<Markup> {
     let derivation = state.get_derivation(id)?;
     let recipe = &state.get_package(&derivation.package)?.recipe;
-    let mut local_inputs = Vec::new();
-    for (input, id) in recipe.dependencies.keys().zip(&derivation.dependencies) {
-        if state
-            .get_derivation(id)?
-            .outputs
-            .get(&input.output)
-            .is_some_and(|output| output.needs_local_build)
-        {
-            local_inputs.push(&input.package);
-        }
+    let inputs = recipe.dependencies.keys().zip(&derivation.dependencies);
+    let inputs = inputs.map(|(input, id)| (*id, input.output.clone()));
+    let mut local_inputs = BTreeSet::new();
+    for id in list_local_builds(state, inputs.collect(), false)? {
+        let package = state.get_package(&state.get_derivation(&id)?.package)?;
+        local_inputs.insert(package.recipe.name.clone());
     }
-    local_inputs.dedup();
     let local_outputs =
         Vec::from_iter(cost.local_outputs.iter().map(|name| name.as_str())).join(", ");
     Ok(html! {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use axum::extract::{Path, Query};
 use hearth_core::ChannelName;
+use hearth_inspect::list_cause_keys;
 use hearth_state::PackageStatus;
 use maud::{Markup, html};
 use serde::{Deserialize, Serialize};
@@ -59,7 +60,8 @@ pub(super) fn render_blockers<'a>(
     )
 }
 
-type Failure<'a> = (&'a Blocker<'a>, Option<ErrorLine>);
+/// With its error line and the key of its cause.
+type Failure<'a> = (&'a Blocker<'a>, Option<(ErrorLine, String)>);
 
 fn list_failures<'a>(
     state: &LogState,
@@ -68,8 +70,14 @@ fn list_failures<'a>(
 ) -> PageResult<Vec<Failure<'a>>> {
     let text = query.text.to_lowercase();
     let mut failures = Vec::new();
-    for blocker in blockers {
-        let line = read_error_line(state, blocker.action)?;
+    let lines = blockers
+        .iter()
+        .map(|blocker| read_error_line(state, blocker.action));
+    let lines: Vec<_> = lines.collect::<Result<_, _>>()?;
+    let names = blockers.iter().map(|blocker| &blocker.member.entry.name);
+    let keys =
+        list_cause_keys(names.zip(lines.iter().map(|line| Some(line.as_ref()?.text.as_str()))));
+    for ((blocker, line), key) in blockers.iter().zip(lines).zip(keys) {
         let searched = format!(
             "{}\n{}",
             blocker.member.entry.name,
@@ -77,12 +85,9 @@ fn list_failures<'a>(
         )
         .to_lowercase();
         if text.split_whitespace().all(|word| searched.contains(word))
-            && query
-                .cause
-                .as_ref()
-                .is_none_or(|cause| line.as_ref().is_some_and(|line| line.cause == *cause))
+            && (query.cause.is_none() || query.cause == key)
         {
-            failures.push((blocker, line));
+            failures.push((blocker, line.zip(key)));
         }
     }
     Ok(failures)
@@ -97,23 +102,23 @@ fn render_groups(
 ) -> PageResult<Markup> {
     let mut groups = BTreeMap::<_, (_, Vec<_>)>::new();
     for (blocker, line) in failures {
-        if let Some(line) = line {
+        if let Some((line, key)) = line {
             groups
-                .entry(&line.cause)
+                .entry(key)
                 .or_insert((line, Vec::new()))
                 .1
                 .push(blocker.member);
         }
     }
-    let mut groups = Vec::from_iter(groups.into_values());
-    groups.sort_by_key(|(_, members)| Reverse(members.len()));
+    let mut groups = Vec::from_iter(groups);
+    groups.sort_by_key(|(_, (_, members))| Reverse(members.len()));
     render_table(
         ["Failed", "Error of the first", "Packages"],
         groups,
         pager,
-        |(line, members)| {
+        |(key, (line, members))| {
             let query = serde_urlencoded::to_string(FailuresQuery {
-                cause: Some(line.cause.clone()),
+                cause: Some(key.clone()),
                 ..query.clone()
             })?;
             Ok([

@@ -1,6 +1,7 @@
 //! The releases that changed one package, with the result of each.
 
 use axum::extract::{Path, Query};
+use hearth_api::status::ReleaseStatus;
 use hearth_core::{ChannelName, PackageName, Platform};
 use maud::{Markup, html};
 use serde::Deserialize;
@@ -9,8 +10,8 @@ use super::State;
 use super::frame::{Page, PageError, PageResult};
 use super::table::{Pager, render_table};
 use super::widgets::{
-    format_package_label, format_package_path, render_error_line, render_status, render_text,
-    render_text_cell,
+    format_package_label, format_package_path, load_snapshot, render_error_line, render_status,
+    render_text, render_text_cell,
 };
 use crate::LogState;
 use crate::package_history::{Change, PackageHistory, read_indexed_sequence, request_error_lines};
@@ -49,6 +50,7 @@ fn render_change(
     history: PackageHistory,
     change: &Change,
     previous: Option<&Change>,
+    planned: Option<&ReleaseStatus>,
 ) -> PageResult<[Markup; 5]> {
     let PackageHistory {
         channel,
@@ -66,7 +68,7 @@ fn render_change(
         html! { @if let Some((package, _)) = &change.ids { span.name { (render_text(&state.get_package(package)?.recipe.version)) } } },
         html! {
             @if let Some((_, id)) = &change.ids {
-                a href=(format_package_path(channel, name, platform, Some(sequence), "")) { (render_status(Change::read_status(state, id)?)) }
+                a href=(format_package_path(channel, name, platform, Some(sequence), "")) { (render_status(Change::read_status(state, id, planned)?)) }
                 (render_error_line(state, state.get_derivation(id)?.action)?)
             }
         },
@@ -86,19 +88,24 @@ pub(super) async fn show_history(
         name: &name,
         platform,
     };
+    // The history is also shown while the latest release is invalid.
+    let planned = match load_snapshot(&dashboard, &channel, None) {
+        Ok(snapshot) => snapshot.fetch_planned(&dashboard).await,
+        Err(_) => None,
+    };
     dashboard.read_state(|state| {
         let changes = history.list_changes(state, query.release, PAGE_LENGTH + 1)?;
         let indexed_sequence = read_indexed_sequence(state, &channel)?;
         let is_complete = state.get_channels().get(&channel).is_none_or(|each| each.release.body.sequence == indexed_sequence);
         if changes.is_empty() && is_complete {
-            return Err(PageError::not_found(format!("{channel} has no such history of {label}")));
+            return Err(PageError::not_found(format!("channel {channel} has no such history of {label}")));
         }
-        request_error_lines(&dashboard, state, &name, &changes)?;
+        request_error_lines(&dashboard, state, &changes)?;
         let headings = ["Release", "Change", "Version", "Result", "Message"];
         let rows = changes.iter().take(PAGE_LENGTH).enumerate();
         let body = html! {
             @if !is_complete { p.warning { "This list covers only the first " (indexed_sequence) " releases so far." } }
-            (render_table(headings, rows, Pager::new(0), |(index, change)| render_change(state, history, change, changes.get(index + 1)))?)
+            (render_table(headings, rows, Pager::new(0), |(index, change)| render_change(state, history, change, changes.get(index + 1), planned.as_deref()))?)
             @if let Some(next) = changes.get(PAGE_LENGTH) {
                 p.pager { a href=(format_package_path(&channel, &name, platform, Some(next.sequence), "/history")) { "Earlier" } }
             }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::try_join_all;
 use hearth_api::status::{PackageReport, format_yank};
 use hearth_core::Platform;
 use hearth_state::{PackageStatus, Progress};
@@ -40,12 +40,12 @@ pub(super) async fn show_overview(dashboard: State) -> PageResult {
         .map(|logged| Snapshot::load(&dashboard, logged))
         .collect::<Result<_, _>>()?;
     snapshots.sort_by_key(|snapshot| Reverse(snapshot.logged.package_count));
-    join_all(Vec::from_iter(
+    try_join_all(Vec::from_iter(
         snapshots
             .iter_mut()
-            .map(|snapshot| snapshot.fetch_reports(&dashboard)),
+            .map(|snapshot| snapshot.fetch_counts(&dashboard)),
     ))
-    .await;
+    .await?;
     let mut sections = Vec::new();
     for snapshot in &snapshots {
         let has_blockers = snapshot

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use axum::extract::{Path, Query};
+use axum::http::StatusCode;
 use hearth_api::status::format_yank;
 use hearth_core::{ChannelName, DependencyKind, DerivationId, OutputName, PackageName, Platform};
 use hearth_state::{Derivation, PackageStatus, Phase};
@@ -12,7 +13,7 @@ use serde::Deserialize;
 use super::State;
 use super::action::render_action;
 use super::disputes::explain_dispute;
-use super::frame::{Page, PageError, PageResult};
+use super::frame::{Page, PageResult};
 use super::replacement::render_package_replacement;
 use super::table::{Pager, render_table};
 use super::widgets::{
@@ -22,6 +23,7 @@ use super::widgets::{
 use crate::LogState;
 use crate::catalog::{Member, read_dispute};
 use crate::error_lines::request_error_line;
+use crate::package_history::PackageHistory;
 use crate::snapshot::Snapshot;
 
 /// The most packages in each list.
@@ -40,7 +42,7 @@ pub(super) async fn show_package(
     dashboard: State,
     Path((channel, name)): Path<(ChannelName, PackageName)>,
     Query(query): Query<PackageQuery>,
-) -> PageResult {
+) -> PageResult<(StatusCode, Page)> {
     let mut snapshot = load_snapshot(&dashboard, &channel, query.release)?;
     let catalog = dashboard.get_catalog(&snapshot.logged)?;
     let sequence = snapshot.logged.release.sequence;
@@ -54,14 +56,25 @@ pub(super) async fn show_package(
         .first()
         .copied()
         .filter(|_| query.platform.is_none());
-    let member = catalog
-        .find_member(&name, &platform)
-        .or(other_member)
-        .ok_or_else(|| {
-            PageError::not_found(format!(
-                "{channel} release {sequence} has no package {name} for {platform}"
-            ))
-        })?;
+    let Some(member) = catalog.find_member(&name, &platform).or(other_member) else {
+        let history = PackageHistory {
+            channel: &channel,
+            name: &name,
+            platform: &platform,
+        };
+        let changes = dashboard.read_state(|state| history.list_changes(state, None, 1))?;
+        let body = html! {
+            p.error { "Release " (sequence) " of " (channel) " has no package " (name) " for " (platform) "." }
+            @if !changes.is_empty() {
+                p { "Its " a href=(format_package_path(&channel, &name, &platform, None, "/history")) { "history" } " lists the releases that have it." }
+            }
+            p { a href="/" { "Back to the channels" } }
+        };
+        return Ok((
+            StatusCode::NOT_FOUND,
+            Page::new("Not Found", body).without_refresh(),
+        ));
+    };
     let platform = member.entry.platform.clone();
     snapshot.select_package(&name, &platform);
     snapshot.fetch_reports(&dashboard).await;
@@ -70,7 +83,7 @@ pub(super) async fn show_package(
         let derivation = state.get_derivation(&member.derivation)?;
         let status = snapshot.get_status(state, member)?;
         if status.is_blocker() {
-            request_error_line(&dashboard, state, derivation.action, &name)?;
+            request_error_line(&dashboard, state, derivation.action)?;
         }
         let lists = [
             (if derivation.phase == Phase::Open { "Waiting for" } else { "Blocked by" }, list_causes(state, &derivation)?),
@@ -126,7 +139,7 @@ pub(super) async fn show_package(
                 (render_action(state, &id, &action, Pager { query: &serde_urlencoded::to_string(&query)?, ..Pager::new(query.page) })?)
             }
         };
-        Ok(Page::new(format_package_label(&name, &platform), body))
+        Ok((StatusCode::OK, Page::new(format_package_label(&name, &platform), body)))
     })
 }
 
@@ -157,11 +170,15 @@ fn list_causes(state: &LogState, root: &Derivation) -> PageResult<BTreeSet<Packa
     Ok(names)
 }
 
-/// Returns `root`, and each derivation with a local output that an install of `root` builds.
-fn list_local_builds(state: &LogState, root: DerivationId) -> PageResult<HashSet<DerivationId>> {
-    let mut stack = vec![(root, OutputName::get_default().clone())];
+/// Returns each derivation with a local output that an install of the outputs in `stack` builds.
+/// Without `is_recursive`, it omits those that only another local build needs.
+pub(super) fn list_local_builds(
+    state: &LogState,
+    mut stack: Vec<(DerivationId, OutputName)>,
+    is_recursive: bool,
+) -> PageResult<HashSet<DerivationId>> {
     let mut visited = HashSet::new();
-    let mut ids = HashSet::from([root]);
+    let mut ids = HashSet::new();
     while let Some((id, name)) = stack.pop() {
         let derivation = state.get_derivation(&id)?;
         if let Some(output) = derivation
@@ -177,7 +194,13 @@ fn list_local_builds(state: &LogState, root: DerivationId) -> PageResult<HashSet
                 .dependencies
                 .iter()
                 .zip(&derivation.dependencies)
-                .filter(|((_, kind), _)| is_local || **kind == DependencyKind::Runtime);
+                .filter(|((_, kind), _)| {
+                    if is_local {
+                        is_recursive
+                    } else {
+                        **kind == DependencyKind::Runtime
+                    }
+                });
             stack.extend(inputs.map(|((input, _), id)| (*id, input.output.clone())));
             ids.extend(is_local.then_some(id));
         }
@@ -192,7 +215,11 @@ fn render_disputes(
     root: DerivationId,
 ) -> PageResult<Markup> {
     let mut disputes = BTreeMap::new();
-    for id in list_local_builds(state, root)? {
+    let outputs = vec![(root, OutputName::get_default().clone())];
+    for id in list_local_builds(state, outputs, true)?
+        .into_iter()
+        .chain([root])
+    {
         let derivation = state.get_derivation(&id)?;
         let recipe = &state.get_package(&derivation.package)?.recipe;
         if let Some(cost) = read_dispute(state, &derivation)? {

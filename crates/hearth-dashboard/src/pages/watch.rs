@@ -1,13 +1,14 @@
 //! A page and an RSS feed for a set of packages, which the URL holds.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::extract::{Path, Query};
 use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
 use hearth_api::status::format_yank;
 use hearth_core::{ChannelName, DerivationId, PackageName, Platform};
+use hearth_inspect::normalize_error_line;
 use hearth_state::PackageStatus;
 use maud::{Markup, PreEscaped, html};
 use serde::{Deserialize, Serialize};
@@ -22,7 +23,9 @@ use super::widgets::{
 use crate::LogState;
 use crate::catalog::{Catalog, Member};
 use crate::error_lines::read_error_line;
-use crate::package_history::{Change, PackageHistory, read_removed_packages, request_error_lines};
+use crate::package_history::{
+    Change, PackageHistory, is_result, read_removed_packages, request_error_lines,
+};
 use crate::server::Dashboard;
 use crate::snapshot::Snapshot;
 
@@ -69,27 +72,24 @@ fn select_members<'a>(
     catalog: &'a Catalog,
     query: &'a WatchQuery,
 ) -> PageResult<(Vec<&'a Member>, Vec<&'a str>)> {
-    let mut members = Vec::new();
+    let mut members = BTreeMap::new();
     let mut unknown_words = Vec::new();
     for word in query.list_words() {
         let prefix = word.strip_suffix('*');
         let matches = catalog.list_by_prefix(prefix.unwrap_or(word));
-        let length = members.len();
-        members.extend(
-            matches
-                .take_while(|member| prefix.is_some() || member.entry.name.as_str() == word)
-                .take(MAX_PACKAGE_COUNT + 1),
-        );
-        unknown_words.extend((members.len() == length).then_some(word));
+        let mut matches = matches
+            .take_while(|member| prefix.is_some() || member.entry.name.as_str() == word)
+            .take(MAX_PACKAGE_COUNT + 1)
+            .peekable();
+        unknown_words.extend(matches.peek().is_none().then_some(word));
+        members.extend(matches.map(|member| (member.entry.get_key(), member)));
         if members.len() + unknown_words.len() > MAX_PACKAGE_COUNT {
             return Err(PageError::bad_request(format!(
                 "`packages` exceeds the limit of {MAX_PACKAGE_COUNT} packages at {word:?}"
             )));
         }
     }
-    members.sort_by_key(|member| member.entry.get_key());
-    members.dedup_by_key(|member| member.entry.get_key());
-    Ok((members, unknown_words))
+    Ok((members.into_values().collect(), unknown_words))
 }
 
 pub(super) async fn show_selection(
@@ -147,7 +147,7 @@ struct FeedItem {
     id: String,
 }
 
-/// Returns an item for each change whose result or version differs from the previous one's, and one for each yanked change.
+/// Returns an item for each change whose result, version or error differs from the previous one's, and one for each yank.
 fn list_feed_items(
     dashboard: &Dashboard,
     state: &LogState,
@@ -162,7 +162,7 @@ fn list_feed_items(
         platform,
     }
     .list_changes(state, None, FEED_CHANGE_COUNT + 1)?;
-    request_error_lines(dashboard, state, name, &changes)?;
+    request_error_lines(dashboard, state, &changes)?;
     let label = format_package_label(name, platform);
     let create_item = |change: &Change, text: &str, description| FeedItem {
         sequence: change.sequence,
@@ -185,36 +185,53 @@ fn list_feed_items(
             .unwrap_or_default())
     };
     let mut items = Vec::new();
-    let mut previous_text = None;
+    let mut previous: Option<(String, String)> = None;
     for (index, change) in changes.iter().enumerate().rev() {
         let (text, description) = match &change.ids {
             None => ("is removed".to_owned(), String::new()),
-            Some((package, id)) => match Change::read_status(state, id)? {
-                PackageStatus::Waiting | PackageStatus::Building | PackageStatus::Abandoned => {
-                    continue;
-                }
-                status => (
-                    format!(
-                        "{}: {}",
-                        state.get_package(package)?.recipe.version,
-                        get_status_label(status)
+            Some((package, id)) => {
+                match Change::read_status(state, id, snapshot.planned.as_deref())? {
+                    status if !is_result(status) => continue,
+                    status => (
+                        format!(
+                            "{}: {}",
+                            state.get_package(package)?.recipe.version,
+                            get_status_label(status)
+                        ),
+                        read_description(id)?,
                     ),
-                    read_description(id)?,
-                ),
-            },
+                }
+            }
         };
-        if previous_text.replace(text.clone()).as_ref() != Some(&text) && index < FEED_CHANGE_COUNT
-        {
+        // An error is empty until its log has been read.
+        let error = normalize_error_line(&description);
+        let is_repeat = previous.is_some_and(|(previous_text, previous_error)| {
+            previous_text == text
+                && (previous_error == error || previous_error.is_empty() || error.is_empty())
+        });
+        previous = Some((text.clone(), error));
+        if !is_repeat && index < FEED_CHANGE_COUNT {
             items.push(create_item(change, &text, description));
         }
     }
+    // A yank covers every rebuild of its version, so its id names no release.
+    let mut yank_items = BTreeMap::new();
     for change in changes.iter().take(FEED_CHANGE_COUNT).rev() {
         if let Some((_, id)) = &change.ids
             && let Some(yank) = snapshot.find_yank(state, id)?
         {
-            items.push(create_item(change, "is yanked", format_yank(&yank)));
+            let id = format!(
+                "{}/{channel}/{platform}/{name} yank of {} {} at {}",
+                state.get_network(),
+                yank.package,
+                yank.version,
+                yank.issued_at_ms
+            );
+            let item = create_item(change, "is yanked", format_yank(&yank));
+            yank_items.insert(id.clone(), FeedItem { id, ..item });
         }
     }
+    items.extend(yank_items.into_values());
     items.reverse();
     Ok(items)
 }
@@ -237,7 +254,8 @@ pub(super) async fn serve_feed(
         );
     }
     // A feed's links are absolute.
-    let get_header = |name| headers.get(name)?.to_str().ok();
+    // Each proxy of a chain appends its value.
+    let get_header = |name| Some(headers.get(name)?.to_str().ok()?.split(',').next()?.trim());
     let host = get_header("x-forwarded-host")
         .or(get_header("host"))
         .or(uri.authority().map(|authority| authority.as_str()));
@@ -248,7 +266,8 @@ pub(super) async fn serve_feed(
         if has_tls { "https" } else { "http" },
         host.unwrap_or("localhost")
     );
-    let snapshot = load_snapshot(&dashboard, &channel, None)?;
+    let mut snapshot = load_snapshot(&dashboard, &channel, None)?;
+    snapshot.planned = snapshot.fetch_planned(&dashboard).await;
     let catalog = dashboard.get_catalog(&snapshot.logged)?;
     let (members, _) = select_members(&catalog, &query)?;
     let mut keys = Vec::from_iter(

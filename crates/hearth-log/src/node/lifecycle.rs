@@ -444,6 +444,16 @@ fn create_router(
     };
     let mut registry = node.metrics.create_registry();
     register_host_metrics(&mut registry, &config.data_directory, config.tls.as_ref());
+    let consensus = node.consensus.clone();
+    register_computed_gauge(
+        &mut registry,
+        "is_leader",
+        "1 while this replica leads and can serve, which needs a majority.",
+        move || {
+            let has_role = consensus.get_status().role == Role::Leader;
+            Some((has_role && consensus.find_service_failure().is_none()).into())
+        },
+    );
     let scraped_node = node.clone();
     register_computed_gauge(
         &mut registry,
@@ -604,7 +614,6 @@ async fn run_leader_tasks(node: Arc<Node>) {
     loop {
         let is_leader = statuses.borrow_and_update().role == Role::Leader;
         let charter = charters.borrow_and_update().clone();
-        node.metrics.is_leader.set(is_leader.into());
         let run_checkpointer = async {
             while let Err(error) = checkpoints::run_checkpointer(&node, &charter).await {
                 tracing::debug!(%error, "cannot create a checkpoint");

@@ -10,7 +10,6 @@ use prometheus_client::registry::Registry;
 pub(super) struct Metrics {
     pub log_size: Gauge,
     pub checkpoint_size: Gauge,
-    pub is_leader: Gauge,
     pub command_length: Histogram,
     pub append_seconds: Histogram,
     pub repaired_blobs: Counter,
@@ -22,7 +21,6 @@ impl Metrics {
         Self {
             log_size: Gauge::default(),
             checkpoint_size: Gauge::default(),
-            is_leader: Gauge::default(),
             command_length: Histogram::new(exponential_buckets(1.0, 4.0, 8)),
             append_seconds: Histogram::new(exponential_buckets(0.0005, 2.0, 14)),
             repaired_blobs: Counter::default(),
@@ -37,11 +35,6 @@ impl Metrics {
             "checkpoint_size",
             "Leaves under the cosigned checkpoint",
             self.checkpoint_size.clone(),
-        );
-        registry.register(
-            "is_leader",
-            "1 while this replica leads",
-            self.is_leader.clone(),
         );
         registry.register(
             "command_length",

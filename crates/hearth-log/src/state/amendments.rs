@@ -5,10 +5,11 @@
 
 use std::collections::BTreeSet;
 
+use hearth_api::list_node_urls;
 use hearth_api::log::Rejection;
 use hearth_core::{
-    Amendment, ChannelName, CharterChange, Entry, MAX_OPERATOR_COUNT, MultiSigned, PublicKey,
-    Replica, Services, TrustDomains,
+    Amendment, ChannelName, Charter, CharterChange, Entry, MAX_OPERATOR_COUNT, MultiSigned,
+    PublicKey, Replica, Services, TrustDomains,
 };
 
 use super::admission::require;
@@ -52,18 +53,32 @@ fn check_services(current: &Services, services: &Services) -> Result<(), Rejecti
         Rejection::Invalid(format!(
             "target_policy needs {operator_count} operators, and a roster has at most {MAX_OPERATOR_COUNT}"
         ))
-    })?;
-    let mut seen_urls = BTreeSet::new();
-    let scheduler_urls = services.schedulers.iter().map(|each| &each.url);
-    services
-        .mirror_urls
-        .iter()
-        .chain(scheduler_urls)
-        .try_for_each(|url| {
-            require(seen_urls.insert(url), || {
-                Rejection::Invalid(format!("the services list {url} twice"))
-            })
-        })
+    })
+}
+
+/// Returns the URLs that several nodes have, and the keys that several schedulers have.
+fn list_duplicates(charter: &Charter) -> BTreeSet<String> {
+    let schedulers = charter.services.schedulers.iter();
+    let keys = schedulers.map(|scheduler| scheduler.key.to_string());
+    let mut seen_values = BTreeSet::new();
+    list_node_urls(charter)
+        .cloned()
+        .chain(keys)
+        .filter(|value| !seen_values.insert(value.clone()))
+        .collect()
+}
+
+/// A duplicate that `current` already has may stay, because other parties may sign its section.
+fn check_duplicates(current: &Charter, change: &CharterChange) -> Result<(), Rejection> {
+    let next = current
+        .apply_change(change.clone())
+        .map_err(|error| Rejection::Invalid(error.to_string()))?;
+    match (&list_duplicates(&next) - &list_duplicates(current)).first() {
+        Some(value) => Err(Rejection::Invalid(format!(
+            "the charter would list {value} twice"
+        ))),
+        None => Ok(()),
+    }
 }
 
 impl<S: LogStore> LogMachine<S> {
@@ -71,6 +86,7 @@ impl<S: LogStore> LogMachine<S> {
         let Entry::Amendment(amendment) = entry else {
             return Ok(());
         };
+        check_duplicates(self.get_registry().get_charter(), &amendment.body.change)?;
         Ok(match &amendment.body.change {
             CharterChange::Replicas(replicas) => {
                 self.check_replica_ids(replicas)?;

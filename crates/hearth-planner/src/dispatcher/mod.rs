@@ -429,12 +429,11 @@ impl Dispatcher {
         Some(())
     }
 
-    /// Returns the slots times the measured speed of each online machine that accepts runs.
+    /// Returns the slots times the measured speed of each online machine that accepts runs and has a sandbox.
     pub fn list_capacities(&self) -> impl Iterator<Item = MachineCapacity> {
-        let machines = self
-            .machines
-            .iter()
-            .filter(|(_, machine)| machine.offer.is_accepting_runs);
+        let machines = self.machines.iter().filter(|(_, machine)| {
+            machine.offer.is_accepting_runs && !machine.offer.profiles.is_empty()
+        });
         machines.map(|(key, machine)| MachineCapacity {
             key: *key,
             operator: machine.operator,

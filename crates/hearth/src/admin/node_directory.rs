@@ -5,10 +5,12 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use hearth_api::format_trust_file;
+use hearth_api::{format_trust_file, read_trust_file};
 use hearth_core::{Charter, SecretKey};
 use hearth_io::fs::write_durable;
 use hearth_io::key_file::{read_key_file, write_key_file};
+
+use crate::exit::ExitStatus;
 
 pub(crate) const CONFIG_FILE_NAME: &str = "config.toml";
 pub(crate) const DATA_DIRECTORY_NAME: &str = "data";
@@ -60,6 +62,16 @@ impl NodeDirectory {
     pub(crate) fn ensure_key(&mut self) -> anyhow::Result<SecretKey> {
         self.set_key_file();
         ensure_key_file(&self.path.join(KEY_FILE_NAME))
+    }
+
+    /// Returns whether the directory has a configuration, and fails if that is of another network.
+    pub(crate) fn check_existing_config(&self, genesis: &Charter) -> anyhow::Result<bool> {
+        let has_config = self.path.join(CONFIG_FILE_NAME).exists();
+        if has_config && read_trust_file(&self.path.join(TRUST_FILE_NAME))? != *genesis {
+            let error = anyhow::anyhow!("{} holds a node of another network", self.path.display());
+            return Err(ExitStatus::InvalidInput.wrap_with_hint(error, "name a new directory"));
+        }
+        Ok(has_config)
     }
 
     /// Writes the configuration and a copy of the trust file.

@@ -5,8 +5,8 @@ use std::path::Path;
 use anyhow::Context;
 use hearth_api::{list_node_urls, parse_node_url};
 use hearth_core::{
-    Amendment, Charter, CharterChange, MultiSigned, NetworkId, Operator, PublicKey, RosterChange,
-    RosterUpdate, Submission, WeightCap,
+    Amendment, Charter, CharterChange, MultiSigned, NetworkId, Operator, PublicKey, QuorumError,
+    RosterChange, RosterUpdate, Submission, WeightCap,
 };
 use hearth_io::hint::add_hint;
 use hearth_io::key_file::read_key_file;
@@ -95,7 +95,23 @@ impl Proposal {
                 proposal.version
             )));
         }
+        proposal.verify_signatures().map_err(|error| {
+            let message = format!("the proposal was changed after it was signed: {error}");
+            Diagnostic::new(path, message).with_hint("get an unchanged copy from its author")
+        })?;
         Ok(proposal)
+    }
+
+    fn verify_signatures(&self) -> Result<(), QuorumError> {
+        let network = &self.network;
+        match &self.change {
+            Change::Roster(update) => update.verify_signatures(network),
+            Change::RosterChanges(changes) => changes
+                .iter()
+                .try_for_each(|change| change.verify_signatures(network)),
+            Change::Amendment(amendment) => amendment.verify_signatures(network),
+            Change::Epoch(epoch) => epoch.verify_signatures(network),
+        }
     }
 
     pub(crate) fn write(&self, path: &Path) -> anyhow::Result<()> {

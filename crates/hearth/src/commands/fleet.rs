@@ -89,9 +89,16 @@ async fn fetch_report(
         .clone()
         .filter_map(|(_, status)| status.rules_version)
         .max();
+    // A leader keeps its role when it loses its majority.
+    let has_majority = |leader: &ReplicaStatus| {
+        let supporters = statuses.clone().filter(|(_, each)| {
+            (each.epoch, each.term, each.leader_id) == (leader.epoch, leader.term, leader.leader_id)
+        });
+        supporters.count() >= charter.get_majority()
+    };
     let leader = statuses
-        .filter(|(_, status)| status.role == "leader")
-        .max_by_key(|(_, status)| (status.epoch, status.term));
+        .clone()
+        .find(|(_, status)| status.role == "leader" && has_majority(status));
     // The leader decides, and may not reach a node that this machine reaches.
     let mut rules_blockers =
         leader.map_or_else(Vec::new, |(_, status)| status.rules_blockers.clone());

@@ -117,9 +117,10 @@ fn run_admitted(
             AdmittedCommand::AddBuilder { directory, slots } => {
                 let config_path = directory.join(CONFIG_FILE_NAME);
                 let mut node = NodeDirectory::new(directory);
+                let has_config = node.check_existing_config(&network.genesis)?;
                 node.config.insert("slot_count".into(), slots.into());
                 let (submission, key, text) = delegate(node.ensure_key()?.public_key());
-                if !config_path.exists() {
+                if !has_config {
                     if network.charter != network.genesis {
                         network
                             .log

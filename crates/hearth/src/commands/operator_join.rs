@@ -77,11 +77,7 @@ pub(super) fn apply_for_admission(
     } = arguments;
     let genesis = network.load_genesis(context)?;
     let mut node = NodeDirectory::new(directory.clone());
-    let has_config = directory.join(CONFIG_FILE_NAME).exists();
-    if has_config && hearth_api::read_trust_file(&directory.join(TRUST_FILE_NAME))? != genesis {
-        let error = anyhow::anyhow!("{} holds a node of another network", directory.display());
-        return Err(ExitStatus::InvalidInput.wrap_with_hint(error, "name a new directory"));
-    }
+    let has_config = node.check_existing_config(&genesis)?;
     let root_key = ensure_key_file(root_key_path)?;
     node.config.insert("slot_count".into(), slots.into());
     node.ensure_key()?;

@@ -1,10 +1,12 @@
 use std::path::{Path, PathBuf};
 
-use hearth_core::Quorum;
+use hearth_api::log::Receipt;
+use hearth_core::{Quorum, Submission};
 use hearth_io::Diagnostic;
 
 use crate::admin::Proposal;
 use crate::context::Context;
+use crate::exit::{ExitStatus, get_exit_status};
 use crate::governance::NetworkState;
 use crate::network::NetworkArguments;
 
@@ -66,7 +68,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             let entry_count = submissions.len();
             let mut receipt = None;
             for (index, submission) in submissions.into_iter().enumerate() {
-                receipt = Some(network.append(submission).await.inspect_err(|_| {
+                receipt = Some(submit_entry(&network, submission).await.inspect_err(|_| {
                     if index > 0 {
                         context.print_warning(format_args!(
                             "the log has {index} of the proposal's {entry_count} entries"
@@ -81,6 +83,28 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
             })
         }),
     }
+}
+
+/// The log refuses a signature by a former curator, so a refused roster change is sent again without
+/// those. The unchanged one goes first, because the log may already hold it.
+async fn submit_entry(
+    network: &NetworkState,
+    mut submission: Submission,
+) -> anyhow::Result<Receipt> {
+    let result = network.append(submission.clone()).await;
+    let curators = &network.charter.curators;
+    if let (Err(error), Submission::RosterChange(change)) = (&result, &mut submission) {
+        let signature_count = change.signatures.len();
+        change
+            .signatures
+            .retain(|key, _| curators.keys.contains(key));
+        if get_exit_status(error) == ExitStatus::Refused
+            && (curators.threshold as usize..signature_count).contains(&change.signatures.len())
+        {
+            return network.append(submission).await;
+        }
+    }
+    result
 }
 
 fn print_proposal(proposal: &Proposal, context: &Context) -> anyhow::Result<()> {

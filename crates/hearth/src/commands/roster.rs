@@ -11,11 +11,12 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::proposal::save_proposal;
+use super::replica::CHARTER_TIMEOUT;
 use crate::admin::{
     CapacitySamples, JoinRequests, Proposal, RosterEdit, RosterFile, format_roster_file,
 };
 use crate::context::Context;
-use crate::exit::{ExitStatus, WithExitStatus};
+use crate::exit::{ExitStatus, WithExitStatus, get_exit_status};
 use crate::format::format_table;
 use crate::governance::NetworkState;
 use crate::network::NetworkArguments;
@@ -23,6 +24,7 @@ use crate::network::NetworkArguments;
 /// `measure` takes at least this many samples, and at least one a minute.
 const MIN_SAMPLE_COUNT: u32 = 10;
 const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(60);
+const LOG_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_DURATION: Duration = Duration::from_secs(90 * 86_400);
 
 /// Show the operators, or propose to admit, reweight or suspend some.
@@ -117,7 +119,16 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
                     .await
                     .with_exit_status(ExitStatus::Unavailable)
             })?;
-            let (history, network) = fetch_network()?;
+            // The samples exist only in this process, so it outlasts an outage of the log.
+            let (history, network) = loop {
+                match fetch_network() {
+                    Err(error) if get_exit_status(&error) == ExitStatus::Unavailable => {
+                        context.print_warning(format_args!("{error:#}; retrying"));
+                        std::thread::sleep(LOG_RETRY_DELAY);
+                    }
+                    result => break result?,
+                }
+            };
             let edit = samples.create_edit(first.get_roster(), history.get_roster());
             if edit.is_empty() {
                 return context.print_report(&json!(null), |_| {
@@ -146,10 +157,10 @@ async fn sample_capacities(
     context: &Context,
 ) -> anyhow::Result<CapacitySamples> {
     let http = build_client(&ClientOptions::default())?;
-    let schedulers = &network.charter.services.schedulers;
     let attempt_count =
         (duration.div_duration_f64(MAX_SAMPLE_INTERVAL).ceil() as u32).max(MIN_SAMPLE_COUNT);
     let mut samples = CapacitySamples::default();
+    let schedulers = &network.charter.services.schedulers;
     samples.fetch_sample(&http, schedulers).await?;
     context.print_progress(format_args!(
         "Watching the fleet for {}",
@@ -157,6 +168,9 @@ async fn sample_capacities(
     ));
     for _ in 0..attempt_count {
         tokio::time::sleep(duration / attempt_count).await;
+        // A new scheduler takes over some of the operators.
+        let (Ok(charter) | Err(charter)) = network.log.refresh_charter(CHARTER_TIMEOUT).await;
+        let schedulers = &charter.services.schedulers;
         if let Err(error) = samples.fetch_sample(&http, schedulers).await {
             context.print_warning(format_args!("skipping a sample: {error:#}"));
         }

@@ -120,6 +120,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
 
 /// A notification is stored before its delivery and removed after it. So a crash loses none, and
 /// repeats at most one, with its id. `shutdown` interrupts no delivery, and so repeats none.
+/// A failed write delays no delivery, and is retried after the next check.
 async fn watch_network(
     mut checker: Checker,
     sink: &Sink,
@@ -136,8 +137,10 @@ async fn watch_network(
     let mut store_state = |state: &WatchState| {
         let bytes = serde_json::to_vec(state)?;
         if stored_bytes.as_ref() != Some(&bytes) {
-            write_durable(path, &bytes)?;
-            stored_bytes = Some(bytes);
+            match write_durable(path, &bytes) {
+                Ok(()) => stored_bytes = Some(bytes),
+                Err(error) => tracing::warn!("{error}; a restart would repeat notifications"),
+            }
         }
         anyhow::Ok(())
     };

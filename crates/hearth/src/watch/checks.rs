@@ -22,6 +22,14 @@ const MAX_HEALTH_BYTES: usize = 4 << 10;
 /// release. Each answer loads a build graph.
 const MAX_PACKAGE_QUERY_COUNT: usize = 8;
 
+/// The order is from worst to best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum MirrorState {
+    Unreachable,
+    Unhealthy,
+    Healthy,
+}
+
 pub(crate) struct Checker {
     pub(crate) network: Network,
     /// Empty for all channels of the current charter.
@@ -53,14 +61,15 @@ impl Checker {
             .filter(|cause| matches!(cause, Cause::Node { .. }));
         let mut findings = Findings::from_iter(nodes.map(|cause| (cause.clone(), Ok(()))));
         findings.insert(Cause::Log, Ok(()));
-        let has_mirror = self.check_nodes(&charter, &mut findings).await;
+        let mirrors = self.check_nodes(&charter, &mut findings).await;
         let client = StatusClient::new(self.network.http.clone(), &self.network.genesis, &charter);
         for channel in charter.channels.keys() {
             if self.channels.is_empty() || self.channels.contains(channel) {
-                findings.extend(self.check_channel(&client, channel, &heads, state).await);
+                let check = self.check_channel(&client, channel, &heads, mirrors, state);
+                findings.extend(check.await);
             }
         }
-        if !has_mirror {
+        if mirrors != MirrorState::Healthy {
             findings.retain(|cause, _| !matches!(cause, Cause::Builders { .. }));
         }
         findings
@@ -85,8 +94,8 @@ impl Checker {
         detail
     }
 
-    /// Returns whether a mirror is healthy.
-    async fn check_nodes(&self, charter: &Charter, findings: &mut Findings) -> bool {
+    /// Returns the state of the best mirror.
+    async fn check_nodes(&self, charter: &Charter, findings: &mut Findings) -> MirrorState {
         let services = &charter.services;
         let replicas = charter.replicas.iter().map(|node| ("replica", &node.url));
         let schedulers = services
@@ -96,10 +105,17 @@ impl Checker {
         let mirrors = services.mirror_urls.iter().map(|url| ("mirror", url));
         let nodes = Vec::from_iter(replicas.chain(schedulers).chain(mirrors));
         let results = join_all(nodes.iter().map(|(_, url)| self.fetch_health(url))).await;
-        let has_mirror = nodes
+        let mirror_state = nodes
             .iter()
             .zip(&results)
-            .any(|((role, _), result)| *role == "mirror" && result.is_ok());
+            .filter(|((role, _), _)| *role == "mirror")
+            .map(|(_, result)| match result {
+                Ok(()) => MirrorState::Healthy,
+                Err(RequestError::Status(_)) => MirrorState::Unhealthy,
+                Err(_) => MirrorState::Unreachable,
+            })
+            .fold(MirrorState::Unreachable, MirrorState::max);
+        let has_mirror = mirror_state == MirrorState::Healthy;
         for ((role, url), result) in nodes.into_iter().zip(results) {
             let cause = Cause::Node { url: url.clone() };
             // A scheduler is unhealthy while it has no mirror.
@@ -111,7 +127,7 @@ impl Checker {
                 findings.insert(cause, result.map_err(add_role));
             }
         }
-        has_mirror
+        mirror_state
     }
 
     async fn check_channel(
@@ -119,6 +135,7 @@ impl Checker {
         client: &StatusClient,
         channel: &ChannelName,
         heads: &LogState,
+        mirrors: MirrorState,
         state: &mut WatchState,
     ) -> Findings {
         let timer = state.timers.entry(channel.clone()).or_default();
@@ -126,7 +143,7 @@ impl Checker {
             timer.record_check(0, true, get_unix_time());
             return Findings::new();
         };
-        let release = match fetch_release(client, &release.body).await {
+        let release = match fetch_release(client, &release.body, mirrors).await {
             Ok(release) => release,
             Err(error) => {
                 tracing::warn!(%channel, "cannot get the status: {error:#}");
@@ -211,13 +228,27 @@ fn describe_error(error: RequestError) -> String {
     anyhow::Error::from(error).root_cause().to_string()
 }
 
-async fn fetch_release(client: &StatusClient, release: &Release) -> anyhow::Result<ReleaseCheck> {
+async fn fetch_release(
+    client: &StatusClient,
+    release: &Release,
+    mirrors: MirrorState,
+) -> anyhow::Result<ReleaseCheck> {
     let query = ReleaseQuery {
         sequence: Some(release.sequence),
         ..ReleaseQuery::default()
     };
-    let logged = fetch_current_status(client, &release.channel, &query).await?;
-    let disputes = client.fetch_disputes(&logged).await;
+    let mut disputes = None;
+    let logged = if mirrors == MirrorState::Unreachable {
+        // The timeouts of the requests to the mirrors would delay the report on them.
+        let result = client.fetch_logged_status(&release.channel, &query).await?;
+        let mut logged = result.map_err(anyhow::Error::msg)?;
+        logged.status.apply_availability(None);
+        logged
+    } else {
+        let logged = fetch_current_status(client, &release.channel, &query).await?;
+        disputes = client.fetch_disputes(&logged).await;
+        logged
+    };
     Ok(ReleaseCheck {
         status: logged.status,
         expires_at: release.expires_at,
@@ -260,6 +291,9 @@ fn list_release_findings(release: &ReleaseCheck, unix_time: u64) -> Findings {
     if status.progress.is_unbuildable() {
         let packages = format_count(status.progress.unbuildable_count as usize, "package");
         let detail = format!("no machine can build {packages} of release {sequence}");
+        findings.insert(builders, Err(detail));
+    } else if status.lacks_operators {
+        let detail = format!("too few operators have a builder online for release {sequence}");
         findings.insert(builders, Err(detail));
     } else if status.progress.is_settled() || status.estimated_remaining_ms.is_some() {
         // Without the planner's answer, no package counts as unbuildable.

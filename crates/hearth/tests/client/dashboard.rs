@@ -63,6 +63,15 @@ impl Dashboard {
 
     /// Waits for a current page that contains `expected`. A slow node makes a page say "not known".
     pub(crate) fn wait_for_text(&self, path: &str, expected: &str) -> String {
+        self.wait_for_response(path, 200, expected)
+    }
+
+    pub(crate) fn wait_for_response(
+        &self,
+        path: &str,
+        expected_status: u16,
+        expected: &str,
+    ) -> String {
         let deadline = Instant::now() + Duration::from_secs(60);
         loop {
             let (status, page) = self.runtime.block_on(async {
@@ -74,7 +83,7 @@ impl Dashboard {
                     .unwrap();
                 (response.status(), response.text().await.unwrap())
             });
-            if status.is_success() && page.contains(expected) {
+            if status == expected_status && page.contains(expected) {
                 return page;
             }
             assert!(
@@ -123,7 +132,7 @@ pub(crate) fn publish_without_waiting(network: &TestNetwork, recipes: &[String])
     network.run("publish recipes --channel stable");
 }
 
-fn format_oversized_recipe(name: &str) -> String {
+pub(crate) fn format_oversized_recipe(name: &str) -> String {
     format_recipe(name, "1", &[], "").replace(
         "[package.synthetic]",
         "resources = { memory = '4000 GiB' }\n[package.synthetic]",

@@ -9,7 +9,7 @@ use crate::dashboard::{Dashboard, UNIQUE, find_link, list_rows, publish_without_
 use crate::harness::{TestNetwork, format_recipe, skip_serial};
 use crate::inspect::append_record;
 
-fn format_failure(name: &str, error: &str) -> String {
+pub(crate) fn format_failure(name: &str, error: &str) -> String {
     format_command(
         name,
         "version = '1'",
@@ -18,7 +18,7 @@ fn format_failure(name: &str, error: &str) -> String {
     )
 }
 
-fn list_titles(feed: &str) -> Vec<&str> {
+pub(crate) fn list_titles(feed: &str) -> Vec<&str> {
     let items = feed.split("<item><title>").skip(1);
     items.map(|item| item.split_once('<').unwrap().0).collect()
 }

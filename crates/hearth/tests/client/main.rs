@@ -4,6 +4,7 @@ mod build;
 mod caches;
 mod damaged_state;
 mod dashboard;
+mod dashboard_accuracy;
 mod dashboard_maintainer;
 mod environment;
 mod freshness;
