@@ -55,6 +55,14 @@ Versions 2 to 4 have these defects:
 
 - In a sealed build, `getdents` fails with ENOSYS.
 - `chmod`, `chown`, `unlink`, `rmdir` and their variants do not advance the file clock to the end of a sleep.
+- `setrlimit`, `sched_setattr` and `sched_setscheduler` meet the builder's values. An `isolated` build also reads them, and
+  its nice value.
+- A build can take a lease on an input, which blocks other builds.
+- The host's file system can clamp a time before 1902 or after 2037, and a root script sees the change times of an overlay.
+- A replaced file is known by the spelling of its path, and an edit under `make -j` stalls the build while the file is hashed.
+- The stub counts toward `RLIMIT_AS`, and a program that unmaps its vDSO crashes.
+- `getrandom` returns no short count, and a random device rejects `pread` and `sendfile`.
+- A calibration loop needs 33 readings before the clock runs at the real rate.
 
 Versions 2 and 3 also have these:
 

@@ -87,5 +87,21 @@ define_features! {
         emulates_getdents,
         /// A removal and a change of mode or owner advance the file clock to the end of a sleep.
         dates_metadata_changes,
+        /// The priority, the scheduling policy and every resource limit are independent of the builder's.
+        emulates_thread_attributes,
+        /// `fcntl` grants no lease.
+        rejects_leases,
+        /// An explicit file time outside the range of 32-bit seconds does not depend on the file system.
+        pins_distant_file_times,
+        /// A replaced file is recognized by its resolved path, and an edit of a large one without reading it.
+        resolves_edited_files,
+        /// `getrandom` returns a short count for a buffer that is only partly writable.
+        has_partial_getrandom,
+        /// `munmap` of the vDSO leaves the stub in place.
+        keeps_unmapped_stub,
+        /// The stub hides an overlay's change times from a root script, and reports the calls that need an offset.
+        has_offset_stub,
+        /// A loop whose rounds grow by a constant factor gets the real rate of the clock after few readings.
+        detects_calibration_loops,
     }
 }

@@ -193,12 +193,15 @@ pub fn run_build(build: &Build<'_>) -> Result<Outcome, HostError> {
             hearth_core::STORED_FILE_TIME
         }
     };
-    let defects = match normalize_tree_with_times(&output_directory, get_seconds)
-        .and_then(|()| check_path_lengths(&output_directory, build.format))
-    {
+    let defects = match normalize_tree_with_times(&output_directory, get_seconds).and_then(|()| {
+        check_path_lengths(&output_directory, build.format, build.limits.memory_bytes)
+    }) {
         Ok(()) if build.is_root_layer() => Vec::new(),
         Ok(()) => list_missing_dependencies(build, &output_directory, started)?,
         Err(error) if error.kind() == io::ErrorKind::InvalidData => vec![error.to_string()],
+        Err(error) if error.kind() == io::ErrorKind::OutOfMemory => {
+            return Err(create_limit_error(build, Resource::Memory));
+        }
         Err(error) => return Err(error.into()),
     };
     for defect in &defects {

@@ -7,8 +7,8 @@ use std::num::NonZeroU32;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-/// The maximum directory nesting in a build's writable trees. Tests of long paths nest about
-/// `PATH_MAX / 3` directories. The disk meter holds a descriptor for each level.
+/// The maximum directory nesting in a build's writable trees when it ends. Tests of long paths nest about
+/// `PATH_MAX / 3` directories.
 pub(crate) const MAX_DIRECTORY_DEPTH: usize = 2560;
 /// The monitor and the two threads of init, which the kernel counts with the build's tasks.
 pub(crate) const HELPER_TASK_COUNT: u64 = 3;

@@ -9,7 +9,6 @@ use std::path::Path;
 use borsh::{BorshDeserialize, BorshSerialize};
 use hearth_core::SandboxProfile;
 
-use crate::limits::MAX_DIRECTORY_DEPTH;
 use crate::{Limits, Resource};
 
 /// The writable directories besides the output: each one's name in the scratch directory, its path
@@ -91,14 +90,6 @@ pub(crate) enum Report {
     Unsupported(String),
     NamespacesRestricted(String),
     Failed(String),
-}
-
-impl Report {
-    pub(crate) fn from_excess_depth() -> Self {
-        Self::Invalid(format!(
-            "directories nest deeper than {MAX_DIRECTORY_DEPTH} levels"
-        ))
-    }
 }
 
 /// Writes a message in one call, so that messages of two processes do not interleave on a pipe.

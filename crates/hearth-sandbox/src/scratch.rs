@@ -65,7 +65,7 @@ pub(crate) fn validate_build<'a>(build: &Build<'a>) -> io::Result<Result<&'a Inp
             Some(root) => match root
                 .trees
                 .iter()
-                .try_for_each(|tree| check_path_lengths(tree, build.format))
+                .try_for_each(|tree| check_path_lengths(tree, build.format, u64::MAX))
             {
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => Err(format!(
                     "the root {:?} cannot be copied: {error}",

@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Stat, readlinkat, statat};
 
 use crate::HostError;
+use crate::tree::has_future_change_time;
 
 /// One thread traverses each deeper directory, without recursion and with one descriptor.
 const MAX_PARALLEL_DEPTH: usize = 12;
@@ -112,6 +113,7 @@ fn encode_entry(
     let times = (
         (status.st_mtime, status.st_mtime_nsec),
         (status.st_ctime, status.st_ctime_nsec),
+        has_future_change_time(status),
     );
     let fields = (status.st_ino, status.st_mode, status.st_size, times);
     borsh::to_writer(bytes, &(name.to_bytes(), fields))

@@ -15,6 +15,8 @@ use crate::error::{Context, check_errno};
 
 /// The longest relative path in an output. It leaves 1 KiB of `PATH_MAX` for the tree's own path.
 const MAX_PATH_BYTES: usize = 3072;
+/// The memory that the check of an output's needs takes for each entry, besides two copies of its path.
+const LISTED_ENTRY_BYTES: u64 = 256;
 
 pub(crate) fn create_timestamps(seconds: i64) -> Timestamps {
     let time = Timespec {
@@ -94,7 +96,9 @@ pub fn normalize_tree_with_times(
             fs::chmodat(parent, name, Mode::from_raw_mode(mode), AtFlags::empty())?;
         }
         // Setting an unchanged time would invalidate another process's snapshot of the tree.
-        if (status.st_mtime, status.st_mtime_nsec) == (seconds, 0) {
+        if (status.st_mtime, status.st_mtime_nsec) == (seconds, 0)
+            && !has_future_change_time(status)
+        {
             return Ok(());
         }
         Ok(fs::utimensat(
@@ -105,6 +109,13 @@ pub fn normalize_tree_with_times(
         )?)
     })
     .context(format_args!("normalize {}", path.display()))
+}
+
+/// Returns whether the clock has been set back since the entry changed. A sealed build would take it for
+/// a file that the build has changed.
+pub(crate) fn has_future_change_time(status: &Stat) -> bool {
+    let now = rustix::time::clock_gettime(rustix::time::ClockId::Realtime);
+    (status.st_ctime, status.st_ctime_nsec as i64) > (now.tv_sec, now.tv_nsec)
 }
 
 /// Fails if the writeback of a file of the normalized tree at `path` has failed, after which a read can
@@ -122,18 +133,20 @@ pub fn check_writeback(path: &Path) -> io::Result<()> {
     .context(format_args!("write back {}", path.display()))
 }
 
-/// Fails with [`io::ErrorKind::InvalidData`] if a path in the directory `root` is too long for `format`.
-pub(crate) fn check_path_lengths(root: &Path, format: Format) -> io::Result<()> {
-    if format < Format::V3 {
-        return Ok(());
-    }
+/// Fails with [`io::ErrorKind::InvalidData`] if a path in the directory `root` is too long for `format`, and with
+/// [`io::ErrorKind::OutOfMemory`] if the later steps would need over `memory_bytes` to list all of its paths.
+pub(crate) fn check_path_lengths(root: &Path, format: Format, memory_bytes: u64) -> io::Result<()> {
+    let mut listing_bytes = 0;
     let mut directories = vec![PathBuf::new()];
     while let Some(directory) = directories.pop() {
         for entry in fs_err::read_dir(root.join(&directory))? {
             let entry = entry?;
             let path = directory.join(entry.file_name());
             let length = path.as_os_str().len();
-            if length > MAX_PATH_BYTES {
+            listing_bytes += 2 * length as u64 + LISTED_ENTRY_BYTES;
+            if listing_bytes > memory_bytes {
+                return Err(io::ErrorKind::OutOfMemory.into());
+            } else if format >= Format::V3 && length > MAX_PATH_BYTES {
                 let message = format!(
                     "the path {:.60}... has {length} bytes, and the limit is {MAX_PATH_BYTES}",
                     path.to_string_lossy()

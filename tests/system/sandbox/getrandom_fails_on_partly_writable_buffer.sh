@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: B9 (the upstream build process runs unchanged).
 # Trigger: `getrandom` gets a buffer of 9,000 bytes, of which only the first page is writable.
 # Expected: 4,096, as on the host. Seen: EFAULT. CONTROL=1 makes the whole buffer writable.

@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: B9 (the upstream build process runs unchanged).
 # Trigger: a program reads 100 bytes of /dev/urandom with `pread`, and 100 with `sendfile` to a socket.
 # Expected: both return 100, as on the host. Seen: ESPIPE and EINVAL. CONTROL=1 reads /dev/zero.

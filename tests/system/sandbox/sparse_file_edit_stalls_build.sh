@@ -1,5 +1,5 @@
 #!/bin/bash
-# CI: skipped, it is slow
+# CI: required
 # X4, X7 (docs/sealing.md: "A sealed build computes what it would on an ordinary Linux machine").
 # Trigger: a rule of `make -j2` creates a sparse disk image of 64 GiB and writes a header into it with `dd conv=notrunc`, under
 # `timeout 10`. Before the open, the supervisor hashes all of the file, holes included, while every process of the build waits for it.

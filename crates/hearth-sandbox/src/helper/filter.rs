@@ -11,9 +11,9 @@ use libc::{EAFNOSUPPORT, ENOSYS, EOPNOTSUPP, EPERM, c_long, sock_filter};
 use super::resources::FIXED_LIMITS;
 use super::seal::signal_watch::START_CALLS;
 use super::seal::{
-    EMULATED_CALLS, MASK_CALLS, MILLISECOND_TIMEOUTS, NEW_TIMEOUT_OPTIONS, POINTER_TIMEOUTS,
-    SHARED_LIMIT_CALLS, SIGNAL_CALLS, TIMEOUT_OPTIONS, TIMESTAMP_OPTIONS, TIMESTAMP_REQUESTS,
-    is_stub_call,
+    EMULATED_CALLS, LIMIT_CALLS, MASK_CALLS, MILLISECOND_TIMEOUTS, NEW_TIMEOUT_OPTIONS,
+    POINTER_TIMEOUTS, PRIORITY_CALLS, SHARED_LIMIT_CALLS, SIGNAL_CALLS, TIMEOUT_OPTIONS,
+    TIMESTAMP_OPTIONS, TIMESTAMP_REQUESTS, VDSO_BYTES, is_stub_call,
 };
 use crate::error::{Context, check_errno};
 
@@ -73,6 +73,10 @@ const UNSUPPORTED_REQUESTS: [u32; 9] = [
     0xc018_9436, // FIDEDUPERANGE
     0xc020_660b, // FS_IOC_FIEMAP
 ];
+/// `F_SETLEASE` and `F_SETDELEG`. A lease on an input would block the other builds that open it.
+const LEASE_COMMANDS: [u32; 2] = [1024, 1040];
+/// Their results depend on the builder's limit of locked memory.
+const MEMORY_LOCK_CALLS: [c_long; 3] = [libc::SYS_mlock, libc::SYS_mlock2, libc::SYS_mlockall];
 /// Calls that take user or group ids, and the indexes of those arguments.
 const IDENTITY_CALLS: &[(&[c_long], &[u32])] = &[
     (
@@ -114,8 +118,26 @@ pub(super) fn compile_filter(profile: &SandboxProfile) -> Vec<sock_filter> {
         });
         filter.add_rule(calls, tests.chain([load_word(NUMBER)]).collect());
     }
+    let features = profile.get_features();
+    if features.rejects_leases {
+        // Linux gives this error where leases are disabled.
+        let tests = LEASE_COMMANDS.into_iter().flat_map(|command| {
+            [
+                load_word(ARGUMENTS + 8),
+                jump_if(BPF_JEQ, command, 0, 1),
+                return_action(fail_with(libc::EINVAL)),
+            ]
+        });
+        filter.add_rule(
+            &[libc::SYS_fcntl],
+            tests.chain([load_word(NUMBER)]).collect(),
+        );
+    }
     if is_sealed {
         filter.add_sealing_rules(profile);
+    }
+    if is_sealed || features.emulates_thread_attributes {
+        filter.add_unconditional(&MEMORY_LOCK_CALLS, fail_with(0));
     }
     filter.add_unconditional(UNAVAILABLE_CALLS, fail_with(ENOSYS));
     filter.add_unconditional(UNSUPPORTED_CALLS, fail_with(EOPNOTSUPP));
@@ -153,7 +175,6 @@ pub(super) fn compile_filter(profile: &SandboxProfile) -> Vec<sock_filter> {
     if is_sealed {
         actions.extend(TIMESTAMP_REQUESTS.map(|(request, _)| (request, TRACE)));
     }
-    let features = profile.get_features();
     if is_sealed && features.emulates_random_calls {
         actions.push((libc::FIONBIO as u32, TRACE));
     }
@@ -171,7 +192,7 @@ pub(super) fn compile_filter(profile: &SandboxProfile) -> Vec<sock_filter> {
 }
 
 /// Returns the second filter of an isolated build. It notifies of each call that can cause a `SIGKILL`
-/// or start a trace, and of the start of each process.
+/// or start a trace, of the start of each process, and of each emulated call.
 pub(super) fn compile_notification_filter(
     profile: &SandboxProfile,
     mmap_rule: Vec<sock_filter>,
@@ -182,6 +203,13 @@ pub(super) fn compile_notification_filter(
     filter.add_unconditional(&[libc::SYS_ptrace], notify);
     if profile.get_features().traces_detached_descendants {
         filter.add_unconditional(&START_CALLS, notify);
+    }
+    if profile.get_features().emulates_thread_attributes {
+        filter.add_unconditional(&PRIORITY_CALLS, notify);
+        let fixed_limits = FIXED_LIMITS.map(|(resource, ..)| resource as u32);
+        for (call, index) in LIMIT_CALLS {
+            filter.add_conditional(call, index, BPF_JEQ, &fixed_limits, ALLOW, notify);
+        }
     }
     let mut add_rule = |call, index, values: &[u32]| {
         filter.add_conditional(call, index, BPF_JEQ, values, notify, ALLOW)
@@ -266,21 +294,28 @@ impl Filter {
                 self.add_conditional(libc::SYS_recvfrom, 3, BPF_JSET, &wait_all, TRACE, ALLOW);
             }
         }
+        let mut fcntl_rule = vec![
+            load_word(ARGUMENTS + 8),
+            jump_if(BPF_JEQ, libc::F_SETPIPE_SZ as u32, 0, 1),
+            return_action(TRACE),
+        ];
         if features.emulates_random_calls {
             // A random stream must stay blocking.
-            let mut body = vec![
-                load_word(ARGUMENTS + 8),
-                jump_if(BPF_JEQ, libc::F_SETFL as u32, 1, 0),
-                return_action(ALLOW),
-            ];
-            body.extend(test_argument(
-                2,
-                BPF_JSET,
-                &[libc::O_NONBLOCK as u32],
+            let test = test_argument(2, BPF_JSET, &[libc::O_NONBLOCK as u32], TRACE, ALLOW);
+            fcntl_rule.push(jump_if(BPF_JEQ, libc::F_SETFL as u32, 0, test.len() as u8));
+            fcntl_rule.extend(test);
+        }
+        fcntl_rule.push(return_action(ALLOW));
+        self.add_rule(&[libc::SYS_fcntl], fcntl_rule);
+        if features.keeps_unmapped_stub {
+            self.add_conditional(
+                libc::SYS_munmap,
+                1,
+                BPF_JEQ,
+                &[VDSO_BYTES as u32],
                 TRACE,
                 ALLOW,
-            ));
-            self.add_rule(&[libc::SYS_fcntl], body);
+            );
         }
         if features.preserves_fault_mask && matches!(profile, SandboxProfile::Serial(_)) {
             self.add_unconditional(&MASK_CALLS, TRACE);
@@ -344,9 +379,17 @@ impl Filter {
             self.add_conditional(call, index as u32, BPF_JEQ, &signals, TRACE, ALLOW);
         }
         // The limits that init does not set to fixed values are the host's or the operator's.
-        let fixed_limits = FIXED_LIMITS.map(|(resource, ..)| resource as u32);
-        self.add_conditional(libc::SYS_prlimit64, 1, BPF_JEQ, &fixed_limits, ALLOW, TRACE);
-        self.add_conditional(libc::SYS_getrlimit, 0, BPF_JEQ, &fixed_limits, ALLOW, TRACE);
+        let mut fixed_limits = FIXED_LIMITS.map(|(resource, ..)| resource as u32).to_vec();
+        if features.emulates_thread_attributes {
+            // The stub's regions count toward the real limit of the address space.
+            fixed_limits.retain(|resource| *resource != rustix::process::Resource::As as u32);
+            self.add_unconditional(&PRIORITY_CALLS, TRACE);
+        }
+        for (call, index) in LIMIT_CALLS {
+            if call != libc::SYS_setrlimit || features.emulates_thread_attributes {
+                self.add_conditional(call, index, BPF_JEQ, &fixed_limits, ALLOW, TRACE);
+            }
+        }
         self.add_unconditional(EMULATED_CALLS, TRACE);
         self.add_unconditional(
             &[libc::SYS_adjtimex, libc::SYS_clock_adjtime],
@@ -360,14 +403,8 @@ impl Filter {
         self.add_unconditional(&[libc::SYS_getdents], getdents_action);
         // With `rseq`, the kernel would publish the number of the real CPU in the thread's memory.
         self.add_unconditional(&[libc::SYS_rseq], fail_with(ENOSYS));
-        // The results of these depend on the builder's I/O priority and locked memory limit.
-        let ignored_calls = [
-            libc::SYS_ioprio_get,
-            libc::SYS_mlock,
-            libc::SYS_mlock2,
-            libc::SYS_mlockall,
-        ];
-        self.add_unconditional(&ignored_calls, fail_with(0));
+        // The result would be the builder's I/O priority.
+        self.add_unconditional(&[libc::SYS_ioprio_get], fail_with(0));
     }
 
     fn add_rule(&mut self, calls: &[c_long], body: Vec<sock_filter>) {

@@ -20,6 +20,7 @@ use super::{exit_process, init, namespaces, resources, take_control_socket};
 use crate::Resource;
 use crate::error::{Context, check_errno};
 use crate::host::HostMemory;
+use crate::limits::MAX_DIRECTORY_DEPTH;
 use crate::protocol::{Report, Request, receive_message, send_message};
 
 /// The user and group id inside the sandbox.
@@ -97,14 +98,16 @@ fn supervise_build(control: &File) -> io::Result<Report> {
             Report::Disturbed(format!("a write to the disk failed: {error}"))
         }
         Report::Exited(exit_code) => match disk_meter.advance_scan(usize::MAX) {
-            None => Report::from_excess_depth(),
-            Some(usage) if usage.bytes > request.limits.disk_bytes => {
+            usage if usage.max_depth > MAX_DIRECTORY_DEPTH => Report::Invalid(format!(
+                "directories nest deeper than {MAX_DIRECTORY_DEPTH} levels"
+            )),
+            usage if usage.bytes > request.limits.disk_bytes => {
                 Report::LimitExceeded(Resource::Disk)
             }
-            Some(usage) if exit_code == 0 && !usage.can_allocate_output()? => {
+            usage if exit_code == 0 && !usage.can_allocate_output()? => {
                 Report::Exhausted(Resource::Disk)
             }
-            Some(_) => Report::Exited(exit_code),
+            _ => Report::Exited(exit_code),
         },
         report => report,
     })

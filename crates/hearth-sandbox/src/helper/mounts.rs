@@ -1,6 +1,6 @@
 //! The sandbox's root file system. It holds nothing of the host but inputs and six devices.
 
-use std::ffi::OsStr;
+use std::ffi::{CString, OsStr};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
@@ -43,8 +43,8 @@ const DIRECTORIES: [&str; 15] = [
     "var",
     "var/tmp",
 ];
-/// `max` keeps one build from taking all of the machine's pseudo-terminals.
-const PSEUDO_TERMINAL_OPTIONS: &std::ffi::CStr = c"newinstance,ptmxmode=0666,mode=0620,max=128";
+/// It keeps one build from taking all of the machine's pseudo-terminals.
+pub(super) const MAX_PSEUDO_TERMINAL_COUNT: usize = 128;
 
 /// Detached, writable copies of mounts that the build can only read.
 pub(super) struct SupervisorMounts {
@@ -99,12 +99,13 @@ pub(super) fn mount_root(request: &Request) -> io::Result<SupervisorMounts> {
     restrict_mounts(Path::new("."), MOUNT_ATTR_RDONLY | MOUNT_ATTR_NOSUID)?;
 
     let flags = MountFlags::NOSUID | MountFlags::NOEXEC;
+    let options = format!("newinstance,ptmxmode=0666,mode=0620,max={MAX_PSEUDO_TERMINAL_COUNT}");
     mount(
         "devpts",
         "dev/pts",
         "devpts",
         flags,
-        PSEUDO_TERMINAL_OPTIONS,
+        &*CString::new(options)?,
     )
     .context("mount /dev/pts")?;
     let work_directories = protocol::WORK_DIRECTORIES.map(|(name, target, _)| (name, target));

@@ -1,5 +1,6 @@
 //! The operator's limits. Every script here is bounded even if its limit is not enforced.
 
+use hearth_core::SandboxProfile;
 use hearth_sandbox::{Console, HostError, Limits, Outcome, Resource};
 
 use crate::{Fixture, list_profiles};
@@ -144,6 +145,30 @@ fn deep_tree_is_refused_and_removable() {
             "{result:?}"
         );
     }
+}
+
+#[test]
+fn temporary_deep_tree_is_allowed_and_measured() {
+    let create_tree = |file_bytes: u32| {
+        format!(
+            "perl -e 'mkdir q(d) and chdir q(d) for 1..3000; open F, q(>file); print F q(x) x {file_bytes}'"
+        )
+    };
+    let mut fixture = Fixture::new(SandboxProfile::default());
+    fixture.read_log(&format!("{}; sleep 2; rm -r d", create_tree(1)));
+    fixture.limits.disk_bytes = 30 << 20;
+    let script = format!("{}; sleep 60; rm -r d", create_tree(30 << 20));
+    let result = fixture.run_script(&script);
+    assert!(
+        matches!(
+            result,
+            Err(HostError::LimitExceeded {
+                resource: Resource::Disk,
+                ..
+            })
+        ),
+        "{result:?}"
+    );
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! What the sealed profile pins, and what it must leave working.
 
+mod attributes;
 mod clock;
 mod differential;
 mod fidelity;

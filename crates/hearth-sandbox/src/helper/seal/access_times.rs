@@ -47,7 +47,9 @@ impl Call<'_, '_> {
         let words = self.tracee.read_words(self.get_arguments()[2]);
         let disposition = self.set_modification_time()?;
         if let Some(mut words) = words.filter(|_| self.shared.features.pins_file_times)
-            && let Some(times) = self.compute_file_times(words)
+            && let Some(times) = self
+                .compute_file_times(words)
+                .or_else(|| self.find_early_times(words))
         {
             let time = self.shared.file_clock.encode_file_times(times)?;
             let time = encode_file_time(time);
@@ -95,6 +97,17 @@ impl Call<'_, '_> {
             access_time: access_time.filter(|time| *time != modification_time)?,
             modification_time,
             is_implicit: nanoseconds as i64 == UTIME_NOW,
+        })
+    }
+
+    /// Returns the times for a modification time in `words` that is before 1902. `set_modification_time`
+    /// handles no time before 1970.
+    fn find_early_times(&self, words: [u64; 4]) -> Option<FileTimes> {
+        let time = decode_file_time(words[2] as i64, words[3])?;
+        ((time as i64) < 0 && self.shared.file_clock.is_distant_time(time)).then_some(FileTimes {
+            access_time: time,
+            modification_time: time,
+            is_implicit: false,
         })
     }
 

@@ -3,16 +3,15 @@
 use std::io;
 
 use libc::c_long;
-use rustix::fs::{FileType, fstat};
 
 use super::disk_errors::{DISK_ERRORS, find_failed_file_call};
 use super::input_locks::InputLocks;
 use super::page_faults::find_failed_page_fault;
 use super::partial_failures::check_partial_result;
-use super::shared_limits::{SHARED_LIMIT_CALLS, find_exhausted_limit};
+use super::shared_limits::{PipeQuota, SHARED_LIMIT_CALLS, find_exhausted_limit, find_space_fault};
 use super::signal_target::{SignalTargets, restore_signal_code};
 use super::signals::OwnKills;
-use super::stub::{get_output_descriptor_index, is_file_call};
+use super::stub::is_file_call;
 use super::tracee::{RED_ZONE_BYTES, Registers, SYSCALL_STOP_SIGNAL, Tracee};
 use crate::Resource;
 use crate::host::FreeSpace;
@@ -21,6 +20,7 @@ use crate::protocol::Report;
 #[derive(Default)]
 pub(super) struct CallResults {
     pub input_locks: InputLocks,
+    pipe_quota: PipeQuota,
 }
 
 impl CallResults {
@@ -73,15 +73,14 @@ impl CallResults {
                 find_outside_record(tracee, &registers, own_kills, signal_targets)
             }
             libc::SYS_flock => self.finish_lock_call(tracee, Some(result)),
+            libc::SYS_pipe | libc::SYS_pipe2 | libc::SYS_fcntl => self
+                .pipe_quota
+                .check_call(tracee, number, arguments, result),
             _ if SHARED_LIMIT_CALLS.contains(&number) => {
                 find_exhausted_limit(tracee, number, arguments[0], result)
             }
             _ if (has_error(libc::ENOSPC) || has_error(libc::EDQUOT)) && is_file_call(number) => {
-                let output_type = get_output_descriptor_index(number)
-                    .and_then(|index| get_file_type(tracee, arguments[index]));
-                // A character device is `/dev/full`.
-                (output_type != Some(FileType::CharacterDevice))
-                    .then_some(Report::Exhausted(Resource::Disk))
+                find_space_fault(tracee, number, &arguments)
             }
             _ if DISK_ERRORS.into_iter().any(has_error) => {
                 find_failed_file_call(tracee, number, &arguments)
@@ -89,11 +88,6 @@ impl CallResults {
             _ => None,
         }
     }
-}
-
-fn get_file_type(tracee: Tracee, descriptor: u64) -> Option<FileType> {
-    let status = fstat(tracee.open_descriptor(descriptor)?).ok()?;
-    Some(FileType::from_raw_mode(status.st_mode))
 }
 
 pub(super) fn get_signal_buffer_address(registers: &Registers) -> u64 {

@@ -19,6 +19,9 @@ const START_DURATION: u64 = 2 * MILLISECOND;
 /// computing until a deadline. Its own time then advances with the real time, so that it ends.
 const STALL_READ_COUNT: u64 = 32;
 const STALL_TIMEOUT: u64 = 30 * SECOND;
+/// A calibration loop takes fewer readings. It shows as this many successive rounds, each of which is
+/// longer than the one before by about the same factor.
+const CALIBRATION_ROUND_COUNT: u32 = 4;
 /// Shorter waits count for this purpose only once they add up to a second.
 const MIN_COUNTED_WAIT: u64 = MILLISECOND;
 
@@ -30,8 +33,38 @@ pub(super) struct WaitStart {
     file_time: u64,
 }
 
+/// The real intervals between the readings of a process.
+#[derive(Clone, Copy, Default)]
+struct RoundGrowth {
+    duration: u64,
+    /// The latest round's duration in percent of the one before.
+    percentage: u64,
+    round_count: u32,
+}
+
+impl RoundGrowth {
+    fn add_interval(&mut self, interval: u64) {
+        // A short interval lies between two rounds.
+        if self.round_count >= CALIBRATION_ROUND_COUNT
+            || interval < MILLISECOND.max(self.duration / 16)
+        {
+            return;
+        }
+        let percentage = interval.saturating_mul(100) / self.duration.max(1);
+        let is_steady = percentage.max(self.percentage) / 2 < percentage.min(self.percentage);
+        self.round_count = match percentage {
+            ..140 => 0,
+            _ if is_steady => self.round_count + 1,
+            _ => 1,
+        };
+        self.duration = interval;
+        self.percentage = percentage;
+    }
+}
+
 #[derive(Clone, Default)]
 pub(super) struct ProcessClock {
+    pub detects_calibration_loops: bool,
     pub detects_stalls_between_short_waits: bool,
     /// The process dates files with its readings, in no fixed order. Rounding their times up again would
     /// move the file clock by an amount that depends on that order.
@@ -56,6 +89,7 @@ pub(super) struct ProcessClock {
     read_count: u64,
     first_read_time: u64,
     last_read_time: u64,
+    growth: RoundGrowth,
     /// The sum of the waits that have not reset `read_count`.
     short_wait_time: u64,
 }
@@ -99,11 +133,17 @@ impl ProcessClock {
     pub(super) fn read_time(&mut self, monotonic_time: u64) -> u64 {
         if self.read_count == 0 {
             self.first_read_time = monotonic_time;
+            self.last_read_time = monotonic_time;
+            self.growth = RoundGrowth::default();
         }
         self.read_count += 1;
-        let is_stalled = self.read_count > STALL_READ_COUNT
-            && monotonic_time - self.first_read_time > STALL_TIMEOUT;
         let interval = monotonic_time - std::mem::replace(&mut self.last_read_time, monotonic_time);
+        if self.detects_calibration_loops {
+            self.growth.add_interval(interval);
+        }
+        let is_stalled = (self.read_count > STALL_READ_COUNT
+            || self.growth.round_count >= CALIBRATION_ROUND_COUNT)
+            && monotonic_time - self.first_read_time > STALL_TIMEOUT;
         self.own_time = self.get_time() + if is_stalled { interval } else { READ_DURATION };
         self.has_read = true;
         if std::mem::take(&mut self.has_slept_since_read) {
@@ -258,6 +298,27 @@ mod tests {
             });
             assert_eq!(has_ended, detects_stalls_between_short_waits);
         }
+    }
+
+    #[test]
+    fn only_steadily_growing_rounds_get_the_real_rate_after_few_readings() {
+        let has_real_rate = |rounds_ms: &[u64]| {
+            let mut clock = ProcessClock {
+                detects_calibration_loops: true,
+                ..ProcessClock::default()
+            };
+            let mut now = SECOND;
+            rounds_ms.iter().any(|round_ms| {
+                let start = clock.read_time(now + MICROSECOND);
+                now += round_ms * MILLISECOND;
+                clock.read_time(now) - start > READ_DURATION
+            })
+        };
+        assert!(has_real_rate(&[500, 1100, 1900, 4000, 8500, 16_000]));
+        assert!(has_real_rate(&[10, 100, 1000, 10_000, 100_000]));
+        assert!(!has_real_rate(&[10, 20, 40, 80, 160, 320]));
+        assert!(!has_real_rate(&[20, 100, 2000, 4000, 90_000]));
+        assert!(!has_real_rate(&[20_000; 12]));
     }
 
     #[test]

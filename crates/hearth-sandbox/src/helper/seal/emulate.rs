@@ -3,9 +3,9 @@
 use std::io;
 
 use libc::c_long;
-use rustix::fs::FileType;
 
 use super::Shared;
+use super::attributes::{encode_result, is_attribute_call};
 use super::call_results::{add_signal_buffer, is_signal_descriptor};
 use super::directory::{OpenDirectory, convert_to_getdents_records};
 use super::disk_errors::find_failed_file_call;
@@ -15,16 +15,14 @@ use super::process::Task;
 use super::receives::convert_receive;
 use super::restarts::{CallTimeout, INTERRUPTED_RESULT};
 use super::scheduling::is_process_absent;
-use super::shared_limits::SHARED_LIMIT_CALLS;
+use super::shared_limits::{SHARED_LIMIT_CALLS, find_space_fault};
 use super::socket_timeouts::{is_timeout_option, read_socket_timeout, sets_socket_timeout};
 use super::stub::{self, NOTIFICATION_CALL, is_stub_call};
 use super::tracee::{Registers, Tracee, encode_words, rewind_call};
 use super::transfers::has_transferred_data;
 use super::waits::Wait;
-use crate::Resource;
 use crate::helper::init::{DOMAIN_NAME, HOST_NAME};
 use crate::helper::procfs::{KERNEL_RELEASE, KERNEL_VERSION, MEMORY_BYTES};
-use crate::protocol::Report;
 
 /// The calls that always stop. The filter adds others for certain arguments.
 pub(in crate::helper) const EMULATED_CALLS: &[c_long] = &[
@@ -302,8 +300,32 @@ impl<'a, 'b> Call<'a, 'b> {
             _ => write_result(address, bytes, value),
         };
         let encode_unlimited = || encode_words(&[libc::RLIM_INFINITY; 2]);
-        Ok(match self.number {
+        let number = self.number;
+        Ok(match number {
             NOTIFICATION_CALL => self.handle_notification()?,
+            number
+                if self.shared.features.emulates_thread_attributes && is_attribute_call(number) =>
+            {
+                let arguments = self.get_arguments();
+                Disposition::Return(
+                    self.shared
+                        .attributes
+                        .emulate_call(tracee, number, arguments),
+                )
+            }
+            // Valgrind removes the vDSO, and with it the code through which it would make its file calls.
+            libc::SYS_munmap
+                if first
+                    == self
+                        .task
+                        .process
+                        .borrow()
+                        .address_space
+                        .borrow()
+                        .get_stub_address() =>
+            {
+                Disposition::Return(0)
+            }
             libc::SYS_clock_gettime if self.task.process.borrow().go_sends.is_blocking(tracee) => {
                 self.replace_call(libc::SYS_sched_yield, &[]);
                 Disposition::RunUntilExit(Completion::RepeatCall)
@@ -340,7 +362,14 @@ impl<'a, 'b> Call<'a, 'b> {
             }
             libc::SYS_getrandom => {
                 let length = second.min(MAX_GETRANDOM_BYTES) as usize;
-                write_result(first, &self.task.random.read_bytes(length), length)
+                match tracee.write_memory_prefix(first, &self.task.random.read_bytes(length)) {
+                    Some(count)
+                        if count == length || self.shared.features.has_partial_getrandom =>
+                    {
+                        Disposition::Return(count as i64)
+                    }
+                    _ => fail_with(libc::EFAULT),
+                }
             }
             libc::SYS_getdents | libc::SYS_getdents64 => {
                 let (process_id, capacity) = (self.task.process.borrow().id, third as u32 as usize);
@@ -374,7 +403,12 @@ impl<'a, 'b> Call<'a, 'b> {
                 write_optional(second, &[0; 4], 0)
             }
             libc::SYS_getpriority | libc::SYS_setpriority => {
-                Disposition::Return(self.emulate_priority().into())
+                let arguments = self.get_arguments();
+                let result =
+                    self.shared
+                        .attributes
+                        .emulate_priority(tracee, self.number, arguments, false);
+                Disposition::Return(encode_result(result))
             }
             libc::SYS_getrlimit => write_result(second, &encode_unlimited(), 0),
             libc::SYS_prlimit64 if third == 0 && fourth != 0 && !is_process_absent(first) => {
@@ -457,12 +491,21 @@ impl<'a, 'b> Call<'a, 'b> {
             libc::SYS_recvmsg | libc::SYS_recvmmsg if !self.shared.has_socket_timestamps => {
                 self.start_transfer()
             }
+            libc::SYS_pread64 | libc::SYS_preadv | libc::SYS_preadv2 | libc::SYS_sendfile
+                if self.shared.features.has_offset_stub
+                    && let Some(disposition) = self.read_random_stream() =>
+            {
+                disposition
+            }
             libc::SYS_recvfrom | libc::SYS_sendmsg | libc::SYS_sendto => self.start_transfer(),
             number
                 if self.shared.features.has_checking_stub
                     && stub::get_length_argument(number).is_some() =>
             {
                 self.start_transfer()
+            }
+            libc::SYS_fcntl if second as i32 == libc::F_SETPIPE_SZ => {
+                Disposition::RunUntilExit(Completion::RestoreArguments)
             }
             libc::SYS_fcntl => self.keep_random_stream_blocking(),
             libc::SYS_ioctl if second as u32 == libc::FIONBIO as u32 => {
@@ -548,9 +591,9 @@ impl<'a, 'b> Call<'a, 'b> {
                 );
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
-            // A character device is `/dev/full`.
-            stub::EVENT_NO_SPACE if self.get_output_type() != Some(FileType::CharacterDevice) => {
-                self.shared.disk_fault = Some(Report::Exhausted(Resource::Disk));
+            stub::EVENT_NO_SPACE => {
+                self.shared.disk_fault =
+                    find_space_fault(self.tracee, self.number, &self.get_arguments());
             }
             stub::EVENT_DISK_ERROR => {
                 self.shared.disk_fault =

@@ -4,7 +4,7 @@
 //! real time into steps, and the stub reports each stamp as the logical time of its step. The mapping
 //! never decreases, so a file is never older than one that was written before it.
 //! An explicit time that could be taken for a stamp is stored as a token, which no stamp can equal.
-//! So is a modification time that differs from an explicit access time.
+//! So is a modification time that differs from an explicit access time, or that a file system may clamp.
 
 use std::collections::HashMap;
 use std::io;
@@ -58,6 +58,7 @@ pub(super) struct FileClock {
     /// An anonymous file, which shows the stamp that the kernel assigns now.
     stamp_file: OwnedFd,
     pins_file_times: bool,
+    pins_distant_file_times: bool,
     /// The index in `data.steps` of each access and modification time that have a token.
     token_indexes: HashMap<FileTimes, usize>,
 }
@@ -104,6 +105,7 @@ impl FileClock {
             data,
             stamp_file: rustix::fs::memfd_create("stamp", MemfdFlags::CLOEXEC)?,
             pins_file_times,
+            pins_distant_file_times: features.pins_distant_file_times,
             token_indexes: HashMap::new(),
         };
         clock.add_step(epoch * SECOND)?;
@@ -274,7 +276,10 @@ impl FileClock {
         let resembles_stamp = (self.data.first_time_token..MAX_KERNEL_TIME)
             .contains(&modification_time)
             && !modification_time.is_multiple_of(SECOND);
-        if !resembles_stamp && access_time == modification_time {
+        if !resembles_stamp
+            && !self.is_distant_time(modification_time)
+            && access_time == modification_time
+        {
             return Ok(modification_time);
         }
         if !self.token_indexes.contains_key(&times) {
@@ -287,6 +292,12 @@ impl FileClock {
             self.token_indexes.insert(times, index);
         }
         Ok(self.data.first_time_token + self.token_indexes[&times] as u64)
+    }
+
+    /// Returns whether `time` needs a token because some file systems store only 32 bits of seconds.
+    pub(super) fn is_distant_time(&self, time: u64) -> bool {
+        let seconds = encode_file_time(time).tv_sec;
+        self.pins_distant_file_times && seconds.unsigned_abs() >= i32::MAX as u64
     }
 
     /// Version 2 rounds a time that would be taken for one of the kernel's stamps down to a step.
@@ -346,6 +357,7 @@ impl super::Supervisor<'_> {
     /// it does on a copy of them.
     pub(in crate::helper) fn show_future_input_times(&mut self) {
         self.shared.file_clock.data.max_input_time = hearth_core::MAX_EPOCH;
+        self.shared.file_clock.data.is_root_script = true;
     }
 
     /// Returns the modification time of a file if a program has chosen it.

@@ -6,6 +6,7 @@
 
 mod access_times;
 mod address_space;
+mod attributes;
 mod call_results;
 mod clock;
 mod detached;
@@ -64,6 +65,8 @@ use rustix::fs::Stat;
 use rustix::process::Pid;
 
 use self::address_space::CallSiteCache;
+use self::attributes::ThreadAttributes;
+pub(super) use self::attributes::{LIMIT_CALLS, PRIORITY_CALLS};
 use self::call_results::CallResults;
 use self::directory::DirectorySnapshots;
 use self::directory_positions::DirectoryListings;
@@ -81,7 +84,7 @@ use self::signals::OwnKills;
 pub(super) use self::signals::SIGNAL_CALLS;
 pub(super) use self::socket_timeouts::{NEW_TIMEOUT_OPTIONS, TIMEOUT_OPTIONS};
 use self::stop_priority::StopPriority;
-pub(super) use self::stub::is_stub_call;
+pub(super) use self::stub::{VDSO_BYTES, is_stub_call};
 pub(super) use self::timestamps::{TIMESTAMP_OPTIONS, TIMESTAMP_REQUESTS};
 use self::tracee::{Registers, Tracee};
 pub(super) use self::waits::{MILLISECOND_TIMEOUTS, POINTER_TIMEOUTS};
@@ -103,6 +106,7 @@ struct Shared<'a> {
     mounts: SupervisorMounts,
     file_clock: FileClock,
     writes: WriteHistory,
+    attributes: ThreadAttributes,
     /// Some socket has been asked to attach timestamps to its messages.
     has_socket_timestamps: bool,
     /// The report for a call that the host's disk has failed.
@@ -153,6 +157,7 @@ impl<'a> Supervisor<'a> {
             .borrow_mut()
             .clock
             .detects_stalls_between_short_waits = features.detects_stalls_between_short_waits;
+        process.borrow_mut().clock.detects_calibration_loops = features.detects_calibration_loops;
         let task = Task::new(process, RandomStream::from_seed(parameters.seed));
         let shared = Shared {
             parameters,
@@ -161,7 +166,8 @@ impl<'a> Supervisor<'a> {
             listings: DirectoryListings::default(),
             file_clock: FileClock::new(parameters.epoch, &mounts.procfs, features)?,
             mounts,
-            writes: WriteHistory::default(),
+            writes: WriteHistory::new(features),
+            attributes: ThreadAttributes::default(),
             has_socket_timestamps: false,
             disk_fault: None,
             output_name: &request.name,
@@ -278,10 +284,9 @@ impl<'a> Supervisor<'a> {
         let event = status >> 16;
         if event == libc::PTRACE_EVENT_EXEC {
             // A thread that executes a program takes over the id of its process.
-            if let Some(task) = self
-                .tasks
-                .remove(&Tracee(tracee.get_event_message()? as i32))
-            {
+            let thread = Tracee(tracee.get_event_message()? as i32);
+            self.shared.attributes.rename_thread(thread, tracee);
+            if let Some(task) = self.tasks.remove(&thread) {
                 self.tasks.insert(tracee, task);
             }
         }
@@ -391,6 +396,7 @@ impl<'a> Supervisor<'a> {
     fn handle_exit(&mut self, tracee: Tracee, status: i32) -> io::Result<()> {
         self.unclaimed_tasks.remove(&tracee);
         self.shared.restarts.remove_thread(tracee);
+        self.shared.attributes.remove_thread(tracee);
         let Some(mut task) = self.tasks.remove(&tracee) else {
             return Ok(());
         };
@@ -438,6 +444,8 @@ impl Shared<'_> {
         }
         drop(process);
         task.process.borrow_mut().collect_failed_lookups(tracee);
+        self.attributes
+            .add_child(tracee, child, flags & libc::CLONE_THREAD != 0);
         Ok(task.create_child(child, flags, self.file_clock.get_time()))
     }
 }

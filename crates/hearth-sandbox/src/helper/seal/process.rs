@@ -26,7 +26,6 @@ pub(super) struct Task {
     pub process: Rc<RefCell<Process>>,
     pub random: RandomStream,
     pub waits: ThreadWaits,
-    pub nice_value: i32,
     /// The affinity that the thread has set, which has no effect on scheduling.
     pub cpu_mask: Option<Vec<u8>>,
     /// The last value of the emulated time stamp counter.
@@ -84,7 +83,6 @@ impl Task {
             process,
             random,
             waits: ThreadWaits::default(),
-            nice_value: 0,
             cpu_mask: None,
             cycle_count: 0,
             fault_mask: FaultMask::default(),
@@ -134,7 +132,6 @@ impl Task {
             }))
         };
         Self {
-            nice_value: self.nice_value,
             cpu_mask: self.cpu_mask.clone(),
             cycle_count: self.cycle_count,
             fault_mask: self.fault_mask.copy_for_child(),

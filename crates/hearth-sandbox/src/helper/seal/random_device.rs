@@ -16,6 +16,8 @@ use crate::error::{Context, check_errno};
 /// Each open stream takes a thread and a socket buffer. One more fails with ENFILE.
 const MAX_STREAM_COUNT: usize = 2048;
 const CHUNK_BYTES: usize = 32 << 10;
+/// The bytes of one `sendfile` pass through the thread's stack, which can be as small as a goroutine's.
+const MAX_SENT_BYTES: u64 = 256;
 
 impl Call<'_, '_> {
     pub(super) fn open_random_device(&mut self, flags: i32) -> Disposition {
@@ -43,6 +45,40 @@ impl Call<'_, '_> {
             Ok(file) if is_connected_to_supervisor(&file) => Disposition::Return(0),
             _ => Disposition::Run,
         }
+    }
+
+    /// Handles `pread`, its variants and `sendfile`, which no socket supports. Returns `None` unless the call
+    /// reads a random stream.
+    pub(super) fn read_random_stream(&mut self) -> Option<Disposition> {
+        let [first, second, _, fourth, _] = self.get_arguments();
+        let is_sendfile = self.number == libc::SYS_sendfile;
+        let input = self
+            .tracee
+            .open_descriptor(if is_sendfile { second } else { first });
+        input.filter(|file| is_connected_to_supervisor(file) && fourth as i64 >= 0)?;
+        if !is_sendfile {
+            let is_vector = self.number != libc::SYS_pread64;
+            self.replace_call(
+                if is_vector {
+                    libc::SYS_readv
+                } else {
+                    libc::SYS_read
+                },
+                &[],
+            );
+            return Some(Disposition::RunUntilExit(Completion::RestoreArguments));
+        }
+        let length = fourth.min(MAX_SENT_BYTES);
+        let (address, bytes) = self
+            .tracee
+            .read_below_stack(self.get_stack_pointer(), length as usize)?;
+        self.tracee
+            .write_memory(address, &self.task.random.read_bytes(bytes.len()));
+        self.replace_call(libc::SYS_write, &[first, address, length]);
+        Some(Disposition::RunUntilExit(Completion::RestoreMemory {
+            address,
+            bytes,
+        }))
     }
 
     pub(super) fn connect_random_stream(

@@ -1,13 +1,12 @@
-//! Emulates the CPU affinity and the priority, whose real values are the builder's.
-//!
-//! Each function returns the call's result, or its negated error number.
+//! Emulates the CPU affinity, whose real value is the builder's.
 
 use rustix::process::{Pid, test_kill_process};
 
 use super::emulate::Call;
 
 impl Call<'_, '_> {
-    /// Handles `sched_getscheduler`, `sched_getaffinity` and `sched_setaffinity`.
+    /// Handles `sched_getscheduler`, `sched_getaffinity` and `sched_setaffinity`. Returns the call's
+    /// result, or its negated error number.
     pub(super) fn emulate_scheduling(&mut self) -> i32 {
         let [target, length, address, ..] = self.get_arguments();
         let length = length as u32 as usize;
@@ -36,28 +35,6 @@ impl Call<'_, '_> {
                 if is_caller {
                     self.task.cpu_mask = Some(mask);
                 }
-                0
-            }
-        }
-    }
-
-    /// Keeps a nice value for each thread, which starts at 0 whatever the builder's is.
-    pub(super) fn emulate_priority(&mut self) -> i32 {
-        let [kind, target, value, ..] = self.get_arguments().map(|argument| argument as i32);
-        let is_caller = target == 0 || target == self.tracee.0;
-        let mut other_value = 0;
-        let nice_value = if is_caller {
-            &mut self.task.nice_value
-        } else {
-            &mut other_value
-        };
-        match self.number {
-            _ if !(0..=2).contains(&kind) => -libc::EINVAL,
-            _ if kind == 0 && is_process_absent(target as u64) => -libc::ESRCH,
-            libc::SYS_getpriority => 20 - *nice_value,
-            _ if value < *nice_value => -libc::EACCES,
-            _ => {
-                *nice_value = value.min(19);
                 0
             }
         }

@@ -15,6 +15,7 @@ use libc::{c_long, seccomp_notif};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::Pid;
 
+use super::attributes::{ThreadAttributes, is_attribute_call};
 use super::call_results::{CallResults, add_signal_buffer, remove_signal_buffer};
 use super::detached::DetachedProcesses;
 use super::exec::report_32_bit_program;
@@ -86,6 +87,7 @@ pub(in crate::helper) struct SignalWatch {
     threaded_processes: HashSet<Tracee>,
     has_socket_timeouts: bool,
     call_results: CallResults,
+    attributes: ThreadAttributes,
     /// The time at which each thread began its latest call.
     call_start_times: HashMap<Tracee, Instant>,
     detached_processes: DetachedProcesses,
@@ -121,6 +123,7 @@ impl SignalWatch {
             threaded_processes: HashSet::new(),
             has_socket_timeouts: false,
             call_results: CallResults::default(),
+            attributes: ThreadAttributes::default(),
             call_start_times: HashMap::new(),
             detached_processes: DetachedProcesses::default(),
             requested_threads: HashSet::new(),
@@ -199,6 +202,7 @@ impl SignalWatch {
         self.control_listener(libc::SECCOMP_IOCTL_NOTIF_RECV, &mut call)
             .ok()?;
         let [request, target, third, fourth, fifth, _] = call.data.args;
+        let arguments = [request, target, third, fourth, fifth];
         let caller = Tracee(call.pid as i32);
         match c_long::from(call.data.nr) {
             libc::SYS_mmap => return Some(Report::Exhausted(Resource::Memory)),
@@ -216,12 +220,16 @@ impl SignalWatch {
                 }
             }
             number if START_CALLS.contains(&number) => self.watch_new_process(caller),
+            number if is_attribute_call(number) => {
+                let result = self.attributes.emulate_call(caller, number, arguments);
+                self.answer_call(call.id, Some(result));
+                return None;
+            }
             number => {
-                self.own_kills
-                    .record_call(caller, number, [request, target, third, fourth, fifth]);
+                self.own_kills.record_call(caller, number, arguments);
             }
         }
-        self.continue_call(call.id);
+        self.answer_call(call.id, None);
         None
     }
 
@@ -249,12 +257,13 @@ impl SignalWatch {
             || self.processes.contains(&tracee) && !self.threaded_processes.contains(&tracee)
     }
 
-    fn continue_call(&self, id: u64) {
+    /// Without a `result`, the kernel runs the call.
+    fn answer_call(&self, id: u64, result: Option<i64>) {
         let mut response = libc::seccomp_notif_resp {
             id,
-            val: 0,
+            val: result.unwrap_or(0),
             error: 0,
-            flags: libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32,
+            flags: result.map_or(libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32, |_| 0),
         };
         // This fails if a signal has interrupted the call.
         let _ = self.control_listener(libc::SECCOMP_IOCTL_NOTIF_SEND, &mut response);
@@ -298,6 +307,7 @@ impl SignalWatch {
             return Some(create_exit_report(status));
         } else {
             self.restarts.remove_thread(tracee);
+            self.attributes.remove_thread(tracee);
             self.call_start_times.remove(&tracee);
             self.sender_queries.remove_thread(tracee);
             self.threaded_processes.remove(&tracee);
@@ -305,7 +315,7 @@ impl SignalWatch {
         waiting_calls
             .into_iter()
             .flatten()
-            .for_each(|id| self.continue_call(id));
+            .for_each(|id| self.answer_call(id, None));
         None
     }
 
@@ -320,12 +330,18 @@ impl SignalWatch {
             libc::PTRACE_EVENT_STOP => Some(tracee),
             _ => None,
         };
-        self.processes
-            .extend(new_thread.filter(|thread| thread.is_process()));
+        let new_process = new_thread.filter(|thread| thread.is_process());
+        self.processes.extend(new_process);
+        if let Some(child) = new_thread.filter(|thread| *thread != tracee) {
+            self.attributes
+                .add_child(tracee, child, new_process.is_none());
+        }
         if event == libc::PTRACE_EVENT_CLONE {
             self.threaded_processes.insert(tracee);
         } else if event == libc::PTRACE_EVENT_EXEC {
             self.threaded_processes.remove(&tracee);
+            let thread = Tracee(tracee.get_event_message()? as i32);
+            self.attributes.rename_thread(thread, tracee);
             report_32_bit_program(tracee, &tracee.get_registers()?);
         }
         self.restarts.finish_call(tracee, status)?;
@@ -409,7 +425,10 @@ fn restart_notified_call(tracee: Tracee) -> io::Result<()> {
         .map(|(call, _)| *call)
         .chain([libc::SYS_prctl, libc::SYS_ptrace])
         .chain(START_CALLS);
-    if registers.rax as i64 == ERESTARTSYS && calls.any(|call| call == registers.orig_rax as i64) {
+    let number = registers.orig_rax as c_long;
+    if registers.rax as i64 == ERESTARTSYS
+        && (is_attribute_call(number) || calls.any(|call| call == number))
+    {
         registers.rax = ERESTARTNOINTR as u64;
         tracee.set_registers(&registers)?;
     }

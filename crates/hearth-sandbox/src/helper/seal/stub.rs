@@ -19,6 +19,8 @@ use super::clock::READ_DURATION;
 use super::disk_errors::DISK_ERRORS;
 
 pub(super) const PAGE_BYTES: u64 = 4096;
+/// The size of the kernel's vDSO, whose first page the stub replaces.
+pub(in crate::helper) const VDSO_BYTES: u64 = 2 * PAGE_BYTES;
 /// A read that a disk error has shortened ends at a multiple of this.
 pub(super) const SECTOR_BYTES: u64 = 512;
 /// Within a 32-bit jump of a static executable, above its heap, and below the address sanitizer's
@@ -110,6 +112,8 @@ pub(super) struct SharedData {
     pub length_arguments: [u8; CALL_COUNT],
     /// Some process has set a timeout on a socket.
     pub has_socket_timeouts: AtomicBool,
+    /// The root is writable, as an overlay or as a copy.
+    pub is_root_script: bool,
     /// A modification time of `first_time_token + index` stands for `steps[index]`.
     pub first_time_token: u64,
     pub step_count: AtomicU64,
@@ -309,6 +313,8 @@ macro_rules! assemble_stub {
             length_fifth = const LengthArgument::Fifth as u8,
             length_arguments = const $address + get_shared_offset(offset_of!(SharedData, length_arguments)),
             has_socket_timeouts = const $address + get_shared_offset(offset_of!(SharedData, has_socket_timeouts)),
+            is_root_script = const $address + get_shared_offset(offset_of!(SharedData, is_root_script)),
+            espipe = const libc::ESPIPE,
             has_own_filter = const $address + OWN_FILTER_OFFSET,
             event_final_result = const EVENT_FINAL_RESULT,
             efault = const libc::EFAULT,
@@ -418,6 +424,13 @@ assemble_stub!(
     RELOCATED_PRIVATE_ADDRESS,
     get_relocated_version_4_image
 );
+assemble_stub!(50, 5, PRIVATE_ADDRESS, get_version_5_image);
+assemble_stub!(
+    51,
+    5,
+    RELOCATED_PRIVATE_ADDRESS,
+    get_relocated_version_5_image
+);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct StubVariant {
@@ -439,6 +452,8 @@ impl StubVariant {
             _ if !self.features.has_read_stub => get_version_2_image(),
             (false, false) => get_version_3_image(),
             (false, true) => get_relocated_version_3_image(),
+            (_, false) if self.features.has_offset_stub => get_version_5_image(),
+            (_, true) if self.features.has_offset_stub => get_relocated_version_5_image(),
             (true, false) => get_version_4_image(),
             (true, true) => get_relocated_version_4_image(),
         }

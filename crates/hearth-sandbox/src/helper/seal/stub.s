@@ -652,6 +652,15 @@ hearth_stub_{image}_entry:
     syscall                             // returns the result of the whole call
 .endif
 .L{image}_hearth_check_space:
+.if {version} >= 5
+    cmp rax, -{espipe}                  // the supervisor answers these two for a random device
+    je .L{image}_hearth_unmarked_call
+    cmp rax, -{einval}
+    jne 2f
+    cmp dword ptr [rsp], {sendfile}
+    je .L{image}_hearth_unmarked_call
+2:
+.endif
     cmp rax, -{enospc}
     je 2f
     cmp rax, -{edquot}
@@ -720,6 +729,19 @@ hearth_stub_{image}_leave:
     hearth_load_time rsi
     cmp rax, [{steps}]
     jb .L{image}_hearth_clamp_times
+.if {version} >= 5
+    // A copy to an overlay's upper layer has a new change time, so only the modification time shows a change.
+    cmp byte ptr [{is_root_script}], 0
+    je 2f
+    cmp dword ptr [rdi + 8], 0
+    jne 2f
+    cmp qword ptr [rdi], {stored_file_time}
+    jl 2f
+    mov rdx, [{max_input_time}]
+    cmp [rdi], rdx
+    jle .L{image}_hearth_clamp_times
+2:
+.endif
     imul rdx, [{step_count}], 16
     hearth_relocate rdx
     cmp rax, [{steps} - 16 + rdx]

@@ -79,11 +79,15 @@ fn wait_for_event(id_type: libc::idtype_t, id: i32, flags: i32) -> io::Result<(i
 
 /// Returns the tasks that have an entry in `directory` of procfs.
 pub(super) fn list_tasks(directory: &str) -> impl Iterator<Item = Tracee> + use<> {
+    list_numbered_entries(directory).map(Tracee)
+}
+
+pub(super) fn list_numbered_entries(directory: &str) -> impl Iterator<Item = i32> + use<> {
     std::fs::read_dir(directory)
         .into_iter()
         .flatten()
         .flatten()
-        .filter_map(|entry| entry.file_name().to_str()?.parse().ok().map(Tracee))
+        .filter_map(|entry| entry.file_name().to_str()?.parse().ok())
 }
 
 /// Returns the processes whose parent is init.
@@ -367,6 +371,11 @@ impl Tracee {
 
     /// Writes as the thread itself could. Returns whether all of `bytes` were written.
     pub(super) fn write_memory(self, address: u64, bytes: &[u8]) -> bool {
+        self.write_memory_prefix(address, bytes) == Some(bytes.len())
+    }
+
+    /// Returns how many of `bytes` were written before the first page that is not writable.
+    pub(super) fn write_memory_prefix(self, address: u64, bytes: &[u8]) -> Option<usize> {
         let local = libc::iovec {
             iov_base: bytes.as_ptr().cast_mut().cast(),
             iov_len: bytes.len(),
@@ -379,7 +388,7 @@ impl Tracee {
         let count = unsafe {
             libc::process_vm_writev(self.0, &raw const local, 1, &raw const remote, 1, 0)
         };
-        count == bytes.len() as isize
+        usize::try_from(count).ok()
     }
 
     /// Returns the address and the content of the `byte_count` bytes that `write_below_stack` would replace.

@@ -12,8 +12,10 @@
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use hearth_core::SandboxFeatures;
 use libc::{AT_FDCWD, O_CREAT, O_EXCL, O_TRUNC};
 use rustix::fs::{FileType, Mode, OFlags, Stat};
 
@@ -30,6 +32,8 @@ const MAX_ORDERED_FILE_COUNT: u64 = 256;
 const MAX_SEPARATE_EDIT_COUNT: u64 = 4;
 /// A program that dates a file at most this far ahead means it to be in the future.
 const MAX_DELIBERATE_LEAD: u64 = 2 * 86_400 * SECOND;
+/// The whole build waits while a file is hashed, so every write to a larger one counts as other content.
+const MAX_HASHED_BYTES: u64 = 32 << 20;
 
 /// The writes of one process. A batch lasts until a child exits.
 #[derive(Default)]
@@ -64,8 +68,8 @@ impl WriterState {
 }
 
 /// The writes of the whole build.
-#[derive(Default)]
 pub(super) struct WriteHistory {
+    resolves_edited_files: bool,
     /// The hash of every path that has been written, so that a removed file's successor is an edit.
     path_hashes: HashSet<u64>,
     rewrites: Vec<Rewrite>,
@@ -81,9 +85,30 @@ struct Rewrite {
 }
 
 impl WriteHistory {
+    pub(super) fn new(features: SandboxFeatures) -> Self {
+        Self {
+            resolves_edited_files: features.resolves_edited_files,
+            path_hashes: HashSet::new(),
+            rewrites: Vec::new(),
+        }
+    }
+
     /// Returns whether `path` had been written before.
     fn add_path(&mut self, path: &Path) -> bool {
-        !self.path_hashes.insert(hash_path(path))
+        let parent = path.parent().filter(|_| self.resolves_edited_files);
+        let resolved_path =
+            parent.and_then(|parent| Some(parent.canonicalize().ok()?.join(path.file_name()?)));
+        !self
+            .path_hashes
+            .insert(hash_path(resolved_path.as_deref().unwrap_or(path)))
+    }
+
+    fn get_max_hashed_bytes(&self) -> u64 {
+        if self.resolves_edited_files {
+            MAX_HASHED_BYTES
+        } else {
+            u64::MAX
+        }
     }
 
     /// Moves each overwritten file that has other content but the same signature to a new second.
@@ -97,10 +122,11 @@ impl WriteHistory {
             rewrite.process_id == process_id
                 && !rustix::fs::stat(&rewrite.path).is_ok_and(|status| status.st_size == 0)
         };
+        let max_bytes = self.get_max_hashed_bytes();
         for rewrite in self.rewrites.extract_if(.., is_complete) {
             if let Ok(status) = rustix::fs::stat(&rewrite.path)
                 && get_signature(clock, &status) == rewrite.signature
-                && hash_file(&rewrite.path) != rewrite.content_hash
+                && hash_file(&rewrite.path, max_bytes) != rewrite.content_hash
             {
                 clock.advance_to(clock.get_rounded_time() + SECOND)?;
                 clock.touch_file(&rewrite.path, &status)?;
@@ -143,7 +169,7 @@ impl Call<'_, '_> {
     }
 
     /// Returns the type of the file to which the call writes, if it takes a descriptor.
-    pub(super) fn get_output_type(&self) -> Option<FileType> {
+    fn get_output_type(&self) -> Option<FileType> {
         let descriptor = self.get_arguments()[get_output_descriptor_index(self.number)?];
         Some(get_type(&self.get_descriptor_status(descriptor)?))
     }
@@ -279,6 +305,7 @@ impl Call<'_, '_> {
 
     fn add_rewrite(&mut self, path: PathBuf, status: &Stat) {
         let clock = &self.shared.file_clock;
+        let max_bytes = self.shared.writes.get_max_hashed_bytes();
         let rewrites = &mut self.shared.writes.rewrites;
         let signature = get_signature(clock, status);
         if signature.1 == clock.get_time() / SECOND
@@ -288,7 +315,7 @@ impl Call<'_, '_> {
         {
             rewrites.push(Rewrite {
                 process_id: self.task.process.borrow().id,
-                content_hash: hash_file(&path),
+                content_hash: hash_file(&path, max_bytes),
                 path,
                 signature,
             });
@@ -320,7 +347,8 @@ impl Call<'_, '_> {
         let needs_new_second = clock.has_implicit_time(&new_status)
             && match rustix::fs::lstat(&target).ok().filter(is_file) {
                 Some(status) if get_signature(clock, &status) == signature => {
-                    hash_file(&source) != hash_file(&target)
+                    let max_bytes = self.shared.writes.get_max_hashed_bytes();
+                    hash_file(&source, max_bytes) != hash_file(&target, max_bytes)
                 }
                 Some(_) => is_recent && !self.is_parallel_job(),
                 None => is_recent && was_written,
@@ -405,11 +433,17 @@ fn get_signature(clock: &FileClock, status: &Stat) -> (i64, u64) {
     (status.st_size, clock.get_modification_time(status) / SECOND)
 }
 
-fn hash_file(path: &Path) -> Option<blake3::Hash> {
+/// Above `max_bytes`, the inode and the real modification time stand for the content.
+fn hash_file(path: &Path, max_bytes: u64) -> Option<blake3::Hash> {
     // The build can replace the file with a pipe or a device at any time.
     let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
     let file = std::fs::File::from(rustix::fs::open(path, flags, Mode::empty()).ok()?);
-    let content = io::Read::take(&file, file.metadata().ok()?.len());
+    let status = file.metadata().ok()?;
+    if status.len() > max_bytes {
+        let version = (status.ino(), status.mtime(), status.mtime_nsec());
+        return Some(blake3::hash(&borsh::to_vec(&version).ok()?));
+    }
+    let content = io::Read::take(&file, status.len());
     Some(
         blake3::Hasher::new()
             .update_reader(content)

@@ -126,9 +126,7 @@ impl UsageMeter {
 
         let is_scan_due = Instant::now() >= self.next_scan_time;
         let entry_budget = usize::from(is_scan_due) * DIRECTORY_ENTRIES_PER_SAMPLE;
-        let Some(disk) = self.disk.advance_scan(entry_budget) else {
-            return Ok(Err(Report::from_excess_depth()));
-        };
+        let disk = self.disk.advance_scan(entry_budget);
         let free_space = FreeSpace::measure(Path::new("/build"))?;
         if free_space.inode_count < compute_headroom(disk.entry_count) {
             return Ok(Err(Report::Exhausted(Resource::Disk)));
