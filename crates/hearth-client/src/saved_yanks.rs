@@ -55,20 +55,22 @@ impl SavedYanks {
     }
 
     /// Saves [`VerifiedGraph::unseen_yanks`], and adds those of earlier queries to it. Each is kept until
-    /// an advisory covers it, or the log confirms a graph with its package.
+    /// a source shows it, or the log confirms a graph with its package.
     pub(crate) fn merge_graph(&mut self, graph: &mut VerifiedGraph) {
         let saved = self.0.entry(graph.release.channel.clone()).or_default();
         for (name, yanks) in &graph.unseen_yanks {
             saved.entry(name.clone()).or_default().extend(yanks);
         }
         saved.retain(|name, yanks| {
-            yanks.retain(|index, log_size| !graph.covers_yank(name, *index, *log_size));
+            yanks.retain(|index, _| !graph.has_advisory(name, *index));
             !(yanks.is_empty()
                 || graph.freshness == Freshness::Confirmed && is_relevant(graph, name))
         });
         for (name, yanks) in saved {
-            if is_relevant(graph, name) {
-                graph.unseen_yanks.insert(name.clone(), yanks.clone());
+            let mut yanks = yanks.clone();
+            yanks.retain(|index, log_size| !graph.covers_yank(name, *index, *log_size));
+            if is_relevant(graph, name) && !yanks.is_empty() {
+                graph.unseen_yanks.insert(name.clone(), yanks);
             }
         }
         self.0.retain(|_, packages| !packages.is_empty());

@@ -45,15 +45,33 @@ impl KnownAdvisories {
 }
 
 impl VerifiedGraph {
-    /// Whether a verified advisory of `package` is the yank at `leaf_index`, which was current at
-    /// `log_size`, or is late enough to have replaced it. A later checkpoint alone proves neither.
-    pub fn covers_yank(&self, package: &PackageName, leaf_index: u64, log_size: u64) -> bool {
+    /// Returns the leaf index and the version of each verified advisory of `package`.
+    fn list_known_advisories(&self, package: &PackageName) -> impl Iterator<Item = (u64, &str)> {
         let first_key = (self.release.channel.clone(), package.clone(), String::new());
-        let advisories = self.known_advisories.0.range(&first_key..);
+        let advisories = self.known_advisories.0.range(first_key..);
         advisories
-            .take_while(|((channel, name, _), _)| *channel == first_key.0 && name == package)
-            .filter_map(|(_, (index, _))| *index)
-            .any(|index| index == leaf_index || index >= log_size.max(leaf_index))
+            .take_while(move |((channel, name, _), _)| {
+                *channel == self.release.channel && name == package
+            })
+            .filter_map(|((_, _, version), (index, _))| Some(((*index)?, version.as_str())))
+    }
+
+    /// Whether a verified advisory of `package` is at `leaf_index`.
+    pub fn has_advisory(&self, package: &PackageName, leaf_index: u64) -> bool {
+        self.list_known_advisories(package)
+            .any(|(index, _)| index == leaf_index)
+    }
+
+    /// Whether the yank at `leaf_index`, which was current at `log_size`, is known or cannot decide about
+    /// this graph's version of `package`, because that version has a later advisory. A later checkpoint
+    /// or an advisory of another version proves neither.
+    pub fn covers_yank(&self, package: &PackageName, leaf_index: u64, log_size: u64) -> bool {
+        let own_version = self
+            .get_package(package)
+            .map(|each| each.recipe.version.as_str());
+        self.list_known_advisories(package).any(|(index, version)| {
+            index == leaf_index || index >= log_size.max(leaf_index) && Some(version) == own_version
+        })
     }
 
     /// Adds `known` to the advisories of the bundle, and recomputes [`Self::advisories`].

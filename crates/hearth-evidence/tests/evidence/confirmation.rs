@@ -845,7 +845,7 @@ async fn the_log_is_asked_again_about_the_packages_that_a_newer_release_adds() {
 }
 
 #[tokio::test]
-async fn only_an_advisory_of_the_package_covers_a_reported_yank() {
+async fn only_an_advisory_of_the_version_covers_a_reported_yank() {
     let (mut log, [lib, _]) = build_pair(4);
     let old_sources = [serve_source(&log).await];
     log.publish_advisory("lib", true);
@@ -858,6 +858,7 @@ async fn only_an_advisory_of_the_package_covers_a_reported_yank() {
     let (&index, &log_size) = graph.unseen_yanks[&lib.name].first_key_value().unwrap();
     assert!(!graph.covers_yank(&lib.name, index, log_size));
     log.publish_advisory("app", false);
+    log.publish_version_advisory("lib", "0.9", false);
     let is_yank = |entry: &Entry| matches!(entry, Entry::Advisory(each) if each.body.is_yanked);
     let graph = fetch_graph(&[serve_withholding(&log, is_yank).await]).await;
     assert!(!graph.covers_yank(&lib.name, index, log_size));
