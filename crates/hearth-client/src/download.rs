@@ -38,6 +38,8 @@ pub(crate) struct Downloader<'a> {
     staged_ids: HashSet<BlobId>,
     /// Whether `staged_ids` is known to be all that the staging directory holds.
     is_staging_known: bool,
+    /// Whether a later closure may need what an interrupted command has staged.
+    pub(crate) has_later_query: bool,
     /// `None` until the first query or download.
     peer_search: Option<PeerSearch>,
     /// The sources that were slow to send evidence. The next download asks them last.
@@ -130,6 +132,7 @@ impl<'a> Downloader<'a> {
             fetcher,
             staged_ids: HashSet::new(),
             is_staging_known: false,
+            has_later_query: false,
             peer_search: None,
             slow_sources: Vec::new(),
             release: None,
@@ -201,9 +204,11 @@ impl<'a> Downloader<'a> {
         if !missing_blobs.is_empty() && !self.is_staging_known {
             let writer = self.writer.clone();
             let own_ids = self.staged_ids.clone();
+            let keeps_other_trees = self.has_later_query;
             self.staged_ids =
-                run_blocking(move || writer.recover_staged(&seen_ids, &own_ids)).await?;
-            self.is_staging_known = true;
+                run_blocking(move || writer.recover_staged(&seen_ids, &own_ids, keeps_other_trees))
+                    .await?;
+            self.is_staging_known = !keeps_other_trees;
         }
         let mut blobs = missing_blobs.clone();
         blobs.retain(|blob| !self.staged_ids.contains(&blob.id));
@@ -231,7 +236,7 @@ impl<'a> Downloader<'a> {
             .watch_download(&fetcher, self.fetch_blobs(&blobs, bases, reporter, restart))
             .await;
         // A failed fetch may have completed trees that it did not report.
-        self.is_staging_known = result.is_ok();
+        self.is_staging_known &= result.is_ok();
         // An upgrade continues with its other roots, and must not wait again for each of them.
         if result.as_ref().is_err_and(|error| error.is_pending()) {
             self.disable_waiting();

@@ -13,9 +13,9 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use hearth_blob::hash_path;
+use hearth_blob::{Unpacker, hash_path, write_nar};
 use hearth_core::BlobId;
-use hearth_executor::{LocalStore, copy_tree};
+use hearth_executor::LocalStore;
 use hearth_io::fs::{
     DirectoryLock, create_directory, has_ordered_metadata, ignore_not_found, sync_directory,
     sync_file_system,
@@ -127,7 +127,9 @@ pub(crate) fn copy_verified_tree(
     destination: &Path,
     expected: BlobId,
 ) -> io::Result<()> {
-    copy_tree(source, destination).map_err(io::Error::other)?;
+    let mut unpacker = Unpacker::create_with_links(destination, false);
+    write_nar(source, &mut unpacker).map_err(io::Error::other)?;
+    unpacker.finish().map_err(io::Error::other)?;
     match hash_path(destination)?.id {
         actual if actual == expected => Ok(()),
         actual => Err(io::Error::other(format!(
@@ -159,12 +161,13 @@ impl StoreWriter {
     }
 
     /// Returns the trees among `ids` that an interrupted install left complete in `staging/`, and
-    /// deletes everything else there but their partial downloads.
-    ///  `own_ids` are the trees that this process has written.
+    /// deletes everything else there but their partial downloads, unless `keeps_other_trees`.
+    /// `own_ids` are the trees that this process has written.
     pub(crate) fn recover_staged(
         &self,
         ids: &HashSet<BlobId>,
         own_ids: &HashSet<BlobId>,
+        keeps_other_trees: bool,
     ) -> io::Result<HashSet<BlobId>> {
         if ids.is_empty() {
             self.lock.require_no_other_holder()?;
@@ -182,6 +185,7 @@ impl StoreWriter {
             let id = resumable_name.unwrap_or(&name).parse::<BlobId>().ok();
             match id.filter(|id| ids.contains(id) || own_ids.contains(id)) {
                 Some(id) => resumable_name.is_none().then_some(Ok(id)),
+                None if keeps_other_trees && id.is_some() => None,
                 None => remove_tree(&entry.path()).err().map(Err),
             }
         };
@@ -215,7 +219,7 @@ impl StoreWriter {
     }
 
     pub(crate) fn clear_staging(&self) -> io::Result<()> {
-        self.recover_staged(&HashSet::new(), &HashSet::new())
+        self.recover_staged(&HashSet::new(), &HashSet::new(), false)
             .map(drop)
     }
 
@@ -312,5 +316,35 @@ impl StoreWriter {
         } else {
             sync_file_system(&directory)
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    #[test]
+    fn staged_tree_of_a_later_query_is_recovered_with_its_hard_links() {
+        let directory = tempfile::tempdir().unwrap();
+        let writer = Store::new(directory.path()).lock(|| {}).unwrap();
+        let tree = directory.path().join("tree");
+        fs_err::create_dir(&tree).unwrap();
+        for name in ["a", "b"] {
+            fs_err::write(tree.join(name), vec![1; 100_000]).unwrap();
+        }
+        let id = hash_path(&tree).unwrap().id;
+        let path = writer.get_staging_path(id);
+        fs_err::rename(tree, &path).unwrap();
+        let recover_tree = |id, keeps_other_trees| {
+            let ids = writer.recover_staged(&[id].into(), &HashSet::new(), keeps_other_trees);
+            ids.unwrap().len()
+        };
+        assert_eq!(recover_tree(BlobId([0; 32]), true), 0);
+        assert_eq!(recover_tree(id, false), 1);
+        assert_eq!(path.join("a").metadata().unwrap().nlink(), 2);
+        assert_eq!(recover_tree(BlobId([0; 32]), false), 0);
+        assert!(!path.exists());
     }
 }

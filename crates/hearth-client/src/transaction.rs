@@ -161,7 +161,8 @@ impl<'a> Transaction<'a> {
     pub(crate) async fn add_queries(&mut self, queries: &[Query]) -> Result<(), ClientError> {
         let current = &self.profile.current.manifest;
         loop {
-            for query in queries {
+            for (index, query) in queries.iter().enumerate() {
+                self.downloader.has_later_query = index + 1 < queries.len();
                 self.add_query(query.clone()).await?;
             }
             let known_count = self.skipped_roots.len();
