@@ -8,11 +8,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use hearth_core::{PackageName, hash_in_domain};
-use hearth_io::fs::{DirectoryLock, create_directory, sync_directory};
+use hearth_io::fs::{DirectoryLock, create_directory, ignore_not_found, sync_directory};
 use hearth_io::remove_tree;
 
 use crate::environment::list_file_names;
 use crate::flush::sync_link_tree;
+use crate::owner::OwnerGuard;
 use crate::removal::{is_tombstone, move_or_remove};
 use crate::store::{StoreWriter, protect_directories};
 use crate::{ClientError, Manifest, PACKAGE_DIRECTORY, Profile, Store, TreeId, View};
@@ -47,6 +48,7 @@ impl Profile {
         name: &OsStr,
     ) -> io::Result<PathBuf> {
         let alias = self.describe_alias(manifest, owner, program, name)?;
+        let _owner = OwnerGuard::acquire(self.get_directory());
         if !alias.exists() {
             alias.create(&self.get_store(), &self.lock_aliases()?)?;
         }
@@ -132,7 +134,7 @@ impl Profile {
         for (origin, root) in self.list_alias_origins() {
             if !root.is_symlink() && parse_origin(&origin).is_some_and(|(id, ..)| ids.contains(&id))
             {
-                remove_alias_entry(&root, &self.lock_aliases()?)?;
+                self.remove_alias_entry(&root, &self.lock_aliases()?)?;
             }
         }
         Ok(())
@@ -149,7 +151,7 @@ impl Profile {
             return Ok(());
         }
         let lock = self.lock_aliases()?;
-        remove_tree(&self.get_aliases_directory().join(TEMPORARY_NAME))?;
+        self.remove_alias_entry(&self.get_aliases_directory().join(TEMPORARY_NAME), &lock)?;
         let store = self.get_store();
         for (origin, root) in &self.list_alias_origins() {
             let Some((_, owner, program, name)) =
@@ -161,6 +163,7 @@ impl Profile {
             let mut successor = None;
             if manifest.find_program_owner(&store, program) == Some(&owner) {
                 let create_successor = || {
+                    let _owner = OwnerGuard::acquire(self.get_directory());
                     let alias = self.describe_alias(&manifest, &owner, program, name)?;
                     alias.create(&store, &lock)?;
                     alias.link_other_packages().map(|()| alias.root)
@@ -175,12 +178,34 @@ impl Profile {
                     Err(_) => {}
                 }
             }
-            remove_alias_entry(root, &lock)?;
+            self.remove_alias_entry(root, &lock)?;
             if let Some(successor) = successor {
-                create_missing_symlink(&successor, root)?;
+                ignore_not_found(create_missing_symlink(&successor, root))?;
             }
         }
         Ok(())
+    }
+
+    /// An earlier version left root's files in `aliases`. Then this moves the whole directory aside.
+    fn remove_alias_entry(&self, path: &Path, _: &DirectoryLock) -> io::Result<()> {
+        let directory = self.get_aliases_directory();
+        let temporary = directory.join(TEMPORARY_NAME);
+        let result = remove_tree(&temporary).and_then(|()| {
+            if path.symlink_metadata().is_ok() {
+                move_or_remove(path, &temporary)?;
+                sync_directory(&directory)?;
+            }
+            remove_tree(&temporary)
+        });
+        match result {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                let trash = directory.with_extension(format!("{:08x}", rand::random::<u32>()));
+                fs_err::rename(&directory, &trash)?;
+                tracing::error!("{trash:?} is unused, and only root can delete it: {error}");
+                sync_directory(self.get_directory())
+            }
+            result => result,
+        }
     }
 }
 
@@ -241,14 +266,6 @@ impl AliasDirectory {
 /// Returns the counterpart below `root` of the absolute `path`.
 fn get_mirrored_path(root: &Path, path: &Path) -> PathBuf {
     PathBuf::from_iter(root.iter().chain(path.iter().skip(1)))
-}
-
-fn remove_alias_entry(path: &Path, _: &DirectoryLock) -> io::Result<()> {
-    let temporary = path.with_file_name(TEMPORARY_NAME);
-    remove_tree(&temporary)?;
-    move_or_remove(path, &temporary)?;
-    sync_directory(&path.with_file_name(""))?;
-    remove_tree(&temporary)
 }
 
 fn parse_origin(origin: &Path) -> Option<(TreeId, PackageName, &OsStr, &OsStr)> {

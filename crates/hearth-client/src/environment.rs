@@ -1,43 +1,44 @@
 //! The search paths through which programs, compilers and Python find a profile's packages.
 
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use crate::links::{BIN_DIRECTORY, PREFIX_DIRECTORY, PYTHON_DIRECTORY};
-use crate::{Profile, ProfileName, Store, View};
+use crate::profile::PROFILES_DIRECTORY_NAME;
+use crate::search_paths::{BUILD_SEARCH_PATHS, list_search_paths, list_stored_trees};
+use crate::{Generation, Profile, ProfileName, View};
 
 /// Every package is built to run from a subdirectory of this one.
 pub const PACKAGE_DIRECTORY: &str = "/pkg";
 /// What a shell searches if `$PATH` is unset.
 const DEFAULT_PATH: &str = "/usr/bin:/bin";
-/// The search paths of build tools, each with the subdirectories of a prefix that it lists.
-const BUILD_SEARCH_PATHS: [(&str, &[&str]); 5] = [
-    ("CMAKE_PREFIX_PATH", &[""]),
-    ("CPATH", &["include"]),
-    ("LD_RUN_PATH", &["lib"]),
-    ("LIBRARY_PATH", &["lib"]),
-    ("PKG_CONFIG_PATH", &["lib/pkgconfig", "share/pkgconfig"]),
-];
 
 /// Changes to this process's environment. `None` unsets a variable.
 pub type Variables = Vec<(&'static str, Option<OsString>)>;
 
 impl Profile {
-    /// Returns the variables for a shell. They need no `/pkg`, and follow changes to the profile.
-    /// [`Self::export_links`] creates the directories that they name.
-    pub fn compute_shell_variables(&self) -> io::Result<Variables> {
+    /// Returns the variables for a shell, which need no `/pkg`. They name the libraries of `pinned`,
+    /// or else follow changes to the profile. [`Self::export_links`] creates their directories.
+    pub fn compute_shell_variables(&self, pinned: Option<&Generation>) -> io::Result<Variables> {
+        let prefix = self.resolve_prefix(pinned)?;
         let paths = ["PATH", "PYTHONPATH"]
             .into_iter()
             .chain(BUILD_SEARCH_PATHS.map(|(name, _)| name));
-        self.prepend_paths(paths.map(|name| (name, self.list_shell_paths(name))))
+        self.prepend_paths(paths.map(|name| (name, self.list_shell_paths(&prefix, name))))
     }
 
-    fn list_shell_paths(&self, name: &str) -> Vec<PathBuf> {
-        let current = self.get_current_path();
-        let prefix = current.join(PREFIX_DIRECTORY);
+    fn resolve_prefix(&self, pinned: Option<&Generation>) -> io::Result<PathBuf> {
+        let directory = match pinned.filter(|generation| generation.number != 0) {
+            Some(generation) => self.resolve_generation_path(generation.number)?,
+            None => self.get_current_path(),
+        };
+        Ok(directory.join(PREFIX_DIRECTORY))
+    }
+
+    fn list_shell_paths(&self, prefix: &Path, name: &str) -> Vec<PathBuf> {
         match name {
-            "PATH" => vec![current.join(BIN_DIRECTORY)],
+            "PATH" => vec![self.get_bin_path()],
             "PYTHONPATH" => vec![prefix.join(PYTHON_DIRECTORY)],
             _ => BUILD_SEARCH_PATHS
                 .iter()
@@ -77,65 +78,50 @@ impl Profile {
             .filter(|first| is_implicit && first.get_name() != self.get_name())
     }
 
-    /// Returns the variables for a program that has `view` under `/pkg`. With an `enclosing`
-    /// profile, which is exported, only the program's closure is added to that one's paths.
+    /// Returns the variables for a program of `generation` that has `view` under `/pkg`. With an
+    /// `enclosing` profile, which is exported, only the program's closure is added to that one's paths.
     pub fn compute_program_variables(
         &self,
+        generation: &Generation,
         view: &View,
-        enclosing: Option<&Self>,
+        enclosing: Option<(&Self, &Generation)>,
     ) -> io::Result<Variables> {
         let store = self.get_store();
-        let get_mount_path = |name: &str| Path::new(PACKAGE_DIRECTORY).join(name);
-        let mut program_paths: Vec<_> = view.packages[..view.primary_count]
-            .iter()
-            .filter(|package| {
-                package
-                    .list_stored_paths(&store)
-                    .iter()
-                    .any(|tree| tree.join("bin").symlink_metadata().is_ok())
-            })
-            .map(|package| get_mount_path(package.name.as_str()).join("bin"))
-            .collect();
-        // A directory that the user put first, such as a virtual environment's, stays before it.
-        let launcher_path = self.get_current_path().join(BIN_DIRECTORY);
-        let first_profile = self.list_path_profiles().into_iter().next();
-        if enclosing.is_none()
-            && first_profile.is_none_or(|first| first.get_name() != self.get_name())
-        {
-            program_paths.push(launcher_path);
-        }
-        let mut trees = list_library_trees(&store, view);
-        if enclosing.is_some() {
-            let closure = &view.packages[..view.primary_count];
-            trees.retain(|(name, _)| closure.iter().any(|package| package.name.as_str() == *name));
-        }
-        let list_enclosing_paths =
-            |name| enclosing.map_or(Vec::new(), |each| each.list_shell_paths(name));
-        let list_build_paths = |variable, subdirectories: &[&str]| {
-            let mut paths = list_enclosing_paths(variable);
-            for (name, tree) in &trees {
-                let existing = subdirectories
-                    .iter()
-                    .filter(|each| has_directory(tree, each));
-                paths.extend(existing.map(|each| get_mount_path(name).join(each)));
+        let (closure, other_packages) = view.packages.split_at(view.primary_count);
+        let mut trees = list_stored_trees(&store, closure);
+        let closure_tree_count = trees.len();
+        let enclosing_prefix = match enclosing {
+            Some((profile, generation)) => Some(profile.resolve_prefix(Some(generation))?),
+            None => {
+                trees.extend(list_stored_trees(&store, other_packages));
+                None
             }
-            paths
         };
-        let python_paths = list_python_directories(&trees)
-            .into_iter()
-            .map(|(name, subdirectory)| get_mount_path(name).join(subdirectory));
-        let paths = [
-            ("PATH", program_paths),
-            (
-                "PYTHONPATH",
-                python_paths
-                    .chain(list_enclosing_paths("PYTHONPATH"))
-                    .collect(),
-            ),
-        ];
-        let build_paths =
-            BUILD_SEARCH_PATHS.map(|(name, each)| (name, list_build_paths(name, each)));
-        self.prepend_paths(paths.into_iter().chain(build_paths))
+        // A directory that the user put first, such as a virtual environment's, stays before it.
+        let first_profile = self.list_path_profiles().into_iter().next();
+        let adds_launchers = enclosing.is_none()
+            && first_profile.is_none_or(|first| first.get_name() != self.get_name());
+        let search_paths = list_search_paths(&trees[..closure_tree_count], &trees);
+        self.prepend_paths(search_paths.into_iter().map(|search_path| {
+            let name = search_path.variable;
+            let mut paths = search_path.paths.clone();
+            if search_path.needs_union() {
+                match self.create_search_union(generation, &search_path) {
+                    Ok(path) => paths.push(path),
+                    // A read-only home still runs the program.
+                    Err(error) => tracing::error!("${name} omits some packages: {error}"),
+                }
+            }
+            let enclosing_paths = enclosing_prefix
+                .iter()
+                .flat_map(|prefix| self.list_shell_paths(prefix, name));
+            match name {
+                "PATH" => paths.extend(adds_launchers.then(|| self.get_bin_path())),
+                "PYTHONPATH" => paths.extend(enclosing_paths),
+                _ => paths = enclosing_paths.chain(paths).collect(),
+            }
+            (name, paths)
+        }))
     }
 
     /// Puts each list of directories before the inherited ones. It drops those of another view or
@@ -145,9 +131,7 @@ impl Profile {
         search_paths: impl Iterator<Item = (&'static str, Vec<PathBuf>)>,
     ) -> io::Result<Variables> {
         let is_foreign = |path: &PathBuf| {
-            let relative_path = path.strip_prefix(self.get_profiles_directory());
-            let is_prefix = |path: &Path| path.iter().nth(2) == Some(OsStr::new(PREFIX_DIRECTORY));
-            path.starts_with(PACKAGE_DIRECTORY) || relative_path.is_ok_and(is_prefix)
+            path.starts_with(PACKAGE_DIRECTORY) || find_prefix_generation(path).is_some()
         };
         let mut variables = Variables::new();
         for (name, mut paths) in search_paths {
@@ -169,6 +153,23 @@ impl Profile {
         }
         Ok(variables)
     }
+}
+
+/// Returns the generation's directory if `path` is in `profiles/<name>/<generation>/prefix*`. It
+/// ignores the path of the home, which has several spellings below a symlink or a bind mount.
+pub(crate) fn find_prefix_generation(path: &Path) -> Option<&Path> {
+    path.ancestors().find_map(|prefix| {
+        let name = prefix.file_name()?.to_str()?;
+        let generation = prefix.parent()?;
+        let number = generation.file_name()?.to_str()?;
+        (name.split('-').next() == Some(PREFIX_DIRECTORY)
+            && (number == "current" || number.parse::<u64>().is_ok())
+            && generation
+                .ancestors()
+                .nth(2)?
+                .ends_with(PROFILES_DIRECTORY_NAME))
+        .then_some(generation)
+    })
 }
 
 fn list_inherited_paths(name: &str) -> Vec<PathBuf> {
@@ -195,48 +196,4 @@ pub(crate) fn list_file_names(directory: &Path) -> Vec<OsString> {
     let mut names: Vec<_> = entries.map(|entry| entry.file_name()).collect();
     names.sort();
     names
-}
-
-/// Returns the stored trees of each package of `view` that has no dynamic loader. A C library
-/// works only with its own loader, so it must not be found by a compiler that uses another.
-pub(crate) fn list_library_trees<'a>(store: &Store, view: &View<'a>) -> Vec<(&'a str, PathBuf)> {
-    let is_loader = |name: &OsString| {
-        let name = name.as_encoded_bytes();
-        name.starts_with(b"ld-linux") || name.starts_with(b"ld-musl")
-    };
-    let has_loader = |tree: &Path| {
-        ["lib", "lib64"]
-            .iter()
-            .any(|each| list_file_names(&tree.join(each)).iter().any(is_loader))
-    };
-    view.packages
-        .iter()
-        .map(|package| (package.name.as_str(), package.list_stored_paths(store)))
-        .filter(|(_, trees)| !trees.iter().any(|tree| has_loader(tree)))
-        .flat_map(|(name, trees)| trees.into_iter().map(move |tree| (name, tree)))
-        .collect()
-}
-
-/// Returns the package name and the subdirectory of each `site-packages` in `trees`. If they have an
-/// interpreter, those of other Python versions are omitted, and so is its own, which it finds.
-pub(crate) fn list_python_directories<'a>(trees: &[(&'a str, PathBuf)]) -> Vec<(&'a str, PathBuf)> {
-    let mut directories = Vec::new();
-    let mut interpreter_directory = None;
-    for (package, tree) in trees {
-        let mut names = list_file_names(&tree.join("lib"));
-        names.retain(|name| name.as_encoded_bytes().starts_with(b"python3"));
-        for directory in names.iter().map(|name| Path::new("lib").join(name)) {
-            if tree.join(&directory).join("os.py").exists() {
-                interpreter_directory.get_or_insert(directory);
-            } else if has_directory(tree, directory.join("site-packages")) {
-                directories.push((*package, directory.join("site-packages")));
-            }
-        }
-    }
-    if let Some(interpreter_directory) = interpreter_directory {
-        directories.retain(|(_, path)| {
-            path.starts_with(&interpreter_directory) || path.starts_with("lib/python3")
-        });
-    }
-    directories
 }

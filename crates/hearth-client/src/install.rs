@@ -13,6 +13,7 @@ use crate::{Client, ClientError, InstallReport, LocalBuildPlan, Manifest, Profil
 pub trait Reporter: Send + Sync {
     /// Another process is changing the store, and this one waits for it.
     fn report_lock_wait(&self) {}
+    fn report_warning(&self, _message: &str) {}
     /// Both sizes are of uncompressed archives.
     fn report_download(&self, _verified_bytes: u64, _total_bytes: u64) {}
     /// Precedes the local builds, and the question about them.

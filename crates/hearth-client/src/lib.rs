@@ -5,6 +5,7 @@
 
 mod alias;
 mod check;
+mod checkouts;
 mod client;
 mod directories;
 mod discovery;
@@ -16,9 +17,11 @@ mod install;
 mod launcher;
 mod links;
 mod local_build;
+mod location;
 mod lost_outputs;
 mod maintenance;
 mod manifest;
+mod owner;
 mod processes;
 mod profile;
 mod programs;
@@ -28,6 +31,7 @@ mod replacement;
 mod report;
 mod restore;
 mod saved_yanks;
+mod search_paths;
 mod settings;
 mod share;
 mod shared_evidence;
@@ -54,6 +58,7 @@ pub use local_build::{LocalBuildPlan, LocalBuildSummary};
 pub use maintenance::{GcReport, collect_garbage, remove_packages, roll_back_profile, set_pinned};
 pub use manifest::{InstalledPackage, InstalledRoot, LocalRun, Manifest};
 pub use profile::{Generation, Profile, ProfileName};
+pub use programs::is_program;
 pub use project::Project;
 pub use replacement::{
     AcceptedCheck, AffectedPackage, BaseConstraint, InstalledReplacement, ReplacedRoots,
@@ -63,6 +68,7 @@ pub use report::{
     InstallReport, PackageChange, ReleaseReport, SkippedPackages, format_old_format_warning,
     format_recency_warning, get_unix_seconds,
 };
+pub use search_paths::{SearchPath, list_search_paths};
 pub use settings::{Settings, load_policy};
 pub use share::{ShareOptions, ShareReport};
 pub use state::{create_log_client, read_verified_state, record_fork};

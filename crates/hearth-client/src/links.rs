@@ -14,12 +14,14 @@ use hearth_io::fs::{
 };
 use hearth_io::remove_tree;
 
-use crate::environment::{
-    has_directory, list_file_names, list_library_trees, list_python_directories,
-};
+use crate::environment::{has_directory, list_file_names};
 use crate::flush::sync_link_tree;
 use crate::launcher::{format_launcher, write_launchers};
+use crate::owner::OwnerGuard;
 use crate::removal::{move_or_remove, remove_tombstone};
+use crate::search_paths::{
+    SearchPath, list_python_directories, list_stored_trees, select_library_trees,
+};
 use crate::{
     ClientError, Generation, Manifest, PACKAGE_DIRECTORY, Profile, Reporter, Store, TreeId, View,
     ViewPackage,
@@ -60,7 +62,8 @@ impl Profile {
     /// Gives the current generation, and every later one, the directories that programs outside a
     /// mount namespace need. Only the first call for a profile waits for the store's lock.
     pub fn export_links(&self, reporter: &dyn Reporter) -> Result<(), ClientError> {
-        if self.is_exported() && self.get_view_path().exists() {
+        let is_empty = !self.get_current_path().is_symlink();
+        if self.is_exported() && (is_empty || self.get_view_path().exists()) {
             let (generation, _pin) = self.pin_current()?;
             return Ok(self.update_links(&generation)?);
         }
@@ -78,8 +81,9 @@ impl Profile {
         let store = self.get_store();
         let manifest = &generation.manifest;
         let directory = self.get_generation_path(generation.number);
-        let _lock = DirectoryLock::acquire_blocking(&directory)?;
         let launcher = format_launcher(&self.select_interpreter()?);
+        let _owner = OwnerGuard::acquire(&directory);
+        let _lock = DirectoryLock::acquire_blocking(&directory)?;
         let programs = manifest.list_programs_of(&store, |_| true);
         let bin_directory = directory.join(BIN_DIRECTORY);
         create_once(&bin_directory, |path| {
@@ -97,12 +101,21 @@ impl Profile {
             write_launchers(&bin_directory, &names, &launcher)?;
         }
         // The store may have lacked a tree when the generation was created.
-        let mut missing_names = programs;
+        let mut missing_names = programs.clone();
         missing_names.retain(|name| names.binary_search(name).is_err());
         let prefix = directory.join(PREFIX_DIRECTORY);
         remove_tombstone(&prefix)?;
         update_prefix(&prefix, &store, manifest)?;
         write_launchers(&bin_directory, &missing_names, &launcher)?;
+        // Earlier versions also wrote a launcher for a data file.
+        let mut extra_names = names;
+        extra_names.retain(|name| programs.binary_search(name).is_err());
+        if !extra_names.is_empty() && manifest.list_trees().all(|(id, _)| store.contains(id)) {
+            for name in extra_names {
+                // The home may be read-only.
+                let _ = fs_err::remove_file(bin_directory.join(name));
+            }
+        }
         if self.is_exported() {
             let view = View::new(manifest, None);
             create_once(&prefix, |path| write_prefix(path, &store, &view))?;
@@ -111,6 +124,28 @@ impl Profile {
             })?;
         }
         Ok(())
+    }
+
+    /// Returns the union of `search_path` in `generation`, whose pin the caller holds.
+    pub(crate) fn create_search_union(
+        &self,
+        generation: &Generation,
+        search_path: &SearchPath,
+    ) -> io::Result<PathBuf> {
+        let directory = self.resolve_generation_path(generation.number)?;
+        let path = directory.join(format!(
+            "{PREFIX_DIRECTORY}-{}",
+            search_path.compute_union_id()
+        ));
+        if !path.exists() {
+            let _owner = OwnerGuard::acquire(&directory);
+            let _lock = DirectoryLock::acquire_blocking(&directory)?;
+            create_once(&path, |path| {
+                search_path.write_union(path)?;
+                sync_link_tree(path)
+            })?;
+        }
+        Ok(path)
     }
 }
 
@@ -168,10 +203,11 @@ fn replace_prefix(prefix: &Path, store: &Store, manifest: &Manifest) -> io::Resu
 }
 
 /// A file or directory of a package.
-struct PackageEntry {
-    store_path: PathBuf,
+#[derive(Clone)]
+pub(crate) struct PackageEntry {
+    pub(crate) store_path: PathBuf,
     /// Relative to `/pkg`.
-    view_path: PathBuf,
+    pub(crate) view_path: PathBuf,
 }
 
 fn write_prefix(directory: &Path, store: &Store, view: &View) -> io::Result<()> {
@@ -188,36 +224,32 @@ fn write_prefix(directory: &Path, store: &Store, view: &View) -> io::Result<()> 
         &directory.join(OMITTED_TREES_FILE_NAME),
         omitted_trees.as_bytes(),
     )?;
-    let mut trees = list_library_trees(store, view);
+    let mut trees = select_library_trees(list_stored_trees(store, &view.packages));
     trees.retain(|(name, _)| !omitted_names.contains(name));
-    let tree_paths: BTreeMap<_, _> = trees.iter().cloned().collect();
-    let create_entry = |name: &str, subdirectory: &Path| PackageEntry {
-        store_path: tree_paths[name].join(subdirectory),
-        view_path: Path::new(name).join(subdirectory),
-    };
     let view_link = Path::new("../..").join(VIEW_DIRECTORY);
     for subdirectory in ["include", "lib", "share"] {
         let sources = trees
             .iter()
             .filter(|(_, tree)| has_directory(tree, subdirectory))
-            .map(|(name, _)| create_entry(name, subdirectory.as_ref()));
+            .map(|(name, tree)| PackageEntry {
+                store_path: tree.join(subdirectory),
+                view_path: Path::new(name).join(subdirectory),
+            });
         link_union(&directory.join(subdirectory), sources.collect(), &view_link)?;
     }
-    let sources = list_python_directories(&trees)
-        .into_iter()
-        .map(|(name, subdirectory)| create_entry(name, &subdirectory));
-    link_union(
-        &directory.join(PYTHON_DIRECTORY),
-        sources.collect(),
-        &view_link,
-    )?;
+    let sources = list_python_directories(&trees);
+    link_union(&directory.join(PYTHON_DIRECTORY), sources, &view_link)?;
     sync_link_tree(directory)
 }
 
 /// Creates `directory` as the union of the directories `sources`, of which the first wins a name.
-/// `view_link` is the relative path from `directory` to the generation's view.
-fn link_union(directory: &Path, sources: Vec<PackageEntry>, view_link: &Path) -> io::Result<()> {
-    fs_err::create_dir(directory)?;
+/// `view_link` is the path from `directory` to the view.
+pub(crate) fn link_union(
+    directory: &Path,
+    sources: Vec<PackageEntry>,
+    view_link: &Path,
+) -> io::Result<()> {
+    fs_err::create_dir_all(directory)?;
     let mut children: BTreeMap<OsString, Vec<_>> = BTreeMap::new();
     for source in sources {
         for entry in fs_err::read_dir(source.store_path)? {

@@ -8,7 +8,7 @@ use hearth_executor::LocalStore;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::processes::find_used_trees;
+use crate::processes::scan_processes;
 use crate::{
     ClientError, Directories, Generation, InstalledRoot, Manifest, Profile, Reporter, Store, TreeId,
 };
@@ -120,7 +120,7 @@ pub fn collect_garbage(
     let mut old_generations = Vec::new();
     for profile in Profile::list_profiles(directories)? {
         profile.remove_tombstones(&writer)?;
-        profile.clear_if_orphaned(&writer)?;
+        profile.clear_if_orphaned(&writer, reporter)?;
         let numbers = profile.list_generation_numbers()?;
         let mut generation = profile.read_current()?;
         let mut kept_numbers = vec![generation.number];
@@ -131,7 +131,9 @@ pub fn collect_garbage(
             kept_numbers.push(generation.number);
         }
         for number in numbers {
-            if kept_numbers.contains(&number) {
+            // A program mounts its trees before it can close its pin, and only a current generation
+            // gains one. So the pins are tested before the processes are scanned.
+            if kept_numbers.contains(&number) || profile.is_pinned(number)? {
                 live.add_manifest(&profile.read_generation(number)?.manifest);
             } else {
                 old_generations.push((profile.clone(), number));
@@ -139,14 +141,18 @@ pub fn collect_garbage(
         }
     }
     // A process may need any dependency of a tree that it uses, so a whole generation stays.
-    let used_ids = find_used_trees(&store)?;
+    let usage = scan_processes(&store)?;
+    let used_ids = usage.tree_ids;
     for (profile, number) in old_generations.into_iter().rev() {
         let generation = profile.read_generation(number);
         let is_used = generation
             .iter()
             .flat_map(|each| each.manifest.list_trees())
             .any(|(id, _)| used_ids.contains(&id) && !live.tree_ids.contains(&id));
-        if !is_used && profile.remove_generation(&writer, number)? {
+        let is_in_search_path = usage
+            .generation_paths
+            .contains(&profile.resolve_generation_path(number)?);
+        if !is_used && !is_in_search_path && profile.remove_generation(&writer, number)? {
             report.removed_generation_count += 1;
         } else {
             live.add_manifest(&generation?.manifest);
@@ -217,6 +223,39 @@ impl LiveSet {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn generation_that_loses_its_pin_after_the_process_scan_stays() {
+        use rustix::fs::{CWD, Mode, mkfifoat};
+        let home = tempfile::tempdir().unwrap();
+        let directories = Directories::under(home.path());
+        let [pinned_path, fifo_path] = ["first", "second"].map(|name| {
+            let directory = directories.data.join("profiles").join(name).join("1");
+            fs_err::create_dir_all(&directory).unwrap();
+            directory.join("manifest.json")
+        });
+        let text =
+            r#"{"version":2,"number":1,"parent_number":0,"manifest":{"roots":{},"packages":{}}}"#;
+        fs_err::write(&pinned_path, text).unwrap();
+        let pin = std::fs::File::open(&pinned_path).unwrap();
+        pin.lock_shared().unwrap();
+        // The collection blocks on this file between the scan and the removal of the first generation.
+        mkfifoat(CWD, &fifo_path, Mode::RWXU).unwrap();
+        let collection = std::thread::spawn(move || collect_garbage(&directories, 0, &()));
+        let mut options = std::fs::File::options();
+        let writer = options.write(true).open(&fifo_path).unwrap();
+        pin.unlock().unwrap();
+        drop(writer);
+        while !collection.is_finished() {
+            drop(options.read(true).open(&fifo_path));
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+        let report = collection.join().unwrap().unwrap();
+        assert_eq!(
+            (report.removed_generation_count, pinned_path.exists()),
+            (1, true)
+        );
+    }
 
     #[test]
     fn removed_bytes_include_partial_downloads() {

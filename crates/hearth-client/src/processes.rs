@@ -4,44 +4,66 @@
 //! mounts stay for as long as any process of its namespace runs.
 
 use std::collections::HashSet;
+use std::ffi::OsStr;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::directories::list_parsed_names;
+use crate::environment::find_prefix_generation;
 use crate::{Store, TreeId};
 
 /// A process may fork and exit between the listing and its turn, so the listing is repeated.
 const MAX_LISTING_COUNT: usize = 16;
 
-/// Returns the trees that a visible process has mounted, mapped, open or as its working directory.
-pub(crate) fn find_used_trees(store: &Store) -> io::Result<HashSet<TreeId>> {
+/// What visible processes use.
+#[derive(Default)]
+pub(crate) struct Usage {
+    /// The trees that a process has mounted, mapped, open or as its working directory.
+    pub(crate) tree_ids: HashSet<TreeId>,
+    /// The generation directories that a search path in the environment of a process names.
+    pub(crate) generation_paths: HashSet<PathBuf>,
+}
+
+pub(crate) fn scan_processes(store: &Store) -> io::Result<Usage> {
     let mut scanner = Scanner {
         store_directory: fs_err::canonicalize(store.get_directory())?,
         scanned_namespaces: HashSet::new(),
-        used_ids: HashSet::new(),
+        usage: Usage::default(),
     };
+    scan_tasks(Path::new("/proc"), &mut |directory| {
+        // The entries of a process are empty once its main thread has exited.
+        if !scanner.scan_task(directory) {
+            let mut is_scanned = false;
+            let _ = scan_tasks(&directory.join("task"), &mut |directory| {
+                is_scanned = is_scanned || scanner.scan_task(directory);
+            });
+        }
+    })?;
+    Ok(scanner.usage)
+}
+
+/// Calls `scan` with the directory of each process or thread in `parent`.
+fn scan_tasks(parent: &Path, scan: &mut dyn FnMut(&Path)) -> io::Result<()> {
     let mut scanned_pids = HashSet::new();
     for _ in 0..MAX_LISTING_COUNT {
-        let mut pids: Vec<u32> = list_parsed_names(Path::new("/proc"))?;
+        let mut pids: Vec<u32> = list_parsed_names(parent)?;
         pids.retain(|pid| scanned_pids.insert(*pid));
         if pids.is_empty() {
             break;
         }
         // New processes are the most likely to exit soon.
         for pid in pids.iter().rev() {
-            let directory = PathBuf::from(format!("/proc/{pid}"));
-            scanner.scan_mounts(&directory);
-            scanner.scan_open_files(&directory);
+            scan(&parent.join(pid.to_string()));
         }
     }
-    Ok(scanner.used_ids)
+    Ok(())
 }
 
-/// A zombie has no root directory either.
+/// A zombie has no mounts either.
 fn has_exited(directory: &Path) -> bool {
-    std::fs::read_link(directory.join("root"))
-        .is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+    std::fs::File::open(directory.join("mountinfo")).is_err()
 }
 
 /// Its methods take a process's directory. They skip what has exited or is not readable.
@@ -49,10 +71,25 @@ struct Scanner {
     store_directory: PathBuf,
     /// Each with a root directory, because `mountinfo` omits the mounts outside of it.
     scanned_namespaces: HashSet<(PathBuf, PathBuf)>,
-    used_ids: HashSet<TreeId>,
+    usage: Usage,
 }
 
 impl Scanner {
+    /// Returns whether the task still runs, so that the scan was complete.
+    fn scan_task(&mut self, directory: &Path) -> bool {
+        self.scan_mounts(directory);
+        self.scan_open_files(directory);
+        let environment = std::fs::read(directory.join("environ")).unwrap_or_default();
+        let generation_paths = environment
+            .split(|byte| matches!(byte, 0 | b':'))
+            .filter_map(|entry| Some(&entry[entry.iter().position(|byte| *byte == b'/')?..]))
+            .filter_map(|path| find_prefix_generation(OsStr::from_bytes(path).as_ref()));
+        self.usage
+            .generation_paths
+            .extend(generation_paths.map(Path::to_owned));
+        !has_exited(directory)
+    }
+
     fn scan_mounts(&mut self, directory: &Path) {
         let read_link = |name| std::fs::read_link(directory.join(name)).ok();
         let namespace = read_link("ns/mnt").zip(read_link("root"));
@@ -66,7 +103,9 @@ impl Scanner {
             return;
         };
         for line in String::from_utf8_lossy(&mounts).lines() {
-            self.used_ids.extend(self.parse_mount(directory, line));
+            self.usage
+                .tree_ids
+                .extend(self.parse_mount(directory, line));
         }
         if !has_exited(directory) {
             self.scanned_namespaces.extend(namespace);
@@ -119,7 +158,7 @@ impl Scanner {
             name.to_str()?.parse::<TreeId>().ok()
         };
         let paths = links.flat_map(std::fs::read_link).chain(mapped_paths);
-        self.used_ids.extend(paths.filter_map(parse_id));
+        self.usage.tree_ids.extend(paths.filter_map(parse_id));
     }
 }
 
@@ -136,7 +175,7 @@ mod tests {
         let scanner = Scanner {
             store_directory: directory.path().join("own/store"),
             scanned_namespaces: HashSet::new(),
-            used_ids: HashSet::new(),
+            usage: Usage::default(),
         };
         fs_err::create_dir_all(scanner.store_directory.join(id.to_string())).unwrap();
         for (home, expected) in [("own", Some(id)), ("other", None)] {

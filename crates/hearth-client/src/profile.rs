@@ -28,9 +28,7 @@ const MANIFEST_FILE_NAME: &str = "manifest.json";
 const CURRENT_LINK_NAME: &str = "current";
 /// An empty file that marks a profile as exported.
 const EXPORTED_FILE_NAME: &str = "exported";
-/// A symlink to the project file, in the profile of a project.
-const PROJECT_LINK_NAME: &str = "project";
-const PROFILES_DIRECTORY_NAME: &str = "profiles";
+pub(crate) const PROFILES_DIRECTORY_NAME: &str = "profiles";
 /// Holds a generation while it is written or deleted.
 const TEMPORARY_NAME: &str = ".temporary";
 
@@ -136,21 +134,6 @@ impl Profile {
         self.directory.join("yanks.json")
     }
 
-    pub(crate) fn link_project(&self, project_file: &Path) -> io::Result<()> {
-        create_directory(&self.directory)?;
-        replace_symlink(&self.directory.join(PROJECT_LINK_NAME), project_file)
-    }
-
-    /// Leaves the profile without a current generation if its project file has been deleted.
-    pub(crate) fn clear_if_orphaned(&self, _: &StoreWriter) -> io::Result<()> {
-        let link = self.directory.join(PROJECT_LINK_NAME);
-        if link.is_symlink() && matches!(link.try_exists(), Ok(false)) {
-            ignore_not_found(fs_err::remove_file(self.get_current_path()))?;
-            sync_directory(&self.directory)?;
-        }
-        Ok(())
-    }
-
     pub(crate) fn is_exported(&self) -> bool {
         self.directory.join(EXPORTED_FILE_NAME).exists()
     }
@@ -215,11 +198,28 @@ impl Profile {
     pub fn pin_current(&self) -> Result<(Generation, Option<std::fs::File>), ClientError> {
         loop {
             let link = self.get_current_path().read_link().ok();
-            match self.try_pin_current() {
-                // Another process switched the profile and collected the generation meanwhile.
-                Err(_) if link != self.get_current_path().read_link().ok() => {}
-                result => return result,
+            let result = self.try_pin_current();
+            // Otherwise a collection may have found the generation without a pin meanwhile.
+            let is_current = match &result {
+                Ok((generation, Some(_))) => self.is_current(generation.number),
+                Ok((_, None)) => true,
+                Err(_) => link == self.get_current_path().read_link().ok(),
+            };
+            if is_current {
+                return result;
             }
+        }
+    }
+
+    fn is_current(&self, number: u64) -> bool {
+        let target = self.get_current_path().read_link();
+        target.is_ok_and(|target| target.to_string_lossy().parse() == Ok(number))
+    }
+
+    pub(crate) fn is_pinned(&self, number: u64) -> io::Result<bool> {
+        match try_lock_file(&self.get_generation_path(number).join(MANIFEST_FILE_NAME)) {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => Ok(true),
+            result => ignore_not_found(result).map(|_| false),
         }
     }
 
@@ -240,6 +240,11 @@ impl Profile {
 
     pub(crate) fn get_generation_path(&self, number: u64) -> PathBuf {
         self.directory.join(number.to_string())
+    }
+
+    /// Returns the path of a generation without symlinks, as search paths name it.
+    pub(crate) fn resolve_generation_path(&self, number: u64) -> io::Result<PathBuf> {
+        fs_err::canonicalize(self.get_generation_path(number))
     }
 
     /// Makes `manifest`, whose trees are all in the store, the generation after `current`. Returns

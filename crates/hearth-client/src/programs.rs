@@ -1,6 +1,8 @@
 //! Finds the programs of installed packages.
 
 use std::ffi::{OsStr, OsString};
+use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use hearth_core::PackageName;
@@ -9,13 +11,26 @@ use hearth_sandbox::{PathEntry, resolve_path};
 use crate::environment::list_file_names;
 use crate::{Manifest, PACKAGE_DIRECTORY, Store, View, ViewPackage};
 
+/// Returns whether `path`, in a package's tree, is an executable file or a symlink that may lead to one.
+pub fn is_program(path: &Path) -> bool {
+    let is_executable = |metadata: Metadata| metadata.is_file() && metadata.mode() & 0o111 != 0;
+    match path.symlink_metadata() {
+        // A target in another package resolves only under `/pkg`.
+        Ok(metadata) if metadata.is_symlink() => {
+            path.read_link().is_ok_and(|target| target.is_absolute())
+                || path.metadata().ok().is_none_or(is_executable)
+        }
+        result => result.is_ok_and(is_executable),
+    }
+}
+
 impl Manifest {
-    /// Returns the names in the `bin` directory of the root `name`, sorted.
+    /// Returns the programs in the `bin` directory of the root `name`, sorted.
     pub fn list_programs(&self, store: &Store, name: &PackageName) -> Vec<OsString> {
         self.list_programs_of(store, |each| each == name)
     }
 
-    /// Returns the names in the `bin` directories of the roots that pass `is_selected`, sorted.
+    /// Returns the programs in the `bin` directories of the roots that pass `is_selected`, sorted.
     pub(crate) fn list_programs_of(
         &self,
         store: &Store,
@@ -26,7 +41,10 @@ impl Manifest {
             .iter()
             .filter(|package| is_selected(package.name))
             .filter_map(|package| self.find_bin_directory(store, package))
-            .flat_map(|directory| list_file_names(&directory))
+            .flat_map(|directory| {
+                let names = list_file_names(&directory).into_iter();
+                names.filter(move |name| is_program(&directory.join(name)))
+            })
             .collect();
         names.sort();
         names.dedup();
@@ -38,7 +56,7 @@ impl Manifest {
         let packages = self.list_root_packages().into_iter();
         let owners = packages.filter(|package| {
             self.find_bin_directory(store, package)
-                .is_some_and(|directory| directory.join(program).symlink_metadata().is_ok())
+                .is_some_and(|directory| is_program(&directory.join(program)))
         });
         owners
             .map(|package| package.name)

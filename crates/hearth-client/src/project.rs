@@ -130,6 +130,12 @@ impl Project {
             })
     }
 
+    pub(crate) fn from_file_path(path: &Path) -> Self {
+        Self {
+            directory: path.with_file_name(""),
+        }
+    }
+
     /// The path alone decides it, so a project's files cannot select another of the user's profiles.
     pub fn compute_profile_name(&self) -> ProfileName {
         let hash = blake3::hash(self.directory.as_os_str().as_encoded_bytes()).to_hex();

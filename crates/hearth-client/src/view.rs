@@ -4,7 +4,7 @@
 //! package. A view omits each root that conflicts with one that it already holds.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::path::PathBuf;
 
 use hearth_core::{ClosureId, PackageName};
@@ -88,7 +88,8 @@ pub struct View<'a> {
     /// How many of `packages` are the closure of the primary root.
     pub primary_count: usize,
     pub conflicts: Vec<Conflict>,
-    closure_ids: HashSet<ClosureId>,
+    /// The variants of an output share one id, so two profiles may give it different contents.
+    outputs: HashMap<ClosureId, &'a InstalledPackage>,
     /// The index of each package, and the root that added it.
     indexes: HashMap<&'a PackageName, (usize, &'a PackageName)>,
 }
@@ -151,15 +152,21 @@ impl<'a> View<'a> {
                 .list_roots_of(root)
                 .map(|(_, each)| each.closure_id),
         );
-        let mut new_ids = HashSet::new();
+        let mut visited_outputs = HashMap::new();
         let mut new_outputs = Vec::new();
         while let Some(id) = queue.pop_front() {
-            if self.closure_ids.contains(&id) || !new_ids.insert(id) {
+            let output = &manifest.packages[&id];
+            let known = self.outputs.get(&id);
+            if known.is_some_and(|known| std::ptr::eq(*known, output))
+                || visited_outputs.insert(id, output).is_some()
+            {
                 continue;
             }
-            let output = &manifest.packages[&id];
             if let Some(&(index, other_root)) = self.indexes.get(&output.name)
-                && !self.packages[index].is_sibling(output)
+                && !known.map_or_else(
+                    || self.packages[index].is_sibling(output),
+                    |known| known.output == output.output,
+                )
             {
                 return Err(Conflict {
                     package: root.clone(),
@@ -167,10 +174,10 @@ impl<'a> View<'a> {
                     other_package: other_root.clone(),
                 });
             }
-            new_outputs.push(output);
+            new_outputs.extend(known.is_none().then_some(output));
             queue.extend(&output.runtime_dependencies);
         }
-        self.closure_ids.extend(new_ids);
+        self.outputs.extend(visited_outputs);
         for output in new_outputs {
             let (index, _) = *self.indexes.entry(&output.name).or_insert_with(|| {
                 self.packages.push(ViewPackage {
@@ -266,6 +273,70 @@ mod tests {
             runtime_dependencies: Vec::new(),
             waived_by: None,
             local_run: None,
+        }
+    }
+
+    /// Returns roots `p0` to `p7`. The output of each root is the text that `contents` has for it.
+    fn create_manifest(dependencies: &[Vec<u8>], contents: &[&str]) -> Manifest {
+        let mut manifest = Manifest::default();
+        for (index, content) in contents.iter().enumerate() {
+            let closure_id = ClosureId([index as u8; 32]);
+            let package = InstalledPackage {
+                name: format!("p{index}").parse().unwrap(),
+                runtime_dependencies: Vec::from_iter(
+                    dependencies[index]
+                        .iter()
+                        .map(|index| ClosureId([*index; 32])),
+                ),
+                ..create_output("out", index as u8, content)
+            };
+            let root = serde_json::json!({
+                "channel": "stable", "release_sequence": 1, "expires_at": 0,
+                "closure_id": closure_id, "policy_id": "", "waived_packages": [],
+            });
+            manifest.roots.insert(
+                package.to_output_ref(),
+                serde_json::from_value(root).unwrap(),
+            );
+            manifest.packages.insert(closure_id, package);
+        }
+        manifest
+    }
+
+    #[test]
+    fn enclosing_root_is_visible_exactly_if_it_agrees_on_each_variant() {
+        use rand::{RngExt, SeedableRng};
+        let store = Store::new("/absent".as_ref());
+        for seed in 0..200 {
+            let mut random = rand::rngs::StdRng::seed_from_u64(seed);
+            let dependencies = Vec::from_iter(
+                (0..8).map(|index| Vec::from_iter((0..index).filter(|_| random.random_bool(0.3)))),
+            );
+            let contents = [(); 8].map(|()| {
+                if random.random_bool(0.2) {
+                    "other"
+                } else {
+                    "own"
+                }
+            });
+            let own = create_manifest(&dependencies, &["own"; 8]);
+            let enclosing = create_manifest(&dependencies, &contents);
+            let primary_id = ClosureId([random.random_range(0..8); 32]);
+            let primary_ids = own.list_closure([primary_id]);
+            let view =
+                View::with_enclosing(&own, &own.packages[&primary_id].name, &enclosing, &store);
+            for (id, package) in &enclosing.packages {
+                let agrees = enclosing
+                    .list_closure([*id])
+                    .intersection(&primary_ids)
+                    .all(|id| own.packages[id] == enclosing.packages[id]);
+                let is_visible = view.packages.iter().any(|each| *each.name == package.name);
+                assert_eq!(
+                    is_visible,
+                    agrees || primary_ids.contains(id),
+                    "seed {seed}"
+                );
+            }
         }
     }
 

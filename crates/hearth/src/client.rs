@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use hearth_client::{
-    Client, ClientError, InstallOptions, Profile, ProfileName, Project, load_policy,
+    Client, ClientError, Generation, InstallOptions, Profile, ProfileName, Project, load_policy,
 };
 use hearth_evidence::{FetchError, LookupError};
 use hearth_verify::Status;
@@ -47,6 +47,20 @@ impl ProfileArguments {
             &context.get_directories()?,
             &self.resolve_name()?,
         ))
+    }
+
+    /// Calls [`Profile::pin_current`]. A project's profile must have what this checkout locks.
+    pub(crate) fn pin_generation(
+        &self,
+        profile: &Profile,
+    ) -> anyhow::Result<(Generation, Option<std::fs::File>)> {
+        let (generation, pin) = profile.pin_current().map_err(convert_client_error)?;
+        if self.project {
+            Project::find_enclosing(".".as_ref())
+                .and_then(|project| project.check_generation(&generation))
+                .map_err(convert_client_error)?;
+        }
+        Ok((generation, pin))
     }
 
     /// Opens the profile, with the directories that a shell's variables and a real `/pkg` name.

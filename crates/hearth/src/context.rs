@@ -116,7 +116,7 @@ impl Context {
 }
 
 pub(crate) const RED: u8 = 31;
-const YELLOW: u8 = 33;
+pub(crate) const YELLOW: u8 = 33;
 pub(crate) const CYAN: u8 = 36;
 
 /// Prints `label: message` on stderr, with the label in the ANSI color `color_code` if enabled.

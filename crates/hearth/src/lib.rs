@@ -82,7 +82,15 @@ pub fn run(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> 
     if matches!(&arguments[..], [program] if Path::new(program).ends_with("methods/hearth")) {
         arguments.extend(["debian", "apt-method"].map(OsString::from));
     }
-    let Cli { global, command } = match Cli::try_parse_from(&arguments) {
+    let mut command_line = describe_command_line();
+    // A launcher's path alone selects its home, so no value of `$HEARTH_HOME` is an error.
+    if arguments.get(1).is_some_and(|name| name == "launch") {
+        command_line = command_line.mut_arg("home", |home| home.env(None));
+    }
+    let cli = command_line
+        .try_get_matches_from_mut(&arguments)
+        .and_then(|mut matches| clap::FromArgMatches::from_arg_matches_mut(&mut matches));
+    let Cli { global, command } = match cli {
         Ok(cli) => cli,
         Err(error) => return exit::report_usage_error(&error, &arguments),
     };

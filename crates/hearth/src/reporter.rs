@@ -8,7 +8,7 @@ use hearth_core::PackageName;
 use indicatif::{DecimalBytes, HumanDuration};
 use parking_lot::Mutex;
 
-use crate::context::{Context, print_on_stderr};
+use crate::context::{Context, YELLOW, print_labeled, print_on_stderr};
 use crate::format::{format_count, format_table};
 use crate::progress::ProgressBar;
 
@@ -36,6 +36,10 @@ impl Reporter for ProgressReporter {
         if !self.is_quiet {
             print_on_stderr("Waiting for another hearth process to release the store");
         }
+    }
+
+    fn report_warning(&self, message: &str) {
+        print_labeled("warning", YELLOW, message);
     }
 
     fn report_download(&self, verified_bytes: u64, total_bytes: u64) {

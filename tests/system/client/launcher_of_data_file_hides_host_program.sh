@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: C17; docs/developers.md: a profile's `bin` has "a launcher for each program", and `run` starts a package's only program.
 # Trigger: beside its one program, a package's `bin` has the directory `test` and the file `env`, which is not executable.
 #   A search of PATH skips both.

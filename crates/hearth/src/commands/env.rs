@@ -17,10 +17,9 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
-    let variables = arguments
-        .profile
-        .export_profile(context)?
-        .compute_shell_variables()?;
+    let profile = arguments.profile.export_profile(context)?;
+    arguments.profile.pin_generation(&profile)?;
+    let variables = profile.compute_shell_variables(None)?;
     let values = variables
         .iter()
         .filter_map(|(name, value)| Some((name, value.as_ref()?)));

@@ -34,6 +34,9 @@ pub(crate) fn run(arguments: Arguments, _: &Context) -> anyhow::Result<()> {
             format!("the launcher {path:?} is outside a profile; use a symlink, not a copy")
         })?;
     let (generation, pin) = profile.pin_current().map_err(convert_client_error)?;
+    profile
+        .check_shared_project(&generation)
+        .map_err(convert_client_error)?;
     let manifest = &generation.manifest;
     let Some(owner) = manifest.find_program_owner(&profile.get_store(), program) else {
         let error = anyhow!("profile {} has no program {program:?}", profile.get_name());
@@ -48,7 +51,7 @@ pub(crate) fn run(arguments: Arguments, _: &Context) -> anyhow::Result<()> {
         command,
         alias.as_deref(),
         &profile,
-        manifest,
+        &generation,
         pin,
         owner,
         enclosing,

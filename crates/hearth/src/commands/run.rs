@@ -3,7 +3,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context as _, anyhow};
-use hearth_client::{ClientError, Manifest, PACKAGE_DIRECTORY, Profile, View};
+use hearth_client::{
+    ClientError, Generation, Manifest, PACKAGE_DIRECTORY, Profile, View, is_program,
+};
 use hearth_core::PackageName;
 
 use crate::client::{ProfileArguments, convert_client_error};
@@ -42,7 +44,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
         .parse()
         .map_err(|error| ExitStatus::InvalidInput.wrap_error(error))?;
     let profile = arguments.profile.open_profile(context)?;
-    let (generation, pin) = profile.pin_current().map_err(convert_client_error)?;
+    let (generation, pin) = arguments.profile.pin_generation(&profile)?;
     let manifest = &generation.manifest;
     if manifest.list_roots_of(&name).next().is_none() {
         let hint = format!("run `hearth install {name}` first");
@@ -68,7 +70,7 @@ pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()>
     let mut command = Command::new(program);
     command.args(program_arguments);
     let enclosing = profile.find_enclosing_profile(false);
-    run_program(command, None, &profile, manifest, pin, &name, enclosing)
+    run_program(command, None, &profile, &generation, pin, &name, enclosing)
 }
 
 /// Executes `command` in the view of `root`, inside the environment of `enclosing`.
@@ -76,7 +78,7 @@ pub(super) fn run_program(
     command: Command,
     alias: Option<&Path>,
     profile: &Profile,
-    manifest: &Manifest,
+    generation: &Generation,
     pin: Option<std::fs::File>,
     root: &PackageName,
     enclosing: Option<Profile>,
@@ -85,19 +87,21 @@ pub(super) fn run_program(
         enclosing.export_links(&())?;
         enclosing.pin_current()
     };
-    let (generation, enclosing_pin) = enclosing
+    let (enclosing_generation, enclosing_pin) = enclosing
         .as_ref()
         .map(pin_generation)
         .transpose()
         .map_err(convert_client_error)?
         .unzip();
-    let view = match &generation {
+    let manifest = &generation.manifest;
+    let view = match &enclosing_generation {
         Some(generation) => {
             View::with_enclosing(manifest, root, &generation.manifest, &profile.get_store())
         }
         None => View::new(manifest, Some(root)),
     };
-    let variables = profile.compute_program_variables(&view, enclosing.as_ref())?;
+    let enclosing_environment = enclosing.as_ref().zip(enclosing_generation.as_ref());
+    let variables = profile.compute_program_variables(generation, &view, enclosing_environment)?;
     let pins = pin.into_iter().chain(enclosing_pin.flatten());
     let profile = enclosing.as_ref().unwrap_or(profile);
     execute_in_view(command, alias, variables, &view, profile, pins)
@@ -119,7 +123,7 @@ fn resolve_program(
     }
     let view = View::new(manifest, Some(root));
     let store = profile.get_store();
-    let has_program = |directory: PathBuf| directory.join(&program).symlink_metadata().is_ok();
+    let has_program = |directory: PathBuf| is_program(&directory.join(&program));
     let mut closure = view.packages[..view.primary_count].iter();
     match closure.find(|package| {
         view.find_bin_directory(&store, package.name)

@@ -3,7 +3,7 @@ use std::process::Command;
 
 use hearth_client::View;
 
-use crate::client::{ProfileArguments, convert_client_error};
+use crate::client::ProfileArguments;
 use crate::context::Context;
 use crate::launch::{execute_in_view, warn_of_conflicts};
 
@@ -21,13 +21,15 @@ pub(crate) struct Arguments {
 
 pub(crate) fn run(arguments: Arguments, context: &Context) -> anyhow::Result<()> {
     let profile = arguments.profile.export_profile(context)?;
-    let (generation, pin) = profile.pin_current().map_err(convert_client_error)?;
+    let (generation, pin) = arguments.profile.pin_generation(&profile)?;
     let view = View::new(&generation.manifest, None);
     warn_of_conflicts(&view.conflicts, context);
     let mut words = arguments.command.into_iter();
     let shell = std::env::var_os("SHELL").filter(|shell| !shell.is_empty());
     let mut command = Command::new(words.next().or(shell).unwrap_or("/bin/sh".into()));
     command.args(words);
-    let variables = profile.compute_shell_variables()?;
+    // The variables change exactly if `/pkg` does.
+    let variables =
+        profile.compute_shell_variables((!profile.is_linked()).then_some(&generation))?;
     execute_in_view(command, None, variables, &view, &profile, pin)
 }

@@ -339,6 +339,71 @@ fn program_of_the_default_profile_keeps_the_environment_of_a_project() {
 }
 
 #[test]
+fn shell_keeps_its_generation_without_the_pin() {
+    let Some(network) = start_network() else {
+        return;
+    };
+    network.publish(&[
+        create_package(&network, "header", &[], &[("include/a.h", "kept")]),
+        create_package(&network, "other", &[], &[("data", "")]),
+    ]);
+    network.run("install header");
+    network.write_file(
+        "close.pl",
+        "use POSIX; POSIX::close($_) for 3..1023; exec @ARGV",
+    );
+    network.write_file(
+        "check",
+        "{ hearth install other; hearth gc --keep 0; } >/dev/null; cat $CPATH/a.h",
+    );
+    assert_eq!(
+        run_script(&network, "hearth shell perl close.pl sh -e check"),
+        "kept"
+    );
+    assert_eq!(
+        network.run_json("gc --keep 0")["removed_generation_count"],
+        1
+    );
+}
+
+#[test]
+fn profile_of_two_checkouts_runs_only_the_locked_build_and_stays_for_both() {
+    let Some(network) = start_network() else {
+        return;
+    };
+    for name in ["old", "new"] {
+        publish_callers(&network, name);
+        network.write_file(&format!("{name}/hearth.toml"), "packages = ['first']");
+        run_script(
+            &network,
+            &format!(
+                "cd {name}; HEARTH_HOME=../author; hearth init --trust-file ../network/trust.toml --force; hearth sync"
+            ),
+        );
+    }
+    network.write_file("project/empty", "");
+    let run_in_checkout = |name: &str, script: &str| {
+        network.write_file("check", script);
+        let setup = format!("mount --bind {name} project; cd project; . ../check");
+        run_script(&network, &format!("unshare -rm sh -ec '{setup}'"))
+    };
+    let launcher = "../home/data/profiles/project-*/current/bin/first";
+    let start = format!("hearth run --project first || echo $?; {launcher} || echo $?");
+    let sync_and_start = format!("hearth sync --locked >/dev/null; {start}");
+    assert_eq!(run_in_checkout("old", &sync_and_start), "old old");
+    assert_eq!(run_in_checkout("new", &sync_and_start), "new new");
+    assert_eq!(run_in_checkout("old", &start), "2 2");
+    let count_trees = "hearth gc --keep 0 >/dev/null; ls ../home/data/store | wc -l";
+    assert_eq!(
+        run_script(&network, &format!("cd project; {count_trees}")),
+        "2"
+    );
+    let delete = format!("rm hearth.toml; {count_trees}");
+    assert_eq!(run_in_checkout("old", &delete), "2");
+    assert_eq!(run_in_checkout("new", &delete), "0");
+}
+
+#[test]
 fn replaced_root_neither_becomes_the_working_directory_nor_accepts_files() {
     // A host with this directory keeps its root.
     let has_mount_point = std::fs::symlink_metadata("/pkg").is_ok_and(|each| each.is_dir());

@@ -105,7 +105,10 @@ fn launchers_and_unions_are_complete_beyond_the_link_limit() {
     let network = TestNetwork::start();
     write_root_with(&network, &["/bin/sh", "/bin/cp"]);
     for index in 0..7 {
-        network.write_file(&format!("recipes/sources/tool/bin/program{index}"), "");
+        let path = format!("recipes/sources/tool/bin/program{index}");
+        network.write_file(&path, "");
+        let mode = std::os::unix::fs::PermissionsExt::from_mode(0o755);
+        std::fs::set_permissions(network.get_path(&path), mode).unwrap();
     }
     network.write_file("recipes/sources/tool/share/doc/manual", "text");
     let link_path = network.get_path("recipes/sources/tool/share/doc/link");
