@@ -1,4 +1,5 @@
 #!/bin/bash
+# CI: required
 # Promise: I12; docs/images.md: "the export fails if the entrypoint needs an interpreter outside the closure".
 # Trigger: the entrypoint starts with `#!/pkg/utilities/bin/env sh`. The closure has `env` and no `sh`, so `hearth run` uses the host's.
 # Expected: the export fails, or the entrypoint starts in the image.

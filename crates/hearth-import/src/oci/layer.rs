@@ -1,5 +1,6 @@
 //! Writes a layer whose bytes depend only on the contents of its outputs.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -30,18 +31,35 @@ fn append_directory(builder: &mut Builder<impl Write>, path: &Path, mode: u32) -
     )
 }
 
+/// Unlike [`Builder::append_link`], this keeps each `//` and `/.` of `target`.
+fn append_symlink(builder: &mut Builder<impl Write>, path: &Path, target: &[u8]) -> io::Result<()> {
+    let mut header = create_header(EntryType::Symlink, 0o777, 0);
+    if header.set_link_name_literal(target).is_err() {
+        let data = [target, b"\0"].concat();
+        let mut long_header = create_header(EntryType::GNULongLink, 0o644, data.len() as u64);
+        builder.append_data(&mut long_header, "@LongLink", &data[..])?;
+    }
+    builder.append_data(&mut header, path, io::empty())
+}
+
+/// Appends the union of `sources`, which have only directories in common.
 fn append_tree(
     builder: &mut Builder<impl Write>,
-    source: &Path,
+    sources: &[PathBuf],
     path: &Path,
 ) -> anyhow::Result<()> {
+    let source = &sources[0];
     let metadata = fs_err::symlink_metadata(source)?;
+    ensure!(
+        sources.len() == 1
+            || sources
+                .iter()
+                .all(|each| each.symlink_metadata().is_ok_and(|each| each.is_dir())),
+        "two outputs have {path:?}"
+    );
     if metadata.is_symlink() {
-        builder.append_link(
-            &mut create_header(EntryType::Symlink, 0o777, 0),
-            path,
-            fs_err::read_link(source)?,
-        )?;
+        let target = fs_err::read_link(source)?;
+        append_symlink(builder, path, target.as_os_str().as_encoded_bytes())?;
     } else if metadata.is_file() {
         let mode = if metadata.permissions().mode() & 0o100 == 0 {
             0o644
@@ -55,17 +73,23 @@ fn append_tree(
         )?;
     } else {
         append_directory(builder, path, 0o755)?;
-        let mut names: Vec<_> = fs_err::read_dir(source)?
-            .map(|entry| Ok(entry?.file_name()))
-            .collect::<io::Result<_>>()?;
-        names.sort();
-        for name in names {
+        let mut children = BTreeMap::<_, Vec<_>>::new();
+        for source in sources {
+            for entry in fs_err::read_dir(source)? {
+                let entry = entry?;
+                children
+                    .entry(entry.file_name())
+                    .or_default()
+                    .push(entry.path());
+            }
+        }
+        for (name, child_sources) in children {
             let child = path.join(&name);
             ensure!(
                 !name.as_encoded_bytes().starts_with(WHITEOUT_PREFIX),
                 "an image cannot hold {child:?}, whose name marks a deleted file"
             );
-            append_tree(builder, &source.join(name), &child)?;
+            append_tree(builder, &child_sources, &child)?;
         }
     }
     Ok(())
@@ -76,8 +100,9 @@ pub(super) fn write_layer(trees: &[(PathBuf, PathBuf)], output: impl Write) -> a
     let mut builder = Builder::new(output);
     append_directory(&mut builder, "tmp".as_ref(), 0o1777)?;
     append_directory(&mut builder, "pkg".as_ref(), 0o755)?;
-    for (source, path) in trees {
-        append_tree(&mut builder, source, path)?;
+    for outputs in trees.chunk_by(|left, right| left.1 == right.1) {
+        let sources = Vec::from_iter(outputs.iter().map(|(source, _)| source.clone()));
+        append_tree(&mut builder, &sources, &outputs[0].1)?;
     }
     Ok(builder.into_inner()?.flush()?)
 }
@@ -102,6 +127,30 @@ mod tests {
         let expected = create_layer(&["a", "b", "c"], 0o644).unwrap();
         assert_eq!(create_layer(&["c", "a", "b"], 0o400).unwrap(), expected);
         assert_ne!(create_layer(&["a", "b", "c"], 0o744).unwrap(), expected);
+    }
+
+    #[test]
+    fn a_layer_has_each_path_once_and_literal_link_targets() {
+        let directory = tempfile::tempdir().unwrap();
+        let targets = [0, 94, 95, 500].map(|length| format!("a//./{}/", "b".repeat(length)));
+        let mut trees = Vec::new();
+        for (index, target) in targets.iter().enumerate() {
+            let source = directory.path().join(index.to_string());
+            fs_err::create_dir_all(source.join("lib")).unwrap();
+            let link = source.join(format!("lib/{index}{}", "c".repeat(index * 40)));
+            fs_err::os::unix::fs::symlink(target, link).unwrap();
+            trees.push((source, "pkg/a".into()));
+        }
+        let mut layer = Vec::new();
+        write_layer(&trees, &mut layer).unwrap();
+        let mut archive = tar::Archive::new(&layer[..]);
+        let actual = archive.entries().unwrap().map(|entry| {
+            let entry = entry.unwrap();
+            let bytes = entry.link_name_bytes().unwrap_or(entry.path_bytes());
+            String::from_utf8_lossy(&bytes).into_owned()
+        });
+        let directories = ["tmp", "pkg", "pkg/a", "pkg/a/lib"].map(str::to_owned);
+        assert_eq!(Vec::from_iter(actual), [directories, targets].concat());
     }
 
     #[test]

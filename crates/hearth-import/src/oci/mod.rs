@@ -3,13 +3,14 @@
 mod entrypoint;
 mod layer;
 
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use futures::{StreamExt, TryStreamExt};
-use hearth_client::{Client, ClientError, Yank};
-use hearth_core::{OutputRef, PackageName};
+use hearth_client::{Client, ClientError, SearchPath, Yank, list_search_paths};
+use hearth_core::OutputRef;
 use hearth_inspect::export_provenance;
 use hearth_io::WithHint;
 use hearth_verify::{ClosurePackage, VerifiedGraph};
@@ -114,7 +115,7 @@ impl Layout {
     }
 }
 
-/// Returns the outputs that have files, unless an install would refuse one or build it locally.
+/// Returns the outputs in name order, unless an install would refuse one or build it locally.
 fn list_outputs(graph: &VerifiedGraph) -> anyhow::Result<Vec<ClosurePackage>> {
     if let Some(latest_sequence) = graph.newer_sequence {
         bail!(ClientError::OutdatedRelease {
@@ -138,7 +139,6 @@ fn list_outputs(graph: &VerifiedGraph) -> anyhow::Result<Vec<ClosurePackage>> {
             )));
         }
     }
-    closure.retain(|output| output.output.is_some());
     // The order of a graph's packages is its source's choice.
     closure.sort_by(|left, right| {
         (&left.name, &left.output_name).cmp(&(&right.name, &right.output_name))
@@ -151,12 +151,35 @@ fn list_outputs(graph: &VerifiedGraph) -> anyhow::Result<Vec<ClosurePackage>> {
 #[error("{0}")]
 pub struct ExportRefusal(pub String);
 
-fn format_search_path(roots: &[OutputRef], closure: &[ClosurePackage]) -> String {
-    let mut names: Vec<&PackageName> = roots.iter().map(|root| &root.package).collect();
-    names.extend(closure.iter().map(|output| &output.name));
-    let mut seen_names = std::collections::HashSet::new();
-    names.retain(|name| seen_names.insert(*name));
-    Vec::from_iter(names.iter().map(|name| format!("/pkg/{name}/bin"))).join(":")
+/// Returns the search paths that `hearth run` would set. `trees` has an entry for each output of
+/// `closure` that has files.
+fn list_image_search_paths(
+    roots: &[OutputRef],
+    closure: &[ClosurePackage],
+    trees: &[(PathBuf, PathBuf)],
+) -> Vec<SearchPath> {
+    let mut dependencies = HashMap::<_, Vec<_>>::new();
+    for output in closure {
+        let names = output.runtime_dependencies.iter().map(|each| &each.package);
+        dependencies.entry(&output.name).or_default().extend(names);
+    }
+    // Breadth first, as in a view.
+    let mut ranks = HashMap::new();
+    let mut queue = VecDeque::from_iter(roots.iter().map(|root| &root.package));
+    while let Some(name) = queue.pop_front() {
+        if let Some(names) = dependencies.remove(name) {
+            ranks.insert(name.as_str(), ranks.len());
+            queue.extend(names);
+        }
+    }
+    let outputs = closure.iter().filter(|output| output.output.is_some());
+    let mut trees = Vec::from_iter(
+        outputs
+            .zip(trees)
+            .map(|(output, (source, _))| (output.name.as_str(), source.clone())),
+    );
+    trees.sort_by_key(|(name, _)| ranks.get(name));
+    list_search_paths(&trees, &trees)
 }
 
 /// Creates `directory`, with the closure of `graph`, which was queried with every record.
@@ -166,14 +189,15 @@ pub async fn export_image(
     options: &ImageOptions,
     directory: &Path,
 ) -> anyhow::Result<ImageReport> {
-    let closure = list_outputs(graph)?;
+    let all_outputs = list_outputs(graph)?;
+    let closure = Vec::from_iter(all_outputs.iter().filter(|output| output.output.is_some()));
     let directory = std::path::absolute(directory)?;
     let parent = directory
         .parent()
         .context("the output directory has no parent")?;
     fs_err::create_dir_all(parent)?;
     let staging_directory = tempfile::tempdir_in(parent)?;
-    let trees = Vec::from_iter(closure.iter().enumerate().map(|(index, output)| {
+    let mut trees = Vec::from_iter(closure.iter().enumerate().map(|(index, output)| {
         (
             staging_directory.path().join(index.to_string()),
             Path::new("pkg").join(output.name.as_str()),
@@ -187,6 +211,20 @@ pub async fn export_image(
         .try_collect::<()>()
         .await?;
 
+    let mut variables = BTreeMap::new();
+    for mut search_path in list_image_search_paths(&options.roots, &all_outputs, &trees) {
+        if search_path.needs_union() {
+            let source = staging_directory.path().join(search_path.variable);
+            search_path.write_union(&source)?;
+            // No package name starts with a dot.
+            let path = format!("pkg/.{}", search_path.variable);
+            search_path.paths.push(Path::new("/").join(&path));
+            trees.push((source, path.into()));
+        }
+        if !search_path.paths.is_empty() {
+            variables.insert(search_path.variable, search_path.paths);
+        }
+    }
     let files = ImageFiles(&trees);
     let first_root = options.roots.first().filter(|_| options.has_entrypoint);
     let entrypoint = first_root
@@ -194,7 +232,7 @@ pub async fn export_image(
     let entrypoint = entrypoint.transpose()?.flatten();
     if let Some(program) = &entrypoint {
         files
-            .check_program(program)
+            .check_program(program, variables.get("PATH").map_or(&[], Vec::as_slice))
             .with_context(|| format!("{program} would not start in the image"))
             .with_hint("link it against a runtime dependency, or pass --no-entrypoint and copy /pkg onto a base image")?;
     }
@@ -209,10 +247,14 @@ pub async fn export_image(
         })
         .collect::<Result<_, _>>()?;
     anyhow::ensure!(!layers.is_empty(), "the closure has no files");
+    let mut environment = Vec::new();
+    for (name, paths) in variables {
+        environment.push(format!("{name}={}", std::env::join_paths(paths)?.display()));
+    }
     let configuration = json!({
         "architecture": "amd64",
         "os": "linux",
-        "config": {"Entrypoint": entrypoint.as_slice(), "Env": [format!("PATH={}", format_search_path(&options.roots, &closure))]},
+        "config": {"Entrypoint": entrypoint.as_slice(), "Env": environment},
         "rootfs": {"type": "layers", "diff_ids": Vec::from_iter(layers.iter().map(|layer| &layer["digest"]))},
     });
     let configuration =
