@@ -66,6 +66,10 @@ impl Placement {
         }
     }
 
+    pub(crate) fn find_peer_index(&self, url: &str) -> Option<usize> {
+        self.peer_urls.iter().position(|peer_url| peer_url == url)
+    }
+
     /// Returns the position of this mirror in the placement order of `id`, if the charter lists it.
     pub(crate) fn find_rank(&self, id: BlobId) -> Option<usize> {
         let own_index = self.own_index?;

@@ -235,6 +235,7 @@ impl Engine {
 #[derive(Debug, Clone)]
 pub struct Fetcher {
     pub(crate) engine: Arc<Engine>,
+    first_source: Option<SourceLocation>,
 }
 
 impl Fetcher {
@@ -252,7 +253,26 @@ impl Fetcher {
 
     pub fn with_options(http: HttpClient, sources: Vec<Source>, options: FetchOptions) -> Self {
         let engine = Arc::new(Engine::new(http, sources, options));
-        Self { engine }
+        Self {
+            engine,
+            first_source: None,
+        }
+    }
+
+    /// Returns a clone that asks `first_source` before the others, unless it has sent corrupt data.
+    pub fn with_first_source(&self, first_source: Option<SourceLocation>) -> Self {
+        Self {
+            engine: self.engine.clone(),
+            first_source,
+        }
+    }
+
+    fn get_sources(&self) -> Arc<SourceList> {
+        let sources = self.engine.get_sources();
+        match &self.first_source {
+            Some(location) => Arc::new(sources.with_first_source(location)),
+            None => sources,
+        }
     }
 
     /// Replaces the sources for blobs that have not started. Unchanged ones keep their history.
@@ -311,7 +331,7 @@ impl Fetcher {
         base: Option<DeltaBase>,
     ) -> Result<(), FetchError> {
         let base = base.filter(|_| destination.accepts_deltas());
-        let context = BlobContext::new(blob, self.engine.get_sources(), Vec::new(), base);
+        let context = BlobContext::new(blob, self.get_sources(), Vec::new(), base);
         let sink = DestinationSink::Unopened(blob, destination);
         self.engine.restart_refusal_timeout();
         self.engine.clone().fetch_to_sink(context, sink).await
@@ -405,7 +425,15 @@ impl Fetcher {
         };
         let jobs = jobs.into_iter().enumerate().map(create_job).collect();
         self.engine.restart_refusal_timeout();
-        fetch_jobs(self.engine.clone(), jobs, cancellation, on_complete).await
+        let sources = self.get_sources();
+        fetch_jobs(
+            self.engine.clone(),
+            sources,
+            jobs,
+            cancellation,
+            on_complete,
+        )
+        .await
     }
 
     async fn fetch_to_sink<S: Sink>(
@@ -413,7 +441,7 @@ impl Fetcher {
         blob: BlobRef,
         sink: S,
     ) -> Result<S::Output, FetchError> {
-        let context = BlobContext::new(blob, self.engine.get_sources(), Vec::new(), None);
+        let context = BlobContext::new(blob, self.get_sources(), Vec::new(), None);
         self.engine.restart_refusal_timeout();
         self.engine.clone().fetch_to_sink(context, sink).await
     }

@@ -116,6 +116,7 @@ pub(crate) fn is_batchable(blob: BlobRef, has_base: bool) -> bool {
 
 pub(crate) async fn fetch_jobs(
     engine: Arc<Engine>,
+    sources: Arc<SourceList>,
     mut jobs: Vec<Job>,
     cancellation: &hearth_io::CancellationToken,
     mut on_complete: impl FnMut(usize),
@@ -124,7 +125,7 @@ pub(crate) async fn fetch_jobs(
         return Ok(());
     };
     jobs.sort_by_key(|job| Reverse(job.blob.size));
-    let are_mirrors_slow = engine.get_sources().has_only_slow_mirrors();
+    let are_mirrors_slow = sources.has_only_slow_mirrors();
     let small_jobs = jobs.extract_if(.., |job| {
         engine.options.uses_batches
             && is_batchable(job.blob, job.base.is_some())
@@ -139,7 +140,7 @@ pub(crate) async fn fetch_jobs(
     let (step_guard, mut finished_steps) = mpsc::channel(1);
     let mut planner = Planner {
         step_guard,
-        sources: engine.get_sources(),
+        sources,
         engine,
         large_jobs: jobs.into(),
         groups: Vec::new(),

@@ -312,7 +312,7 @@ impl Drop for SourceLease {
 }
 
 /// An immutable list of sources, whose measurements are shared with later lists.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub(crate) struct SourceList {
     pub(crate) states: Vec<Arc<SourceState>>,
     /// The index and the charter URL of each mirror.
@@ -320,6 +320,8 @@ pub(crate) struct SourceList {
     mirror_urls: Vec<String>,
     prefers_upload_target: bool,
     is_background: bool,
+    /// See [`crate::Fetcher::with_first_source`].
+    first_index: Option<usize>,
 }
 
 impl SourceList {
@@ -364,6 +366,14 @@ impl SourceList {
             }
         }
         list
+    }
+
+    pub(crate) fn with_first_source(&self, location: &SourceLocation) -> Self {
+        let mut states = self.states.iter();
+        Self {
+            first_index: states.position(|state| state.get_location() == location),
+            ..self.clone()
+        }
     }
 
     /// Returns whether a mirror's rate has been measured, and every such rate is low.
@@ -441,7 +451,9 @@ impl SourceList {
                 if self.is_background && state.is_mirror() {
                     cost *= rand::random_range(1.0..MAX_COST_JITTER);
                 }
-                (((tier, Some(index) != preferred_index), cost), index)
+                let is_first = self.first_index == Some(index) && tier != Tier::Corrupt;
+                let rank = (!is_first, tier, Some(index) != preferred_index);
+                ((rank, cost), index)
             })
             .min_by(|(a, _), (b, _)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)))?;
         Some(self.lease_source(index))

@@ -3,6 +3,7 @@
 //! Replication and repair are one mechanism. A blob enters the queue when the log or a scheduler
 //! refers to it, or when a scan, a read or the scrubber finds its file missing or damaged.
 
+mod copy_slots;
 #[cfg(test)]
 mod copy_tests;
 mod handover;
@@ -10,7 +11,7 @@ mod queue;
 mod scan;
 mod shared_copies;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::io;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -23,10 +24,10 @@ use futures::{FutureExt, Stream, StreamExt};
 use hearth_api::mirror::{BLOB_STATES_PATH, BlobState, UNCHECKED_FILES_QUERY};
 use hearth_blob::{BlobError, MAX_BLOB_BYTES, get_max_stored_size};
 use hearth_core::{BlobId, BlobRef};
-use hearth_io::RequestError;
 use hearth_io::wire::{encode, fetch_borsh};
+use hearth_io::{RequestError, SourceLocation};
 use hearth_transfer::server::{Fill, ServerHooks};
-use hearth_transfer::{Destination, FetchError, Fetcher, rank_mirrors};
+use hearth_transfer::{Destination, FetchError, Fetcher};
 use tokio::task::JoinSet;
 
 use crate::Mirror;
@@ -35,16 +36,11 @@ use crate::eviction::Requester;
 use crate::follower::{LogState, list_signers};
 use crate::preamble::{fetch_blob_ref, fetch_stored_size};
 use crate::store::{BlobRow, Insertion, Owner, Retention};
+use copy_slots::{CopySlot, CopySlots, CopySource};
 use queue::Failure;
 pub(crate) use queue::{Cause, MissingBlob, RepairQueue};
 pub(crate) use scan::ScanRequests;
 
-const MAX_CONCURRENT_COPY_COUNT: usize = 64;
-/// The remaining copies are reserved, so that a repair does not delay new blobs.
-const MAX_CONCURRENT_REPAIR_COUNT: usize = 32;
-/// New bound outputs up to this size are copied in batches. One thread syncs a batch's files in turn.
-const MAX_BATCHED_BLOB_BYTES: u64 = 64 << 10;
-const MAX_BATCH_LENGTH: usize = 16;
 const MAX_CONCURRENT_QUERY_COUNT: usize = 128;
 pub(crate) const MAX_QUERY_LENGTH: usize = 5_000;
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(20);
@@ -106,7 +102,7 @@ impl Mirror {
                 MissingBlob { blob, retention },
                 Cause::Request,
             );
-            repairs.schedule_copy(blob.id);
+            repairs.schedule_copy(Instant::now(), blob.id);
             self.repairs_changed.notify_one();
         }
         Ok(is_stored)
@@ -133,12 +129,13 @@ impl Mirror {
     /// Works through the repair queue forever.
     pub(crate) async fn run_repairs(self: &Arc<Self>) {
         let mut copies = JoinSet::new();
+        let mut slots = CopySlots::default();
         let mut queries = JoinSet::new();
         let mut earliest_query_time = Instant::now();
         loop {
             let next_query_time = {
                 let (mut repairs, now) = (self.repairs.lock(), Instant::now());
-                self.start_copies(&mut repairs, &mut copies);
+                self.start_copies(&mut repairs, &mut slots, &mut copies);
                 let can_query = queries.len() < MAX_CONCURRENT_QUERY_COUNT;
                 if can_query && now >= earliest_query_time {
                     let due_blobs = std::iter::from_fn(|| repairs.begin_query(now));
@@ -162,49 +159,62 @@ impl Mirror {
         }
     }
 
-    fn start_copies(self: &Arc<Self>, repairs: &mut RepairQueue, copies: &mut JoinSet<()>) {
-        // By the index of the mirror that receives their uploads.
-        let mut batches = BTreeMap::<_, Vec<_>>::new();
-        for (min_cause, max_count) in [
-            (Cause::Request, MAX_CONCURRENT_COPY_COUNT),
-            (Cause::Replication, MAX_CONCURRENT_COPY_COUNT),
-            (Cause::Damage, MAX_CONCURRENT_REPAIR_COUNT),
-        ] {
-            while copies.len() + batches.len() < max_count
-                && let Some(missing) = repairs.begin_copy(min_cause)
-            {
-                if min_cause != Cause::Replication
-                    || !matches!(missing.retention, Retention::Recomputable(_))
-                    || missing.blob.size > MAX_BATCHED_BLOB_BYTES
-                {
-                    copies.spawn(self.clone().copy_blob(missing));
-                    continue;
-                }
-                let placement = self.placement.read();
-                let ranks = rank_mirrors(missing.blob.id, &placement.charter.services.mirror_urls);
-                let batch = batches.entry(ranks.first().copied()).or_default();
-                batch.push(missing);
-                if batch.len() == MAX_BATCH_LENGTH {
-                    copies.spawn(self.clone().copy_batch(std::mem::take(batch)));
-                }
+    /// The sources take turns, so that the blobs which several of them store are spread over all.
+    fn start_copies(
+        self: &Arc<Self>,
+        repairs: &mut RepairQueue,
+        slots: &mut CopySlots,
+        copies: &mut JoinSet<()>,
+    ) {
+        for min_cause in [Cause::Request, Cause::Replication, Cause::Damage] {
+            let mut sources = repairs.list_copy_sources();
+            while !sources.is_empty() {
+                sources.retain(|&source| {
+                    let copy = slots
+                        .try_acquire_slot(source, min_cause)
+                        .and_then(|slot| self.create_copy(repairs, slot, min_cause));
+                    copy.map(|copy| copies.spawn(copy)).is_some()
+                });
             }
-        }
-        for batch in batches.into_values().filter(|batch| !batch.is_empty()) {
-            copies.spawn(self.clone().copy_batch(batch));
         }
     }
 
-    /// Copies small outputs with one request, and then singly those that it did not deliver.
-    async fn copy_batch(self: Arc<Self>, mut batch: Vec<MissingBlob>) {
+    /// Returns the copy of the most urgent blobs of the source of `slot`, if any waits.
+    fn create_copy(
+        self: &Arc<Self>,
+        repairs: &mut RepairQueue,
+        slot: CopySlot,
+        min_cause: Cause,
+    ) -> Option<BoxFuture<'static, ()>> {
+        if min_cause == Cause::Replication {
+            let batch = repairs.begin_batch(slot.source);
+            if !batch.is_empty() {
+                return Some(self.clone().copy_batch(batch, slot).boxed());
+            }
+        }
+        let missing = repairs.begin_copy(slot.source, min_cause)?;
+        Some(self.clone().copy_blob(missing, slot).boxed())
+    }
+
+    /// Returns `fetcher`, but asking the peer of `source` first.
+    fn direct_fetcher(&self, fetcher: &Fetcher, source: CopySource) -> Fetcher {
+        let placement = self.placement.read();
+        let url = match source {
+            CopySource::Peer(index) => placement.peer_urls.get(index),
+            _ => None,
+        };
+        fetcher.with_first_source(url.map(|url| SourceLocation::parse(url)))
+    }
+
+    /// Copies small outputs with one request. Those that it does not deliver are copied singly later,
+    /// which also reports a failed write.
+    async fn copy_batch(self: Arc<Self>, batch: Vec<BlobRef>, slot: CopySlot) {
         let destination = Destination::Directory(self.store.directory.clone());
-        let jobs = batch.iter().map(|each| (each.blob, destination.clone()));
+        let jobs = batch.iter().map(|&blob| (blob, destination.clone()));
         let mut copied_blobs = Vec::new();
-        let record_copy = |index: usize| copied_blobs.push(batch[index].blob);
-        // The single copy repeats any failure, and records it.
-        let _ = self
-            .output_fetcher
-            .fetch_many(jobs.collect(), record_copy)
-            .await;
+        let record_copy = |index: usize| copied_blobs.push(batch[index]);
+        let fetcher = self.direct_fetcher(&self.output_fetcher, slot.source);
+        let result = fetcher.fetch_many(jobs.collect(), record_copy).await;
         let record_copies = move |mirror: &Self| {
             copied_blobs.retain(|&blob| {
                 mirror
@@ -215,13 +225,20 @@ impl Mirror {
         };
         let copied_blobs = self.run_blocking(record_copies).await;
         self.metrics.copied_count.inc_by(copied_blobs.len() as u64);
-        batch.retain(|missing| !copied_blobs.contains(&missing.blob));
-        for missing in batch {
-            self.clone().copy_blob(missing).await;
+        let failure = result.map_or_else(|error| classify_error(&error), |()| Failure::Unavailable);
+        let mut repairs = self.repairs.lock();
+        for blob in batch {
+            if !copied_blobs.contains(&blob) {
+                repairs.record_failure(Instant::now(), blob.id, failure);
+            }
         }
     }
 
-    async fn copy_blob(self: Arc<Self>, MissingBlob { blob, retention }: MissingBlob) {
+    async fn copy_blob(
+        self: Arc<Self>,
+        MissingBlob { blob, retention }: MissingBlob,
+        slot: CopySlot,
+    ) {
         if self
             .run_blocking(move |mirror| mirror.store.is_stored(blob.id))
             .await
@@ -233,6 +250,7 @@ impl Mirror {
             _ if self.repairs.lock().is_at_former_mirror(blob.id) => &self.handover_fetcher,
             _ => &self.output_fetcher,
         };
+        let fetcher = &self.direct_fetcher(fetcher, slot.source);
         let mut blob = blob;
         let mut result = self.fetch_blob(fetcher, blob).await;
         // The size of a variant or a failure log is only the claim of one record.
@@ -258,14 +276,9 @@ impl Mirror {
             }) => Err(error),
             Err(error) => {
                 tracing::debug!(%error, "cannot copy a blob");
-                let failure = if error.is_busy() {
-                    Failure::Busy
-                } else {
-                    Failure::Unavailable
-                };
                 self.repairs
                     .lock()
-                    .record_failure(Instant::now(), blob.id, failure);
+                    .record_failure(Instant::now(), blob.id, classify_error(&error));
                 return;
             }
         };
@@ -334,6 +347,7 @@ impl Mirror {
         let mut default_failure = Failure::Absent;
         let mut silent_urls = HashSet::new();
         while let Some((url, answer)) = answers.next().await {
+            let peer_index = self.placement.read().find_peer_index(&url);
             silent_urls.extend(answer.is_err().then_some(url));
             match answer.as_ref().map_err(RequestError::get_status) {
                 Err(Some(StatusCode::TOO_MANY_REQUESTS)) => default_failure = Failure::Busy,
@@ -344,10 +358,12 @@ impl Mirror {
             }
             let (mut repairs, now) = (self.repairs.lock(), Instant::now());
             for (&id, state) in ids.iter().zip(answer.unwrap_or_default()) {
-                match state {
-                    BlobState::Stored => repairs.record_source(now, id),
-                    BlobState::Receiving => drop(receiving_ids.insert(id)),
-                    BlobState::Missing => {}
+                match (state, peer_index) {
+                    (BlobState::Stored, Some(index)) => repairs.record_source(now, id, index),
+                    // An amendment has just removed that peer.
+                    (BlobState::Stored, None) => repairs.schedule_handover(now, id),
+                    (BlobState::Receiving, _) => drop(receiving_ids.insert(id)),
+                    (BlobState::Missing, _) => {}
                 }
             }
             self.repairs_changed.notify_one();
@@ -402,7 +418,7 @@ impl Mirror {
         while let Some((_, answer)) = answers.next().await {
             for (&id, state) in ids.iter().zip(answer.unwrap_or_default()) {
                 if state == BlobState::Stored {
-                    self.repairs.lock().schedule_handover(id);
+                    self.repairs.lock().schedule_handover(Instant::now(), id);
                 }
             }
             self.repairs_changed.notify_one();
@@ -474,12 +490,20 @@ impl Mirror {
             if !is_holder || is_evicted || self.store.is_stored(blob.id) {
                 self.repairs.lock().remove_blob(blob.id);
             } else if retention == Retention::Source {
-                self.repairs.lock().schedule_copy(blob.id);
+                self.repairs.lock().schedule_copy(Instant::now(), blob.id);
             } else {
                 ids.push(blob.id);
             }
         }
         ids
+    }
+}
+
+fn classify_error(error: &FetchError) -> Failure {
+    if error.is_busy() {
+        Failure::Busy
+    } else {
+        Failure::Unavailable
     }
 }
 

@@ -10,6 +10,7 @@ use hearth_api::mirror::{
 };
 use hearth_core::{BlobId, BlobRef, KeyIndex, OperatorId, PublicKey};
 
+use super::copy_slots::CopySource;
 use crate::store::Retention;
 
 /// Further blobs are left for a scan to find.
@@ -21,6 +22,11 @@ const MAX_SCANNED_ENTRY_COUNT: usize = 1 << 17;
 /// half, since a new table expects every variant that a quota has ever evicted.
 const MAX_OPERATOR_ENTRY_COUNT: usize = 1 << 10;
 const MAX_RECORD_ENTRY_COUNT: usize = 1 << 16;
+/// New bound outputs up to this size are copied in batches. One thread syncs a batch's files in turn.
+const MAX_BATCHED_BLOB_BYTES: u64 = 64 << 10;
+const MAX_BATCH_LENGTH: usize = 16;
+/// A batch is taken from this many of the oldest blobs of its source.
+const MAX_BATCH_CANDIDATE_COUNT: usize = 128;
 /// A blob is queried again after this fraction of its time in the queue, within the next two bounds.
 const QUERY_DELAY_DIVISOR: u32 = 4;
 const MIN_QUERY_DELAY: Duration = Duration::from_millis(20);
@@ -29,6 +35,9 @@ const MAX_QUERY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RECORD_QUERY_DELAY: Duration = Duration::from_secs(30);
 /// Added to the delay for each entry, so that a peer is asked about 20,000 ids a second at most.
 const QUERY_DELAY_PER_ENTRY: Duration = Duration::from_micros(50);
+/// A blob that waits for a slot is queried again, since a faster peer may store it by then. That delay is
+/// this multiple of the longest one of an unavailable blob.
+const READY_QUERY_DELAY_FACTOR: u32 = 8;
 /// Builders are asked for a blob that has been unavailable for this long.
 const LISTING_DELAY: Duration = Duration::from_millis(500);
 const RELISTING_INTERVAL: Duration = Duration::from_secs(60);
@@ -95,7 +104,8 @@ enum Phase {
     /// Peers will be queried at this time.
     Waiting(Instant),
     Querying,
-    ReadyToCopy,
+    /// Peers will be queried at this time, unless the copy has started.
+    ReadyToCopy(Instant),
     Copying,
 }
 
@@ -145,6 +155,8 @@ struct Entry {
     /// Since when a peer may store it, unless the latest query found no copy.
     copyable_since: Option<Instant>,
     phase: Phase,
+    /// Any of them may start the copy. It is empty unless the phase is [`Phase::ReadyToCopy`].
+    sources: Vec<CopySource>,
     listing: Option<Listing>,
     /// Whether builders were asked for this damaged blob, and no rebuild was.
     awaits_refill: bool,
@@ -163,6 +175,7 @@ struct Entry {
     noticed_at: Option<Instant>,
     /// Whether a query or a copy has failed.
     has_failed: bool,
+    has_failed_copy: bool,
     /// When a peer last answered 429.
     busy_at: Option<Instant>,
     /// When this mirror last refused its upload.
@@ -174,6 +187,15 @@ struct Entry {
 }
 
 impl Entry {
+    /// Lets a copy start without a query until `query_at`.
+    fn allow_unlocated_copy(&mut self, query_at: Instant) {
+        self.phase = Phase::ReadyToCopy(query_at);
+        self.sources = vec![match self.missing.retention {
+            Retention::Source => CopySource::Replicas,
+            _ => CopySource::Unknown,
+        }];
+    }
+
     fn is_damaged(&self) -> bool {
         self.is_damage && self.missing.retention.is_required()
     }
@@ -216,13 +238,17 @@ impl Entry {
     }
 }
 
+fn compute_max_query_delay(entry_count: usize) -> Duration {
+    MAX_QUERY_DELAY + QUERY_DELAY_PER_ENTRY * entry_count as u32
+}
+
 #[derive(Default)]
 pub(crate) struct RepairQueue {
     entries: HashMap<BlobId, Entry>,
     // Indexes of `entries`, which only `insert_entry`, `remove_entry` and `set_phase` change.
     waiting: BTreeSet<(Instant, BlobId)>,
-    /// By [`Cause`].
-    ready: [BTreeSet<(Instant, BlobId)>; 4],
+    /// By source and by [`Cause`].
+    ready: BTreeMap<CopySource, [BTreeSet<(Instant, BlobId)>; 4]>,
     /// Those that this mirror should hold and a peer may store, the oldest first.
     pending_copies: BTreeSet<(Instant, BlobId)>,
     /// By recipient and cursor.
@@ -397,6 +423,7 @@ impl RepairQueue {
             unavailable_since: now,
             copyable_since: (cause != Cause::Damage).then_some(now),
             phase: Phase::Waiting(now),
+            sources: Vec::new(),
             listing: None,
             awaits_refill: false,
             is_lost: false,
@@ -412,6 +439,7 @@ impl RepairQueue {
             claimed_at: None,
             noticed_at: None,
             has_failed: false,
+            has_failed_copy: false,
             busy_at: None,
             refused_at: None,
             former_query_at: None,
@@ -435,12 +463,17 @@ impl RepairQueue {
             && entry.cause == Cause::Restoration
             && !entry.is_damage
             && now >= entry.requested_at + REQUEST_INTERVAL;
-        // Damage tends to come in bulk, so it is queried in batches. A new blob is probably at a peer.
+        entry.missing = missing;
         if (cause > entry.cause || repeats_request) && matches!(entry.phase, Phase::Waiting(_)) {
-            entry.phase = Phase::ReadyToCopy;
+            // A miss costs a peer far more than one id of a query, so a new output is located first.
+            if cause >= Cause::Request || missing.retention == Retention::Source {
+                entry.allow_unlocated_copy(now + MIN_QUERY_DELAY);
+            } else {
+                entry.phase = Phase::Waiting(now);
+            }
             entry.requested_at = now;
         }
-        (entry.missing, entry.cause) = (missing, entry.cause.max(cause));
+        entry.cause = entry.cause.max(cause);
         self.insert_entry(entry);
     }
 
@@ -547,27 +580,55 @@ impl RepairQueue {
     /// Returns a blob to ask the peers about. [`Self::record_query_failure`] ends the query.
     pub(super) fn begin_query(&mut self, now: Instant) -> Option<MissingBlob> {
         let &(_, id) = self.waiting.first().filter(|(due_at, _)| *due_at <= now)?;
-        self.set_phase(id, Phase::Querying)
+        let entry = &self.entries[&id];
+        // Only a copy makes a peer restore an output that it has evicted too.
+        let stays_ready = match entry.sources[..] {
+            [] => false,
+            [CopySource::Unknown] => entry.cause == Cause::Restoration,
+            _ => true,
+        };
+        let phase = if stays_ready {
+            Phase::ReadyToCopy(self.compute_ready_query_time(now))
+        } else {
+            Phase::Querying
+        };
+        self.set_phase(id, phase)
     }
 
-    /// Has `id` copied, because a source probably holds it.
-    pub(super) fn schedule_copy(&mut self, id: BlobId) {
-        if self
-            .entries
-            .get(&id)
-            .is_some_and(|entry| entry.phase != Phase::Copying)
-        {
-            self.set_phase(id, Phase::ReadyToCopy);
-        }
+    fn compute_ready_query_time(&self, now: Instant) -> Instant {
+        now + compute_max_query_delay(self.entries.len()) * READY_QUERY_DELAY_FACTOR
     }
 
-    /// As [`Self::schedule_copy`], because a peer has answered that it stores `id`.
-    pub(super) fn record_source(&mut self, now: Instant, id: BlobId) {
+    /// Has `id` copied without a query, because a source probably holds it.
+    pub(super) fn schedule_copy(&mut self, now: Instant, id: BlobId) {
         if let Some(mut entry) = self.remove_entry(id) {
-            entry.copyable_since.get_or_insert(now);
+            if matches!(entry.phase, Phase::Waiting(_) | Phase::Querying) {
+                entry.allow_unlocated_copy(now + MIN_QUERY_DELAY);
+            }
             self.insert_entry(entry);
-            self.schedule_copy(id);
         }
+    }
+
+    /// Has `id` copied, because the peer with `peer_index` has answered that it stores it.
+    pub(super) fn record_source(&mut self, now: Instant, id: BlobId, peer_index: usize) {
+        self.add_source(now, id, CopySource::Peer(peer_index));
+    }
+
+    fn add_source(&mut self, now: Instant, id: BlobId, source: CopySource) {
+        let Some(mut entry) = self.remove_entry(id) else {
+            return;
+        };
+        if source != CopySource::FormerMirrors {
+            entry.copyable_since.get_or_insert(now);
+        }
+        if entry.phase != Phase::Copying {
+            entry.phase = Phase::ReadyToCopy(self.compute_ready_query_time(now));
+            entry
+                .sources
+                .retain(|&other| other != source && other != CopySource::Unknown);
+            entry.sources.push(source);
+        }
+        self.insert_entry(entry);
     }
 
     /// Returns whether removed mirrors should be asked about `id`, which is being queried. A new blob is
@@ -585,11 +646,11 @@ impl RepairQueue {
             .is_some()
     }
 
-    /// As [`Self::schedule_copy`], if that source is a removed mirror.
-    pub(super) fn schedule_handover(&mut self, id: BlobId) {
+    /// Has `id` copied, because a removed mirror has answered that it stores it.
+    pub(super) fn schedule_handover(&mut self, now: Instant, id: BlobId) {
         if let Some(entry) = self.entries.get_mut(&id) {
             entry.is_at_former_mirror = true;
-            self.schedule_copy(id);
+            self.add_source(now, id, CopySource::FormerMirrors);
         }
     }
 
@@ -599,13 +660,48 @@ impl RepairQueue {
             .is_some_and(|entry| entry.is_at_former_mirror)
     }
 
-    /// Returns the most urgent blob whose cause is at least `min_cause`.
-    pub(super) fn begin_copy(&mut self, min_cause: Cause) -> Option<MissingBlob> {
-        let &(_, id) = self.ready[min_cause as usize..]
+    /// Returns every source that a blob has waited for.
+    pub(super) fn list_copy_sources(&self) -> Vec<CopySource> {
+        self.ready.keys().copied().collect()
+    }
+
+    /// Returns the most urgent blob of `source` whose cause is at least `min_cause`.
+    pub(super) fn begin_copy(
+        &mut self,
+        source: CopySource,
+        min_cause: Cause,
+    ) -> Option<MissingBlob> {
+        let &(_, id) = self.ready.get(&source)?[min_cause as usize..]
             .iter()
             .rev()
             .find_map(BTreeSet::first)?;
         self.set_phase(id, Phase::Copying)
+    }
+
+    /// Returns new small outputs of `source`, if its oldest new blob is one.
+    pub(super) fn begin_batch(&mut self, source: CopySource) -> Vec<BlobRef> {
+        let Some(blobs) = self.ready.get(&source) else {
+            return Vec::new();
+        };
+        let is_batchable = |entry: &&Entry| {
+            matches!(entry.missing.retention, Retention::Recomputable(_))
+                && entry.missing.blob.size <= MAX_BATCHED_BLOB_BYTES
+                && !entry.has_failed_copy
+        };
+        let mut entries = blobs[Cause::Replication as usize]
+            .iter()
+            .take(MAX_BATCH_CANDIDATE_COUNT)
+            .map(|(_, id)| &self.entries[id])
+            .peekable();
+        if !entries.peek().is_some_and(is_batchable) {
+            return Vec::new();
+        }
+        let entries = entries.filter(is_batchable).take(MAX_BATCH_LENGTH);
+        let batch = Vec::from_iter(entries.map(|entry| entry.missing.blob));
+        for blob in &batch {
+            self.set_phase(blob.id, Phase::Copying);
+        }
+        batch
     }
 
     /// As [`Self::record_failure`], unless a peer's answer has already started a copy.
@@ -631,6 +727,8 @@ impl RepairQueue {
         let was_lost_everywhere = entry.is_lost_everywhere();
         entry.is_absent = failure == Failure::Absent;
         entry.has_failed = true;
+        entry.has_failed_copy |= entry.phase == Phase::Copying;
+        entry.sources.clear();
         if entry.phase == Phase::Querying && !(failure == Failure::Busy && retention.is_required())
         {
             entry.copyable_since = None;
@@ -740,20 +838,18 @@ impl RepairQueue {
                     .clamp(MAX_QUERY_DELAY, MAX_RECORD_QUERY_DELAY)
             }
             Some(_) => MAX_RECORD_QUERY_DELAY,
-            None => {
-                let entry_count = self.entries.len() - self.record_entry_count;
-                MAX_QUERY_DELAY + QUERY_DELAY_PER_ENTRY * entry_count as u32
-            }
+            None => compute_max_query_delay(self.entries.len() - self.record_entry_count),
         };
         // A peer that refuses queries still serves the blobs that it stores.
         let should_copy = (failure, entry.phase) == (Failure::Busy, Phase::Querying)
             && retention.is_required()
             && entry.cause > Cause::Damage;
-        entry.phase = if should_copy {
-            Phase::ReadyToCopy
+        let query_at = now + (age / QUERY_DELAY_DIVISOR).clamp(MIN_QUERY_DELAY, max_delay);
+        if should_copy {
+            entry.allow_unlocated_copy(query_at);
         } else {
-            Phase::Waiting(now + (age / QUERY_DELAY_DIVISOR).clamp(MIN_QUERY_DELAY, max_delay))
-        };
+            entry.phase = Phase::Waiting(query_at);
+        }
         self.insert_entry(entry);
         false
     }
@@ -856,6 +952,9 @@ impl RepairQueue {
         let mut entry = self.entries.remove(&id)?;
         self.remove_from_phase_index(&entry);
         entry.phase = phase;
+        if !matches!(phase, Phase::ReadyToCopy(_)) {
+            entry.sources.clear();
+        }
         self.add_to_phase_index(&entry);
         let missing = entry.missing;
         self.entries.insert(id, entry);
@@ -864,19 +963,24 @@ impl RepairQueue {
 
     fn add_to_phase_index(&mut self, entry: &Entry) {
         let id = entry.missing.blob.id;
-        match entry.phase {
-            Phase::Waiting(due_at) => self.waiting.insert((due_at, id)),
-            Phase::ReadyToCopy => self.ready[entry.cause as usize].insert((entry.added_at, id)),
-            Phase::Querying | Phase::Copying => false,
-        };
+        if let Phase::Waiting(due_at) | Phase::ReadyToCopy(due_at) = entry.phase {
+            self.waiting.insert((due_at, id));
+        }
+        for &source in &entry.sources {
+            let blobs = &mut self.ready.entry(source).or_default()[entry.cause as usize];
+            blobs.insert((entry.added_at, id));
+        }
     }
 
     fn remove_from_phase_index(&mut self, entry: &Entry) {
         let id = entry.missing.blob.id;
-        if let Phase::Waiting(due_at) = entry.phase {
+        if let Phase::Waiting(due_at) | Phase::ReadyToCopy(due_at) = entry.phase {
             self.waiting.remove(&(due_at, id));
         }
-        self.ready[entry.cause as usize].remove(&(entry.added_at, id));
+        for &source in &entry.sources {
+            let blobs = &mut self.ready.entry(source).or_default()[entry.cause as usize];
+            blobs.remove(&(entry.added_at, id));
+        }
     }
 
     fn insert_entry(&mut self, entry: Entry) {

@@ -4,6 +4,7 @@ use hearth_evidence::fixture::derive_key;
 use super::*;
 
 const SECOND: Duration = Duration::from_secs(1);
+const PEER: CopySource = CopySource::Peer(0);
 
 fn create_output(number: usize) -> MissingBlob {
     let mut id = BlobId([0; 32]);
@@ -166,11 +167,51 @@ fn new_blobs_are_copied_before_damaged_ones() {
     let mut queue = RepairQueue::new(0);
     let now = Instant::now();
     queue.add_blob(now, create_output(0), Cause::Damage);
-    queue.schedule_copy(create_output(0).blob.id);
     queue.add_blob(now + SECOND, create_output(1), Cause::Replication);
-    assert_eq!(queue.begin_copy(Cause::Damage), Some(create_output(1)));
-    assert_eq!(queue.begin_copy(Cause::Replication), None);
-    assert_eq!(queue.begin_copy(Cause::Damage), Some(create_output(0)));
+    (0..2).for_each(|number| queue.record_source(now + SECOND, create_output(number).blob.id, 0));
+    assert_eq!(
+        queue.begin_copy(PEER, Cause::Damage),
+        Some(create_output(1))
+    );
+    assert_eq!(queue.begin_copy(PEER, Cause::Replication), None);
+    assert_eq!(
+        queue.begin_copy(PEER, Cause::Damage),
+        Some(create_output(0))
+    );
+}
+
+#[test]
+fn a_blob_that_waits_for_a_slot_is_queried_and_goes_to_the_first_free_source() {
+    let mut queue = RepairQueue::new(0);
+    let now = Instant::now();
+    let output = create_output(0);
+    queue.add_blob(now, output, Cause::Request);
+    assert_eq!(queue.begin_query(now + MIN_QUERY_DELAY), Some(output));
+    assert_eq!(queue.begin_copy(CopySource::Unknown, Cause::Damage), None);
+    queue.record_source(now, output.blob.id, 1);
+    assert_eq!(queue.begin_copy(PEER, Cause::Damage), None);
+
+    assert_eq!(queue.begin_query(now + 5 * SECOND), Some(output));
+    queue.record_source(now + 5 * SECOND, output.blob.id, 0);
+    assert_eq!(queue.begin_copy(PEER, Cause::Damage), Some(output));
+    assert_eq!(queue.begin_copy(CopySource::Peer(1), Cause::Damage), None);
+    assert_eq!(queue.get_next_query_time(), None);
+}
+
+#[test]
+fn a_blob_that_a_batch_has_not_delivered_is_copied_singly() {
+    let mut queue = RepairQueue::new(0);
+    let now = Instant::now();
+    let outputs = [0, 1].map(create_output);
+    for output in outputs {
+        queue.add_blob(now, output, Cause::Replication);
+        queue.record_source(now, output.blob.id, 0);
+    }
+    assert_eq!(queue.begin_batch(PEER), outputs.map(|output| output.blob));
+    queue.record_failure(now, outputs[0].blob.id, Failure::Unavailable);
+    queue.record_source(now, outputs[0].blob.id, 0);
+    assert_eq!(queue.begin_batch(PEER), []);
+    assert_eq!(queue.begin_copy(PEER, Cause::Replication), Some(outputs[0]));
 }
 
 #[test]
@@ -179,7 +220,8 @@ fn a_copy_lags_only_while_a_peer_may_store_the_blob() {
     let mut now = Instant::now();
     let [first, second] = [0, 1].map(create_output);
     queue.add_blob(now, first, Cause::Replication);
-    assert_eq!(queue.begin_copy(Cause::Damage), Some(first));
+    queue.record_source(now, first.blob.id, 0);
+    assert_eq!(queue.begin_copy(PEER, Cause::Damage), Some(first));
     assert_eq!(queue.find_excessive_lag(now + 29 * SECOND), None);
     assert!(queue.find_excessive_lag(now + 30 * SECOND).is_some());
 
@@ -187,7 +229,7 @@ fn a_copy_lags_only_while_a_peer_may_store_the_blob() {
     fail_queries(&mut queue, &mut now, 600 * SECOND, Failure::Receiving);
     assert_eq!(queue.find_excessive_lag(now), None);
 
-    queue.record_source(now, first.blob.id);
+    queue.record_source(now, first.blob.id, 0);
     queue.add_blob(now + 15 * SECOND, second, Cause::Replication);
     now += 30 * SECOND;
     queue.record_heartbeat(now);
@@ -274,11 +316,17 @@ fn a_later_request_for_an_evicted_output_starts_another_copy() {
     let now = Instant::now();
     let output = create_output(0);
     queue.add_blob(now, output, Cause::Restoration);
-    assert_eq!(queue.begin_copy(Cause::Request), Some(output));
+    assert_eq!(
+        queue.begin_copy(CopySource::Unknown, Cause::Request),
+        Some(output)
+    );
     queue.record_failure(now, output.blob.id, Failure::Unavailable);
     for (delay, expected) in [(SECOND, None), (REQUEST_INTERVAL, Some(output))] {
         queue.add_blob(now + delay, output, Cause::Request);
-        assert_eq!(queue.begin_copy(Cause::Request), expected);
+        assert_eq!(
+            queue.begin_copy(CopySource::Unknown, Cause::Request),
+            expected
+        );
     }
 }
 
