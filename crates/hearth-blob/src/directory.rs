@@ -18,6 +18,9 @@ use crate::{
 const BLOBS_DIRECTORY: &str = "blobs";
 /// Starts the name of a file that is being inserted.
 const TEMPORARY_PREFIX: &str = ".tmp-";
+/// A reserve of bytes also keeps this many inodes free, or one in the next many of a smaller file system.
+const MAX_RESERVED_INODE_COUNT: u64 = 4096;
+const RESERVED_INODE_DIVISOR: u64 = 16;
 
 /// Returns `blobs/ab/<hex>`: a blob's path below a directory's root or a server's base URL.
 pub fn get_blob_path(id: BlobId) -> String {
@@ -93,11 +96,15 @@ impl BlobDirectory {
         }
     }
 
-    /// Returns the free space of the file system, which is 0 if it has no free inode.
+    /// Returns the free space of the file system, which is 0 if it has no free inode beyond the reserve.
     pub fn read_free_bytes(&self) -> io::Result<u64> {
         let status = rustix::fs::statvfs(&*self.root)?;
+        let reserved_count = match self.reserved_bytes {
+            0 => 0,
+            _ => MAX_RESERVED_INODE_COUNT.min(status.f_files / RESERVED_INODE_DIVISOR),
+        };
         // A file system that allocates inodes on demand reports none.
-        let has_inodes = status.f_files == 0 || status.f_favail > 0;
+        let has_inodes = status.f_files == 0 || status.f_favail > reserved_count;
         Ok(status.f_bavail * status.f_frsize * u64::from(has_inodes))
     }
 
@@ -141,6 +148,15 @@ impl BlobDirectory {
     /// Decompresses and hashes the whole blob.
     pub fn verify(&self, id: BlobId) -> Result<BlobRef, BlobError> {
         verify_file(id, &self.get_path(id))
+    }
+
+    /// As [`Self::verify`], but reads a synced file from the disk. After a failed writeback, the page cache
+    /// keeps bytes that the disk lacks.
+    pub fn verify_on_disk(&self, id: BlobId) -> Result<BlobRef, BlobError> {
+        let file = fs_err::File::open(self.get_path(id))?;
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)
+            .map_err(io::Error::from)?;
+        self.verify(id)
     }
 
     /// Lists every blob, in no particular order. Other files are ignored.

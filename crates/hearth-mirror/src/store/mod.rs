@@ -266,20 +266,22 @@ impl BlobStore {
     /// Removes from `rows` those whose file is unchanged, or small and intact. The latter take one sync
     /// and one transaction, since a copy of the directory changes every fingerprint.
     pub(crate) fn remove_stored_rows(&self, rows: &mut Vec<(BlobId, BlobRow)>) -> io::Result<()> {
-        let mut intact_files = Vec::new();
+        let mut changed_files = Vec::new();
         // `check_file` repeats each failure, and handles it.
         rows.retain(|&(id, row)| match self.read_fingerprint(id) {
             Ok(Some(file)) if row.file == Some(file) => false,
             Ok(Some(file)) if file.size <= MAX_BATCHED_FILE_BYTES => {
-                intact_files.extend(self.directory.verify(id).map(|blob| (blob, file)));
+                changed_files.push((id, file));
                 true
             }
             _ => true,
         });
-        let ids = Vec::from_iter(intact_files.iter().map(|(blob, _)| blob.id));
+        let ids = Vec::from_iter(changed_files.iter().map(|&(id, _)| id));
         if ids.is_empty() || self.sync_files(&ids).is_err() {
             return Ok(());
         }
+        let verify_file = |(id, file)| Some((self.directory.verify_on_disk(id).ok()?, file));
+        let intact_files = Vec::from_iter(changed_files.into_iter().filter_map(verify_file));
         let mut stored_ids = HashSet::new();
         self.update(|update| {
             for (blob, file) in intact_files {
@@ -325,10 +327,11 @@ impl BlobStore {
         })
     }
 
-    /// Hashes and syncs the file of `id`. Returns `None` if it is corrupt or absent.
+    /// Syncs and hashes the file of `id`. Returns `None` if it is corrupt or absent.
     fn verify_file(&self, id: BlobId) -> io::Result<Option<BlobRef>> {
-        match self.directory.verify(id) {
-            Ok(blob) => ignore_not_found(self.directory.sync_blob(id).map(|()| blob)),
+        let sync_result = self.directory.sync_blob(id);
+        match self.directory.verify_on_disk(id) {
+            Ok(blob) => ignore_not_found(sync_result.map(|()| blob)),
             Err(error) if ReadFailure::from_error(&error) == ReadFailure::Corrupt => {
                 tracing::warn!(%error, "removing a damaged copy");
                 Ok(None)
