@@ -27,6 +27,7 @@ const EVICTION_PAUSE_FACTOR: u32 = 20;
 /// A pass frees one part in this many of the budget, since it first reads every live derivation.
 const HEADROOM_DIVISOR: u64 = 10;
 const CANDIDATES_PER_TRANSACTION: usize = 100;
+const RELEASE_STEP_ROW_COUNT: usize = 1000;
 /// For how long a restored output is kept, so that the client can fetch its whole closure.
 const RESTORED_OUTPUT_LIFETIME: Duration = Duration::from_secs(3600);
 /// Restored outputs are evicted earlier while less than this many times `min_free_bytes` is free.
@@ -121,6 +122,31 @@ impl Mirror {
             self.retain_outputs(evicted_ids, Cause::Replication)?;
         }
         Ok(usage.size.saturating_sub(result?))
+    }
+
+    /// Releases the charges of the absent blobs that the charter places elsewhere. A mirror is charged for
+    /// every blob while it applies entries whose charter does not list it. It blocks.
+    pub(crate) fn release_unplaced_charges(&self) -> io::Result<()> {
+        let mut start = None;
+        loop {
+            let mut rows = self.store.list_rows(start, RELEASE_STEP_ROW_COUNT)?;
+            let Some(&(last_id, _)) = rows.last() else {
+                return Ok(());
+            };
+            start = Some(last_id);
+            rows.retain(|(id, row)| row.file.is_none() && !self.placement.read().is_holder(*id));
+            if !rows.is_empty() {
+                self.store.database.write(|writer| {
+                    rows.iter().try_for_each(|&(id, row)| {
+                        let size = self.estimate_disk_size(BlobRef {
+                            id,
+                            size: row.nar_size,
+                        });
+                        budget::resize_charge(writer, id, size)
+                    })
+                })?;
+            }
+        }
     }
 
     /// Returns the size of the bound blobs at which an eviction pass ends.

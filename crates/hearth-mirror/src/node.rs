@@ -462,6 +462,7 @@ impl Mirror {
     /// Called when the table first reflects the whole log. It blocks.
     pub(crate) fn finish_catch_up(&self) -> io::Result<()> {
         if !self.store.is_complete()? {
+            self.release_unplaced_charges()?;
             // The replay expects every output of the log's history, and most must not be rebuilt.
             self.evict_outputs()?;
             self.store.mark_complete()?;

@@ -198,6 +198,7 @@ impl Mirror {
 
     async fn queue_missing_blobs(self: &Arc<Self>) -> io::Result<()> {
         let retain_outputs = |mirror: &Self| {
+            mirror.release_unplaced_charges()?;
             // The follower retains a reused output only while it is current and its writes last.
             let mut live_ids = Vec::from_iter(mirror.list_live_blobs()?);
             // In this order each page of the table is read once.

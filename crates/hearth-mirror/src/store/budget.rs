@@ -90,7 +90,7 @@ pub(super) fn charge_blob(
 }
 
 /// Sets the size of the charge for `id`, if there is one.
-pub(super) fn resize_charge(writer: &mut Writer, id: BlobId, size: u64) -> io::Result<()> {
+pub(crate) fn resize_charge(writer: &mut Writer, id: BlobId, size: u64) -> io::Result<()> {
     let size = round_size(size);
     if let Some(charge) = writer
         .get(CHARGES, &id)?
