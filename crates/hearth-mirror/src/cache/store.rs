@@ -256,8 +256,9 @@ impl CacheStore {
         counts.insert(base, miss_count, 1);
         counts.evict_entries(MAX_MISSED_BASE_COUNT, |_| true);
         drop(counts);
-        if miss_count == MIN_BASE_MISS_COUNT {
-            drop(self.join_download(base, placement));
+        // After a refusal the next miss tries again, since its reader may have credit.
+        if miss_count == MIN_BASE_MISS_COUNT && self.join_download(base, placement).is_err() {
+            self.base_miss_counts.lock().insert(base, miss_count - 1, 1);
         }
     }
 
