@@ -22,6 +22,8 @@ const MAX_ADMISSION_GAP: Duration = Duration::from_secs(2);
 const MIN_PEAK_SHARE: f64 = 0.5;
 const LOW_RATE_TIMEOUT: Duration = Duration::from_secs(10);
 const PEAK_LIFETIME: Duration = Duration::from_secs(86_400);
+/// A new client that receives this much within one sample, and then waits for nothing, found free capacity.
+const MIN_QUICK_BYTES: u64 = 8 << 10;
 
 #[derive(Debug, Clone, Copy)]
 pub enum Direction {
@@ -48,6 +50,15 @@ struct Client {
     token: Arc<()>,
     /// Whether it was transferring at the start of the current sample.
     was_transferring: bool,
+    /// Whether no sample has found it slow or quick yet.
+    is_new: bool,
+}
+
+/// The clients that one sample has first found slow or quick.
+#[derive(Default)]
+struct NewClientCounts {
+    slow_count: usize,
+    quick_count: usize,
 }
 
 impl Client {
@@ -60,7 +71,12 @@ impl Client {
     }
 
     /// Adds the traffic since the previous call to `sample`, and returns whether a connection is open.
-    fn add_to_sample(&mut self, direction: Direction, sample: &mut Sample) -> bool {
+    fn add_to_sample(
+        &mut self,
+        direction: Direction,
+        sample: &mut Sample,
+        counts: &mut NewClientCounts,
+    ) -> bool {
         let mut byte_count = 0;
         self.queues.retain(|_, (queue, sampled_bytes)| {
             let total_bytes = direction.count_bytes(queue);
@@ -70,6 +86,11 @@ impl Client {
         let is_transferring = self.is_transferring(direction);
         sample.add_reader(byte_count, self.was_transferring || is_transferring);
         self.was_transferring = is_transferring;
+        if self.is_new && (is_transferring || byte_count >= MIN_QUICK_BYTES) {
+            self.is_new = false;
+            counts.slow_count += usize::from(is_transferring);
+            counts.quick_count += usize::from(!is_transferring);
+        }
         !self.queues.is_empty()
     }
 }
@@ -86,6 +107,8 @@ struct Clients {
     peak_time: Instant,
     /// When the rate last reached [`MIN_PEAK_SHARE`].
     high_rate_time: Instant,
+    /// Whether most of the latest new clients were quick. Then the slow ones wait for their own links.
+    are_new_clients_quick: bool,
     scanned_at: Instant,
     sampled_at: Instant,
     has_refusals: bool,
@@ -101,6 +124,7 @@ impl Clients {
             peak_rate: 0.0,
             peak_time: Instant::now(),
             high_rate_time: Instant::now(),
+            are_new_clients_quick: false,
             scanned_at: Instant::now(),
             sampled_at: Instant::now(),
             has_refusals: false,
@@ -111,6 +135,7 @@ impl Clients {
         let max_count = self.limit.get_max_count();
         max_count.is_none_or(|max_count| self.class.response_count < max_count * limit_factor)
             || self.high_rate_time.elapsed() > LOW_RATE_TIMEOUT
+            || self.are_new_clients_quick
     }
 
     fn count_clients(&mut self, now: Instant) {
@@ -129,8 +154,13 @@ impl Clients {
             has_refusals: std::mem::take(&mut self.has_refusals),
             ..Sample::default()
         };
+        let mut counts = NewClientCounts::default();
         self.clients
-            .retain(|_, client| client.add_to_sample(self.direction, &mut sample));
+            .retain(|_, client| client.add_to_sample(self.direction, &mut sample, &mut counts));
+        if counts.slow_count + counts.quick_count > 0 {
+            self.are_new_clients_quick =
+                counts.quick_count > 0 && counts.quick_count >= counts.slow_count;
+        }
         self.limit.record_sample(sample);
         let rate = sample.acknowledged_bytes as f64 / sample.duration.as_secs_f64();
         if rate >= self.peak_rate || now - self.peak_time > PEAK_LIFETIME {
@@ -170,6 +200,8 @@ impl Clients {
                 requested_at: now,
                 token: Arc::default(),
                 was_transferring: false,
+                // An uploader pauses between its chunks, so it would always look quick.
+                is_new: matches!(self.direction, Direction::Download),
             });
         client.requested_at = now;
         client
