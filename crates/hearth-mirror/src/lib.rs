@@ -19,6 +19,7 @@ mod peers;
 mod placement;
 mod preamble;
 mod rebuilds;
+mod refused_operators;
 mod repair;
 mod routes;
 mod run_logs;

@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::Mirror;
+use crate::refused_operators::RefusedOperators;
 use crate::store::Insertion;
 
 const MAX_UPLOADS_PER_OPERATOR: usize = 256;
@@ -40,9 +41,6 @@ const QUOTA_ERROR_SUFFIX: &str = "bytes exceed the operator's share of the space
 const REDUNDANCY_CHECK_DELAY: Duration = Duration::from_secs(2);
 /// On a full link, an upload of a needed blob starts up to this multiple of the limit of clients.
 const NEEDED_LIMIT_FACTOR: usize = 4;
-/// An operator that has been refused for this long starts one upload whatever the limit, so that others
-/// cannot keep it out by being slow on purpose.
-const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(120);
 
 struct OperatorUploads {
     active_ids: HashSet<BlobId>,
@@ -54,8 +52,7 @@ pub(crate) struct Uploads {
     operators: Mutex<HashMap<OperatorId, OperatorUploads>>,
     pub(crate) receiver: BlobReceiver,
     client_limit: ClientLimit,
-    /// When each operator was first refused for a full link, since its last new upload.
-    refusal_times: Mutex<HashMap<OperatorId, Instant>>,
+    refused_operators: Mutex<RefusedOperators>,
 }
 
 impl Uploads {
@@ -64,7 +61,7 @@ impl Uploads {
             operators: Mutex::default(),
             receiver: BlobReceiver::with_saved_uploads(directory),
             client_limit: ClientLimit::new(Direction::Upload),
-            refusal_times: Mutex::default(),
+            refused_operators: Mutex::default(),
         }
     }
 
@@ -175,7 +172,7 @@ async fn patch_blob(
             return Ok(Borsh(ChunkResponse::Stored));
         };
         let request = ChunkRequest::from_headers(&headers)?;
-        let _guard = mirror.admit_chunk(operator, id, &extensions)?;
+        let guard = mirror.admit_chunk(operator, id, &extensions)?;
         let receiver = &mirror.uploads.receiver;
         if let Some(upload) = receiver.begin_upload(blob, request.encoding)? {
             let eviction = mirror
@@ -189,11 +186,16 @@ async fn patch_blob(
                 eviction,
             ));
         }
-        receiver
+        let response = receiver
             .receive_chunk(blob, operator.0.into(), request, body)
             .await
-            .inspect_err(|error| mirror.report_write_error(error))
-            .map(Borsh)
+            .inspect_err(|error| mirror.report_write_error(error))?;
+        if let ChunkResponse::Incomplete { assigned_range, .. } = &response
+            && !assigned_range.is_empty()
+        {
+            guard.expect_next_request();
+        }
+        Ok(Borsh(response))
     })
     .await
 }
@@ -231,23 +233,29 @@ impl Mirror {
         extensions: &Extensions,
     ) -> Result<RequestGuard, HttpError> {
         let uploads = &self.uploads;
-        let is_new = !uploads.receiver.has_upload(id);
-        let refused_at = uploads.refusal_times.lock().get(&operator).copied();
-        let is_overdue = refused_at.is_some_and(|time| time.elapsed() >= MAX_REFUSAL_DURATION);
+        let now = Instant::now();
+        let is_new = !uploads.receiver.is_upload_worth_continuing(id);
+        let is_overdue = is_new
+            && uploads
+                .refused_operators
+                .lock()
+                .try_exempt_operator(now, operator);
         let limit_factor = (is_new && !is_overdue).then(|| {
             let is_needed = self.repairs.lock().is_needed(id);
             if is_needed { NEEDED_LIMIT_FACTOR } else { 1 }
         });
         let Ok(guard) = uploads.client_limit.admit_request(extensions, limit_factor) else {
-            let now = Instant::now();
-            uploads.refusal_times.lock().entry(operator).or_insert(now);
+            uploads
+                .refused_operators
+                .lock()
+                .record_refusal(now, operator);
             self.repairs.lock().record_overload(now.into_std(), id);
             return Err(HttpError::overloaded(
                 "other uploads fill the mirror's link",
             ));
         };
         if is_new {
-            uploads.refusal_times.lock().remove(&operator);
+            uploads.refused_operators.lock().record_admission(operator);
         }
         Ok(guard)
     }

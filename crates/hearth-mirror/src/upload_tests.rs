@@ -98,6 +98,22 @@ async fn the_last_chunk_fails_if_its_file_is_deleted_before_it_is_recorded() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_small_upload_that_has_timed_out_counts_as_a_new_one() {
+    let (_root, mirror) = open_mirror();
+    let (blob, _) = queue_output(&mirror);
+    let receiver = &mirror.uploads.receiver;
+    let encoding = Encoding {
+        header_hash: [0; 32],
+        stored_size: 100,
+    };
+    let _upload = receiver.begin_upload(blob, encoding).unwrap();
+    for expected in [true, true, false] {
+        assert_eq!(receiver.is_upload_worth_continuing(blob.id), expected);
+        tokio::time::advance(Duration::from_secs(10)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_uploaders_keep_out_no_needed_blob_and_no_operator_for_long() {
     use std::io::{Read, Write};
 
@@ -111,7 +127,7 @@ async fn slow_uploaders_keep_out_no_needed_blob_and_no_operator_for_long() {
     let report_request = async move |extensions: Extensions| sender.send(extensions).unwrap();
     let router = axum::Router::new().fallback(report_request);
     let limits = hearth_io::ServerLimits {
-        header_timeout: 10 * MAX_REFUSAL_DURATION,
+        header_timeout: Duration::from_secs(1200),
         ..Default::default()
     };
     tokio::spawn(

@@ -22,6 +22,8 @@ const MAX_ADMISSION_GAP: Duration = Duration::from_secs(2);
 const MIN_PEAK_SHARE: f64 = 0.5;
 const LOW_RATE_TIMEOUT: Duration = Duration::from_secs(10);
 const PEAK_LIFETIME: Duration = Duration::from_secs(86_400);
+/// An uploader that was assigned bytes counts for this long while its next request is on its way.
+const NEXT_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// A new client that receives this much within one sample, and then waits for nothing, found free capacity.
 const MIN_QUICK_BYTES: u64 = 8 << 10;
 
@@ -41,13 +43,16 @@ impl Direction {
     }
 }
 
+/// Holds the time until which its client's next request is expected.
+type Token = Arc<Mutex<Option<Instant>>>;
+
 /// The connections of one address.
 struct Client {
     /// By [`SendQueue::get_id`], each with its byte count at the start of the current sample.
     queues: foldhash::HashMap<usize, (SendQueue, u64)>,
     requested_at: Instant,
     /// Each [`RequestGuard`] holds a clone.
-    token: Arc<()>,
+    token: Token,
     /// Whether it was transferring at the start of the current sample.
     was_transferring: bool,
     /// Whether no sample has found it slow or quick yet.
@@ -66,7 +71,9 @@ impl Client {
         let mut queues = self.queues.values();
         match direction {
             Direction::Download => queues.any(|(queue, _)| queue.read_counts().queued_bytes > 0),
-            Direction::Upload => Arc::strong_count(&self.token) > 1,
+            Direction::Upload => {
+                Arc::strong_count(&self.token) > 1 || *self.token.lock() > Some(Instant::now())
+            }
         }
     }
 
@@ -111,6 +118,8 @@ struct Clients {
     are_new_clients_quick: bool,
     scanned_at: Instant,
     sampled_at: Instant,
+    /// The active clients at `sampled_at`.
+    sampled_count: usize,
     has_refusals: bool,
 }
 
@@ -127,15 +136,22 @@ impl Clients {
             are_new_clients_quick: false,
             scanned_at: Instant::now(),
             sampled_at: Instant::now(),
+            sampled_count: 0,
             has_refusals: false,
         }
     }
 
     fn has_capacity(&self, limit_factor: usize) -> bool {
+        let extra_count = match self.direction {
+            _ if self.are_new_clients_quick => usize::MAX,
+            _ if self.high_rate_time.elapsed() <= LOW_RATE_TIMEOUT => 0,
+            Direction::Download => usize::MAX,
+            // Builders keep a backlog, which would congest the link again within one sample.
+            Direction::Upload => 2 * self.sampled_count,
+        };
+        let count = self.class.response_count.saturating_sub(extra_count);
         let max_count = self.limit.get_max_count();
-        max_count.is_none_or(|max_count| self.class.response_count < max_count * limit_factor)
-            || self.high_rate_time.elapsed() > LOW_RATE_TIMEOUT
-            || self.are_new_clients_quick
+        max_count.is_none_or(|max_count| count < max_count * limit_factor)
     }
 
     fn count_clients(&mut self, now: Instant) {
@@ -148,6 +164,7 @@ impl Clients {
 
     fn update_limit(&mut self, now: Instant) {
         self.count_clients(now);
+        self.sampled_count = self.class.response_count;
         let mut sample = Sample {
             duration: now - std::mem::replace(&mut self.sampled_at, now),
             response_count: self.class.response_count,
@@ -178,7 +195,7 @@ impl Clients {
         address: IpAddr,
         queue: &SendQueue,
         limit_factor: Option<usize>,
-    ) -> Result<Arc<()>, Duration> {
+    ) -> Result<Token, Duration> {
         let now = Instant::now();
         if now - self.sampled_at >= SAMPLE_INTERVAL {
             self.update_limit(now);
@@ -204,6 +221,7 @@ impl Clients {
                 is_new: matches!(self.direction, Direction::Download),
             });
         client.requested_at = now;
+        *client.token.lock() = None;
         client
             .queues
             .entry(queue.get_id())
@@ -217,7 +235,17 @@ pub struct ClientLimit(Mutex<Clients>);
 
 /// Counts a client as uploading until it is dropped.
 pub struct RequestGuard {
-    _token: Option<Arc<()>>,
+    token: Option<Token>,
+}
+
+impl RequestGuard {
+    /// Keeps counting the client until its next request. On a full link that takes as long as a request,
+    /// so the limit would otherwise miss about half of the uploaders.
+    pub fn expect_next_request(self) {
+        if let Some(token) = self.token {
+            *token.lock() = Some(Instant::now() + NEXT_REQUEST_TIMEOUT);
+        }
+    }
 }
 
 impl ClientLimit {
@@ -238,7 +266,7 @@ impl ClientLimit {
         let admit_connection = |(queue, peer): (_, &ConnectInfo<SocketAddr>)| {
             self.0.lock().admit_request(peer.ip(), queue, limit_factor)
         };
-        let _token = connection.map(admit_connection).transpose()?;
-        Ok(RequestGuard { _token })
+        let token = connection.map(admit_connection).transpose()?;
+        Ok(RequestGuard { token })
     }
 }

@@ -172,8 +172,22 @@ impl Drop for PartGuard {
 /// The uploads of one blob id, one for each declared size and encoding.
 struct BlobUploads {
     first_request_at: Instant,
+    /// When a request last began or succeeded.
     last_request_at: Instant,
     partials: HashMap<(BlobRef, Encoding), Arc<PartialBlob>>,
+}
+
+impl BlobUploads {
+    fn is_live(&self) -> bool {
+        self.last_request_at.elapsed() < LIVENESS_TIMEOUT
+    }
+
+    fn count_verified_bytes(&self) -> u64 {
+        self.partials
+            .values()
+            .map(|each| each.encoding.stored_size - each.table.lock().remaining_bytes)
+            .fold(0, u64::max)
+    }
 }
 
 /// The chunked uploads in progress into one directory. Clones share them.
@@ -221,20 +235,19 @@ impl BlobReceiver {
     /// send nothing keep it true for a bounded time only.
     pub fn is_receiving(&self, id: BlobId) -> bool {
         self.uploads.lock().get(&id).is_some_and(|uploads| {
-            let verified_bytes = uploads
-                .partials
-                .values()
-                .map(|each| each.encoding.stored_size - each.table.lock().remaining_bytes)
-                .fold(0, u64::max);
-            let transfer_duration = Duration::from_secs(verified_bytes / MIN_BYTES_PER_SECOND);
-            uploads.last_request_at.elapsed() < LIVENESS_TIMEOUT
+            let transfer_duration =
+                Duration::from_secs(uploads.count_verified_bytes() / MIN_BYTES_PER_SECOND);
+            uploads.is_live()
                 && uploads.first_request_at.elapsed() < MAX_QUEUE_DURATION + transfer_duration
         })
     }
 
-    /// Returns whether an upload of `id` has begun and can be resumed, however slow it is.
-    pub fn has_upload(&self, id: BlobId) -> bool {
-        self.uploads.lock().contains_key(&id)
+    /// Returns whether refusing a request for `id` would waste an upload: one that is running, however slow
+    /// it is, or an interrupted one that has many bytes.
+    pub fn is_upload_worth_continuing(&self, id: BlobId) -> bool {
+        self.uploads.lock().get(&id).is_some_and(|uploads| {
+            uploads.is_live() || uploads.count_verified_bytes() >= MIN_SAVED_BYTES
+        })
     }
 
     /// Ends the unfinished uploads of `id`, which has been stored in another way.
@@ -325,6 +338,9 @@ impl BlobReceiver {
         self.store_body(&partial, id, request.offset, body)
             .await
             .inspect_err(|_| partial.table.lock().release_stream(id))?;
+        if let Some(uploads) = self.uploads.lock().get_mut(&blob.id) {
+            uploads.last_request_at = Instant::now();
+        }
         partial.activity.notify_one();
         if partial.table.lock().remaining_bytes == 0
             && let Ok(result) = timeout(COMMIT_WAIT, partial.commit_result.wait()).await
