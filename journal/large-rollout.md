@@ -77,7 +77,7 @@ After 560 s it had 113,400 installable packages, against 111,800 in the first ru
 
 **The mirrors' copies nearly stopped, from before the faults.** One mirror had 46% of steal time, applied under 4,000 of the log's 10,000 entries a second, and fell 3.9 million behind. From about 65 s the others copied little,
 also from each other: one stored 119,000 uploads and 9,400 copies. All three failed `/health` from 100 s on, so they did not claim to tolerate a lost disk. The restarted one took over a minute to catch up with the log,
-and after five minutes was still checking its files, with 4,000 to repair. The cause was not found, and it is not known whether a change between the two builds contributes. A miniature with one mirror under a CPU quota comes next.
+and after five minutes was still checking its files, with 4,000 to repair. [Slow peers](slow-peers.md) has the cause and the fix.
 
 ## `deep`
 

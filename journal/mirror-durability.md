@@ -106,8 +106,8 @@ again. The wait is 15 s while another holder does not answer, except for an evic
 itself stalls for 3 s in its first minute. While builders are restoring other blobs, that wait extends to 2 minutes for
 an output that no reader has requested. While this or another mirror answers 429, it extends to 1 minute, and without a
 limit while this mirror refuses uploads of that output. A `GET` answers 202 meanwhile. While another holder does not
-answer, an output is listed only if it is new, or a reader, a scheduler or a query about a latest release needs it. Half
-of the 64 concurrent copies are reserved for new and requested blobs. Up to 16 newly bound outputs of at most 64 KiB
+answer, an output is listed only if it is new, or a reader, a scheduler or a query about a latest release needs it. The
+concurrent copies are [divided among their sources](slow-peers.md). Up to 16 newly bound outputs of at most 64 KiB
 share one copy.
 
 `/health` also fails while a mirror checks its files after a start. Outputs that every mirror has lost stop failing it

@@ -99,13 +99,17 @@ impl BlobDirectory {
     /// Returns the free space of the file system, which is 0 if it has no free inode beyond the reserve.
     pub fn read_free_bytes(&self) -> io::Result<u64> {
         let status = rustix::fs::statvfs(&*self.root)?;
+        let has_inodes = self.has_spare_inodes(status.f_favail, status.f_files);
+        Ok(status.f_bavail * status.f_frsize * u64::from(has_inodes))
+    }
+
+    fn has_spare_inodes(&self, free_count: u64, total_count: u64) -> bool {
         let reserved_count = match self.reserved_bytes {
             0 => 0,
-            _ => MAX_RESERVED_INODE_COUNT.min(status.f_files / RESERVED_INODE_DIVISOR),
+            _ => MAX_RESERVED_INODE_COUNT.min(total_count / RESERVED_INODE_DIVISOR),
         };
         // A file system that allocates inodes on demand reports none.
-        let has_inodes = status.f_files == 0 || status.f_favail > reserved_count;
-        Ok(status.f_bavail * status.f_frsize * u64::from(has_inodes))
+        total_count == 0 || free_count > reserved_count
     }
 
     /// Fails with `StorageFull` if writing `size` bytes would use the reserve.
@@ -363,5 +367,26 @@ impl PendingCopy {
         Ok(self
             .directory
             .commit_file(self.id, self.encoder.finish()?)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reserve_of_bytes_also_keeps_inodes_free() {
+        for (reserved_bytes, free_count, total_count, expected) in [
+            (1, 256, 4096, false),
+            (1, 257, 4096, true),
+            (1, 4096, 1 << 30, false),
+            (1, 4097, 1 << 30, true),
+            (1, 0, 0, true),
+            (0, 1, 4096, true),
+        ] {
+            let directory = BlobDirectory::open_read_only("").with_reserve(reserved_bytes);
+            let actual = directory.has_spare_inodes(free_count, total_count);
+            assert_eq!(actual, expected, "{free_count} of {total_count}");
+        }
     }
 }

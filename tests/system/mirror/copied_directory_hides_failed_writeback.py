@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# CI: required
 """Promises M5 (three holders, each blob whole or absent) and M8 (`/health` is 503 for missing blobs or disk trouble).
 
 Trigger: a stopped mirror's directory is copied to ext4 on a thinly provisioned disk, whose backing storage is full during the

@@ -411,6 +411,29 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_base_is_fetched_for_the_first_reader_with_credit_after_its_third_miss() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = BlobDirectory::open(root.path(), Durability::Unsynced).unwrap();
+        let limits = crate::cache::VolunteerLimits {
+            max_bytes: 1 << 30,
+            memory_cache_bytes: 0,
+            max_monthly_bytes: 1 << 30,
+        };
+        let accounts = Accounts::open(root.path().join("usage"), limits).ok();
+        let http = hearth_io::build_client(&Default::default()).unwrap();
+        let fetcher = VolunteerFetcher::from_fallback(Fetcher::new(http, Vec::new()));
+        let store =
+            CacheStore::open(directory, fetcher, None, accounts, 1 << 30, Duration::ZERO).unwrap();
+        let base = BlobRef::from_nar(b"base");
+        let record_miss = || store.record_base_miss(base, PlacementKey::from_blob(base.id));
+        // A request without a reader has no credit.
+        (0..2 * MIN_BASE_MISS_COUNT).for_each(|_| record_miss());
+        assert!(store.downloads.lock().is_empty());
+        READER.sync_scope(hearth_core::OperatorId(0), record_miss);
+        assert!(store.downloads.lock().contains_key(&base));
+    }
+
+    #[tokio::test]
     async fn a_full_disk_evicts_blobs_and_then_fails_the_health_check() {
         let root = tempfile::tempdir().unwrap();
         let [(upstream, new_blob), (directory, old_blob)] = ["upstream", "cache"].map(|name| {

@@ -102,7 +102,7 @@ impl Mirror {
                 MissingBlob { blob, retention },
                 Cause::Request,
             );
-            repairs.schedule_copy(Instant::now(), blob.id);
+            repairs.schedule_query(Instant::now(), blob.id);
             self.repairs_changed.notify_one();
         }
         Ok(is_stored)

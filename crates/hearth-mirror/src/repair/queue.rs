@@ -465,8 +465,11 @@ impl RepairQueue {
             && now >= entry.requested_at + REQUEST_INTERVAL;
         entry.missing = missing;
         if (cause > entry.cause || repeats_request) && matches!(entry.phase, Phase::Waiting(_)) {
-            // A miss costs a peer far more than one id of a query, so a new output is located first.
-            if cause >= Cause::Request || missing.retention == Retention::Source {
+            // Any other blob is located first, so that its copy waits for no peer that lacks it.
+            if cause == Cause::Restoration
+                || repeats_request
+                || missing.retention == Retention::Source
+            {
                 entry.allow_unlocated_copy(now + MIN_QUERY_DELAY);
             } else {
                 entry.phase = Phase::Waiting(now);
@@ -599,6 +602,14 @@ impl RepairQueue {
         now + compute_max_query_delay(self.entries.len()) * READY_QUERY_DELAY_FACTOR
     }
 
+    /// Ends the delay before the next query about `id`.
+    pub(super) fn schedule_query(&mut self, now: Instant, id: BlobId) {
+        let phase = self.entries.get(&id).map(|entry| entry.phase);
+        if matches!(phase, Some(Phase::Waiting(due_at)) if due_at > now) {
+            self.set_phase(id, Phase::Waiting(now));
+        }
+    }
+
     /// Has `id` copied without a query, because a source probably holds it.
     pub(super) fn schedule_copy(&mut self, now: Instant, id: BlobId) {
         if let Some(mut entry) = self.remove_entry(id) {
@@ -729,8 +740,15 @@ impl RepairQueue {
         entry.has_failed = true;
         entry.has_failed_copy |= entry.phase == Phase::Copying;
         entry.sources.clear();
-        if entry.phase == Phase::Querying && !(failure == Failure::Busy && retention.is_required())
-        {
+        let is_query = entry.phase == Phase::Querying;
+        let is_busy = failure == Failure::Busy && retention.is_required();
+        let may_be_at_silent_holder =
+            entry.has_silent_holder && matches!(failure, Failure::Unavailable | Failure::Busy);
+        // A peer that refuses queries, or answers them too late, may still serve the blobs that it stores.
+        let should_copy = is_query
+            && entry.cause > Cause::Damage
+            && (is_busy || (may_be_at_silent_holder && !entry.has_failed_copy));
+        if is_query && !is_busy && !(should_copy && retention.is_required()) {
             entry.copyable_since = None;
         }
         let receiving_timeout =
@@ -840,10 +858,6 @@ impl RepairQueue {
             Some(_) => MAX_RECORD_QUERY_DELAY,
             None => compute_max_query_delay(self.entries.len() - self.record_entry_count),
         };
-        // A peer that refuses queries still serves the blobs that it stores.
-        let should_copy = (failure, entry.phase) == (Failure::Busy, Phase::Querying)
-            && retention.is_required()
-            && entry.cause > Cause::Damage;
         let query_at = now + (age / QUERY_DELAY_DIVISOR).clamp(MIN_QUERY_DELAY, max_delay);
         if should_copy {
             entry.allow_unlocated_copy(query_at);

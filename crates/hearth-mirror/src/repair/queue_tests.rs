@@ -186,6 +186,7 @@ fn a_blob_that_waits_for_a_slot_is_queried_and_goes_to_the_first_free_source() {
     let now = Instant::now();
     let output = create_output(0);
     queue.add_blob(now, output, Cause::Request);
+    queue.schedule_copy(now, output.blob.id);
     assert_eq!(queue.begin_query(now + MIN_QUERY_DELAY), Some(output));
     assert_eq!(queue.begin_copy(CopySource::Unknown, Cause::Damage), None);
     queue.record_source(now, output.blob.id, 1);
@@ -196,6 +197,25 @@ fn a_blob_that_waits_for_a_slot_is_queried_and_goes_to_the_first_free_source() {
     assert_eq!(queue.begin_copy(PEER, Cause::Damage), Some(output));
     assert_eq!(queue.begin_copy(CopySource::Peer(1), Cause::Damage), None);
     assert_eq!(queue.get_next_query_time(), None);
+}
+
+#[test]
+fn a_holder_that_answers_no_query_is_asked_for_a_new_blob_once() {
+    let mut queue = RepairQueue::new(0);
+    let mut now = Instant::now();
+    let output = create_output(0);
+    queue.add_blob(now, output, Cause::Replication);
+    queue.set_silent_holder(output.blob.id, true);
+    for expected in [Some(output), None] {
+        assert_eq!(queue.begin_query(now), Some(output));
+        queue.record_query_failure(now, output.blob.id, Failure::Unavailable);
+        assert_eq!(
+            queue.begin_copy(CopySource::Unknown, Cause::Damage),
+            expected
+        );
+        queue.record_failure(now, output.blob.id, Failure::Unavailable);
+        now += SECOND;
+    }
 }
 
 #[test]

@@ -25,7 +25,9 @@ const PEAK_LIFETIME: Duration = Duration::from_secs(86_400);
 /// An uploader that was assigned bytes counts for this long while its next request is on its way.
 const NEXT_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// A new client that receives this much within one sample, and then waits for nothing, found free capacity.
-const MIN_QUICK_BYTES: u64 = 8 << 10;
+const MIN_QUICK_BYTES: u64 = 2 << 10;
+/// A new client is slow if it still waits this long after its first request.
+const MIN_SLOW_DURATION: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Clone, Copy)]
 pub enum Direction {
@@ -50,6 +52,7 @@ type Token = Arc<Mutex<Option<Instant>>>;
 struct Client {
     /// By [`SendQueue::get_id`], each with its byte count at the start of the current sample.
     queues: foldhash::HashMap<usize, (SendQueue, u64)>,
+    started_at: Instant,
     requested_at: Instant,
     /// Each [`RequestGuard`] holds a clone.
     token: Token,
@@ -93,7 +96,12 @@ impl Client {
         let is_transferring = self.is_transferring(direction);
         sample.add_reader(byte_count, self.was_transferring || is_transferring);
         self.was_transferring = is_transferring;
-        if self.is_new && (is_transferring || byte_count >= MIN_QUICK_BYTES) {
+        let is_decided = if is_transferring {
+            self.started_at.elapsed() >= MIN_SLOW_DURATION
+        } else {
+            byte_count >= MIN_QUICK_BYTES
+        };
+        if self.is_new && is_decided {
             self.is_new = false;
             counts.slow_count += usize::from(is_transferring);
             counts.quick_count += usize::from(!is_transferring);
@@ -214,6 +222,7 @@ impl Clients {
             .entry(get_host_prefix(address))
             .or_insert_with(|| Client {
                 queues: foldhash::HashMap::default(),
+                started_at: now,
                 requested_at: now,
                 token: Arc::default(),
                 was_transferring: false,

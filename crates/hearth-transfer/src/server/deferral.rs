@@ -96,11 +96,13 @@ mod tests {
         address_count: u8,
         reader_header: &str,
         round_seconds: [u32; 3],
+        has_quick_clients: bool,
     ) -> [u16; 2] {
         let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
         let server = listener.get_address();
         let router = Router::new()
             .route("/large", get(async || vec![0; 1 << 20]))
+            .route("/small", get(async || vec![0; 3000]))
             .route("/empty", get(async || ()));
         let router = defer_installs(router, &mut Registry::default());
         tokio::spawn(listener.serve(router, Default::default()));
@@ -109,10 +111,20 @@ mod tests {
         tokio::task::spawn_blocking(move || receiver.recv());
         let mut readers = Vec::new();
         // Each round sends about as many bytes.
-        for seconds in round_seconds {
+        for (round, seconds) in (0..).zip(round_seconds) {
             for index in 0..READER_COUNT {
                 let host = 2 + index % address_count;
                 readers.push(send_request(server, host, "GET /large", reader_header).await);
+            }
+            if has_quick_clients {
+                let (_, stream) = send_request(server, 100 + round, "GET /small", "other").await;
+                // The second request acknowledges the first response.
+                let read_responses = move || {
+                    let request = b"GET /empty HTTP/1.1\r\nconnection: close\r\n\r\n";
+                    (&stream).write_all(request).unwrap();
+                    (&stream).read_to_end(&mut Vec::new()).unwrap();
+                };
+                tokio::task::spawn_blocking(read_responses).await.unwrap();
             }
             tokio::time::advance(seconds * SAMPLE_INTERVAL).await;
         }
@@ -125,6 +137,12 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn slow_readers_defer_nobody_while_new_clients_are_quick() {
+        let statuses = list_statuses(READER_COUNT, "other", [8, 9, 10], true).await;
+        assert_eq!(statuses, [200, 200]);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn only_many_addresses_near_the_peak_rate_defer_and_only_a_deferrable_request() {
         for (address_count, header, round_seconds, expected) in [
             (READER_COUNT, "other", [8, 9, 10], [425, 200]),
@@ -132,7 +150,7 @@ mod tests {
             (1, "other", [8, 9, 10], [200, 200]),
             (READER_COUNT, PRIORITY_HEADER, [8, 9, 10], [200, 200]),
         ] {
-            let statuses = list_statuses(address_count, header, round_seconds).await;
+            let statuses = list_statuses(address_count, header, round_seconds, false).await;
             assert_eq!(
                 statuses, expected,
                 "{address_count}, {header}, {round_seconds:?}"
