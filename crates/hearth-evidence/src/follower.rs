@@ -257,7 +257,10 @@ impl EvidenceService {
         let note = match timeout(POLL_TIMEOUT, poll).await {
             // An idle log is cosigned again, and clients judge a mirror by that time.
             Err(_) | Ok(Err(LogError::Unavailable { .. })) => {
-                log.reset_preferred_replica();
+                // A failed poll has moved on to the next replica, which a reset always leaves.
+                if rand::random() {
+                    log.reset_preferred_replica();
+                }
                 log.fetch_checkpoint(next_size.map(|_| size), Duration::ZERO)
                     .await?
             }
