@@ -1,9 +1,11 @@
 //! Selects a release, fetches or waits for its status, and formats that.
 
 use std::fmt::Write;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::anyhow;
+use futures::{FutureExt, StreamExt};
 use hearth_api::log::LogState;
 use hearth_api::status::{
     LoggedStatus, PackageReport, PackageStatus, Progress, ReleaseQuery, ReleaseStatus,
@@ -214,9 +216,16 @@ async fn wait_for_release(
     let mut bar = context.create_progress_bar();
     let mut last_answer_at = started_at;
     let mut unbuildable_timer = UnbuildableTimer::default();
+    // A request to a distant planner lasts for several polls of the log.
+    let poll_planner = |()| client.poll_planner_status(channel, query);
+    let mut planner_reports = pin!(futures::stream::repeat(()).then(poll_planner).peekable());
     loop {
         let is_last_poll = started_at.elapsed() >= timeout;
-        let (result, poll_delay) = match client.poll_logged_status(channel, query).await {
+        let answer = tokio::select! {
+            answer = client.poll_logged_status(channel, query) => answer,
+            answer = planner_reports.as_mut().peek().map(drop).then(|()| std::future::pending()) => answer,
+        };
+        let (result, poll_delay) = match answer {
             // A wait does not time out on a report that may be outdated.
             Ok((Ok(logged), delay)) if !logged.has_ended() && is_last_poll => {
                 (client.fetch_logged_status(channel, query).await, delay)
@@ -242,8 +251,8 @@ async fn wait_for_release(
                 if is_abandoned || has_ended && status.progress.accepted_count == 0 {
                     return Ok(Some(logged));
                 }
-                if let Ok(Some(planned)) =
-                    timeout_at(next_poll_time, client.poll_planner_status(channel, query)).await
+                if let Ok(Some(Some(planned))) =
+                    timeout_at(next_poll_time, planner_reports.next()).await
                 {
                     status.add_planner_details(&planned);
                     if unbuildable_timer.check_expiry(status.progress, Instant::now()) {
