@@ -109,6 +109,8 @@ pub(super) fn join_network(
     root_key: &SecretKey,
     context: &Context,
 ) -> anyhow::Result<()> {
+    // After an upgrade during the wait, `current_exe` would name a deleted file.
+    let executable = std::env::current_exe()?;
     let config_path = directory.join(CONFIG_FILE_NAME);
     if !config_path.exists() {
         let error = anyhow::anyhow!("{} does not exist", config_path.display());
@@ -140,7 +142,7 @@ pub(super) fn join_network(
         "Delegated to builder key {key}. This machine no longer needs the root key: from now on, start the builder with `hearth node builder --config {}`",
         config_path.display()
     ));
-    let mut builder = std::process::Command::new(std::env::current_exe()?);
+    let mut builder = std::process::Command::new(executable);
     Err(builder
         .args(["node", "builder", "--config"])
         .arg(config_path)
