@@ -14,7 +14,7 @@ use hearth_mirror::cache::VolunteerCache;
 use hearth_sandbox::{Console, Limits};
 use hearth_transfer::run_blocking;
 
-use crate::disk_quota::InputQuota;
+use crate::disk_quota::{InputQuota, QuotaGrant};
 use crate::disk_space::{DiskSpace, Evictable, is_disk_full};
 use crate::input_cache::{CachedInput, InputCache, count_missing_bytes};
 use crate::local_inputs::LocalInputs;
@@ -51,6 +51,13 @@ impl Machine {
         caches
     }
 
+    /// Evicts unused inputs and derived trees until the rest fit their limits. It blocks.
+    fn evict_entries(&self) -> std::io::Result<()> {
+        self.inputs.evict_inputs()?;
+        let max_bytes = self.inputs.get_max_bytes() / DERIVED_SPACE_DIVISOR;
+        self.derived.shrink_cache(&|_| max_bytes).map(drop)
+    }
+
     fn select_cache<'a>(&'a self, private_cache: Option<&'a PrivateCache>) -> &'a DerivedCache {
         private_cache.map_or(&self.derived, |cache| &cache.0)
     }
@@ -63,6 +70,7 @@ struct FetchedRun {
     private_cache: Option<PrivateCache>,
     trees: HashMap<BlobRef, VerifiedTree>,
     _inputs: Vec<Arc<CachedInput>>,
+    _quota_grant: Option<Arc<QuotaGrant>>,
     cancel: CancellationToken,
     _reservation: Reservation,
 }
@@ -117,6 +125,29 @@ impl HostExecutor {
         self.0.disk.free_space(0, &self.0.list_caches())
     }
 
+    /// Applies the limits, which may be lower than those of the earlier process. It blocks.
+    pub(crate) fn apply_limits(&self) -> std::io::Result<()> {
+        if self.0.input_quota.is_some() {
+            self.0.evict_entries()?;
+            self.0.inputs.measure_trees(|_| true);
+            self.0.evict_entries()?;
+        }
+        Ok(())
+    }
+
+    /// Under `max_disk_bytes`, evicts what a run has pinned beyond the limits, and makes room for the
+    /// compressed copies of its outputs, which exist beside their trees.
+    async fn restore_quota(&self, result: Option<&BuildResult>) -> std::io::Result<()> {
+        let Some(quota) = &self.0.input_quota else {
+            return Ok(());
+        };
+        let machine = self.0.clone();
+        run_blocking(move || machine.evict_entries()).await?;
+        let contents = result.iter().flat_map(|result| &result.contents);
+        let output_bytes = contents.map(|(blob, _)| blob.size).sum();
+        quota.free_space(&self.0.inputs, output_bytes).await
+    }
+
     /// Evicts unused entries until the missing inputs of `plan` and its build fit on the disk.
     /// Returns the pins of its inputs.
     async fn free_space(&self, plan: &Plan) -> std::io::Result<Vec<Arc<CachedInput>>> {
@@ -152,15 +183,20 @@ impl HostExecutor {
             ))
         };
         let (plan, private_cache) = run_blocking(create_plan).await?;
-        let mut _quota_pins = Vec::new();
+        let mut quota_grant = None;
         if let Some(quota) = &self.0.input_quota {
             let reserve = quota.reserve_inputs(&self.0.inputs, plan.list_blobs());
-            _quota_pins = run
-                .run_wait_phase(RunPhase::WaitingForResources, run.run_without_slot(reserve))
-                .await?;
+            let wait = run.run_without_slot(reserve);
+            quota_grant = Some(
+                run.run_wait_phase(RunPhase::WaitingForResources, wait)
+                    .await?,
+            );
         }
         let _pins = self.free_space(&plan).await?;
         let inputs = self.0.inputs.fetch_inputs(run, plan.list_blobs()).await?;
+        if let Some((quota, grant)) = self.0.input_quota.as_ref().zip(quota_grant.as_ref()) {
+            quota.measure_inputs(&self.0.inputs, grant).await?;
+        }
         let mut trees = HashMap::new();
         for (blob, input) in plan.list_blobs().into_iter().zip(&inputs) {
             let tree = input.get_tree().await;
@@ -180,6 +216,7 @@ impl HostExecutor {
             plan,
             trees,
             _inputs: inputs,
+            _quota_grant: quota_grant,
             cancel: run.cancel.clone(),
         }))
     }
@@ -307,7 +344,7 @@ async fn reproduce_bound_outputs(
 impl Executor for HostExecutor {
     /// If the disk fills, it empties the caches and starts again, once.
     async fn execute(&self, run: &Run) -> Result<BuildResult, RunError> {
-        let result = self.execute_once(run).await;
+        let mut result = self.execute_once(run).await;
         if result.as_ref().is_err_and(is_disk_full) {
             let machine = self.0.clone();
             let outputs = run.builder.outputs.clone();
@@ -317,8 +354,11 @@ impl Executor for HostExecutor {
                     .handle_full_disk(&machine.list_caches(), &outputs)
             };
             if run.run_fetch_phase(run_blocking(evict)).await? {
-                return self.execute_once(run).await;
+                result = self.execute_once(run).await;
             }
+        }
+        if let Err(error) = self.restore_quota(result.as_ref().ok()).await {
+            tracing::warn!(%error, "cannot evict the entries beyond `max_disk_bytes`");
         }
         result
     }

@@ -3,8 +3,9 @@
 //! The latest tree of each package output is the delta base of the next one.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
@@ -47,6 +48,8 @@ pub struct CachedInput {
     directory: Arc<PathBuf>,
     blob: BlobRef,
     is_fetched: AtomicBool,
+    /// The size of the tree's disk blocks, or 0 until [`InputCache::measure_trees`] has read it.
+    disk_bytes: AtomicU64,
     pub(crate) waiting_run_count: AtomicU32,
     /// The latest verification by this process. It is locked while the tree is checked or replaced.
     verified: tokio::sync::Mutex<Option<VerifiedTree>>,
@@ -56,6 +59,10 @@ impl CachedInput {
     pub fn get_path(&self) -> PathBuf {
         self.directory
             .join(format!("{}-{}", self.blob.id, self.blob.size))
+    }
+
+    pub(crate) fn get_size(&self) -> u64 {
+        self.disk_bytes.load(Relaxed).max(self.blob.size)
     }
 
     /// Whether this process has never verified the tree.
@@ -102,6 +109,15 @@ async fn run_tree_step<T: Send + 'static>(step: impl FnOnce() -> T + Send + 'sta
 fn compute_default_bytes(free_bytes: u64, stored_bytes: u64) -> u64 {
     let share = (free_bytes as f64 + stored_bytes as f64) * DEFAULT_SPACE_SHARE;
     MAX_DEFAULT_BYTES.min(share as u64)
+}
+
+fn measure_disk_bytes(tree: &Path) -> io::Result<u64> {
+    const BLOCK_BYTES: u64 = 512;
+    walkdir::WalkDir::new(tree)
+        .follow_root_links(false)
+        .into_iter()
+        .map(|entry| Ok(entry?.metadata()?.blocks() * BLOCK_BYTES))
+        .sum()
 }
 
 fn read_output_name(tree: &Path) -> Option<OutputRef> {
@@ -345,6 +361,7 @@ impl InputCache {
                     directory: self.directory.clone(),
                     blob,
                     is_fetched: AtomicBool::new(false),
+                    disk_bytes: AtomicU64::new(0),
                     waiting_run_count: AtomicU32::new(0),
                     verified: Default::default(),
                 });
@@ -552,6 +569,42 @@ impl InputCache {
     /// Includes the pinned inputs that are still missing.
     pub(crate) fn get_total_size(&self) -> u64 {
         self.inputs.lock().get_total_size()
+    }
+
+    /// Returns the total sizes of `blobs`, which are sorted and distinct, and of the other pinned inputs.
+    pub(crate) fn compute_pinned_sizes(&self, blobs: &[BlobRef]) -> (u64, u64) {
+        let mut other_bytes = 0u64;
+        let mut sizes = Vec::from_iter(blobs.iter().map(|blob| blob.size));
+        for input in self.inputs.lock().list_values() {
+            match blobs.binary_search(&input.blob) {
+                Ok(index) => sizes[index] = input.get_size(),
+                Err(_) if Arc::strong_count(input) > 1 => {
+                    other_bytes = other_bytes.saturating_add(input.get_size())
+                }
+                Err(_) => {}
+            }
+        }
+        (sizes.into_iter().fold(0, u64::saturating_add), other_bytes)
+    }
+
+    /// Counts each stored tree that `is_selected` accepts by its disk blocks from now on, since a tree
+    /// of small files is many times larger than its archive. It blocks, and pins nothing.
+    pub(crate) fn measure_trees(&self, is_selected: impl Fn(&CachedInput) -> bool) {
+        let trees = Vec::from_iter(
+            self.inputs
+                .lock()
+                .list_values()
+                .filter(|input| input.disk_bytes.load(Relaxed) == 0 && is_selected(input))
+                .map(|input| (input.blob, input.get_path())),
+        );
+        for (blob, path) in trees {
+            // The tree may have been evicted meanwhile.
+            if let Ok(size) = measure_disk_bytes(&path).map(|size| size.max(blob.size))
+                && let Some(input) = self.inputs.lock().set_size(&blob, size)
+            {
+                input.disk_bytes.store(size, Relaxed);
+            }
+        }
     }
 
     pub fn exceeds_limit(&self) -> bool {

@@ -180,6 +180,13 @@ pub async fn run(mut config: Config, shutdown: CancellationToken) -> anyhow::Res
         config.limits,
     )?;
     tracing::info!(key = %key.public_key(), slot_count = config.slot_count, "starting the builder");
+    let limited_executor = executor.clone();
+    // A shutdown does not wait for this thread.
+    std::thread::spawn(move || {
+        if let Err(error) = limited_executor.apply_limits() {
+            tracing::warn!(%error, "cannot evict the entries beyond `max_disk_bytes`");
+        }
+    });
     let cache_directory = directory.join("served");
     let scratch_directory = directory.join("scratch");
     let probed_executor = executor.clone();

@@ -448,7 +448,22 @@ impl<E: Executor> Poller<E> {
         {
             return;
         }
-        let mut run = Run::new(self.builder.clone(), assignment);
+        let builder = self.builder.clone();
+        // A pause waits for this borrow, so the status that it returns counts the run.
+        let suspension = builder.suspension.borrow();
+        if suspension.is_paused {
+            let run = FinishedRun {
+                lease,
+                action: assignment.task.build.compute_action_id(),
+                level,
+                build_ms: 0,
+                result: RunResult::Cancelled,
+            };
+            return self.finish_run((run, Weak::new()));
+        }
+        builder.metrics.active_runs.inc();
+        drop(suspension);
+        let mut run = Run::new(builder.clone(), assignment);
         // A failure at the serial level would make the action local.
         run.is_final = is_final && level == Level::Base;
         run.confirms_outputs = is_final && level == Level::Serial;

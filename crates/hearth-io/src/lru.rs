@@ -51,6 +51,14 @@ impl<K: Hash + Eq + Copy, V> SizedLru<K, V> {
         self.entries.get(key).map(|(value, _)| value)
     }
 
+    /// Changes the size of the entry of `key`, and keeps its position.
+    pub fn set_size(&mut self, key: &K, size: u64) -> Option<&V> {
+        let (value, previous_size) = self.entries.peek_mut(key)?;
+        self.total_size -= u128::from(std::mem::replace(previous_size, size));
+        self.total_size += u128::from(size);
+        Some(value)
+    }
+
     /// The least recently used comes first.
     pub fn list_values(&self) -> impl Iterator<Item = &V> {
         self.entries.iter().rev().map(|(_, (value, _))| value)

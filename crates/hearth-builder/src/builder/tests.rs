@@ -404,7 +404,24 @@ async fn an_assignment_with_a_repeated_lease_is_prefetched_and_not_run() {
 }
 
 #[tokio::test]
-async fn a_drain_waits_for_a_late_assignment_and_its_record() {
+async fn a_paused_builder_returns_a_late_assignment() {
+    let (node, url) = MockNode::start();
+    let builder = create_builder(&url, None);
+    builder
+        .suspension
+        .send_modify(|suspension| suspension.is_paused = true);
+    // The scheduler has granted this lease before it learned of the pause.
+    node.assignments.lock().push(create_assignment(1));
+    let executor = Arc::new(RecordingExecutor::default());
+    let running = (builder.clone(), executor.clone());
+    tokio::spawn(async move { running.0.run(running.1, CancellationToken::new()).await });
+    wait_until(|| builder.is_poller_drained.load(Relaxed)).await;
+    assert!(executor.run_versions.lock().is_empty());
+    assert_eq!(builder.metrics.abandoned_runs.get(), 1);
+}
+
+#[tokio::test]
+async fn a_drain_waits_for_the_record_of_a_run() {
     let (node, url) = MockNode::start();
     let append_guard = node.append_lock.lock().await;
     let directory = tempfile::tempdir().unwrap();
@@ -414,8 +431,8 @@ async fn a_drain_waits_for_a_late_assignment_and_its_record() {
     tokio::spawn(crate::control::bind_control_socket(builder.clone(), path.clone(), None).unwrap());
     let send_request = async |request| send_control_request(&path, request).await.unwrap();
     assert!(!send_request(ControlRequest::Pause).await.is_drained);
+    send_request(ControlRequest::Resume).await;
 
-    // The scheduler has granted this lease before it learned of the pause.
     node.assignments.lock().push(create_assignment(1));
     let running = builder.clone();
     tokio::spawn(async move {
@@ -429,9 +446,8 @@ async fn a_drain_waits_for_a_late_assignment_and_its_record() {
             .as_ref()
             .map(|poll| poll.is_accepting_runs)
     };
-    while node.append_lengths.lock().is_empty() {
-        assert!(!send_request(ControlRequest::Status).await.is_drained);
-    }
+    wait_until(|| !node.append_lengths.lock().is_empty()).await;
+    assert!(!send_request(ControlRequest::Pause).await.is_drained);
     for _ in 0..3 {
         *node.last_poll.lock() = None;
         wait_until(|| is_accepting_runs() == Some(false)).await;
