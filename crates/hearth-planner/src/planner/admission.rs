@@ -48,6 +48,7 @@ struct Charge {
     flow: Flow,
     run_count: i32,
     overtaking_count: i32,
+    held_slot_count: i32,
 }
 
 /// A job's side of its flow.
@@ -55,8 +56,12 @@ struct Charge {
 pub(super) struct Share {
     charge: Charge,
     pub admitted_at: Millis,
-    /// Whether its flow had less than its share at that time.
+    /// Whether its flow had less than its share at that time, or when it was promoted.
     pub is_within_share: bool,
+    /// Whether it was admitted beyond the share of its small release, and has got a part of that since.
+    pub is_promoted: bool,
+    /// Whether its flow of small releases needed more runs than its share at the last selection.
+    pub has_excess_demand: bool,
     /// Whether its flow could put more runs ahead of the queues at the last selection.
     pub can_overtake: bool,
     /// Whether it has moved to [`Flow::Background`] since another flow admitted it.
@@ -72,6 +77,7 @@ impl Job {
         self.stage = Stage::Admitted;
         self.share.admitted_at = now;
         self.share.is_within_share = is_within_share;
+        self.share.is_promoted = false;
         self.share.is_admission_outdated = false;
     }
 
@@ -102,6 +108,8 @@ struct FlowQueue {
     run_count: i32,
     /// Those of them that went ahead of [`Class::Bulk`].
     overtaking_count: i32,
+    /// Those of them that are running, or that are queued and may preempt.
+    held_slot_count: i32,
     /// The `run_count` of [`Flow::get_sibling`]. Admission compares whole channels first.
     sibling_run_count: i32,
     by_latest_start: BinaryHeap<Reverse<(Millis, JobId)>>,
@@ -151,6 +159,27 @@ impl FairQueue {
         });
         (own.overtaking_count as f32)
             < (slot_count / flow_count).max(slot_count - (run_count - own.run_count) as f32)
+    }
+
+    /// Lets `job`, which is in a small release, take the part of its flow's share that is unused now.
+    fn update_share(&self, job: &mut Job, fleet: &PlatformFleet) {
+        let Some(own) = self.0.get(job.get_flow()) else {
+            return;
+        };
+        let fair_share = fleet.slot_count / self.list_active_flows().count() as f32;
+        let quorum_size = fleet.threshold as f32;
+        let waiting_count = own.by_latest_start.len().min(own.by_demand.len());
+        // A smaller share is used in turns with the other flows, which must keep theirs.
+        job.share.has_excess_demand = fair_share >= quorum_size
+            && (waiting_count > 0 || own.run_count > own.held_slot_count)
+            && own.run_count as f32 + waiting_count as f32 * quorum_size > fair_share;
+        if !job.share.is_within_share
+            && job.has_run(Run::is_queued)
+            && own.held_slot_count as f32 + quorum_size <= fair_share
+        {
+            job.share.is_within_share = true;
+            job.share.is_promoted = true;
+        }
     }
 
     /// Removes the next job to admit. Returns it with its flow, and whether that is within its share.
@@ -235,6 +264,10 @@ impl Admission {
             flow: new_flow.unwrap_or_else(|| job.share.charge.flow.clone()),
             run_count: count_through(Class::Bulk),
             overtaking_count: count_through(Class::Urgent),
+            held_slot_count: job.count_runs(|run| {
+                (run.is_running() && run.class <= Class::Bulk)
+                    || (run.is_queued() && run.class <= Class::Express)
+            }) as i32,
         };
         if charge != job.share.charge {
             let previous = std::mem::replace(&mut job.share.charge, charge);
@@ -242,6 +275,7 @@ impl Admission {
                 let queue = self.get_queue(job.platform, &charge.flow);
                 queue.run_count += sign * charge.run_count;
                 queue.overtaking_count += sign * charge.overtaking_count;
+                queue.held_slot_count += sign * charge.held_slot_count;
                 if let Some(sibling) = charge.flow.get_sibling() {
                     self.get_queue(job.platform, &sibling).sibling_run_count +=
                         sign * charge.run_count;
@@ -267,6 +301,9 @@ impl Admission {
             if job.stage == Stage::Waiting {
                 self.push_job(job, priority);
             }
+        }
+        if let Some(queue) = self.queues.get(job.platform).filter(|_| priority.is_small) {
+            queue.update_share(job, &fleet.platforms[job.platform]);
         }
     }
 

@@ -145,6 +145,9 @@ pub(super) const PROPAGATION_MARGIN: f32 = 2.0;
 /// An output counts as lost after this many rebuilds with other bytes. That happens to one in 4,000
 /// outputs that have two values, until the next attempt.
 pub(super) const MAX_MISMATCH_COUNT: u32 = 12;
+/// How long a new planner waits for the mirrors' lists before it cancels runs that have no job. It covers
+/// the timeouts of the requests to a dead mirror.
+pub(super) const LOST_OUTPUTS_TIMEOUT_MS: Millis = 10_000;
 
 // Estimates
 

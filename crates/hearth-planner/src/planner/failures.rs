@@ -9,6 +9,7 @@ use hearth_state::{Action, Draw, RecordSummary};
 use super::constants::{DRAW_WINDOW_FACTOR, HEDGES_PER_DOUBLING};
 use super::fleet::Fleet;
 use super::job::Job;
+use super::pool::Machine;
 use super::run::Run;
 use super::tally::{Tally, list_votes};
 use crate::Millis;
@@ -91,8 +92,7 @@ impl Job {
         }
         let own_limit = self.find_run(operator).and_then(|run| run.exceeded_limit);
         // A builder that restarted since then may have raised a limit that no offer states.
-        let pool = fleet.get_pool(self.platform, operator);
-        let joined_at = pool.map_or(0, |pool| pool.joined_at);
+        let joined_at = fleet.get_join_time(self.platform, operator);
         if own_limit.is_some_and(|(_, time)| time < joined_at) {
             return Some(requirements);
         }
@@ -106,6 +106,46 @@ impl Job {
                 .push(capacity);
         }
         Some(requirements)
+    }
+
+    /// Returns the online machines of `operator` that can run the job, including the paused ones.
+    pub(super) fn list_capable_machines<'a>(
+        &self,
+        fleet: &'a Fleet,
+        operator: OperatorId,
+    ) -> impl Iterator<Item = &'a Machine> {
+        let requirements = self.get_requirements(fleet, operator);
+        fleet.list_machines(operator).filter(move |machine| {
+            requirements.as_ref().is_some_and(|needs| {
+                machine.offer.platform == needs.platform && machine.offer.meets(needs)
+            })
+        })
+    }
+
+    /// Whether a run on a paused machine could complete `tally` or, without one, rebuild the outputs.
+    pub(super) fn needs_paused_machine(
+        &self,
+        draw: &Draw,
+        tally: Option<&Tally>,
+        fleet: &Fleet,
+    ) -> bool {
+        let list_machines = |operator| self.list_capable_machines(fleet, operator);
+        let is_paused = |operator| {
+            tally.is_none_or(|tally| tally.classify_vote(operator).is_none())
+                && fleet
+                    .list_machines(operator)
+                    .any(|machine| machine.is_paused)
+                && list_machines(operator)
+                    .map(|machine| machine.is_paused)
+                    .min()
+                    == Some(true)
+        };
+        fleet
+            .list_operators()
+            .any(|operator| draw.latest_rule.table().contains(operator) && is_paused(operator))
+            && tally.is_none_or(|tally| {
+                tally.can_pass(draw, |operator| list_machines(operator).next().is_some())
+            })
     }
 
     /// Marks the job as failing after a few host errors for each of a quorum, or for each failed
@@ -131,14 +171,8 @@ impl Job {
             .map(|run| run.operator)
             .chain(failures.map(|vote| vote.operator));
         let may_succeed = |operator| {
-            fleet
-                .get_pool(self.platform, operator)
-                .zip(self.get_requirements(fleet, operator))
-                .is_some_and(|(pool, needs)| {
-                    pool.list_capable_machines(&fleet.machines, &needs)
-                        .next()
-                        .is_some()
-                })
+            self.list_capable_machines(fleet, operator)
+                .any(|machine| machine.offer.slot_count > 0)
                 && !self.find_run(operator).is_some_and(is_failing)
         };
         self.failures.is_local_failure_final = runs.count() > 0

@@ -7,7 +7,8 @@ use hearth_core::{KeyIndex, OperatorId, Platform};
 use hearth_state::BuilderKey;
 
 use super::constants::{
-    MACHINE_RETURN_TIMEOUT_MS, MAX_POOL_FACTOR, OUTAGE_WAIT_MS, QUEUED_RUNS_PER_SLOT, SAMPLE_WINDOW,
+    MACHINE_RETURN_TIMEOUT_MS, MAX_BACKOFF_MS, MAX_POOL_FACTOR, OUTAGE_WAIT_MS,
+    QUEUED_RUNS_PER_SLOT, SAMPLE_WINDOW,
 };
 use super::estimates::select_median;
 use super::pool::{Backlog, Machine, Occupant, Pool};
@@ -132,6 +133,12 @@ impl Fleet {
             .filter(|pool| pool.slot_count > 0)
     }
 
+    /// Returns [`Pool::joined_at`], also while every machine of the pool is paused.
+    pub(super) fn get_join_time(&self, platform: PlatformIndex, operator: OperatorId) -> Millis {
+        let pool = self.platforms[platform].pools.get(operator.0 as usize);
+        pool.map_or(0, |pool| pool.joined_at)
+    }
+
     /// `pool` is one of `operator`. Its count is outdated while the operator is dirty.
     pub(super) fn may_have_yielding_run(&self, operator: OperatorId, pool: &Pool) -> bool {
         pool.yielding_machine_count > 0 || self.dirty_operators.contains_key(&operator)
@@ -242,6 +249,21 @@ impl Fleet {
         Some(machine)
     }
 
+    /// Updates [`Machine::is_paused`] after a report of the machine `key`.
+    pub(super) fn update_pause(&mut self, now: Millis, key: KeyIndex) {
+        let Some(Some(machine)) = self.machines.get_mut(key.0 as usize) else {
+            return;
+        };
+        machine.refusing_since =
+            (!machine.offer.is_accepting_runs).then(|| machine.refusing_since.unwrap_or(now));
+        let is_paused = machine
+            .refusing_since
+            .is_some_and(|time| now >= time + MAX_BACKOFF_MS);
+        if std::mem::replace(&mut machine.is_paused, is_paused) != is_paused {
+            self.dirty_operators.entry(machine.operator).or_default();
+        }
+    }
+
     /// Ignores a change that is within the error of the estimate.
     pub(super) fn set_speed(&mut self, key: KeyIndex, speed: f32) {
         if let Some(Some(machine)) = self.machines.get_mut(key.0 as usize)
@@ -311,9 +333,7 @@ impl Fleet {
         let keys = self.operator_machines[&operator].iter();
         let mut machines: Vec<_> = keys
             .filter_map(|&key| Some((key, self.get_machine(key)?)))
-            .filter(|(_, machine)| {
-                machine.offer.platform == *platform && machine.offer.slot_count > 0
-            })
+            .filter(|(_, machine)| machine.offer.platform == *platform && machine.has_capacity())
             .collect();
         machines.sort_by(|left, right| right.1.speed.total_cmp(&left.1.speed));
         let mut pool = Pool::default();
@@ -406,7 +426,7 @@ impl Fleet {
         let idle_count = machine.count_idle_slots();
         let is_yielding = machine.has_yielding_run();
         if (idle_count, is_yielding) != (previous_idle_count, was_yielding)
-            && machine.offer.slot_count > 0
+            && machine.has_capacity()
             && !self.dirty_operators.contains_key(&machine.operator)
             && let Some(&platform) = self.platform_indexes.get(&machine.offer.platform)
         {

@@ -264,9 +264,14 @@ impl Job {
                 }
                 // A restart helps only if no other operator can. It waits longer the fewer runs
                 // show that the build is shorter.
-                let has_other_machine = fleet
-                    .get_pool(self.platform, run.operator)
-                    .is_some_and(|pool| pool.machines.len() > 1);
+                let has_other_machine =
+                    fleet
+                        .get_pool(self.platform, run.operator)
+                        .is_some_and(|pool| {
+                            pool.machines
+                                .iter()
+                                .any(|key| Some(*key) != run.get_machine())
+                        });
                 let is_unpublished = matches!(run.get_state(), RunState::Completed(_));
                 let can_restart = self.is_short_of_operators
                     && is_known_to_finish

@@ -72,6 +72,8 @@ pub(super) struct Job {
     pub purpose: Purpose,
     /// Whether the last selection found no quorum. Overdue runs do not count toward one.
     pub is_short_of_operators: bool,
+    /// Whether the paused machines would have completed one.
+    pub is_blocked_by_pause: bool,
     pub has_new_vote: bool,
     /// Whether its build time counts among the first builds of its release.
     pub has_first_build_sample: bool,
@@ -110,6 +112,7 @@ impl Job {
             escalation: Escalation::default(),
             purpose: Purpose::default(),
             is_short_of_operators: false,
+            is_blocked_by_pause: false,
             has_new_vote: false,
             has_first_build_sample: false,
             stranded_queued_at: None,

@@ -57,6 +57,8 @@ fn add_operator(fleet: &mut Fleet, index: u32) {
         speed: 1.0,
         occupants: Vec::new(),
         idle_since: None,
+        refusing_since: None,
+        is_paused: false,
         waiting_runs: Default::default(),
     };
     fleet.insert_machine(0, KeyIndex(index), machine);

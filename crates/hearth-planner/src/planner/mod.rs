@@ -99,6 +99,8 @@ pub struct Planner {
     /// A new planner waits for the builders to report, or it would skip operators that are online
     /// and repeat runs that are in progress. The dispatchers work through their queues meanwhile.
     warm_up_deadline: Option<Millis>,
+    /// Until then, or until [`Self::set_lost_outputs`], a run without a job may rebuild a lost output.
+    lost_outputs_deadline: Option<Millis>,
 
     graph: Graph,
     last_opened_release: ReleaseIndex,
@@ -281,7 +283,7 @@ impl Planner {
 
     fn get_reconciler(&mut self) -> Reconciler<'_> {
         Reconciler {
-            is_state_outdated: self.is_state_outdated,
+            may_lack_jobs: self.is_state_outdated || self.lost_outputs_deadline.is_some(),
             reports: &mut self.reports,
             jobs: &mut self.jobs,
             fleet: &mut self.fleet,
@@ -307,6 +309,7 @@ impl Planner {
         state: &State<impl Store>,
         blobs: &[BlobId],
     ) -> Result<usize> {
+        self.lost_outputs_deadline = None;
         let mut outputs = Vec::new();
         for blob in blobs {
             self.storage.forget_blob(blob);
@@ -369,6 +372,8 @@ impl Planner {
         if self.warm_up_deadline.take_if(is_over).is_some() {
             self.forecaster.next_update_at = now;
         }
+        self.lost_outputs_deadline
+            .take_if(|deadline| now >= *deadline);
         self.jobs.expire_timers(now);
         if now >= self.next_review_at {
             self.next_review_at = now + REVIEW_INTERVAL_MS;
@@ -399,7 +404,7 @@ impl Planner {
         }
         for (id, operator) in
             self.subscriptions
-                .list_requests(now, state, &self.fleet, &self.jobs)?
+                .list_requests(now, state, &self.fleet, &mut self.jobs)?
         {
             if let Some(job) = self.open_job(state, id)?
                 && !job.extra_operators.contains(&operator)

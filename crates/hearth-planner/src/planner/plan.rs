@@ -299,6 +299,8 @@ impl Planner {
             _ => {}
         }
         job.is_short_of_operators = !quorum.is_sufficient;
+        job.is_blocked_by_pause = job.is_short_of_operators
+            && job.needs_paused_machine(draw, demand.get_tally(), &self.fleet);
         job.expected_finish_at = quorum
             .is_sufficient
             .then(|| now.saturating_add(quorum.finish_ms as Millis));

@@ -1,4 +1,4 @@
-//! A pool is one operator's machines on one platform. This estimates when it would finish a run.
+//! A pool is one operator's machines on one platform, except the paused ones. This estimates when it would finish a run.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -69,11 +69,20 @@ pub(super) struct Machine {
     pub occupants: Vec<Occupant>,
     /// The time of the first of the latest consecutive reports that left it with an idle slot.
     pub idle_since: Option<Millis>,
+    /// The time of the first of the latest consecutive reports in which it accepted no runs.
+    pub refusing_since: Option<Millis>,
+    /// Whether that has lasted for [`MAX_BACKOFF_MS`]. A shorter refusal, as during an upload, moves no queue.
+    pub is_paused: bool,
     /// The runs that wait for another run on the machine, by its latest report.
     pub waiting_runs: BTreeMap<JobId, RunPhase>,
 }
 
 impl Machine {
+    /// Whether it belongs to its operator's [`Pool`].
+    pub(super) fn has_capacity(&self) -> bool {
+        self.offer.slot_count > 0 && !self.is_paused
+    }
+
     /// Whether `listed` says what an occupant does. Most listings do, and their jobs need not be read.
     pub(super) fn has_same_occupant(&self, listed: &ListedRun) -> bool {
         listed.result.is_none()

@@ -44,15 +44,23 @@ impl PreemptionCharges {
         charges.push(charge);
     }
 
-    /// Whether `job` may preempt a young run in `pool`, which is that of `operator`.
-    fn is_below_limit(&self, now: Millis, job: &Job, operator: OperatorId, pool: &Pool) -> bool {
+    /// Counts the charges of other releases than that of `job` in the pool of `operator`.
+    pub(super) fn count_others(&self, now: Millis, job: &Job, operator: OperatorId) -> usize {
         let charges = self
             .0
             .get(&(job.platform, operator))
             .into_iter()
             .flatten()
             .filter(|(release, expires_at)| *release != job.release && now < *expires_at);
-        charges.count() < PREEMPTIONS_PER_SLOT * pool.slot_count as usize
+        charges.count()
+    }
+
+    /// Whether `job` may preempt a young run in `pool`, which is that of `operator`. A promoted job does so
+    /// only for an isolated release, since a stream of them would preempt without a break.
+    fn is_below_limit(&self, now: Millis, job: &Job, operator: OperatorId, pool: &Pool) -> bool {
+        let count = self.count_others(now, job, operator);
+        count < PREEMPTIONS_PER_SLOT * pool.slot_count as usize
+            && !(job.share.is_promoted && count > 0)
     }
 }
 
@@ -139,7 +147,12 @@ impl Selector<'_> {
             let max_age_ms = MAX_VICTIM_AGE_FACTOR * estimates.get_mean_work();
             preemptor.min_lease_time = now.saturating_sub(max_age_ms as Millis);
         }
-        preemptor.find_victim(now, machines, |_| true)
+        // The other runs of a promoted job's release may have started as bulk runs.
+        preemptor.find_victim(now, machines, |occupant| {
+            !job.share.is_promoted
+                || occupant.class == Class::Idle
+                || !preemptor.has_same_release(occupant)
+        })
     }
 }
 
@@ -259,9 +272,13 @@ impl Job {
         self.interval_ms = self.compute_interval_ms(now - run.times.leased_at);
         // An unprotected attempt that started at once would probably be preempted again.
         if !self.is_protected(&run) {
-            self.hedging
-                .pause_until(now + self.interval_ms.min(MAX_BACKOFF_MS));
+            self.pause_for_interval(now);
         }
+    }
+
+    pub(super) fn pause_for_interval(&mut self, now: Millis) {
+        self.hedging
+            .pause_until(now + self.interval_ms.min(MAX_BACKOFF_MS));
     }
 
     /// Whether a new attempt of `run` is protected without a reservation.

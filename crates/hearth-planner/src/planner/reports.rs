@@ -114,7 +114,8 @@ impl JobTable {
 
 /// What a report can change.
 pub(super) struct Reconciler<'a> {
-    pub is_state_outdated: bool,
+    /// Whether a run without a job may still get one.
+    pub may_lack_jobs: bool,
     pub reports: &'a mut Reports,
     pub jobs: &'a mut JobTable,
     pub fleet: &'a mut Fleet,
@@ -181,10 +182,13 @@ impl Reconciler<'_> {
                 speed,
                 occupants: known.map_or_else(Vec::new, |known| known.occupants.clone()),
                 idle_since: known.and_then(|known| known.idle_since),
+                refusing_since: known.and_then(|known| known.refusing_since),
+                is_paused: known.is_some_and(|known| known.is_paused),
                 waiting_runs: BTreeMap::new(),
             };
             self.fleet.insert_machine(now, key, machine);
         }
+        self.fleet.update_pause(now, key);
         if reported.speed != speed {
             self.fleet.send_order(node, Order::SetSpeed(key, speed));
         }
@@ -243,7 +247,7 @@ impl Reconciler<'_> {
                     }
                 })
             });
-            if listing.is_none() && self.is_state_outdated {
+            if listing.is_none() && self.may_lack_jobs {
                 continue;
             }
             match listing.unwrap_or(Listing::Obsolete) {

@@ -4,7 +4,7 @@
 use hearth_core::{DerivationId, Level};
 use hearth_state::{Event, State, Store};
 
-use super::constants::{GRACE_MS, MAX_BACKOFF_MS, MAX_BATCH_LENGTH};
+use super::constants::{GRACE_MS, LOST_OUTPUTS_TIMEOUT_MS, MAX_BACKOFF_MS, MAX_BATCH_LENGTH};
 use super::{Estimates, Limits, Planner, PropagationBudget, Result};
 use crate::Millis;
 use crate::protocol::JobId;
@@ -80,6 +80,7 @@ impl Standby {
         while self.read_batch(now, state)? {}
         let mut planner = self.planner;
         planner.warm_up_deadline = Some(now + GRACE_MS);
+        planner.lost_outputs_deadline = Some(now + LOST_OUTPUTS_TIMEOUT_MS);
         planner.next_sweep_at = now + MAX_BACKOFF_MS;
         planner.fleet.created_at = now;
         planner.update_thresholds(state.get_registry());

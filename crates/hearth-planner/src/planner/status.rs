@@ -263,6 +263,8 @@ impl Planner {
             _ if has_quorum && job.failures.last_error.is_none() => WaitKind::Capacity,
             _ if has_quorum => WaitKind::Retrying,
             _ if lacks_only_overdue_runs => WaitKind::Overdue,
+            _ if job.is_blocked_by_pause && run_count > 0 => WaitKind::Building,
+            _ if job.is_blocked_by_pause => WaitKind::Capacity,
             // A serial level that lacks capable machines is abandoned, which gives a verdict.
             _ if job.id.level == Level::Serial && run_count > 0 => WaitKind::Building,
             _ if job.escalation.abandon_at.is_some() => WaitKind::TooFewOperators,

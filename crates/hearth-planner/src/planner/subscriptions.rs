@@ -2,15 +2,18 @@
 //! operators, which build the disputed ones. They come after the verdict and use only idle slots, so
 //! such an operator delays nothing. Only a logged vote, or the end of its releases, ends a duty.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use hearth_core::{ChannelName, DerivationId, Level, OperatorId, TrieLink};
 use hearth_state::{ReleaseScan, State, Store};
 
-use super::constants::{MAX_BATCH_LENGTH, QUEUED_RUNS_PER_SLOT, RETRY_INTERVAL_MS};
+use super::constants::{
+    HEDGES_PER_DOUBLING, MAX_BACKOFF_MS, MAX_BATCH_LENGTH, QUEUED_RUNS_PER_SLOT, RETRY_INTERVAL_MS,
+};
 use super::fleet::Fleet;
 use super::job_table::JobTable;
+use super::run::{Run, RunState};
 use super::tally::{has_local_output, list_votes};
 use super::{LEVELS, Result};
 use crate::Millis;
@@ -35,11 +38,13 @@ struct Subscription {
     /// [`RETRY_INTERVAL_MS`] after `retried_at`, or once a machine of the operator has joined.
     attempted_ids: BTreeSet<DerivationId>,
     retried_at: Millis,
+    /// Those of them whose runs keep failing, each with the time of its next attempt, the earliest first.
+    failed_ids: VecDeque<(Millis, DerivationId)>,
     /// The derivations that are dropped when a release supersedes its predecessors.
     kept_ids: BTreeSet<DerivationId>,
     /// Where the next scan starts.
     cursor: Option<DerivationId>,
-    requested_jobs: Vec<JobId>,
+    requested_jobs: BTreeMap<JobId, DerivationId>,
 }
 
 /// A release that is read over several ticks.
@@ -155,7 +160,7 @@ impl Subscriptions {
         now: Millis,
         state: &State<impl Store>,
         fleet: &Fleet,
-        jobs: &JobTable,
+        jobs: &mut JobTable,
     ) -> Result<Vec<(JobId, OperatorId)>> {
         let mut keys = self.list_keys(state)?;
         keys.retain(|key| fleet.is_online(key.0));
@@ -216,21 +221,36 @@ impl Subscription {
         state: &State<impl Store>,
         (operator, scope): (OperatorId, Scope),
         fleet: &Fleet,
-        jobs: &JobTable,
-    ) -> Result<&[JobId]> {
+        jobs: &mut JobTable,
+    ) -> Result<Vec<JobId>> {
         let Subscription {
             derivations,
             cursor,
             requested_jobs,
             attempted_ids,
             retried_at,
+            failed_ids,
             ..
         } = self;
-        requested_jobs.retain(|id| {
-            jobs.get_job(id)
-                .is_some_and(|job| job.extra_operators.contains(&operator))
+        let is_failing = |run: &Run| {
+            run.failure_count >= HEDGES_PER_DOUBLING
+                && matches!(run.get_state(), RunState::Backoff(_))
+        };
+        requested_jobs.retain(|id, derivation| {
+            let job = jobs.get_job(id);
+            let Some(job) = job.filter(|job| job.extra_operators.contains(&operator)) else {
+                return false;
+            };
+            if job.find_run(operator).is_some_and(is_failing)
+                && let Some(job) = jobs.reselect_job(*id)
+            {
+                job.extra_operators.retain(|other| *other != operator);
+                failed_ids.push_back((now + MAX_BACKOFF_MS, *derivation));
+                return false;
+            }
+            true
         });
-        let previous_count = requested_jobs.len();
+        let mut added_ids = Vec::new();
         let pools =
             (0..fleet.platforms.len()).filter_map(|platform| fleet.get_pool(platform, operator));
         if now >= *retried_at + RETRY_INTERVAL_MS
@@ -238,6 +258,7 @@ impl Subscription {
         {
             *retried_at = now;
             derivations.append(attempted_ids);
+            failed_ids.clear();
         }
         let max_job_count =
             (1.0 + QUEUED_RUNS_PER_SLOT) * pools.map(|pool| pool.slot_count as f32).sum::<f32>();
@@ -269,10 +290,18 @@ impl Subscription {
                     && votes.all(|vote| vote.operator != operator)
                 {
                     attempted_ids.insert(id);
-                    requested_jobs.push(JobId { action, level });
+                    let job = JobId { action, level };
+                    added_ids.extend(requested_jobs.insert(job, id).is_none().then_some(job));
                 }
             }
         }
-        Ok(&requested_jobs[previous_count..])
+        // A failed derivation gets only the room that the others leave.
+        if cursor.is_none() {
+            let room_count = (max_job_count.ceil() as usize).saturating_sub(requested_jobs.len());
+            let due_count = failed_ids.partition_point(|(retry_at, _)| *retry_at <= now);
+            let ids = failed_ids.drain(..room_count.min(due_count));
+            derivations.extend(ids.filter_map(|(_, id)| attempted_ids.take(&id)));
+        }
+        Ok(added_ids)
     }
 }

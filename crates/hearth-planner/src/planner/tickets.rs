@@ -173,6 +173,17 @@ impl TicketIssuer<'_> {
             self.fleet.preemption_charges.add_charge(now, job, &run);
         }
         other.preempt_run(now, operator, self.fleet);
+        // Its next attempt is protected, and would take the slot between two runs of the small release.
+        if victim.is_charged
+            && job.share.has_excess_demand
+            && self
+                .fleet
+                .preemption_charges
+                .count_others(now, job, operator)
+                == 0
+        {
+            other.pause_for_interval(now);
+        }
         Some(self.fleet.get_machine(run.get_machine()?)?.node)
     }
 

@@ -210,6 +210,8 @@ mod tests {
             speed: 1.0,
             occupants: occupants.collect(),
             idle_since: None,
+            refusing_since: None,
+            is_paused: false,
             waiting_runs: Default::default(),
         };
         let preemptor = Preemptor {

@@ -3,7 +3,7 @@
 use hearth_core::{Level, OperatorId};
 use hearth_state::PackageStatus::NeedsLocalBuild;
 
-use crate::network::{Ending, GIB, Network, Script, create_package};
+use crate::network::{Ending, GIB, Network, Script, create_package, get_name};
 
 /// Returns a network in which `library` became local while builder 0 was offline. Operator 0 also has
 /// builder 1, which is too small.
@@ -72,4 +72,37 @@ fn a_reference_operator_builds_the_disputes_that_preceded_its_release() {
     network.log.reference_operator = Some(OperatorId(0));
     network.publish("stable", [create_package("library", &[])]);
     assert_eq!(list_levels_after_return(&mut network).len(), 2);
+}
+
+#[test]
+fn host_errors_of_some_duties_block_no_other_and_are_retried() {
+    for (failing_count, pause_count) in [(12, 0), (1, 5)] {
+        let mut network = Network::new(7, |index, task| {
+            Script::with_ending(match index {
+                0 if get_name(task).starts_with("large") => Ending::HostError,
+                _ => Ending::Output(index as u64),
+            })
+        });
+        network.log.reference_operator = Some(OperatorId(0));
+        let mut packages = Vec::new();
+        let names = (0..failing_count).map(|index| format!("large-{index}"));
+        for name in names.chain(["small".to_owned()]) {
+            network.builders[0].poll.is_accepting_runs = false;
+            packages.push(create_package(&name, &[]));
+            network.publish("stable", packages.clone());
+            network.wait_for_status("stable", &name, NeedsLocalBuild, 120_000);
+            for index in 0..=2 * pause_count {
+                network.builders[0].poll.is_accepting_runs = index % 2 == 0;
+                network.advance(1_000);
+            }
+        }
+        network.advance(120_000);
+        let mut runs = network.started_runs.iter();
+        assert!(runs.any(|run| run.0 == 0 && get_name(&run.1) == "small"));
+        network.choose_script = Box::new(|_, _| Script::QUICK);
+        network.advance(120_000);
+        network.started_runs.clear();
+        network.advance(4_000_000);
+        assert_eq!(network.started_runs.len(), 0);
+    }
 }

@@ -1,8 +1,8 @@
 //! Operators with several machines.
 
 use hearth_core::{KeyIndex, Level};
-use hearth_planner::Dispatcher;
 use hearth_planner::protocol::{JobId, Order};
+use hearth_planner::{Dispatcher, WaitKind};
 use hearth_state::PackageStatus::Installable;
 
 use crate::network::{Ending, GIB, Network, Script, create_package, get_name};
@@ -274,4 +274,46 @@ fn a_run_does_not_wait_for_a_hung_machine_that_prefetched_it() {
     let (_, task) = prefetches.rfind(|each| each.0 == 0).unwrap().clone();
     network.advance(8_000);
     assert!(network.started_runs.contains(&(1, task)));
+}
+
+#[test]
+fn runs_that_need_a_paused_machine_block_no_admission() {
+    let mut network = Network::new(6, |_, _| Script::QUICK);
+    for builder in &mut network.builders[3..] {
+        builder.poll.capacity.memory_bytes = GIB;
+    }
+    network.builders[2].poll.is_accepting_runs = false;
+    let mut packages = Vec::new();
+    for index in 0..100 {
+        let mut package = create_package(&format!("large-{index}"), &[]);
+        package.metadata.resources.memory_bytes = 2 * GIB;
+        packages.extend([package, create_package(&format!("small-{index}"), &[])]);
+    }
+    network.publish("stable", packages);
+    network.advance(150_000);
+    for index in 0..100 {
+        let status = network.get_status("stable", &format!("small-{index}"));
+        assert_eq!(status, Installable);
+        let reason = network.get_reason("stable", &format!("large-{index}"));
+        assert_eq!(reason.kind, WaitKind::Capacity);
+    }
+    network.builders[2].poll.is_accepting_runs = true;
+    network.wait_until_idle(90_000);
+}
+
+#[test]
+fn a_lost_run_returns_to_its_operator_instead_of_a_paused_one() {
+    let mut network = Network::new(4, |_, _| Script::with_build_ms(300_000));
+    network.builders[3].poll.is_accepting_runs = false;
+    let mut package = create_package("program", &[]);
+    network.publish("stable", [package.clone()]);
+    network.wait_for_status("stable", "program", Installable, 340_000);
+    std::sync::Arc::make_mut(&mut package.recipe).version = "2".into();
+    network.publish("stable", [package]);
+    network.advance(2_000);
+    network.builders[0].is_online = false;
+    network.builders[0].drop_runs();
+    network.advance(15_000);
+    network.builders[0].is_online = true;
+    network.wait_for_status("stable", "program", Installable, 310_000);
 }

@@ -88,25 +88,42 @@ fn count_installable(network: &Network, prefix: &str, count: usize) -> usize {
 }
 
 fn count_rebuilt_packages(
-    operator_count: u32,
+    (operator_count, slot_count): (u32, u32),
     channels: &[&str],
     package_count: usize,
     interval_ms: u64,
 ) -> usize {
     let mut network = create_network(operator_count);
-    network.publish("stable", create_packages("bulk", 200));
+    for builder in &mut network.builders {
+        builder.poll.slot_count = slot_count;
+    }
+    let bulk_count = 200 * slot_count as usize;
+    network.publish("stable", create_packages("bulk", bulk_count));
     while network.now < 124_000 {
         publish_small_releases(&mut network, channels, package_count, interval_ms);
     }
-    count_installable(&network, "bulk", 200)
+    count_installable(&network, "bulk", bulk_count)
+}
+
+#[test]
+fn a_rebuild_keeps_its_share_beside_small_releases_that_exceed_theirs() {
+    for slot_count in [2, 4] {
+        let undisturbed_count = count_rebuilt_packages((3, slot_count), &[], 0, 2_000);
+        let count = count_rebuilt_packages((3, slot_count), &["staging"], 32, 1_000);
+        assert!(
+            2 * count >= undisturbed_count,
+            "{count} of {undisturbed_count} packages"
+        );
+    }
 }
 
 #[test]
 fn a_rebuild_on_one_slot_builders_goes_on_beside_small_releases() {
     for operator_count in [3, 5] {
-        let undisturbed_count = count_rebuilt_packages(operator_count, &[], 0, 2_000);
-        let light_count = count_rebuilt_packages(operator_count, &["staging"], 2, 2_000);
-        let flood_count = count_rebuilt_packages(operator_count, &["staging", "community"], 8, 500);
+        let undisturbed_count = count_rebuilt_packages((operator_count, 1), &[], 0, 2_000);
+        let light_count = count_rebuilt_packages((operator_count, 1), &["staging"], 2, 2_000);
+        let flood_count =
+            count_rebuilt_packages((operator_count, 1), &["staging", "community"], 8, 500);
         assert!(
             3 * light_count >= 2 * undisturbed_count && 3 * flood_count >= undisturbed_count,
             "{undisturbed_count}, {light_count} and {flood_count} packages on {operator_count} operators"
